@@ -1,0 +1,38 @@
+package dev.firth.cluster;
+
+import dev.firth.tables.StreamTable;
+import dev.firth.wire.Answer;
+import dev.firth.wire.Share;
+import dev.firth.wire.TableName;
+import dev.firth.wire.TableRef;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** Where writes enter a node, whatever carried them. Used on the loop. */
+public interface Writes {
+  /**
+   * The streaming table of this name, perhaps from a cache. Fails as {@link
+   * StreamTables#load(TableName)} does.
+   */
+  CompletableFuture<StreamTable> table(TableName name);
+
+  /**
+   * As {@link #table}, but from a head read after this call. Use it before refusing a write that
+   * does not fit, for a schema ID not yet seen, and after {@link ErrorCode#STALE_TABLE}.
+   */
+  CompletableFuture<StreamTable> reload(TableName name);
+
+  /**
+   * Takes a share, already checked against its schema and bucket, to its owner: here or elsewhere.
+   * It waits out a handoff, within limits of time and memory. Direct rows need stay valid only
+   * during the call; heap rows must never change. The callback runs once, on the loop.
+   */
+  void submit(Share share, Consumer<Answer> callback);
+
+  /** As {@link #submit}, for a share that a peer passed on. It is never forwarded again. */
+  void submitForwarded(Share share, Consumer<Answer> callback);
+
+  /** Which of these write IDs a bucket has durably accepted, in order. */
+  CompletableFuture<List<Boolean>> written(TableRef table, int bucket, List<String> ids);
+}

@@ -1,0 +1,12 @@
+package dev.firth.ids;
+
+/** Every write ID that one bucket has accepted. Used on the loop. */
+public interface BucketIds {
+  Sighting find(String id);
+
+  /** Adds an ID that {@link #find} has never seen. Calls come in offset order, with no gap. */
+  void add(String id, Sighting.Recent write);
+
+  /** Gives the memory back. IDs added since the last checkpoint are dropped. */
+  void close();
+}

@@ -1,0 +1,24 @@
+package dev.firth.ids;
+
+import java.util.concurrent.CompletableFuture;
+
+/** What a bucket knows of a write ID. */
+public sealed interface Sighting {
+  Sighting NEVER = new Never();
+  Sighting LONG_AGO = new LongAgo();
+
+  /** The bucket has not accepted it. */
+  record Never() implements Sighting {}
+
+  /** The bucket accepted it, and has forgotten the details. */
+  record LongAgo() implements Sighting {}
+
+  /** The bucket accepted it lately; {@code digest} is the CRC32C of its rows in that schema. */
+  record Recent(long offset, int rowCount, int schemaId, int digest) implements Sighting {}
+
+  /**
+   * The store must be read first. When {@code ready} completes, on the loop, asking again at once
+   * gives a final answer. It fails when the store does.
+   */
+  record Pending(CompletableFuture<Void> ready) implements Sighting {}
+}

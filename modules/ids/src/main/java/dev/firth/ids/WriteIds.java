@@ -1,0 +1,27 @@
+package dev.firth.ids;
+
+import dev.firth.wire.TableRef;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** The write IDs of the buckets that one node holds, in one memory budget. Used on the loop. */
+public interface WriteIds {
+  /** Opens a bucket's IDs, in at most two trips to the store however many there are. */
+  CompletableFuture<BucketIds> open(TableRef table, int bucket, IdSnapshot snapshot);
+
+  /**
+   * Stores every ID that these buckets held at the moment of the call, and answers with their
+   * snapshots in order. The number of requests does not grow with the number of buckets. Calls may
+   * overlap. The caller publishes a snapshot only once the log below it is durable.
+   */
+  CompletableFuture<List<IdSnapshot>> checkpoint(List<BucketIds> buckets);
+
+  /** A write read back from a log. */
+  record Logged(String id, Sighting.Recent write) {}
+
+  /** A snapshot, and the writes that follow it in offset order. */
+  record Tail(TableRef table, int bucket, IdSnapshot snapshot, List<Logged> writes) {}
+
+  /** Extends the snapshots of buckets that this node does not hold, in one put and no reads. */
+  CompletableFuture<List<IdSnapshot>> extend(List<Tail> tails);
+}

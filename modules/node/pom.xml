@@ -1,0 +1,29 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.firth</groupId>
+    <artifactId>firth</artifactId>
+    <version>0.1.0</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+  <artifactId>firth-node</artifactId>
+  <description>One node, assembled from protocol code that owns no threads.</description>
+  <dependencies>
+    <dependency>
+      <groupId>dev.firth</groupId>
+      <artifactId>firth-cluster</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.firth</groupId>
+      <artifactId>firth-imports</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.firth</groupId>
+      <artifactId>firth-upkeep</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,20 @@
+package dev.firth.node;
+
+import java.util.Map;
+
+/**
+ * What an operator chooses for a node.
+ *
+ * @param bufferBytes the memory for rows that are not yet in an uploaded file
+ * @param idBytes the memory for write IDs
+ * @param readerConfig what the catalog tells Iceberg clients about the store; never a secret
+ * @param graceMs how long a file outlives the last version that names it
+ */
+public record NodeSettings(
+    String name,
+    String url,
+    String flightUrl,
+    long bufferBytes,
+    long idBytes,
+    Map<String, String> readerConfig,
+    long graceMs) {}

@@ -1,0 +1,27 @@
+package dev.firth.rows;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Map;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+
+/**
+ * What a streaming table's rows look like: its schemas, partition spec, bucket key and bucket
+ * count. Immutable, and safe for any thread.
+ *
+ * @param schemas every schema that the table has had, by ID, with {@code _bucket} and {@code
+ *     _offset}
+ */
+public record StreamLayout(
+    Map<Integer, Schema> schemas, int schemaId, PartitionSpec spec, int keyFieldId, int buckets) {
+  public static final String KEY_PROPERTY = "firth.bucket-key";
+  public static final String BUCKETS_PROPERTY = "firth.buckets";
+  public static final String BUCKET_COLUMN = "_bucket";
+  public static final String OFFSET_COLUMN = "_offset";
+
+  /** The current schema. */
+  public Schema schema() {
+    return requireNonNull(schemas.get(schemaId));
+  }
+}

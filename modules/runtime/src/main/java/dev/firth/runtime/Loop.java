@@ -1,0 +1,52 @@
+package dev.firth.runtime;
+
+import java.util.HexFormat;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.random.RandomGenerator;
+
+/**
+ * The world as protocol code sees it: one thread of tasks, two clocks and a source of randomness.
+ *
+ * <p>Protocol code runs only on its loop, takes no locks and never blocks. Every future that it is
+ * handed completes on the loop. It reads no other clock, starts no thread and iterates nothing in
+ * identity-hash order, so that a seed decides a whole simulated run.
+ */
+public interface Loop extends Executor {
+  /** Queues a task. This is the one method that other threads may call. */
+  @Override
+  void execute(Runnable task);
+
+  Timer schedule(long delayMs, Runnable task);
+
+  /** Monotonic time, for deciding when to act. */
+  long nowMs();
+
+  /** Time since the Unix epoch. It may jump, and nothing's safety may rest on it. */
+  long wallMs();
+
+  RandomGenerator random();
+
+  /** Runs CPU-heavy work that the 10 s depend on, off the loop. It shares no mutable state. */
+  <T> CompletableFuture<T> compute(Callable<T> work);
+
+  /** Like {@link #compute}, for work that can wait and gets a bounded share of the CPU. */
+  <T> CompletableFuture<T> background(Callable<T> work);
+
+  default CompletableFuture<Void> sleep(long delayMs) {
+    CompletableFuture<Void> done = new CompletableFuture<>();
+    schedule(delayMs, () -> done.complete(null));
+    return done;
+  }
+
+  /** Sixteen hex digits, for nonces and for names that are never used twice. */
+  default String nonce() {
+    return HexFormat.of().toHexDigits(random().nextLong());
+  }
+
+  /** A scheduled task. */
+  interface Timer {
+    void cancel();
+  }
+}

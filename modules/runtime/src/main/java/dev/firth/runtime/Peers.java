@@ -1,0 +1,31 @@
+package dev.firth.runtime;
+
+import dev.firth.wire.Answer;
+import dev.firth.wire.Share;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * Calls to other nodes, each named by its HTTP URL. They only ever save time: a call may be lost,
+ * delayed or delivered twice, and safety rests on the store alone. Used on the loop.
+ */
+public interface Peers {
+  /**
+   * Calls the handler that the other node registered with {@link #serve}. Fails with the handler's
+   * {@link FirthException}, or with {@link ErrorCode#UNAVAILABLE} when there is no answer in time.
+   */
+  CompletableFuture<byte[]> call(String url, String operation, byte[] request, long timeoutMs);
+
+  /** Registers the handler of an operation, replacing any other. It runs on the loop. */
+  void serve(String operation, Function<byte[], CompletableFuture<byte[]>> handler);
+
+  /**
+   * Passes a detached share to a node that must not forward it again. Shares for one node arrive in
+   * the order sent. The callback runs once, with {@link ErrorCode#UNAVAILABLE} if the connection
+   * fails or the node stays silent for {@link #FORWARD_TIMEOUT_MS}.
+   */
+  void forward(String url, Share share, Consumer<Answer> callback);
+
+  long FORWARD_TIMEOUT_MS = 2_000;
+}

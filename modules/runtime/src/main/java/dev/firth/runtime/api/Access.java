@@ -1,0 +1,34 @@
+package dev.firth.runtime.api;
+
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import dev.firth.wire.TableName;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** What the sender of a request may do. */
+public interface Access {
+  /** The access of every request on a node that runs without tokens. */
+  Access OPEN = (_, _) -> true;
+
+  /** The kinds of thing that a token can allow. */
+  enum Scope {
+    READ,
+    WRITE,
+    IMPORT,
+    ADMIN
+  }
+
+  /** Whether the scope is granted on a table, or on the whole cluster when the table is null. */
+  boolean allows(Scope scope, @Nullable TableName table);
+
+  default void require(Scope scope, @Nullable TableName table) {
+    if (!allows(scope, table)) {
+      throw new FirthException(
+          ErrorCode.FORBIDDEN,
+          "The token lacks the scope '%s' on %s"
+              .formatted(
+                  scope.name().toLowerCase(Locale.ROOT), table == null ? "the cluster" : table));
+    }
+  }
+}

@@ -1,0 +1,90 @@
+package dev.firth.store;
+
+import dev.firth.runtime.Futures;
+import dev.firth.runtime.Loop;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** One store request, tried again after a failure and hedged when slow, until a deadline. */
+final class Attempts<T> {
+  private static final long DEADLINE_MS = 30_000;
+  private static final long MAX_BACKOFF_MS = 400;
+  private static final int MAX_IN_FLIGHT = 3;
+
+  private final Loop loop;
+  private final String what;
+  private final long hedgeMs;
+  private final Supplier<CompletableFuture<T>> request;
+  private final long startMs;
+  private final CompletableFuture<T> result = new CompletableFuture<>();
+  private Loop.Timer next = () -> {};
+  private int sent;
+  private int inFlight;
+  private String lastProblem = "no answer";
+
+  Attempts(Loop loop, String what, long hedgeMs, Supplier<CompletableFuture<T>> request) {
+    this.loop = loop;
+    this.what = what;
+    this.hedgeMs = hedgeMs;
+    this.request = request;
+    this.startMs = loop.nowMs();
+  }
+
+  CompletableFuture<T> run() {
+    send();
+    return result;
+  }
+
+  /** Whether more than one request went out, so that one's answer may be due to another. */
+  boolean repeated() {
+    return sent > 1;
+  }
+
+  private void send() {
+    // A process that was paused past the deadline still owes the request a few tries.
+    if ((loop.nowMs() - startMs > DEADLINE_MS && sent > MAX_IN_FLIGHT) || stalled()) {
+      fail(lastProblem);
+      return;
+    }
+    next = loop.schedule(hedgeMs << Math.min(inFlight, 2), this::send);
+    if (inFlight < MAX_IN_FLIGHT) {
+      sent++;
+      inFlight++;
+      Futures.on(
+          request.get(),
+          value -> loop.execute(() -> succeeded(value)),
+          error -> loop.execute(() -> failed(error)));
+    }
+  }
+
+  private boolean stalled() {
+    return inFlight == MAX_IN_FLIGHT && loop.nowMs() - startMs > DEADLINE_MS;
+  }
+
+  private void succeeded(T value) {
+    next.cancel();
+    result.complete(value);
+  }
+
+  private void failed(Throwable error) {
+    inFlight--;
+    if (result.isDone()) {
+      return;
+    }
+    next.cancel();
+    lastProblem = String.valueOf(error.getMessage());
+    if (error instanceof StoreException e && e.retry()) {
+      long ceilingMs = Math.min(MAX_BACKOFF_MS, 10L << Math.min(sent, 10));
+      next = loop.schedule(loop.random().nextLong(ceilingMs), this::send);
+    } else {
+      fail(lastProblem);
+    }
+  }
+
+  private void fail(String problem) {
+    result.completeExceptionally(
+        new FirthException(ErrorCode.UNAVAILABLE, "The store failed to " + what + ": " + problem));
+  }
+}

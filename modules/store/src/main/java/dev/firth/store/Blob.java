@@ -1,0 +1,4 @@
+package dev.firth.store;
+
+/** Bytes read from an object, with the object's ETag and whole size. */
+public record Blob(byte[] bytes, String etag, long objectSize) {}

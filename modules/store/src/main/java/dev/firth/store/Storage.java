@@ -1,0 +1,157 @@
+package dev.firth.store;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.firth.runtime.Futures;
+import dev.firth.runtime.Loop;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The store as protocol code uses it: on one loop, with retries and hedging.
+ *
+ * <p>A request that gets no answer in 30 s fails with {@link ErrorCode#UNAVAILABLE}. A put that
+ * fails so may still land, at any later time.
+ */
+public final class Storage {
+  private static final long HEDGE_MS = 450;
+
+  /** The pace below which a transfer counts as slow. */
+  private static final long SLOW_BYTES_PER_MS = 10_000;
+
+  /** A whole object's size is not known before it is read. */
+  private static final long RECORD_BYTES = 1 << 20;
+
+  private final Loop loop;
+  private final Store store;
+
+  public Storage(Loop loop, Store store) {
+    this.loop = loop;
+    this.store = store;
+  }
+
+  /** Reads an object of up to a few megabytes. Read larger ones by range. */
+  public CompletableFuture<Optional<Blob>> get(String key) {
+    return attempts("read " + key, RECORD_BYTES, () -> store.get(key)).run();
+  }
+
+  /** See {@link Store#getRange}. */
+  public CompletableFuture<Optional<Blob>> getRange(String key, long offset, int length) {
+    return attempts("read " + key, length, () -> store.getRange(key, offset, length)).run();
+  }
+
+  /** See {@link Store#refresh}. */
+  public CompletableFuture<Optional<Blob>> refresh(String key, Blob known) {
+    return attempts("read " + key, known.objectSize(), () -> store.refresh(key, known)).run();
+  }
+
+  /** Writes under a name that is never used twice. */
+  public CompletableFuture<Void> put(String key, byte[] bytes) {
+    return put(key, Unpooled.wrappedBuffer(bytes));
+  }
+
+  /** As {@link #put(String, byte[])}. The caller keeps the body alive until the future ends. */
+  public CompletableFuture<Void> put(String key, ByteBuf body) {
+    return attempts("write " + key, body.readableBytes(), () -> store.put(key, body)).run();
+  }
+
+  /**
+   * Puts if absent, and tells whether the answer was a win. After {@code false} the object may
+   * still be ours, from an earlier attempt, so the caller reads it.
+   */
+  public CompletableFuture<Boolean> createLarge(String key, ByteBuf body) {
+    return putIf(key, null, body).run().thenApply(result -> result instanceof PutResult.Won);
+  }
+
+  /**
+   * Replaces the object that has this ETag or, when it is null, creates it. The bytes must hold a
+   * nonce, which is how we know our own put after a lost reply.
+   */
+  public CompletableFuture<Swap> swap(String key, @Nullable String etag, byte[] bytes) {
+    Attempts<PutResult> attempts = putIf(key, etag, Unpooled.wrappedBuffer(bytes));
+    return attempts
+        .run()
+        .thenCompose(
+            result ->
+                result instanceof PutResult.Won(String newEtag)
+                    ? completedFuture(new Swap.Won(new Blob(bytes, newEtag, bytes.length)))
+                    : get(key).thenApply(current -> judge(bytes, current, attempts.repeated())));
+  }
+
+  /** Lists everything under a prefix, in key order. */
+  public CompletableFuture<List<Listed>> list(String prefix) {
+    return listFrom(prefix, "", new ArrayList<>());
+  }
+
+  /** See {@link Store#list}. */
+  public CompletableFuture<List<Listed>> listPage(String prefix, String after) {
+    return attempts("list " + prefix, 4 * RECORD_BYTES, () -> store.list(prefix, after)).run();
+  }
+
+  /** Deletes any number of keys. */
+  public CompletableFuture<Void> delete(List<String> keys) {
+    return Futures.each(
+        keys.stream().gather(Gatherers.windowFixed(Store.PAGE)).toList(),
+        page ->
+            attempts("delete " + page.getFirst(), 8 * RECORD_BYTES, () -> store.delete(page))
+                .run());
+  }
+
+  public String uri(String key) {
+    return store.root() + key;
+  }
+
+  /** The key of a URI, or nothing if it lies outside the cluster's prefix. */
+  public Optional<String> key(String uri) {
+    return uri.startsWith(store.root())
+        ? Optional.of(uri.substring(store.root().length()))
+        : Optional.empty();
+  }
+
+  private static Swap judge(byte[] ours, Optional<Blob> current, boolean repeated) {
+    if (current.isPresent() && Arrays.equals(current.get().bytes(), ours)) {
+      return new Swap.Won(current.get());
+    }
+    return repeated ? new Swap.Unknown(current) : new Swap.Lost(current);
+  }
+
+  private Attempts<PutResult> putIf(String key, @Nullable String etag, ByteBuf body) {
+    return attempts(
+        "write " + key,
+        body.readableBytes(),
+        () ->
+            store
+                .putIf(key, etag, body)
+                .thenApply(
+                    result -> {
+                      if (result instanceof PutResult.Unknown(String reason)) {
+                        throw new StoreException(reason, true);
+                      }
+                      return result;
+                    }));
+  }
+
+  private CompletableFuture<List<Listed>> listFrom(String prefix, String after, List<Listed> all) {
+    return listPage(prefix, after)
+        .thenCompose(
+            page -> {
+              all.addAll(page);
+              return page.size() < Store.PAGE
+                  ? completedFuture(all)
+                  : listFrom(prefix, page.getLast().key(), all);
+            });
+  }
+
+  private <T> Attempts<T> attempts(
+      String what, long bytes, Supplier<CompletableFuture<T>> request) {
+    return new Attempts<>(loop, what, HEDGE_MS + bytes / SLOW_BYTES_PER_MS, request);
+  }
+}

@@ -1,0 +1,44 @@
+package dev.firth.store;
+
+import io.netty.buffer.ByteBuf;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The whole of what Firth asks of an object store. Each call is one attempt, with no retry; {@link
+ * Storage} adds those. Keys are relative to the cluster's prefix.
+ *
+ * <p>Any thread may call, and futures complete on any thread. A future fails with a {@link
+ * StoreException}. A body is read between its indexes, which are not moved; the store retains it
+ * for as long as it needs it, and the caller's own reference is untouched.
+ */
+public interface Store {
+  CompletableFuture<Optional<Blob>> get(String key);
+
+  /** Reads a range, cut at the end of the object. A negative offset counts back from the end. */
+  CompletableFuture<Optional<Blob>> getRange(String key, long offset, int length);
+
+  /** Like {@link #get}, but answers with {@code known} itself while the object is unchanged. */
+  CompletableFuture<Optional<Blob>> refresh(String key, Blob known);
+
+  CompletableFuture<Void> put(String key, ByteBuf body);
+
+  /**
+   * Puts if the object has this ETag or, when it is null, if there is no object. Fails only when
+   * the request was refused for good; all other trouble is {@link PutResult.Unknown}.
+   */
+  CompletableFuture<PutResult> putIf(String key, @Nullable String etag, ByteBuf body);
+
+  /** Lists, in key order, up to {@link #PAGE} objects under a prefix that sort after a key. */
+  CompletableFuture<List<Listed>> list(String prefix, String after);
+
+  /** Deletes up to {@link #PAGE} keys. Missing keys are no error. */
+  CompletableFuture<Void> delete(List<String> keys);
+
+  /** The URI that keys are relative to, such as {@code s3://bucket/prefix/}. */
+  String root();
+
+  int PAGE = 1000;
+}

@@ -1,0 +1,32 @@
+package dev.firth.tables;
+
+import dev.firth.wire.TableRef;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** What tables need to know of bucket ownership. Used on the loop. */
+public interface Owners {
+  /**
+   * The URLs of the other nodes to offer a change to, best first: the owner of bucket 0, then a
+   * deputy. The list stops short of this node, so it is empty on the committer. It is only advice.
+   */
+  CompletableFuture<List<String>> committers(TableRef table, int buckets);
+
+  /** Whether this node owns every bucket of the table, so that no other has flushes to wait for. */
+  boolean soleOwner(TableRef table);
+
+  /**
+   * Makes sure that no node will ever again acknowledge a write to a table whose head is a
+   * tombstone. It must succeed before the table's name is used again. Can be repeated.
+   */
+  CompletableFuture<Void> close(TableRef table, int buckets);
+
+  /** Whether it falls to this node to look after something. Two nodes may briefly both think so. */
+  boolean tends(String name);
+
+  /** The ID of this node's present incarnation, for naming the files that it writes. */
+  String incarnation();
+
+  /** Whether an incarnation's record, read after this call, is frozen. That never reverts. */
+  CompletableFuture<Boolean> frozen(String incarnation);
+}

@@ -1,0 +1,53 @@
+package dev.firth.wire;
+
+import java.util.Locale;
+
+/** Why a request was refused, and whether sending it again can help. */
+public enum ErrorCode {
+  /** The request is malformed, or a row does not fit the table. */
+  INVALID(400, false),
+  UNAUTHENTICATED(401, false),
+  FORBIDDEN(403, false),
+  /** No such table, namespace or import. */
+  NOT_FOUND(404, false),
+  /** The request contradicts what is already stored. */
+  CONFLICT(409, false),
+  TOO_LARGE(413, false),
+  UNSUPPORTED_MEDIA_TYPE(415, false),
+  /** A recent write ID came back with different rows. */
+  ID_REUSED(422, false),
+  /** The node, or this table's share of it, is full for now. */
+  OVERLOADED(429, true),
+  /** A bug or corrupt data. The outcome is unknown, so a retry must keep its ID. */
+  INTERNAL(503, true),
+  /** The store or the bucket's owner did not answer in time. The outcome is unknown. */
+  UNAVAILABLE(503, true),
+  /** The write that this one follows has not been accepted. Send that one again first. */
+  OUT_OF_ORDER(503, true),
+  /** The node does not own the bucket, and was asked not to forward. */
+  NOT_OWNER(503, true),
+  /** The table that the sender knew by this name is gone. Look the name up again. */
+  STALE_TABLE(503, true);
+
+  private final int httpStatus;
+  private final boolean retry;
+
+  ErrorCode(int httpStatus, boolean retry) {
+    this.httpStatus = httpStatus;
+    this.retry = retry;
+  }
+
+  public int httpStatus() {
+    return httpStatus;
+  }
+
+  /** Whether the same request, under the same ID, may succeed later. */
+  public boolean retry() {
+    return retry;
+  }
+
+  /** The code as it appears in JSON. */
+  public String text() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,14 @@
+package dev.firth.wire;
+
+/** Limits that clients and nodes both enforce. */
+public final class Limits {
+  /** The longest write ID, in UTF-8 bytes. */
+  public static final int WRITE_ID_BYTES = 256;
+
+  /** The largest write, both as sent and once encoded. */
+  public static final int WRITE_BYTES = 32 << 20;
+
+  public static final int BUCKETS = 1024;
+
+  private Limits() {}
+}

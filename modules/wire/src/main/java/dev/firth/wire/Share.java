@@ -1,0 +1,34 @@
+package dev.firth.wire;
+
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows of one write that fall in one bucket: the unit that is logged atomically and once.
+ *
+ * @param id the write ID
+ * @param after the ID of the sender's previous unacknowledged write to this bucket, if any. The
+ *     owner accepts this share only if it has accepted that one, which keeps a pipelined stream in
+ *     order across retries, routes and owners.
+ * @param schemaId the Iceberg schema that the rows are encoded in
+ * @param rows the encoded rows, from position to limit. Readers never move the position.
+ */
+public record Share(
+    TableRef table,
+    int bucket,
+    String id,
+    @Nullable String after,
+    int schemaId,
+    int rowCount,
+    ByteBuffer rows) {
+
+  /** This share with rows that outlive the network buffer it was read from. */
+  public Share detached() {
+    if (!rows.isDirect()) {
+      return this;
+    }
+    byte[] copy = new byte[rows.remaining()];
+    rows.get(rows.position(), copy);
+    return new Share(table, bucket, id, after, schemaId, rowCount, ByteBuffer.wrap(copy));
+  }
+}
