@@ -27,6 +27,7 @@
     <module>modules/node</module>
     <module>modules/server</module>
     <module>modules/importer</module>
+    <module>modules/local</module>
     <module>modules/bench</module>
     <module>modules/cli</module>
     <module>modules/sim</module>

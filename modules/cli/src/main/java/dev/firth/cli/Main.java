@@ -1,0 +1,82 @@
+package dev.firth.cli;
+
+import dev.firth.local.FirthProcess;
+import dev.firth.runtime.Futures;
+import dev.firth.wire.FirthException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.NoSuchFileException;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.ArgSpec;
+import picocli.CommandLine.Model.OptionSpec;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.ScopeType;
+
+/** The {@code firth} command. */
+@Command(
+    name = "firth",
+    version = "firth 0.1.0",
+    description = "Streams and bulk imports into Apache Iceberg tables on an object store.",
+    mixinStandardHelpOptions = true,
+    sortOptions = false,
+    usageHelpWidth = 100,
+    scope = ScopeType.INHERIT,
+    footer = "%nEvery option can also be set in the environment: --some-name as FIRTH_SOME_NAME.",
+    subcommands = {
+      // One to a line.
+      CommandLine.HelpCommand.class,
+    })
+public final class Main {
+  private Main() {}
+
+  public static void main(String[] args) {
+    FirthProcess.dieWithParent();
+    System.exit(commandLine().execute(args));
+  }
+
+  static CommandLine commandLine() {
+    return new CommandLine(new Main())
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setExpandAtFiles(false)
+        .setDefaultValueProvider(Main::fromEnvironment)
+        .setParameterExceptionHandler(Main::explainUsage)
+        .setExecutionExceptionHandler(Main::explainFailure);
+  }
+
+  private static @Nullable String fromEnvironment(ArgSpec argument) {
+    if (!(argument instanceof OptionSpec option) || option.usageHelp() || option.versionHelp()) {
+      return null;
+    }
+    String name = option.longestName().replaceFirst("^-+", "").replace('-', '_');
+    String value = System.getenv("FIRTH_" + name.toUpperCase(Locale.ROOT));
+    return value == null || value.isEmpty() ? null : value;
+  }
+
+  private static int explainUsage(ParameterException error, String[] args) {
+    CommandLine command = error.getCommandLine();
+    command.getErr().println("firth: " + error.getMessage());
+    command.getErr().println("See '" + command.getCommandSpec().qualifiedName() + " --help'.");
+    return CommandLine.ExitCode.USAGE;
+  }
+
+  /** What a user can put right takes one line. Anything else is a bug, and keeps its trace. */
+  private static int explainFailure(Exception error, CommandLine command, ParseResult parsed) {
+    Throwable cause = Futures.cause(error);
+    if (cause instanceof UncheckedIOException unchecked && unchecked.getCause() != null) {
+      cause = unchecked.getCause();
+    }
+    switch (cause) {
+      case NoSuchFileException e -> command.getErr().println("firth: no such file: " + e.getFile());
+      case FirthException _, IOException _, IllegalArgumentException _ ->
+          command
+              .getErr()
+              .println("firth: " + (cause.getMessage() == null ? cause : cause.getMessage()));
+      default -> cause.printStackTrace(command.getErr());
+    }
+    return CommandLine.ExitCode.SOFTWARE;
+  }
+}

@@ -1,0 +1,21 @@
+package dev.firth.cli;
+
+import java.net.URI;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** How a command reaches a running cluster. */
+final class NodeOptions {
+  @Option(names = "--url", paramLabel = "URL", description = "Any node (${DEFAULT-VALUE}).")
+  URI url = URI.create("http://127.0.0.1:8471");
+
+  @Option(names = "--token", paramLabel = "JWT", description = "A token from 'firth token'.")
+  @Nullable String token;
+
+  @Option(
+      names = "--tls-ca",
+      paramLabel = "PEM",
+      description = "Certificates to trust, in place of the system's.")
+  @Nullable Path tlsCa;
+}

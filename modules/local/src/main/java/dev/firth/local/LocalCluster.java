@@ -1,0 +1,215 @@
+package dev.firth.local;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
+
+import dev.firth.runtime.Json;
+import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * A stand-in store and some nodes, each a child process. Every node signs with its own access key,
+ * so that the store can count or cut off its requests alone. Any thread may call.
+ */
+public final class LocalCluster implements AutoCloseable {
+  public static final String BUCKET = "firth";
+  private static final String REGION = "us-east-1";
+  private static final String USER_KEY = "firth";
+  private static final int PROBE_TIMEOUT_MS = 1_000;
+
+  private final ClusterPlan plan;
+  private final int firstPort;
+  private final String secret = UUID.randomUUID().toString();
+  private final Map<Integer, FirthProcess> stores = new ConcurrentHashMap<>();
+  private final Map<Integer, FirthProcess> nodes = new ConcurrentHashMap<>();
+
+  private LocalCluster(ClusterPlan plan) throws IOException {
+    this.plan = plan;
+    firstPort = Ports.claim(plan.port(), plan.storeProcesses() + 2 * plan.nodes());
+  }
+
+  /** Starts every process, waits until all are ready, and writes {@code cluster.json}. */
+  public static LocalCluster start(ClusterPlan plan) throws IOException, InterruptedException {
+    LocalCluster cluster = new LocalCluster(plan);
+    try {
+      cluster.startAll();
+      return cluster;
+    } catch (IOException | InterruptedException | RuntimeException e) {
+      cluster.close();
+      throw e;
+    }
+  }
+
+  public ClusterInfo info() {
+    List<Long> pids = indexes(plan.storeProcesses()).map(i -> store(i).pid()).toList();
+    return new ClusterInfo(
+        new ClusterInfo.Store(storeUrl(0), BUCKET, REGION, USER_KEY, secret, pids),
+        indexes(plan.nodes()).map(this::nodeInfo).toList());
+  }
+
+  /** The address of every store process. */
+  public List<String> storeUrls() {
+    return indexes(plan.storeProcesses()).map(this::storeUrl).toList();
+  }
+
+  /** A node's current process, to pause, resume, terminate or kill. */
+  public FirthProcess node(int index) {
+    return requireNonNull(nodes.get(index));
+  }
+
+  public FirthProcess store(int index) {
+    return requireNonNull(stores.get(index));
+  }
+
+  /** Kills a node if it lives, starts it on the same ports, and waits until it is ready. */
+  public void restartNode(int index) throws IOException, InterruptedException {
+    node(index).kill();
+    startNode(index);
+    awaitNode(index);
+    writeInfo();
+  }
+
+  /** As {@link #restartNode}, for a store process. It keeps its data. */
+  public void restartStore(int index) throws IOException, InterruptedException {
+    store(index).kill();
+    startStore(index);
+    awaitStore(index);
+    writeInfo();
+  }
+
+  /** Kills every process. All that was acknowledged is on the store's disk. */
+  @Override
+  public void close() {
+    nodes.values().forEach(FirthProcess::kill);
+    stores.values().forEach(FirthProcess::kill);
+  }
+
+  private void startAll() throws IOException, InterruptedException {
+    Files.deleteIfExists(infoFile());
+    for (int i = 0; i < plan.storeProcesses(); i++) {
+      startStore(i);
+    }
+    for (int i = 0; i < plan.storeProcesses(); i++) {
+      awaitStore(i);
+    }
+    for (int i = 0; i < plan.nodes(); i++) {
+      startNode(i);
+    }
+    for (int i = 0; i < plan.nodes(); i++) {
+      awaitNode(i);
+    }
+    writeInfo();
+  }
+
+  private void startStore(int index) throws IOException {
+    String keys =
+        Stream.concat(Stream.of(USER_KEY), indexes(plan.nodes()).map(LocalCluster::nodeName))
+            .map(key -> key + ":" + secret)
+            .collect(joining(","));
+    List<String> arguments =
+        List.of(
+            "store",
+            "--dir=" + plan.dir().resolve("store-" + index),
+            "--port=" + (firstPort + index),
+            "--bucket=" + BUCKET,
+            "--latency=" + plan.latency(),
+            "--peers=" + String.join(",", storeUrls()),
+            "--index=" + index);
+    stores.put(
+        index,
+        FirthProcess.start(
+            arguments, List.of(), Map.of("FIRTH_KEYS", keys), logOf("store-" + index)));
+  }
+
+  private void startNode(int index) throws IOException {
+    String name = nodeName(index);
+    List<String> arguments =
+        List.of(
+            "serve",
+            "--name=" + name,
+            "--port=" + httpPort(index),
+            "--store=s3://" + BUCKET,
+            "--endpoint=" + storeUrl(index % plan.storeProcesses()),
+            "--region=" + REGION,
+            "--memory=" + plan.nodeMemory());
+    Map<String, String> environment = new HashMap<>(plan.nodeEnvironment());
+    environment.put("AWS_ACCESS_KEY_ID", name);
+    environment.put("AWS_SECRET_ACCESS_KEY", secret);
+    List<String> flags = List.of("-XX:MaxRAM=" + plan.nodeMemory());
+    nodes.put(index, FirthProcess.start(arguments, flags, environment, logOf(name)));
+  }
+
+  private void awaitStore(int index) throws IOException, InterruptedException {
+    store(index).await(() -> Ports.isListening(firstPort + index));
+  }
+
+  private void awaitNode(int index) throws IOException, InterruptedException {
+    node(index).await(() -> isReady(nodeInfo(index)));
+  }
+
+  private static boolean isReady(ClusterInfo.Node node) {
+    try {
+      var probe =
+          (HttpURLConnection)
+              URI.create(node.http() + "/ready").toURL().openConnection(Proxy.NO_PROXY);
+      probe.setReadTimeout(PROBE_TIMEOUT_MS);
+      int status = probe.getResponseCode();
+      probe.disconnect();
+      return status == HttpURLConnection.HTTP_OK;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  /** Replaces the file in one step, since its appearance is what says that the cluster is ready. */
+  private synchronized void writeInfo() throws IOException {
+    Path draft = Files.createTempFile(plan.dir(), "cluster", ".tmp");
+    Json.MAPPER.writerWithDefaultPrettyPrinter().writeValue(draft.toFile(), info());
+    Files.move(draft, infoFile(), StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  private ClusterInfo.Node nodeInfo(int index) {
+    int port = httpPort(index);
+    return new ClusterInfo.Node(
+        nodeName(index),
+        "http://127.0.0.1:" + port,
+        "grpc://127.0.0.1:" + (port + 1),
+        node(index).pid());
+  }
+
+  private Path infoFile() {
+    return plan.dir().resolve("cluster.json");
+  }
+
+  private Path logOf(String process) {
+    return plan.dir().resolve("logs").resolve(process + ".log");
+  }
+
+  private String storeUrl(int index) {
+    return "http://127.0.0.1:" + (firstPort + index);
+  }
+
+  private int httpPort(int index) {
+    return firstPort + plan.storeProcesses() + 2 * index;
+  }
+
+  private static String nodeName(int index) {
+    return "node-" + index;
+  }
+
+  private static Stream<Integer> indexes(int count) {
+    return IntStream.range(0, count).boxed();
+  }
+}

@@ -1,0 +1,94 @@
+package dev.firth.server.auth;
+
+import dev.firth.runtime.api.Access;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import dev.firth.wire.TableName;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a verified token allows. Every check also looks at the clock, so a connection may keep its
+ * caller for as long as it lasts.
+ *
+ * @param scopes {@code ADMIN} includes the others
+ * @param tables patterns: {@code *}, {@code namespace.*} or {@code namespace.table}
+ * @param key if present, the only bucket key whose rows and write IDs the caller may use
+ * @param isNode whether this is another node, whose shares are already checked
+ */
+public record Caller(
+    Set<Scope> scopes, List<String> tables, @Nullable String key, boolean isNode, long expiresAtMs)
+    implements Access {
+  public static final String ALL_TABLES = "*";
+  public static final long NEVER = Long.MAX_VALUE;
+
+  /** A node; also everyone, where nodes run without tokens. */
+  public static final Caller UNRESTRICTED =
+      new Caller(EnumSet.of(Scope.ADMIN), List.of(ALL_TABLES), null, true, NEVER);
+
+  @Override
+  public boolean allows(Scope scope, @Nullable TableName table) {
+    return !isExpired()
+        && (scopes.contains(scope) || scopes.contains(Scope.ADMIN))
+        && covers(table);
+  }
+
+  @Override
+  public void require(Scope scope, @Nullable TableName table) {
+    requireUnexpired();
+    Access.super.require(scope, table);
+  }
+
+  /** Requires some scope on the table. That is enough to learn its schema and its owners. */
+  public void requireAny(TableName table) {
+    requireUnexpired();
+    if (scopes.isEmpty() || !covers(table)) {
+      throw new FirthException(ErrorCode.FORBIDDEN, "The token has no scope on " + table);
+    }
+  }
+
+  /** Requires the right to use a write ID in a table. The rows' keys are checked apart. */
+  public void requireWrite(TableName table, String id) {
+    require(Scope.WRITE, table);
+    if (key != null && !key.equals(keyNamedBy(id))) {
+      throw new FirthException(
+          ErrorCode.FORBIDDEN,
+          "The token is bound to the key '%1$s', so its write IDs must be '%1$s:N' or '%1$s/RUN:N'"
+              .formatted(key));
+    }
+  }
+
+  public void requireUnexpired() {
+    if (isExpired()) {
+      throw new FirthException(ErrorCode.UNAUTHENTICATED, "The token has expired");
+    }
+  }
+
+  public boolean isExpired() {
+    return expiresAtMs != NEVER && System.currentTimeMillis() >= expiresAtMs;
+  }
+
+  /** An ID names at most one key, so two keys never share an ID. */
+  private static @Nullable String keyNamedBy(String id) {
+    int end = id.lastIndexOf(':');
+    int slash = id.indexOf('/');
+    return end < 0 ? null : id.substring(0, slash >= 0 && slash < end ? slash : end);
+  }
+
+  private boolean covers(@Nullable TableName table) {
+    for (String pattern : tables) {
+      if (pattern.equals(ALL_TABLES) || (table != null && matches(pattern, table.toString()))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean matches(String pattern, String table) {
+    return pattern.endsWith(".*")
+        ? table.regionMatches(0, pattern, 0, pattern.length() - 1)
+        : table.equals(pattern);
+  }
+}
