@@ -37,6 +37,16 @@ public enum ErrorCode {
     this.retry = retry;
   }
 
+  /** The code with this {@link #text}. One from a later version counts as {@link #INTERNAL}. */
+  public static ErrorCode parse(String text) {
+    for (ErrorCode code : values()) {
+      if (code.text().equals(text)) {
+        return code;
+      }
+    }
+    return INTERNAL;
+  }
+
   public int httpStatus() {
     return httpStatus;
   }

@@ -1,0 +1,200 @@
+package dev.firth.wire;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.UUID;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The frames of the stream protocol, as docs/stream-protocol.md lays them out.
+ *
+ * <p>Every buffer here is big-endian, as the JDK's and Netty's are by default. A <i>frame</i> that
+ * is read starts at index 0 with its type, after the length. Malformed ones fail with {@link
+ * ErrorCode#INVALID}.
+ */
+public final class Frames {
+  public static final String PATH = "/api/stream";
+  public static final String PROTOCOL = "firth/1";
+
+  /** The protocol on which nodes pass shares that must not be forwarded again. */
+  public static final String PEER_PROTOCOL = "firth-peer/1";
+
+  public static final byte SHARE = 1;
+  public static final byte ACK = 2;
+  public static final byte REFUSAL = 3;
+
+  /** The tag of a refusal that ends the connection. No share has it. */
+  public static final int NO_TAG = 0;
+
+  public static final int LENGTH_BYTES = Integer.BYTES;
+
+  /** The type and the tag, which every frame has. */
+  public static final int MIN_BYTES = 1 + Integer.BYTES;
+
+  /** The most that precedes a share's rows, and the most that an answer takes, with the length. */
+  public static final int HEAD_BYTES = 8192;
+
+  public static final int MAX_BYTES = HEAD_BYTES + Limits.WRITE_BYTES;
+
+  private static final int NAME_BYTES = 4096;
+  private static final int MESSAGE_CHARS = 2000;
+
+  private Frames() {}
+
+  public static byte type(ByteBuffer frame) {
+    return frame.get(0);
+  }
+
+  public static int tag(ByteBuffer frame) {
+    return frame.getInt(1);
+  }
+
+  /** The tag that follows this one. */
+  public static int nextTag(int tag) {
+    return tag + 1 == NO_TAG ? tag + 2 : tag + 1;
+  }
+
+  /** Refuses text that cannot be a write ID. */
+  public static void checkId(String id) {
+    int bytes = RowWriter.utf8(id).length;
+    if (bytes == 0 || bytes > Limits.WRITE_ID_BYTES) {
+      throw invalid("A write ID takes 1 to " + Limits.WRITE_ID_BYTES + " bytes, not " + bytes);
+    }
+  }
+
+  /** Writes all of a share's frame but its rows, which the caller sends next. */
+  public static void putShareHead(ByteBuffer out, int tag, Share share) {
+    int start = begin(out, SHARE, tag);
+    out.putLong(share.table().uuid().getMostSignificantBits());
+    out.putLong(share.table().uuid().getLeastSignificantBits());
+    putText(out, share.table().name().toString());
+    Counts.put(out, share.bucket());
+    putText(out, share.id());
+    putText(out, share.after() == null ? "" : share.after());
+    Counts.put(out, share.schemaId());
+    Counts.put(out, share.rowCount());
+    end(out, start, share.rows().remaining());
+  }
+
+  /**
+   * Reads a share, whose rows are a view of the frame.
+   *
+   * @param known finds a table that the reader knows, which saves decoding its name
+   */
+  public static Share getShare(ByteBuffer frame, Function<UUID, @Nullable TableRef> known) {
+    if (frame.position(MIN_BYTES).remaining() < 2 * Long.BYTES) {
+      throw invalid("The frame is cut short");
+    }
+    UUID uuid = new UUID(frame.getLong(), frame.getLong());
+    TableRef table = known.apply(uuid);
+    if (table == null) {
+      table = new TableRef(uuid, TableName.parse(getText(frame, NAME_BYTES, "table name")));
+    } else {
+      int nameBytes = textBytes(frame, NAME_BYTES, "table name");
+      frame.position(frame.position() + nameBytes);
+    }
+    int bucket = Counts.getInt(frame);
+    String id = getText(frame, Limits.WRITE_ID_BYTES, "write ID");
+    String after = getText(frame, Limits.WRITE_ID_BYTES, "preceding write ID");
+    int schemaId = Counts.getInt(frame);
+    int rowCount = Counts.getInt(frame);
+    if (id.isEmpty() || rowCount == 0) {
+      throw invalid("A share needs a write ID and at least one row");
+    }
+    if (frame.remaining() > Limits.WRITE_BYTES) {
+      throw new FirthException(
+          ErrorCode.TOO_LARGE, "A write may hold at most " + Limits.WRITE_BYTES + " bytes");
+    }
+    return new Share(
+        table, bucket, id, after.isEmpty() ? null : after, schemaId, rowCount, frame.slice());
+  }
+
+  /**
+   * Writes an answer's frame.
+   *
+   * @param lastOwner the owner in this connection's previous ack, which need not be named again
+   */
+  public static void putAnswer(ByteBuffer out, int tag, Answer answer, String lastOwner) {
+    int start = begin(out, answer instanceof Answer.Ack ? ACK : REFUSAL, tag);
+    if (answer instanceof Answer.Ack ack) {
+      Counts.put(out, ack.bucket());
+      Counts.put(out, ack.epoch());
+      Counts.put(out, ack.offset() + 1);
+      Counts.put(out, ack.rows());
+      Counts.put(out, ack.duplicate() ? 1 : 0);
+      putText(out, ack.owner().equals(lastOwner) ? "" : ack.owner());
+    } else if (answer instanceof Answer.Refusal refusal) {
+      String message = refusal.message();
+      putText(out, refusal.code().text());
+      putText(out, message.substring(0, Math.min(message.length(), MESSAGE_CHARS)));
+    }
+    end(out, start, 0);
+  }
+
+  /** Reads an answer. {@code lastOwner} is as for {@link #putAnswer}. */
+  public static Answer getAnswer(ByteBuffer frame, String lastOwner) {
+    frame.position(MIN_BYTES);
+    if (type(frame) == REFUSAL) {
+      ErrorCode code = ErrorCode.parse(getText(frame, HEAD_BYTES, "error code"));
+      return new Answer.Refusal(code, getText(frame, HEAD_BYTES, "message"));
+    } else if (type(frame) != ACK) {
+      throw invalid("A frame of type " + type(frame) + " is not an answer");
+    }
+    int bucket = Counts.getInt(frame);
+    long epoch = Counts.getLong(frame);
+    long offset = Counts.getLong(frame) - 1;
+    int rows = Counts.getInt(frame);
+    boolean duplicate = Counts.getInt(frame) != 0;
+    String owner = getText(frame, NAME_BYTES, "owner");
+    return new Answer.Ack(
+        bucket, epoch, offset, rows, duplicate, owner.isEmpty() ? lastOwner : owner);
+  }
+
+  private static int begin(ByteBuffer out, byte type, int tag) {
+    int start = out.position();
+    out.putInt(0).put(type).putInt(tag);
+    return start;
+  }
+
+  private static void end(ByteBuffer out, int start, int bytesToFollow) {
+    out.putInt(start, out.position() - start - LENGTH_BYTES + bytesToFollow);
+  }
+
+  private static void putText(ByteBuffer out, String text) {
+    byte[] bytes = text.getBytes(UTF_8);
+    Counts.put(out, bytes.length);
+    out.put(bytes);
+  }
+
+  private static int textBytes(ByteBuffer in, int maxBytes, String what) {
+    int length = Counts.getInt(in);
+    if (length > maxBytes) {
+      throw invalid("The " + what + " takes " + length + " bytes, and the limit is " + maxBytes);
+    } else if (length > in.remaining()) {
+      throw invalid("The frame is cut short in its " + what);
+    }
+    return length;
+  }
+
+  private static String getText(ByteBuffer in, int maxBytes, String what) {
+    int length = textBytes(in, maxBytes, what);
+    if (length == 0) {
+      return "";
+    }
+    byte[] bytes = new byte[length];
+    in.get(bytes);
+    String text = new String(bytes, UTF_8);
+    // Decoding is lenient, and would make one write ID of two different malformed ones.
+    if (text.indexOf(0xfffd) >= 0 && !Arrays.equals(text.getBytes(UTF_8), bytes)) {
+      throw invalid("The " + what + " is not valid UTF-8");
+    }
+    return text;
+  }
+
+  private static FirthException invalid(String message) {
+    return new FirthException(ErrorCode.INVALID, message);
+  }
+}
