@@ -1,0 +1,45 @@
+package dev.firth.tables;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.firth.wire.TableRef;
+import java.util.Map;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.SortOrder;
+
+/**
+ * The part of a table's metadata that commits of data leave alone. Immutable, and safe for any
+ * thread.
+ */
+public record Definition(
+    TableRef ref,
+    Map<Integer, Schema> schemas,
+    int schemaId,
+    Map<Integer, PartitionSpec> specs,
+    int specId,
+    SortOrder order,
+    Map<String, String> properties) {
+
+  public Schema schema() {
+    return requireNonNull(schemas.get(schemaId));
+  }
+
+  public PartitionSpec spec() {
+    return spec(specId);
+  }
+
+  public PartitionSpec spec(int id) {
+    return requireNonNull(specs.get(id));
+  }
+
+  /** The key prefix of the table's files. Only files under it are ever collected. */
+  public String prefix() {
+    return "tables/" + ref.uuid() + "/";
+  }
+
+  /** The key prefix of the files that nodes flush and compact. */
+  public String dataPrefix() {
+    return prefix() + "rows/";
+  }
+}

@@ -1,0 +1,80 @@
+package dev.firth.tables;
+
+import dev.firth.tables.manifest.Manifest;
+import dev.firth.wire.TableName;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What imports need of tables. Used on the loop.
+ *
+ * <p>Each change takes its turn at the table's committer, can be repeated, and answers with a head
+ * that was on the store during the call. The caller judges by that head's marks.
+ */
+public interface ImportTables {
+  /** Reads the head of a name from the store, after this call. */
+  CompletableFuture<Target> read(TableName name);
+
+  /**
+   * Marks an import open, unless it has a mark already or any mark has been cleared since {@code
+   * seen} was read. In the last case the answer has no mark for it: read the plan, and call again.
+   *
+   * @param create reserves the name for a table that readers see once the import commits. Fails
+   *     with CONFLICT if the name is taken or reserved, and NOT_FOUND if its namespace is missing.
+   *     When null, fails with NOT_FOUND unless the table exists.
+   */
+  CompletableFuture<Target> open(Target seen, String id, @Nullable NewTable create);
+
+  /** If the import is open, adds the manifests in one version and marks it committed. */
+  CompletableFuture<Target> commit(TableName name, String id, List<Part> parts);
+
+  /** If the import is open, marks it aborted and frees a name that it reserved. */
+  CompletableFuture<Target> abort(TableName name, String id);
+
+  /** Removes the mark of a closed import, once its outcome is stored elsewhere. */
+  CompletableFuture<Target> clear(TableName name, String id);
+
+  /** Writes a manifest of new files, all of one partition spec, under a key never used before. */
+  CompletableFuture<Part> writeManifest(Definition table, String key, List<DataFile> files);
+
+  /** A manifest that waits for its commit, and the size of its files. It can be stored as JSON. */
+  record Part(Manifest manifest, long bytes) {}
+
+  /** What a new table is made from. Its field IDs are assigned afresh. */
+  record NewTable(Schema schema, PartitionSpec spec, Map<String, String> properties) {}
+
+  /**
+   * A head, as imports see it. Marks outlive a drop, which aborts the open ones.
+   *
+   * @param table null while the name is free
+   * @param reserved whether readers do not see the table yet
+   * @param cleared how many marks have ever been cleared under this name
+   */
+  record Target(
+      TableName name,
+      @Nullable Definition table,
+      boolean reserved,
+      Map<String, Mark> marks,
+      long cleared) {}
+
+  /**
+   * Where an import stands.
+   *
+   * @param table the table that it was opened on
+   * @param version the sequence number of its version, once it has committed
+   */
+  record Mark(State state, UUID table, long version) {}
+
+  /** The states of a mark. Only an open one changes. */
+  enum State {
+    OPEN,
+    COMMITTED,
+    ABORTED
+  }
+}

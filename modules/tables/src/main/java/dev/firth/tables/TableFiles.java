@@ -1,0 +1,56 @@
+package dev.firth.tables;
+
+import dev.firth.tables.manifest.Manifest;
+import dev.firth.wire.TableName;
+import dev.firth.wire.TableRef;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.apache.iceberg.DataFile;
+
+/** What compaction, retention and the search for orphans need of tables. Used on the loop. */
+public interface TableFiles {
+  /** Reads the table's current version from the store, after this call. */
+  CompletableFuture<Optional<Version>> current(TableName name);
+
+  /** The live data files of one of a version's manifests. Manifests never change. */
+  CompletableFuture<List<LiveFile>> read(Version version, Manifest manifest);
+
+  /**
+   * Replaces files by others that hold the same rows or, when {@code added} is empty, drops them.
+   * Answers false if a removed file has left the table or may have had rows deleted, or if the
+   * writer is frozen. The added files are then discarded. After a failure they may be in the table.
+   *
+   * @param writer the incarnation that wrote the added files
+   */
+  CompletableFuture<Boolean> rewrite(
+      TableRef table, List<LiveFile> removed, List<DataFile> added, String writer);
+
+  /**
+   * Stops every rewrite that is under way, and then deletes, after the grace period, those of the
+   * keys that no retained version reaches. Nobody may still be able to commit them in any other
+   * way: their writer is frozen, and the head has passed all that it flushed.
+   */
+  CompletableFuture<Void> discard(TableRef table, List<String> keys);
+
+  /**
+   * One version of a table.
+   *
+   * @param committed each bucket's committed offset; empty if the table takes no streams
+   * @param manifests those that list data files
+   */
+  record Version(
+      Definition table,
+      long sequence,
+      List<Long> committed,
+      List<Manifest> manifests,
+      long lastDeleteSequence) {}
+
+  /**
+   * A data file in a version.
+   *
+   * @param hasDeletes whether a delete file may apply to it, so that it can be dropped but not
+   *     copied
+   */
+  record LiveFile(DataFile file, long sequence, boolean hasDeletes) {}
+}

@@ -1,0 +1,51 @@
+package dev.firth.tables.manifest;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A manifest as a manifest list describes it. It can be stored as JSON.
+ *
+ * @param deletes whether it lists delete files rather than data files
+ * @param sequence that of the version which added it, or {@link #UNASSIGNED} before that
+ * @param minSequence the lowest among its live files, or {@link #UNASSIGNED} if all are new
+ */
+public record Manifest(
+    String uri,
+    long length,
+    int specId,
+    boolean deletes,
+    long sequence,
+    long minSequence,
+    long snapshotId,
+    Count added,
+    Count existing,
+    Count deleted,
+    List<Bounds> partitions) {
+  public static final long UNASSIGNED = -1;
+
+  /** How many files have one status, and their rows. */
+  public record Count(int files, long rows) {}
+
+  /** The values of one partition field, in Iceberg's single-value encoding. */
+  public record Bounds(
+      boolean hasNull,
+      @Nullable Boolean hasNan,
+      byte @Nullable [] lower,
+      byte @Nullable [] upper) {}
+
+  public int liveFiles() {
+    return added.files() + existing.files();
+  }
+
+  public long liveRows() {
+    return added.rows() + existing.rows();
+  }
+
+  /** This manifest as part of the version that adds it. */
+  public Manifest addedBy(long snapshot, long version) {
+    long min = minSequence == UNASSIGNED ? version : minSequence;
+    return new Manifest(
+        uri, length, specId, deletes, version, min, snapshot, added, existing, deleted, partitions);
+  }
+}
