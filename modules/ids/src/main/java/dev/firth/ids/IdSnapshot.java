@@ -1,5 +1,6 @@
 package dev.firth.ids;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
 import java.util.List;
 
 /**
@@ -11,6 +12,7 @@ import java.util.List;
 public record IdSnapshot(long through, List<Run> runs) {
   public static final IdSnapshot EMPTY = new IdSnapshot(0, List.of());
 
-  /** An immutable range of an object. */
+  /** The range of an object that holds the directory of one immutable set of IDs. */
+  @JsonFormat(shape = JsonFormat.Shape.ARRAY)
   public record Run(String key, long position, long length) {}
 }

@@ -1,0 +1,240 @@
+package dev.firth.ids;
+
+import dev.firth.runtime.Futures;
+import dev.firth.runtime.Loop;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One open bucket: batches that are not yet stored, runs that are, and recent batches' details. */
+final class HeldIds implements BucketIds {
+  private static final long VERDICT_LIFE_MS = 5_000;
+
+  /** All of the bucket's IDs below an offset, and no others. */
+  record Cut(long through, List<IdSnapshot.Run> stored, List<Batch> batches) {}
+
+  private final Loop loop;
+  private final PackReader reader;
+  private final Memory memory;
+  private final Ceilings ceilings;
+  private final long salt;
+  private final List<SortedRun> runs = new ArrayList<>();
+  private final List<Batch> unstored = new ArrayList<>();
+  private final List<Batch> recent = new ArrayList<>();
+
+  /** What the store is being asked, or has just said. Eviction cannot take these answers back. */
+  private final Map<IdKey, Sighting> verdicts = new HashMap<>();
+
+  private @Nullable Batch filling;
+  private int lastBatchSize;
+  private long through;
+  private List<IdSnapshot.Run> runNames = List.of();
+  private boolean closed;
+
+  /** The ID that was last found to be new, which is nearly always the next to be added. */
+  private String newId = "";
+
+  private IdKey newKey = IdKey.of("");
+
+  HeldIds(Loop loop, PackReader reader, Memory memory, long through, List<SortedRun> stored) {
+    this.loop = loop;
+    this.reader = reader;
+    this.memory = memory;
+    this.ceilings = memory.ceilings();
+    this.salt = loop.random().nextLong();
+    this.through = through;
+    stored.forEach(this::addRun);
+  }
+
+  @Override
+  public Sighting find(String id) {
+    requireOpen();
+    IdKey key = IdKey.of(id);
+    Sighting sighting = filling == null ? null : filling.find(key);
+    if (sighting == null) {
+      sighting = findIn(unstored, key);
+    }
+    if (sighting == null && !verdicts.isEmpty()) {
+      sighting = verdicts.get(key);
+    }
+    if (sighting == null) {
+      sighting = key.number() > ceiling(key) ? Sighting.NEVER : findStored(key);
+    }
+    if (sighting instanceof Sighting.Never) {
+      newId = id;
+      newKey = key;
+    }
+    return sighting;
+  }
+
+  @Override
+  public void add(String id, Sighting.Recent write) {
+    requireOpen();
+    if (write.offset() != through) {
+      throw new IllegalStateException(
+          "Write " + id + " is at offset " + write.offset() + ", not " + through);
+    }
+    IdKey key = id.equals(newId) ? newKey : IdKey.of(id);
+    if (filling == null) {
+      filling = new Batch(lastBatchSize);
+    }
+    filling.add(key, write);
+    through += write.rowCount();
+    if (!verdicts.isEmpty()) {
+      verdicts.remove(key);
+    }
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    List.copyOf(runs).forEach(this::removeRun);
+    unstored.forEach(batch -> memory.pin(-batch.bytes()));
+    unstored.clear();
+    recent.clear();
+    filling = null;
+  }
+
+  boolean closed() {
+    return closed;
+  }
+
+  List<SortedRun> runs() {
+    return runs;
+  }
+
+  /** Includes the batches of checkpoints in flight, so that none depends on another's success. */
+  Cut cut() {
+    requireOpen();
+    if (filling != null) {
+      unstored.add(filling);
+      memory.pin(filling.bytes());
+      lastBatchSize = filling.size();
+      filling = null;
+    }
+    return new Cut(through, runNames, List.copyOf(unstored));
+  }
+
+  /** Takes the run that holds a cut's batches, unless another checkpoint stored them first. */
+  void stored(Cut cut, SortedRun run) {
+    if (!unstored.contains(cut.batches().getLast())) {
+      return;
+    }
+    for (Batch batch : cut.batches()) {
+      if (unstored.remove(batch)) {
+        batch.raise(ceilings, salt);
+        memory.pin(-batch.bytes());
+        memory.remember(recent, batch, loop.nowMs());
+      }
+    }
+    memory.adopt(run.blocks());
+    addRun(run);
+  }
+
+  void merged(List<SortedRun> inputs, SortedRun output) {
+    inputs.forEach(this::removeRun);
+    addRun(output);
+  }
+
+  private void addRun(SortedRun run) {
+    runs.add(run);
+    memory.pin(run.heapBytes());
+    runNames = runs.stream().map(SortedRun::name).toList();
+  }
+
+  private void removeRun(SortedRun run) {
+    runs.remove(run);
+    memory.pin(-run.heapBytes());
+    memory.discard(run.blocks());
+  }
+
+  private long ceiling(IdKey key) {
+    boolean numbered = IdKey.numbered(key.high());
+    long ceiling = numbered ? ceilings.get(salt, key) : Ceilings.MISSING;
+    if (ceiling == Ceilings.MISSING) {
+      ceiling = Filter.NO_WRITER;
+      for (int i = 0; i < runs.size(); i++) {
+        ceiling = Math.max(ceiling, runs.get(i).ceiling(key));
+      }
+      if (numbered && ceiling != Long.MAX_VALUE) {
+        ceilings.put(salt, key, ceiling);
+      }
+    }
+    return ceiling;
+  }
+
+  private Sighting findStored(IdKey key) {
+    Sighting lately = findIn(recent, key);
+    if (lately != null) {
+      return lately;
+    }
+    List<SortedRun> unread = new ArrayList<>();
+    for (SortedRun run : runs) {
+      int index = run.floor(key);
+      Block block = index < 0 ? null : run.block(index);
+      if (block == null
+          || (block.filter != null && key.number() > Filter.ceiling(block.filter, key.high()))) {
+        continue;
+      }
+      if (block.data == null) {
+        unread.add(run);
+      } else if (BlockCursor.contains(block.data, key)) {
+        return Sighting.LONG_AGO;
+      }
+    }
+    return unread.isEmpty() ? Sighting.NEVER : askStore(key, unread);
+  }
+
+  private Sighting askStore(IdKey key, List<SortedRun> unread) {
+    CompletableFuture<Void> ready = new CompletableFuture<>();
+    Sighting pending = new Sighting.Pending(ready);
+    verdicts.put(key, pending);
+    Futures.on(
+        Futures.map(unread, run -> readAndFind(run, key)),
+        found -> {
+          Sighting verdict = found.contains(true) ? Sighting.LONG_AGO : Sighting.NEVER;
+          verdicts.put(key, verdict);
+          loop.schedule(VERDICT_LIFE_MS, () -> verdicts.remove(key, verdict));
+          ready.complete(null);
+        },
+        error -> {
+          verdicts.remove(key);
+          ready.completeExceptionally(error);
+        });
+    return pending;
+  }
+
+  private CompletableFuture<Boolean> readAndFind(SortedRun run, IdKey key) {
+    Block block = run.block(run.floor(key));
+    return reader
+        .block(run, block)
+        .thenApply(
+            data -> {
+              if (block.filter == null) {
+                memory.cacheFilter(block, Filter.of(data));
+              }
+              memory.cacheData(block, data);
+              memory.trim(loop.nowMs());
+              return BlockCursor.contains(data, key);
+            });
+  }
+
+  private static @Nullable Sighting findIn(List<Batch> batches, IdKey key) {
+    for (int i = batches.size() - 1; i >= 0; i--) {
+      Sighting found = batches.get(i).find(key);
+      if (found != null) {
+        return found;
+      }
+    }
+    return null;
+  }
+
+  private void requireOpen() {
+    if (closed) {
+      throw new IllegalStateException("The bucket's write IDs are closed");
+    }
+  }
+}

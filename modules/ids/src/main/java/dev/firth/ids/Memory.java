@@ -1,0 +1,139 @@
+package dev.firth.ids;
+
+import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.SequencedSet;
+
+/**
+ * Keeps a node's IDs within their budget. Cached blocks go first, then the details of recent
+ * writes, and last the filters, because a new ID without its filter costs a trip to the store.
+ * Directories, and IDs that are not yet stored, count but cannot go.
+ */
+final class Memory {
+  private static final long RECENT_MS = 60_000;
+
+  private record Remembered(List<Batch> home, Batch batch, long sinceMs) {}
+
+  private final long budget;
+  private final Ceilings ceilings;
+  private final SequencedSet<Block> withData = new LinkedHashSet<>();
+  private final SequencedSet<Block> withFilter = new LinkedHashSet<>();
+  private final Queue<Remembered> recent = new ArrayDeque<>();
+  private long dataBytes;
+  private long filterBytes;
+  private long recentBytes;
+  private long pinnedBytes;
+
+  Memory(long budget) {
+    this.budget = budget;
+    this.ceilings = new Ceilings(budget / 8);
+  }
+
+  Ceilings ceilings() {
+    return ceilings;
+  }
+
+  long used() {
+    return dataBytes + filterBytes + recentBytes + pinnedBytes + ceilings.bytes();
+  }
+
+  /** The input that a merge holds at once. */
+  int roundBytes() {
+    return Math.clamp(budget / 16, 1 << 10, 8 << 20);
+  }
+
+  /** Blocks grow with their run, so that its directory stays small. */
+  int blockBytes(long runBytes) {
+    return Math.clamp(runBytes / 256, Math.max(128, roundBytes() / 256), roundBytes() / 8);
+  }
+
+  /** Counts, or with a negative number stops counting, bytes that cannot be evicted. */
+  void pin(long bytes) {
+    pinnedBytes += bytes;
+  }
+
+  /** Pins room for a filter that is about to be read, unless it would push out other filters. */
+  boolean reserve(int bytes) {
+    boolean fits = used() - dataBytes - recentBytes + bytes <= budget;
+    if (fits) {
+      pin(bytes);
+    }
+    return fits;
+  }
+
+  void cacheFilter(Block block, byte[] filter) {
+    if (!block.discarded && withFilter.add(block)) {
+      block.filter = filter;
+      filterBytes += filter.length;
+    }
+  }
+
+  void cacheData(Block block, byte[] data) {
+    if (!block.discarded && withData.add(block)) {
+      block.data = data;
+      dataBytes += data.length;
+    }
+  }
+
+  /** Takes charge of the bytes that new blocks were built with. */
+  void adopt(List<Block> blocks) {
+    for (Block block : blocks) {
+      if (block.filter != null && block.data != null) {
+        cacheFilter(block, block.filter);
+        cacheData(block, block.data);
+      }
+    }
+  }
+
+  void discard(List<Block> blocks) {
+    for (Block block : blocks) {
+      block.discarded = true;
+      evictData(block);
+      evictFilter(block);
+    }
+  }
+
+  /** Keeps a stored batch in a bucket's list for a while. */
+  void remember(List<Batch> home, Batch batch, long nowMs) {
+    home.add(batch);
+    recent.add(new Remembered(home, batch, nowMs));
+    recentBytes += batch.bytes();
+  }
+
+  void trim(long nowMs) {
+    while (!recent.isEmpty() && nowMs - recent.element().sinceMs() > RECENT_MS) {
+      forget();
+    }
+    while (dataBytes > budget / 4 || (used() > budget && dataBytes > budget / 16)) {
+      evictData(withData.getFirst());
+    }
+    while (used() > budget && recentBytes > budget / 8) {
+      forget();
+    }
+    while (used() > budget && filterBytes > 0) {
+      evictFilter(withFilter.getFirst());
+    }
+  }
+
+  private void forget() {
+    Remembered oldest = recent.remove();
+    oldest.home().remove(oldest.batch());
+    recentBytes -= oldest.batch().bytes();
+  }
+
+  private void evictData(Block block) {
+    block.data = null;
+    if (withData.remove(block)) {
+      dataBytes -= block.dataAt.length();
+    }
+  }
+
+  private void evictFilter(Block block) {
+    block.filter = null;
+    if (withFilter.remove(block)) {
+      filterBytes -= block.filterAt.length();
+    }
+  }
+}

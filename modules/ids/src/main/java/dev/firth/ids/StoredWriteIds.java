@@ -1,0 +1,181 @@
+package dev.firth.ids;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.firth.runtime.Futures;
+import dev.firth.runtime.Loop;
+import dev.firth.store.Storage;
+import dev.firth.wire.TableRef;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/** Write IDs as sorted runs on the store, with their filters in memory. One for an incarnation. */
+public final class StoredWriteIds implements WriteIds, AutoCloseable {
+  private record Built(String key, byte[] bytes, List<SortedRun> runs) {}
+
+  private final Loop loop;
+  private final Storage storage;
+  private final String incarnation;
+  private final Memory memory;
+  private final PackReader reader;
+  private final MergePolicy policy;
+  private final List<HeldIds> held = new ArrayList<>();
+  private long packs;
+  private boolean closed;
+
+  public StoredWriteIds(Loop loop, Storage storage, String incarnation, long budgetBytes) {
+    this.loop = loop;
+    this.storage = storage;
+    this.incarnation = incarnation;
+    this.memory = new Memory(budgetBytes);
+    this.reader = new PackReader(loop, storage, budgetBytes / 4);
+    this.policy = new MergePolicy(memory.roundBytes() / 32);
+  }
+
+  @Override
+  public CompletableFuture<BucketIds> open(TableRef table, int bucket, IdSnapshot snapshot) {
+    return Futures.map(snapshot.runs(), this::readDirectory)
+        .thenCompose(
+            runs -> {
+              HeldIds ids = new HeldIds(loop, reader, memory, snapshot.through(), runs);
+              return Futures.each(runs, run -> Futures.each(run.blocks(), b -> readFilter(run, b)))
+                  .whenComplete(
+                      (_, error) -> {
+                        if (error == null) {
+                          held.add(ids);
+                        } else {
+                          ids.close();
+                        }
+                      })
+                  .thenApply(_ -> ids);
+            });
+  }
+
+  @Override
+  public CompletableFuture<List<IdSnapshot>> checkpoint(List<BucketIds> buckets) {
+    List<HeldIds> open = buckets.stream().map(HeldIds.class::cast).toList();
+    List<HeldIds.Cut> cuts = open.stream().map(HeldIds::cut).toList();
+    return store(cuts)
+        .thenApply(
+            runs -> {
+              Iterator<SortedRun> next = runs.iterator();
+              for (int i = 0; i < cuts.size(); i++) {
+                if (!cuts.get(i).batches().isEmpty()) {
+                  open.get(i).stored(cuts.get(i), next.next());
+                }
+              }
+              memory.trim(loop.nowMs());
+              maybeMerge();
+              return snapshots(cuts, runs);
+            });
+  }
+
+  @Override
+  public CompletableFuture<List<IdSnapshot>> extend(List<Tail> tails) {
+    return loop.compute(() -> tails.stream().map(StoredWriteIds::cut).toList())
+        .thenCompose(cuts -> store(cuts).thenApply(runs -> snapshots(cuts, runs)));
+  }
+
+  /** The memory that counts against the budget. */
+  public long usedBytes() {
+    return memory.used();
+  }
+
+  /** Closes every bucket, and starts no more merges. */
+  @Override
+  public void close() {
+    closed = true;
+    held.forEach(HeldIds::close);
+    held.clear();
+  }
+
+  private CompletableFuture<SortedRun> readDirectory(IdSnapshot.Run name) {
+    return reader
+        .paged(name.key(), name.position(), Math.toIntExact(name.length()))
+        .thenApply(directory -> SortedRun.parse(name, directory));
+  }
+
+  private CompletableFuture<Void> readFilter(SortedRun run, Block block) {
+    int bytes = block.filterAt.length();
+    if (!memory.reserve(bytes)) {
+      return Futures.done();
+    }
+    return reader
+        .paged(run.keyOf(block), block.filterAt)
+        .whenComplete((_, _) -> memory.pin(-bytes))
+        .thenAccept(
+            filter -> {
+              memory.cacheFilter(block, filter);
+              memory.trim(loop.nowMs());
+            });
+  }
+
+  /** Writes one pack, with a run for each cut that has batches. */
+  private CompletableFuture<List<SortedRun>> store(List<HeldIds.Cut> cuts) {
+    List<HeldIds.Cut> changed = cuts.stream().filter(cut -> !cut.batches().isEmpty()).toList();
+    if (changed.isEmpty()) {
+      return completedFuture(List.of());
+    }
+    String pack = Packs.name(incarnation, packs++);
+    int blockBytes = memory.blockBytes(0);
+    return loop.compute(() -> build(pack, changed, blockBytes))
+        .thenCompose(built -> storage.put(built.key(), built.bytes()).thenApply(_ -> built.runs()));
+  }
+
+  private static Built build(String pack, List<HeldIds.Cut> cuts, int blockBytes) {
+    List<List<byte[]>> encoded = new ArrayList<>();
+    for (HeldIds.Cut cut : cuts) {
+      List<Cursor> sorted = cut.batches().stream().map(Batch::sorted).toList();
+      encoded.add(BlockEncoder.unite(sorted, IdKey.FIRST, null, blockBytes));
+    }
+    PackPart part = new PackPart(pack, 0, encoded);
+    List<SortedRun> runs = part.blocks().stream().map(part::addDirectory).toList();
+    return new Built(part.key(), part.bytes(), runs);
+  }
+
+  private static List<IdSnapshot> snapshots(List<HeldIds.Cut> cuts, List<SortedRun> added) {
+    Iterator<SortedRun> next = added.iterator();
+    List<IdSnapshot> snapshots = new ArrayList<>(cuts.size());
+    for (HeldIds.Cut cut : cuts) {
+      List<IdSnapshot.Run> runs =
+          cut.batches().isEmpty()
+              ? cut.stored()
+              : Stream.concat(cut.stored().stream(), Stream.of(next.next().name())).toList();
+      snapshots.add(new IdSnapshot(cut.through(), runs));
+    }
+    return snapshots;
+  }
+
+  private static HeldIds.Cut cut(Tail tail) {
+    Batch batch = new Batch(tail.writes().size());
+    long through = tail.snapshot().through();
+    for (Logged logged : tail.writes()) {
+      if (logged.write().offset() != through) {
+        throw new IllegalStateException(
+            "The write IDs of %s bucket %d end at offset %d, but its log goes on at %d"
+                .formatted(tail.table(), tail.bucket(), through, logged.write().offset()));
+      }
+      batch.add(IdKey.of(logged.id()), logged.write());
+      through += logged.write().rowCount();
+    }
+    return new HeldIds.Cut(
+        through, tail.snapshot().runs(), batch.size() == 0 ? List.of() : List.of(batch));
+  }
+
+  private void maybeMerge() {
+    if (closed) {
+      return;
+    }
+    held.removeIf(HeldIds::closed);
+    for (MergePolicy.Choice choice : policy.choose(held)) {
+      String pack = Packs.name(incarnation, packs++);
+      Merge merge = new Merge(loop, storage, reader, memory, pack, choice.jobs());
+      Futures.logFailure(
+          merge.run().whenComplete((_, _) -> policy.ended(choice)).thenRun(this::maybeMerge),
+          "Merging write IDs");
+    }
+  }
+}
