@@ -132,6 +132,7 @@ final class Merge {
                   open.get(i).bucket().merged(open.get(i).inputs(), runs.get(i));
                 }
               }
+              memory.trim(loop.nowMs());
             });
   }
 }

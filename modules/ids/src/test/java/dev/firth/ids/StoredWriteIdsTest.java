@@ -1,0 +1,115 @@
+package dev.firth.ids;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.firth.runtime.Json;
+import dev.firth.wire.FirthException;
+import io.netty.buffer.Unpooled;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class StoredWriteIdsTest {
+  private static final long ROOMY = 256 << 20;
+
+  @Test
+  void aRefusedNumberIsStillNewAfterALaterOneWasAccepted() {
+    Rig rig = new Rig(1, 1, ROOMY);
+    rig.write(0, "robot:4");
+    rig.write(0, "robot:6");
+    rig.takeOver(rig.checkpoint());
+    assertThat(List.of("robot:4", "robot:5", "robot:6", "robot:06", "robot", "robot:"))
+        .filteredOn(id -> rig.write(0, id))
+        .containsExactly("robot:5", "robot:06", "robot", "robot:");
+  }
+
+  @Test
+  void detailsLastAMinute() {
+    Rig rig = new Rig(1, 1, ROOMY);
+    Sighting.Recent write = new Sighting.Recent(0, 7, 2, -5);
+    rig.buckets.getFirst().add("a", write);
+    for (int i = 0; i < 11; i++) {
+      rig.checkpoint();
+    }
+    assertThat(rig.find(0, "a")).isEqualTo(write);
+    for (int i = 0; i < 3; i++) {
+      rig.checkpoint();
+    }
+    assertThat(rig.find(0, "a")).isEqualTo(Sighting.LONG_AGO);
+  }
+
+  @Test
+  void manyBucketsShareRequestsAndNewIdsNeedNone() {
+    Rig rig = new Rig(1, 300, ROOMY);
+    long number = 0;
+    for (int round = 0; round < 100; round++) {
+      for (int i = 0; i < 5_000; i++) {
+        rig.write(i % 300, "robot-" + rig.loop.random().nextInt(500) + ":" + number++);
+      }
+      rig.checkpoint();
+    }
+    assertThat(rig.store.puts).isLessThan(170);
+    List<IdSnapshot> snapshots = rig.checkpoint();
+    assertThat(snapshots).allSatisfy(s -> assertThat(s.runs()).hasSizeLessThan(10));
+    assertThat(Json.read(Json.write(snapshots.getFirst()), IdSnapshot.class))
+        .isEqualTo(snapshots.getFirst());
+
+    rig.store.reads = 0;
+    long startMs = rig.loop.nowMs();
+    rig.takeOver(snapshots);
+    assertThat(rig.loop.nowMs() - startMs).as("two trips").isLessThanOrEqualTo(400);
+    assertThat(rig.store.reads).isLessThan(25);
+
+    rig.store.reads = 0;
+    for (int i = 0; i < 5_000; i++) {
+      assertThat(rig.write(i % 300, "robot-" + i % 700 + ":" + number++)).isTrue();
+    }
+    assertThat(rig.store.reads).isZero();
+  }
+
+  @Test
+  void anUnchangedBucketCostsNoRequest() {
+    Rig rig = new Rig(1, 2, ROOMY);
+    rig.write(0, "a");
+    List<IdSnapshot> first = rig.checkpoint();
+    assertThat(rig.checkpoint()).isEqualTo(first);
+    assertThat(rig.store.puts).isOne();
+  }
+
+  @Test
+  void memoryStaysInItsBudget() {
+    long budget = 400_000;
+    Rig rig = new Rig(1, 1, budget);
+    for (int i = 0; i < 150_000; i++) {
+      assertThat(rig.write(0, "id-" + i)).isTrue();
+      if (i % 500 == 0) {
+        rig.checkpoint();
+        assertThat(rig.ids.usedBytes()).isLessThanOrEqualTo(budget);
+      }
+    }
+    assertThat(rig.write(0, "id-0")).isFalse();
+  }
+
+  @Test
+  void everyCorruptByteIsAnErrorAndNeverAnAnswer() {
+    Rig rig = new Rig(1, 1, ROOMY);
+    rig.write(0, "robot:1");
+    rig.write(0, "free");
+    List<IdSnapshot> snapshots = rig.checkpoint();
+    String key = snapshots.getFirst().runs().getFirst().key();
+    byte[] good = rig.store.memory.get(key).join().orElseThrow().bytes();
+    for (int at = 0; at < good.length; at++) {
+      byte[] bad = good.clone();
+      bad[at] ^= 4;
+      rig.store.memory.put(key, Unpooled.wrappedBuffer(bad)).join();
+      assertThatThrownBy(
+              () -> {
+                rig.takeOver(snapshots);
+                rig.find(0, "robot:1");
+                rig.find(0, "free");
+              })
+          .isInstanceOf(FirthException.class)
+          .hasMessageContaining(key);
+    }
+  }
+}
