@@ -1,0 +1,170 @@
+package dev.firth.imports;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.firth.imports.Records.Pending;
+import dev.firth.runtime.Futures;
+import dev.firth.runtime.Loop;
+import dev.firth.store.Listed;
+import dev.firth.store.Storage;
+import dev.firth.store.Store;
+import dev.firth.tables.ImportTables.State;
+import dev.firth.tables.Owners;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/**
+ * Deletes what a closed import does not need: everything after an abort, and after a commit
+ * whatever its part records do not name. Nothing of an open import is touched, however old it is.
+ *
+ * <p>Outcomes and part records never change, so two collectors, or a very slow one, do no harm. An
+ * import is looked at once the grace period has passed, and again a day later for the files of
+ * workers that were still running.
+ */
+final class Collector {
+  private static final long LAST_LOOK_MS = 24 * 3_600_000;
+  private static final long MIN_PERIOD_MS = 2_000;
+  private static final long MAX_PERIOD_MS = 300_000;
+  private static final int PARTS_AT_ONCE = 16;
+
+  private final Loop loop;
+  private final Storage storage;
+  private final Records records;
+  private final Lifecycle lifecycle;
+  private final Owners owners;
+  private final long graceMs;
+  private final Lanes imports = new Lanes(1);
+  private final Lanes parts = new Lanes(PARTS_AT_ONCE);
+
+  /** The imports that have had their first look, and when their last one is due. */
+  private final Map<Pending, Long> lastLookMs = new HashMap<>();
+
+  private Loop.Timer timer = () -> {};
+  private boolean running;
+
+  Collector(
+      Loop loop,
+      Storage storage,
+      Records records,
+      Lifecycle lifecycle,
+      Owners owners,
+      long graceMs) {
+    this.loop = loop;
+    this.storage = storage;
+    this.records = records;
+    this.lifecycle = lifecycle;
+    this.owners = owners;
+    this.graceMs = graceMs;
+  }
+
+  void start() {
+    running = true;
+    scheduleSweep();
+  }
+
+  void stop() {
+    running = false;
+    timer.cancel();
+  }
+
+  private void scheduleSweep() {
+    timer.cancel();
+    if (running) {
+      timer = loop.schedule(Math.clamp(graceMs / 2, MIN_PERIOD_MS, MAX_PERIOD_MS), this::sweep);
+    }
+  }
+
+  private void sweep() {
+    CompletableFuture<List<Pending>> pending =
+        owners.tends("imports") ? records.pending() : completedFuture(List.of());
+    Futures.logFailure(
+        pending
+            .thenCompose(
+                all -> {
+                  lastLookMs.keySet().retainAll(Set.copyOf(all));
+                  return Futures.each(all, one -> imports.run(() -> visit(one)));
+                })
+            .whenComplete((_, _) -> scheduleSweep()),
+        "Collecting imports");
+  }
+
+  private CompletableFuture<Void> visit(Pending pending) {
+    if (!running || loop.wallMs() < lastLookMs.getOrDefault(pending, 0L)) {
+      return Futures.done();
+    }
+    return records
+        .plan(pending.id())
+        .thenCompose(lifecycle::find)
+        .thenCompose(
+            found ->
+                found
+                    .filter(now -> !now.is(State.OPEN))
+                    .map(closed -> collectIfDue(pending, closed))
+                    .orElseGet(Futures::done));
+  }
+
+  private CompletableFuture<Void> collectIfDue(Pending pending, Standing closed) {
+    return lifecycle
+        .settle(closed)
+        .thenCompose(
+            outcome -> {
+              long dueMs = Math.max(outcome.closedMs(), pending.touchedMs()) + graceMs;
+              if (loop.wallMs() < dueMs) {
+                return Futures.done();
+              }
+              return loop.wallMs() < dueMs + LAST_LOOK_MS
+                  ? collect(closed).thenRun(() -> lastLookMs.put(pending, dueMs + LAST_LOOK_MS))
+                  : collect(closed).thenCompose(_ -> records.clearPending(closed.plan()));
+            });
+  }
+
+  private CompletableFuture<Void> collect(Standing closed) {
+    if (closed.is(State.ABORTED)) {
+      return deleteUnder(closed.plan().folder(closed.mark().table()), "", _ -> false);
+    }
+    return records
+        .progress(closed.plan())
+        .thenCompose(
+            progress ->
+                Futures.each(
+                    progress.parts().entrySet(),
+                    part ->
+                        parts.run(
+                            () -> collectPart(closed.partFolder(part.getKey()), part.getValue()))));
+  }
+
+  /** The first look deletes the list of files too. Without it, the winner's folder is left whole. */
+  private CompletableFuture<Void> collectPart(String folder, PartRecord winner) {
+    String won = folder + winner.attempt() + "/";
+    String manifest = PartRecord.manifestKey(folder, winner.nonce());
+    String listKey = PartRecord.fileListKey(folder, winner.nonce());
+    return storage
+        .get(listKey)
+        .thenApply(
+            blob ->
+                blob.map(found -> Stored.parse(found, PartRecord.FileList.class).names())
+                    .map(names -> names.stream().map(won::concat).collect(Collectors.toSet()))
+                    .<Predicate<String>>map(keys -> keys::contains)
+                    .orElse(key -> key.startsWith(won)))
+        .thenCompose(committed -> deleteUnder(folder, "", committed.or(manifest::equals)));
+  }
+
+  private CompletableFuture<Void> deleteUnder(String prefix, String after, Predicate<String> keep) {
+    return storage
+        .listPage(prefix, after)
+        .thenCompose(
+            page ->
+                storage
+                    .delete(page.stream().map(Listed::key).filter(keep.negate()).toList())
+                    .thenCompose(
+                        _ ->
+                            page.size() < Store.PAGE
+                                ? Futures.done()
+                                : deleteUnder(prefix, page.getLast().key(), keep)));
+  }
+}

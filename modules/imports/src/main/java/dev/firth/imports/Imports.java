@@ -1,0 +1,40 @@
+package dev.firth.imports;
+
+import dev.firth.runtime.Loop;
+import dev.firth.runtime.api.ApiHandler;
+import dev.firth.store.Storage;
+import dev.firth.tables.Owners;
+import dev.firth.tables.Tables;
+
+/** A node's part in bulk imports. It holds no state that matters, and is used on the loop. */
+public final class Imports {
+  private final ImportsApi api;
+  private final Collector collector;
+
+  /**
+   * Prepares the API.
+   *
+   * @param graceMs how long the files that a closed import does not need are left alone
+   */
+  public Imports(Loop loop, Storage storage, Tables tables, Owners owners, long graceMs) {
+    Records records = new Records(storage);
+    Lifecycle lifecycle = new Lifecycle(loop, records, tables.imports());
+    Reports reports = new Reports(loop, storage, records, tables.imports());
+    api = new ImportsApi(loop, storage, records, lifecycle, reports);
+    collector = new Collector(loop, storage, records, lifecycle, owners, graceMs);
+  }
+
+  /** The handler of {@code /api/imports}. */
+  public ApiHandler api() {
+    return api;
+  }
+
+  /** Starts collecting what closed imports leave behind. */
+  public void start() {
+    collector.start();
+  }
+
+  public void stop() {
+    collector.stop();
+  }
+}

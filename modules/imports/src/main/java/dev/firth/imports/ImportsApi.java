@@ -1,0 +1,253 @@
+package dev.firth.imports;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.util.RawValue;
+import dev.firth.runtime.Futures;
+import dev.firth.runtime.Json;
+import dev.firth.runtime.Loop;
+import dev.firth.runtime.api.Access;
+import dev.firth.runtime.api.Access.Scope;
+import dev.firth.runtime.api.ApiHandler;
+import dev.firth.runtime.api.ApiRequest;
+import dev.firth.runtime.api.ApiResponse;
+import dev.firth.store.Storage;
+import dev.firth.tables.ImportTables.State;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import dev.firth.wire.TableName;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** The routes under {@code /api/imports}. */
+final class ImportsApi implements ApiHandler {
+  private static final Pattern ID = Pattern.compile("\\w[\\w.:@=-]{0,127}");
+  private static final int LIST_PAGE = 100;
+
+  private record PlanBody(PlanRequest request, PinnedInputs.@Nullable Encoded inputs) {}
+
+  private final Loop loop;
+  private final Storage storage;
+  private final Records records;
+  private final Lifecycle lifecycle;
+  private final Reports reports;
+
+  ImportsApi(Loop loop, Storage storage, Records records, Lifecycle lifecycle, Reports reports) {
+    this.loop = loop;
+    this.storage = storage;
+    this.records = records;
+    this.lifecycle = lifecycle;
+    this.reports = reports;
+  }
+
+  @Override
+  public CompletableFuture<ApiResponse> handle(ApiRequest request) {
+    return route(request).thenApply(answer -> ApiResponse.json(200, answer));
+  }
+
+  private CompletableFuture<? extends JsonNode> route(ApiRequest request) {
+    List<String> path = request.path();
+    List<String> shape = new ArrayList<>(path);
+    for (int i = 0; i < shape.size(); i += 2) {
+      shape.set(i, "*");
+    }
+    return switch (request.method() + " /" + String.join("/", shape)) {
+      case "GET /" -> list(request);
+      case "PUT /*" -> open(request);
+      case "GET /*" -> status(request);
+      case "GET /*/inputs" -> onPlan(request, this::inputs);
+      case "POST /*/commit" -> onPlan(request, this::commit);
+      case "POST /*/abort" -> onPlan(request, this::abort);
+      case "POST /*/parts/*/attempts" -> onPlan(request, p -> attempt(p, p.part(path.get(2))));
+      case "PUT /*/parts/*" -> onPlan(request, p -> report(p, p.part(path.get(2)), request));
+      default ->
+          throw new FirthException(
+              ErrorCode.NOT_FOUND,
+              "There is no " + request.method() + " /api/imports/" + String.join("/", path));
+    };
+  }
+
+  private CompletableFuture<ObjectNode> onPlan(
+      ApiRequest request, Function<Plan, CompletableFuture<ObjectNode>> action) {
+    return records
+        .plan(id(request))
+        .thenCompose(
+            plan -> {
+              request.access().require(Scope.IMPORT, plan.request().tableName());
+              return action.apply(plan);
+            });
+  }
+
+  private CompletableFuture<ObjectNode> open(ApiRequest request) {
+    String id = id(request);
+    return loop.compute(() -> parsePlan(request.body()))
+        .thenCompose(
+            body -> {
+              request.access().require(Scope.IMPORT, body.request().tableName());
+              return lifecycle.open(id, body.request(), body.inputs());
+            })
+        .thenCompose(this::withProgress);
+  }
+
+  private static PlanBody parsePlan(byte[] bytes) {
+    ObjectNode body = Json.readRequest(bytes, ObjectNode.class);
+    JsonNode inputs = body.remove("inputs");
+    PlanRequest request = strictly(body, PlanRequest.class);
+    request.check();
+    boolean pinned = inputs != null && !inputs.isNull();
+    return new PlanBody(request, pinned ? PinnedInputs.encode(inputs, request.parts()) : null);
+  }
+
+  /** A misspelt {@code expected_rows} must not pass for an absent one. */
+  private static <T> T strictly(JsonNode body, Class<T> type) {
+    try {
+      return Json.MAPPER
+          .readerFor(type)
+          .with(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+          .without(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
+          .readValue(body);
+    } catch (UnrecognizedPropertyException e) {
+      throw new FirthException(
+          ErrorCode.INVALID, "A plan has no field '" + e.getPropertyName() + "'", e);
+    } catch (IOException e) {
+      throw new FirthException(ErrorCode.INVALID, "The plan is not valid: " + e.getMessage(), e);
+    }
+  }
+
+  private CompletableFuture<ObjectNode> status(ApiRequest request) {
+    return records
+        .plan(id(request))
+        .thenCompose(
+            plan -> {
+              if (!maySee(request.access(), plan)) {
+                request.access().require(Scope.IMPORT, plan.request().tableName());
+              }
+              return lifecycle.standing(plan);
+            })
+        .thenCompose(this::withProgress);
+  }
+
+  /** Parts are read after the state, so that a committed import is never shown with one missing. */
+  private CompletableFuture<ObjectNode> withProgress(Standing now) {
+    return records.progress(now.plan()).thenApply(progress -> Status.full(now, progress));
+  }
+
+  private CompletableFuture<ObjectNode> commit(Plan plan) {
+    CompletableFuture<Standing> standing = lifecycle.standing(plan);
+    return records
+        .progress(plan)
+        .thenCompose(
+            progress ->
+                standing
+                    .thenCompose(now -> lifecycle.commit(now, progress))
+                    .thenApply(closed -> closed.require(State.COMMITTED))
+                    .thenCompose(
+                        committed ->
+                            progress.missing().isEmpty()
+                                ? completedFuture(Status.full(committed, progress))
+                                : withProgress(committed)));
+  }
+
+  private CompletableFuture<ObjectNode> abort(Plan plan) {
+    return lifecycle
+        .standing(plan)
+        .thenCompose(lifecycle::abort)
+        .thenCompose(closed -> withProgress(closed.require(State.ABORTED)));
+  }
+
+  /** An attempt is only a name. Nothing is stored until it reports. */
+  private CompletableFuture<ObjectNode> attempt(Plan plan, int part) {
+    PinnedInputs inputs = plan.inputs();
+    ObjectNode answer = Json.MAPPER.createObjectNode();
+    CompletableFuture<ObjectNode> withInput =
+        inputs == null
+            ? completedFuture(answer)
+            : records
+                .inputs(inputs, inputs.start(part), inputs.length(part))
+                .thenApply(input -> answer.putRawValue("input", raw(input)));
+    return lifecycle
+        .standing(plan)
+        .thenCombine(
+            withInput,
+            (now, _) -> {
+              String attempt = loop.nonce();
+              String folder = now.require(State.OPEN).partFolder(part) + attempt;
+              return answer.put("attempt", attempt).put("location", storage.uri(folder));
+            });
+  }
+
+  private CompletableFuture<ObjectNode> report(Plan plan, int part, ApiRequest request) {
+    Report report = Json.readRequest(request.body(), Report.class);
+    return lifecycle
+        .standing(plan)
+        .thenCompose(now -> reports.accept(now, part, report))
+        .thenApply(accepted -> Json.MAPPER.createObjectNode().put("accepted", accepted));
+  }
+
+  private CompletableFuture<ObjectNode> inputs(Plan plan) {
+    PinnedInputs inputs = plan.inputs();
+    ObjectNode answer = Json.MAPPER.createObjectNode();
+    return inputs == null
+        ? completedFuture(answer.putNull("inputs"))
+        : records
+            .inputs(inputs, 0, inputs.wholeLength())
+            .thenApply(all -> answer.putRawValue("inputs", raw(all)));
+  }
+
+  private CompletableFuture<ObjectNode> list(ApiRequest request) {
+    Map<String, String> query = request.query();
+    return records
+        .idsAfter(query.getOrDefault("after", ""))
+        .thenCompose(
+            ids ->
+                Futures.map(
+                        ids.stream().limit(LIST_PAGE).toList(), id -> listed(id, request.access()))
+                    .thenApply(
+                        page -> {
+                          ObjectNode answer = Json.MAPPER.createObjectNode();
+                          var shown = answer.putArray("imports");
+                          page.forEach(one -> one.map(Status::brief).ifPresent(shown::add));
+                          String next = ids.size() > LIST_PAGE ? ids.get(LIST_PAGE - 1) : null;
+                          return answer.put("next", next);
+                        }));
+  }
+
+  private CompletableFuture<Optional<Standing>> listed(String id, Access access) {
+    return records
+        .plan(id)
+        .thenCompose(
+            plan -> maySee(access, plan) ? lifecycle.find(plan) : completedFuture(Optional.empty()));
+  }
+
+  private static boolean maySee(Access access, Plan plan) {
+    TableName table = plan.request().tableName();
+    return access.allows(Scope.IMPORT, table) || access.allows(Scope.READ, table);
+  }
+
+  private static String id(ApiRequest request) {
+    String id = request.path().getFirst();
+    if (!ID.matcher(id).matches()) {
+      throw new FirthException(
+          ErrorCode.INVALID,
+          "An import's ID has up to 128 letters, digits and _ . : @ = -, and starts with a letter,"
+              + " a digit or _");
+    }
+    return id;
+  }
+
+  private static RawValue raw(byte[] json) {
+    return new RawValue(new String(json, UTF_8));
+  }
+}

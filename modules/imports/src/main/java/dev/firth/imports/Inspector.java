@@ -1,0 +1,115 @@
+package dev.firth.imports;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.firth.imports.footer.FileCheck;
+import dev.firth.imports.footer.Footers;
+import dev.firth.imports.footer.Misfit;
+import dev.firth.runtime.Futures;
+import dev.firth.runtime.Loop;
+import dev.firth.store.Blob;
+import dev.firth.store.Storage;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.PartitionSpec;
+
+/**
+ * Reads and checks the footers of reported files. Reports take their turns in the order they came,
+ * so only the few at the front hold manifest entries, however many wait.
+ */
+final class Inspector {
+  private static final int MAX_WAITING_FILES = 100_000;
+
+  /** Footers are read in two classes, which bounds their bytes at 64 MiB each. */
+  private static final int SMALL_READS = 256;
+
+  private static final int SMALL_BYTES = 256 << 10;
+  private static final int LARGE_READS = 4;
+
+  private final Loop loop;
+  private final Storage storage;
+  private final Lanes reads = new Lanes(SMALL_READS);
+  private final Lanes largeReads = new Lanes(LARGE_READS);
+  private int waitingFiles;
+
+  Inspector(Loop loop, Storage storage) {
+    this.loop = loop;
+    this.storage = storage;
+  }
+
+  /** The entries of a report's files. Fails at the first that does not fit, and reads no more. */
+  CompletableFuture<List<DataFile>> inspect(Report report, PartitionSpec spec) {
+    int count = report.files().size();
+    if (waitingFiles + count > MAX_WAITING_FILES) {
+      throw new FirthException(
+          ErrorCode.OVERLOADED,
+          "This node has " + waitingFiles + " files to check. Report again, here or on another");
+    }
+    waitingFiles += count;
+    CompletableFuture<List<DataFile>> result = new CompletableFuture<>();
+    Function<String, CompletableFuture<DataFile>> checkInTurn =
+        file ->
+            reads
+                .run(() -> result.isDone() ? failedFuture(result.exceptionNow()) : entry(file, report, spec))
+                .whenComplete(
+                    (_, error) -> {
+                      waitingFiles--;
+                      if (error != null) {
+                        Throwable cause = Futures.cause(error);
+                        result.completeExceptionally(cause instanceof Misfit m ? m.of(file) : cause);
+                      }
+                    });
+    Futures.pipe(Futures.map(report.files(), checkInTurn), result);
+    return result;
+  }
+
+  private CompletableFuture<DataFile> entry(String file, Report report, PartitionSpec spec) {
+    String key = storage.key(file).orElseThrow();
+    Function<Blob, DataFile> check =
+        tail ->
+            FileCheck.entry(
+                file,
+                tail.objectSize(),
+                Footers.parse(tail.bytes(), tail.objectSize()),
+                spec,
+                report.partition(file));
+    return tail(key, Footers.FIRST_READ_BYTES)
+        .thenCompose(
+            first -> {
+              int needed = Footers.tailBytes(first.bytes(), first.objectSize());
+              if (needed > SMALL_BYTES) {
+                return largeReads.run(
+                    () ->
+                        reread(key, needed, first)
+                            .thenCompose(tail -> loop.background(() -> check.apply(tail))));
+              }
+              return reread(key, needed, first)
+                  .thenCompose(tail -> loop.compute(() -> check.apply(tail)));
+            });
+  }
+
+  private CompletableFuture<Blob> reread(String key, int needed, Blob first) {
+    if (needed <= first.bytes().length) {
+      return completedFuture(first);
+    }
+    return tail(key, needed)
+        .thenApply(
+            second -> {
+              if (!second.etag().equals(first.etag())) {
+                throw new Misfit("it changed while it was being checked");
+              }
+              return second;
+            });
+  }
+
+  private CompletableFuture<Blob> tail(String key, int length) {
+    return storage
+        .getRange(key, -length, length)
+        .thenApply(blob -> blob.orElseThrow(() -> new Misfit("it is not on the store")));
+  }
+}

@@ -1,0 +1,171 @@
+package dev.firth.imports;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.firth.runtime.Futures;
+import dev.firth.runtime.Loop;
+import dev.firth.tables.Definition;
+import dev.firth.tables.ImportTables;
+import dev.firth.tables.ImportTables.Mark;
+import dev.firth.tables.ImportTables.State;
+import dev.firth.tables.ImportTables.Target;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The life of an import. Each move is one conditional put, and any node may make it, or repeat it.
+ *
+ * <pre>
+ * planned   the plan is stored
+ * open      the table's head has an open mark
+ * closed    the mark says committed, in the swap that added the parts, or aborted
+ * settled   the mark is copied to the outcome, and then cleared from the head
+ * </pre>
+ *
+ * <p>A head without a mark means "planned" or "settled". Only the outcome tells which, and only
+ * when it is read after that head. An open names the head that it saw, and is void if any mark has
+ * been cleared since, so a slow one cannot reopen a settled import and add its parts twice.
+ */
+final class Lifecycle {
+  private static final int OPEN_TRIES = 50;
+
+  private final Loop loop;
+  private final Records records;
+  private final ImportTables tables;
+
+  Lifecycle(Loop loop, Records records, ImportTables tables) {
+    this.loop = loop;
+    this.records = records;
+    this.tables = tables;
+  }
+
+  /** Stores the plan and opens it, or does what is left of that. */
+  CompletableFuture<Standing> open(
+      String id, PlanRequest request, PinnedInputs.@Nullable Encoded inputs) {
+    PinnedInputs pinned = inputs == null ? null : inputs.pinned();
+    Plan wanted = new Plan(Stored.FORMAT, id, loop.nonce(), loop.wallMs(), request, pinned);
+    // The head is read first: a table that this very import has made then comes with its plan.
+    return tables
+        .read(request.tableName())
+        .thenCompose(
+            head ->
+                records
+                    .findPlan(id)
+                    .thenCompose(
+                        found ->
+                            found.isPresent()
+                                ? completedFuture(found.get())
+                                : store(wanted, inputs, head))
+                    .thenCompose(plan -> open(sameAs(wanted, plan), head, OPEN_TRIES)));
+  }
+
+  /** Where the import stands; nothing if its plan was stored but never opened. */
+  CompletableFuture<Optional<Standing>> find(Plan plan) {
+    return tables.read(plan.request().tableName()).thenCompose(head -> judge(plan, head));
+  }
+
+  CompletableFuture<Standing> standing(Plan plan) {
+    return find(plan).thenApply(found -> opened(plan, found));
+  }
+
+  /** Commits if the import is open. The caller has read the progress after the request came. */
+  CompletableFuture<Standing> commit(Standing now, Progress progress) {
+    Plan plan = now.plan();
+    return now.is(State.OPEN)
+        ? close(plan, tables.commit(plan.request().tableName(), plan.id(), progress.manifests()))
+        : completedFuture(now);
+  }
+
+  CompletableFuture<Standing> abort(Standing now) {
+    Plan plan = now.plan();
+    return now.is(State.OPEN)
+        ? close(plan, tables.abort(plan.request().tableName(), plan.id()))
+        : completedFuture(now);
+  }
+
+  /** Moves a closed import's mark from the head to the outcome. */
+  CompletableFuture<Outcome> settle(Standing closed) {
+    if (closed.is(State.OPEN)) {
+      throw new IllegalStateException("Import " + closed.plan().id() + " is open");
+    }
+    Plan plan = closed.plan();
+    return records
+        .createOutcome(plan, new Outcome(Stored.FORMAT, loop.nonce(), loop.wallMs(), closed.mark()))
+        .thenCompose(
+            outcome ->
+                tables.clear(plan.request().tableName(), plan.id()).thenApply(_ -> outcome));
+  }
+
+  /** Refuses what could not be opened before it takes the ID, so that the planner can mend it. */
+  private CompletableFuture<Plan> store(
+      Plan plan, PinnedInputs.@Nullable Encoded inputs, Target head) {
+    tables.checkOpen(head, plan.request().newTable());
+    return (inputs == null ? Futures.done() : records.putInputs(inputs))
+        .thenCompose(_ -> records.createPlan(plan));
+  }
+
+  private static Plan sameAs(Plan wanted, Plan stored) {
+    boolean sameRequest = stored.request().equals(wanted.request());
+    if (!sameRequest || !Objects.equals(stored.inputs(), wanted.inputs())) {
+      throw new FirthException(
+          ErrorCode.CONFLICT,
+          "Import %s was planned with %s. Repeat that plan, or use another ID"
+              .formatted(stored.id(), sameRequest ? "other inputs" : "other settings"));
+    }
+    return stored;
+  }
+
+  private CompletableFuture<Standing> open(Plan plan, Target head, int triesLeft) {
+    return judge(plan, head)
+        .thenCompose(
+            found -> {
+              if (found.isPresent()) {
+                return completedFuture(found.get());
+              }
+              if (triesLeft == 0) {
+                throw new FirthException(
+                    ErrorCode.UNAVAILABLE, "Too many imports are closing on " + head.name());
+              }
+              return records
+                  .markPending(plan)
+                  .thenCompose(_ -> tables.open(head, plan.id(), plan.request().newTable()))
+                  .thenCompose(next -> open(plan, next, triesLeft - 1));
+            });
+  }
+
+  private CompletableFuture<Standing> close(Plan plan, CompletableFuture<Target> change) {
+    return change
+        .thenCompose(head -> judge(plan, head))
+        .thenApply(
+            found -> {
+              Standing closed = opened(plan, found);
+              Futures.logFailure(settle(closed), "Settling import " + plan.id());
+              return closed;
+            });
+  }
+
+  private CompletableFuture<Optional<Standing>> judge(Plan plan, Target head) {
+    Mark mark = head.marks().get(plan.id());
+    return mark != null
+        ? completedFuture(Optional.of(standing(plan, mark, head)))
+        : records.outcome(plan).thenApply(o -> o.map(it -> standing(plan, it.mark(), head)));
+  }
+
+  private static Standing standing(Plan plan, Mark mark, Target head) {
+    Definition table = head.table();
+    boolean same = table != null && table.ref().uuid().equals(mark.table());
+    return new Standing(plan, mark, same ? table : null);
+  }
+
+  private static Standing opened(Plan plan, Optional<Standing> found) {
+    return found.orElseThrow(
+        () ->
+            new FirthException(
+                ErrorCode.NOT_FOUND,
+                "Import " + plan.id() + " was never opened. Send its plan again"));
+  }
+}

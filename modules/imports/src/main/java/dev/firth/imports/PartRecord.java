@@ -1,0 +1,39 @@
+package dev.firth.imports;
+
+import dev.firth.tables.ImportTables.Part;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The attempt that won a part. It is created once, and its size does not depend on the files.
+ *
+ * @param nonce also names the part's manifest and its {@link FileList}
+ * @param digest of the reported names, which tells a repeat from a different report
+ * @param files how many of the reported files have rows; the others are left out
+ * @param manifest null when no file has rows
+ */
+record PartRecord(
+    int format,
+    String nonce,
+    String attempt,
+    String digest,
+    int files,
+    long rows,
+    @Nullable Part manifest)
+    implements Stored {
+
+  /** The names of a part's files within their attempt's folder, for the collector. */
+  record FileList(int format, List<String> names) implements Stored {}
+
+  long bytes() {
+    return manifest == null ? 0 : manifest.bytes();
+  }
+
+  static String manifestKey(String partFolder, String nonce) {
+    return partFolder + nonce + ".avro";
+  }
+
+  static String fileListKey(String partFolder, String nonce) {
+    return partFolder + nonce + ".json";
+  }
+}

@@ -1,0 +1,42 @@
+package dev.firth.imports;
+
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An import's plan, as stored. It is written once and never changed.
+ *
+ * @param nonce also names the import's folder
+ */
+record Plan(
+    int format,
+    String id,
+    String nonce,
+    long createdMs,
+    PlanRequest request,
+    @Nullable PinnedInputs inputs)
+    implements Stored {
+
+  /** The key prefix of everything that the import writes into a table's folder. */
+  String folder(UUID table) {
+    return "tables/" + table + "/imports/" + nonce + "/";
+  }
+
+  /** The key prefix of a part's attempts and manifests. */
+  String folder(UUID table, int part) {
+    return folder(table) + part + "/";
+  }
+
+  /** Parses a part's number from a path. */
+  int part(String text) {
+    if (text.matches("[0-9]{1,9}") && Integer.parseInt(text) < request.parts()) {
+      return Integer.parseInt(text);
+    }
+    throw new FirthException(
+        ErrorCode.INVALID,
+        "Import %s has the parts 0 to %d, and no part '%s'"
+            .formatted(id, request.parts() - 1, text));
+  }
+}

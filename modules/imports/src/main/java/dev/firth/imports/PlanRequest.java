@@ -1,0 +1,95 @@
+package dev.firth.imports;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.annotation.JsonAlias;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.NullNode;
+import dev.firth.runtime.Json;
+import dev.firth.tables.ImportTables.NewTable;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import dev.firth.wire.TableName;
+import java.util.Map;
+import java.util.Objects;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.PartitionSpecParser;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.SchemaParser;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a planner asks for, apart from the parts' inputs. JSON that is absent is a JSON null.
+ *
+ * @param schema of the table to create; absent when the table exists
+ * @param options whatever the planner wants its workers to know. Nodes do not look inside.
+ */
+record PlanRequest(
+    String table,
+    int parts,
+    JsonNode schema,
+    @JsonAlias("partition-spec") JsonNode partitionSpec,
+    Map<String, String> properties,
+    @Nullable Long expectedRows,
+    JsonNode options) {
+  static final int MAX_PARTS = 10_000;
+  private static final int MAX_BYTES = 1 << 20;
+
+  PlanRequest {
+    table = requireNonNullElse(table, "");
+    schema = requireNonNullElse(schema, NullNode.instance);
+    partitionSpec = requireNonNullElse(partitionSpec, NullNode.instance);
+    properties = requireNonNullElse(properties, Map.of());
+    options = requireNonNullElse(options, NullNode.instance);
+  }
+
+  void check() {
+    if (parts < 1 || parts > MAX_PARTS) {
+      throw invalid("A plan needs 'parts', from 1 to " + MAX_PARTS + ", not " + parts);
+    }
+    if (expectedRows != null && expectedRows < 0) {
+      throw invalid("'expected_rows' cannot be negative");
+    }
+    if (newTable() == null && !(partitionSpec.isNull() && properties.isEmpty())) {
+      throw invalid("'partition_spec' and 'properties' are for a new table, and need a 'schema'");
+    }
+    if (properties.values().stream().anyMatch(Objects::isNull)) {
+      throw invalid("A table property cannot be null");
+    }
+    if (Json.write(this).length > MAX_BYTES) {
+      throw new FirthException(
+          ErrorCode.TOO_LARGE, "Without its inputs, a plan may have " + MAX_BYTES + " bytes");
+    }
+  }
+
+  TableName tableName() {
+    return TableName.parse(table);
+  }
+
+  /** The table to create, or null to import into one that exists. */
+  @Nullable NewTable newTable() {
+    if (schema.isNull()) {
+      return null;
+    }
+    try {
+      Schema columns = SchemaParser.fromJson(schema);
+      return new NewTable(columns, spec(columns), properties);
+    } catch (RuntimeException e) {
+      throw invalid("The plan's schema or partition spec is not valid: " + e.getMessage());
+    }
+  }
+
+  /** Takes a whole Iceberg spec, or only its list of fields. */
+  private PartitionSpec spec(Schema columns) {
+    if (partitionSpec.isNull()) {
+      return PartitionSpec.unpartitioned();
+    }
+    JsonNode fields = partitionSpec.isArray() ? partitionSpec : partitionSpec.path("fields");
+    JsonNode whole = Json.MAPPER.createObjectNode().put("spec-id", 0).set("fields", fields);
+    return PartitionSpecParser.fromJson(columns, whole);
+  }
+
+  private static FirthException invalid(String message) {
+    return new FirthException(ErrorCode.INVALID, message);
+  }
+}

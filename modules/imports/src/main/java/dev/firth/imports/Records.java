@@ -1,0 +1,171 @@
+package dev.firth.imports;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.firth.runtime.Futures;
+import dev.firth.runtime.Json;
+import dev.firth.store.Blob;
+import dev.firth.store.Listed;
+import dev.firth.store.Storage;
+import dev.firth.store.Swap;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The objects under {@code imports/}. Plans, part records and outcomes are created once and never
+ * changed or deleted, so one that has been seen can be remembered. An absence never is.
+ */
+final class Records {
+  private static final String PLANS = "imports/plans/";
+  private static final String INPUTS = "imports/inputs/";
+  private static final String PARTS = "imports/parts/";
+  private static final String OUTCOMES = "imports/outcomes/";
+  private static final String PENDING = "imports/pending/";
+  private static final long REMEMBERED_BYTES = 8 << 20;
+  private static final int PART_READS = 256;
+
+  /** An import that the collector has not finished with, and when it was last written to. */
+  record Pending(String id, long touchedMs) {}
+
+  private record Remembered(Stored record, long bytes) {}
+
+  private final Storage storage;
+  private final SequencedMap<String, Remembered> remembered = new LinkedHashMap<>(16, 0.75f, true);
+  private final Lanes partReads = new Lanes(PART_READS);
+  private long rememberedBytes;
+
+  Records(Storage storage) {
+    this.storage = storage;
+  }
+
+  CompletableFuture<Optional<Plan>> findPlan(String id) {
+    return read(PLANS + id, Plan.class);
+  }
+
+  CompletableFuture<Plan> plan(String id) {
+    return findPlan(id)
+        .thenApply(
+            plan ->
+                plan.orElseThrow(
+                    () -> new FirthException(ErrorCode.NOT_FOUND, "There is no import " + id)));
+  }
+
+  /** Answers with the plan that was first, which may be another. So do the other creates. */
+  CompletableFuture<Plan> createPlan(Plan plan) {
+    return create(PLANS + plan.id(), plan, Plan.class);
+  }
+
+  /** One page of the IDs that sort after this one. */
+  CompletableFuture<List<String>> idsAfter(String id) {
+    return storage
+        .listPage(PLANS, PLANS + id)
+        .thenApply(page -> page.stream().map(object -> name(object, PLANS)).toList());
+  }
+
+  /** Inputs are named by their content, so writing them again changes nothing. */
+  CompletableFuture<Void> putInputs(PinnedInputs.Encoded inputs) {
+    return storage.put(INPUTS + inputs.pinned().digest(), inputs.bytes());
+  }
+
+  CompletableFuture<byte[]> inputs(PinnedInputs inputs, int start, int length) {
+    return storage
+        .getRange(INPUTS + inputs.digest(), start, length)
+        .thenApply(blob -> blob.orElseThrow().bytes());
+  }
+
+  CompletableFuture<Optional<PartRecord>> part(Plan plan, int part) {
+    return read(partsOf(plan) + part, PartRecord.class);
+  }
+
+  CompletableFuture<PartRecord> createPart(Plan plan, int part, PartRecord record) {
+    return create(partsOf(plan) + part, record, PartRecord.class);
+  }
+
+  /** Every part whose record was created before this call. */
+  CompletableFuture<Progress> progress(Plan plan) {
+    SortedMap<Integer, PartRecord> parts = new TreeMap<>();
+    return storage
+        .list(partsOf(plan))
+        .thenApply(all -> all.stream().map(o -> Integer.parseInt(name(o, partsOf(plan)))).toList())
+        .thenCompose(
+            numbers ->
+                Futures.each(
+                    numbers,
+                    number ->
+                        partReads
+                            .run(() -> part(plan, number))
+                            .thenAccept(record -> parts.put(number, record.orElseThrow()))))
+        .thenApply(_ -> new Progress(plan, parts));
+  }
+
+  CompletableFuture<Optional<Outcome>> outcome(Plan plan) {
+    return read(OUTCOMES + plan.id(), Outcome.class);
+  }
+
+  CompletableFuture<Outcome> createOutcome(Plan plan, Outcome outcome) {
+    return create(OUTCOMES + plan.id(), outcome, Outcome.class);
+  }
+
+  /** Tells the collector that the import has, or is about to have, files to look at. */
+  CompletableFuture<Void> markPending(Plan plan) {
+    return storage.put(PENDING + plan.id(), Json.write(Map.of("format", Stored.FORMAT)));
+  }
+
+  CompletableFuture<List<Pending>> pending() {
+    return storage
+        .list(PENDING)
+        .thenApply(
+            all -> all.stream().map(o -> new Pending(name(o, PENDING), o.modifiedMs())).toList());
+  }
+
+  CompletableFuture<Void> clearPending(Plan plan) {
+    return storage.delete(List.of(PENDING + plan.id()));
+  }
+
+  private static String partsOf(Plan plan) {
+    return PARTS + plan.nonce() + "/";
+  }
+
+  private static String name(Listed object, String prefix) {
+    return object.key().substring(prefix.length());
+  }
+
+  private <T extends Stored> CompletableFuture<Optional<T>> read(String key, Class<T> type) {
+    Remembered known = remembered.get(key);
+    return known != null
+        ? completedFuture(Optional.of(type.cast(known.record())))
+        : storage.get(key).thenApply(found -> found.map(blob -> remember(key, blob, type)));
+  }
+
+  private <T extends Stored> CompletableFuture<T> create(String key, T record, Class<T> type) {
+    return storage
+        .swap(key, null, Json.write(record))
+        .thenApply(
+            swap ->
+                switch (swap) {
+                  case Swap.Won won -> Optional.of(won.written());
+                  case Swap.Lost lost -> lost.current();
+                  case Swap.Unknown unknown -> unknown.current();
+                })
+        .thenApply(first -> remember(key, first.orElseThrow(), type));
+  }
+
+  private <T extends Stored> T remember(String key, Blob blob, Class<T> type) {
+    T record = Stored.parse(blob, type);
+    if (remembered.putIfAbsent(key, new Remembered(record, blob.objectSize())) == null) {
+      rememberedBytes += blob.objectSize();
+    }
+    while (rememberedBytes > REMEMBERED_BYTES) {
+      rememberedBytes -= remembered.pollFirstEntry().getValue().bytes();
+    }
+    return record;
+  }
+}

@@ -1,0 +1,82 @@
+package dev.firth.imports;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.firth.imports.footer.Misfit;
+import dev.firth.runtime.Json;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.regex.Pattern;
+
+/**
+ * A worker's claim to have written a part.
+ *
+ * @param partitions by file and then by partition field, the values that statistics cannot show
+ */
+record Report(String attempt, List<String> files, Map<String, Map<String, JsonNode>> partitions) {
+  static final int MAX_FILES = 10_000;
+
+  private static final Pattern ATTEMPT = Pattern.compile("[0-9a-f]{16}");
+  private static final int MAX_NAME_LENGTH = 512;
+
+  /** Readers differ on what these mean in a URI, so that one name could be two files. */
+  private static final Pattern UNSAFE = Pattern.compile("[?#\\\\\\p{Cntrl}]|(^|/)\\.{0,2}(/|$)");
+
+  Report {
+    if (attempt == null || files == null) {
+      throw new IllegalArgumentException("a report needs 'attempt' and 'files'");
+    }
+    partitions = requireNonNullElse(partitions, Map.of());
+  }
+
+  /** Checks all that needs no store. The part's folder is given as a URI. */
+  void check(String partFolder) {
+    if (!ATTEMPT.matcher(attempt).matches()) {
+      throw new FirthException(
+          ErrorCode.INVALID, "'" + attempt + "' is not an attempt that a node gave out");
+    }
+    if (files.size() > MAX_FILES) {
+      throw new FirthException(
+          ErrorCode.TOO_LARGE,
+          "A part may have %d files, not %d. Plan more parts".formatted(MAX_FILES, files.size()));
+    }
+    String folder = partFolder + attempt + "/";
+    Set<String> seen = new HashSet<>();
+    for (String file : files) {
+      if (file == null || !file.startsWith(folder)) {
+        throw new Misfit("it is outside its attempt's folder, %s", folder).of(String.valueOf(file));
+      }
+      String name = file.substring(folder.length());
+      if (name.length() > MAX_NAME_LENGTH || UNSAFE.matcher(name).find()) {
+        throw new Misfit(
+                "a name within the attempt's folder has up to %d characters, without '?', '#' or"
+                    + " '\\', and no segment that is empty, '.' or '..'",
+                MAX_NAME_LENGTH)
+            .of(file);
+      }
+      if (!seen.add(file)) {
+        throw new Misfit("it is listed twice").of(file);
+      }
+    }
+    for (String file : partitions.keySet()) {
+      if (!seen.contains(file)) {
+        throw new Misfit("it is under 'partitions', but not among 'files'").of(file);
+      }
+    }
+  }
+
+  Map<String, JsonNode> partition(String file) {
+    return requireNonNullElse(partitions.get(file), Map.of());
+  }
+
+  /** The same for the same files in any order. */
+  String digest() {
+    return UUID.nameUUIDFromBytes(Json.write(files.stream().sorted().toList())).toString();
+  }
+}

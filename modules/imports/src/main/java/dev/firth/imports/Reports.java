@@ -1,0 +1,113 @@
+package dev.firth.imports;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.firth.runtime.Futures;
+import dev.firth.runtime.Json;
+import dev.firth.runtime.Loop;
+import dev.firth.store.Storage;
+import dev.firth.tables.Definition;
+import dev.firth.tables.ImportTables;
+import dev.firth.tables.ImportTables.Part;
+import dev.firth.tables.ImportTables.State;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.apache.iceberg.DataFile;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns workers' reports into part records. All the work that grows with files happens here, so
+ * that a commit has only to gather one record for each part.
+ */
+final class Reports {
+  private record Key(String folder, Report report) {}
+
+  private final Loop loop;
+  private final Storage storage;
+  private final Records records;
+  private final ImportTables tables;
+  private final Inspector inspector;
+
+  /** A worker that gives up waiting and reports again joins its first report. */
+  private final Map<Key, CompletableFuture<PartRecord>> inFlight = new HashMap<>();
+
+  Reports(Loop loop, Storage storage, Records records, ImportTables tables) {
+    this.loop = loop;
+    this.storage = storage;
+    this.records = records;
+    this.tables = tables;
+    this.inspector = new Inspector(loop, storage);
+  }
+
+  /** Whether this attempt is the one that won the part. The answer never changes. */
+  CompletableFuture<Boolean> accept(Standing now, int part, Report report) {
+    Plan plan = now.plan();
+    report.check(storage.uri(now.partFolder(part)));
+    // A late worker may have written its files after the collector came by.
+    CompletableFuture<Void> noted = now.is(State.OPEN) ? Futures.done() : records.markPending(plan);
+    return noted
+        .thenCompose(
+            _ -> {
+              if (now.is(State.ABORTED)) {
+                throw now.closed();
+              }
+              return records.part(plan, part);
+            })
+        .thenCompose(
+            first -> first.isPresent() ? completedFuture(first.get()) : once(now, part, report))
+        .thenApply(winner -> won(report, winner));
+  }
+
+  private static boolean won(Report report, PartRecord winner) {
+    boolean won = winner.attempt().equals(report.attempt());
+    if (won && !winner.digest().equals(report.digest())) {
+      throw new FirthException(
+          ErrorCode.CONFLICT, "Attempt " + report.attempt() + " has already reported other files");
+    }
+    return won;
+  }
+
+  private CompletableFuture<PartRecord> once(Standing open, int part, Report report) {
+    Key key = new Key(open.partFolder(part), report);
+    CompletableFuture<PartRecord> running = inFlight.get(key);
+    if (running != null) {
+      return running;
+    }
+    Definition table = requireNonNull(open.table());
+    CompletableFuture<PartRecord> started =
+        inspector
+            .inspect(report, table.spec())
+            .thenCompose(files -> describe(table, key.folder(), report, files))
+            .thenCompose(record -> records.createPart(open.plan(), part, record));
+    inFlight.put(key, started);
+    return started.whenComplete((_, _) -> inFlight.remove(key));
+  }
+
+  /** Writes the manifest and the list of files, and answers with the record that names them. */
+  private CompletableFuture<PartRecord> describe(
+      Definition table, String folder, Report report, List<DataFile> reported) {
+    String nonce = loop.nonce();
+    List<DataFile> files = reported.stream().filter(file -> file.recordCount() > 0).toList();
+    int nameStart = storage.uri(folder + report.attempt() + "/").length();
+    List<String> names = files.stream().map(file -> file.location().substring(nameStart)).toList();
+    CompletableFuture<Void> list =
+        storage.put(
+            PartRecord.fileListKey(folder, nonce),
+            Json.write(new PartRecord.FileList(Stored.FORMAT, names)));
+    CompletableFuture<? extends @Nullable Part> manifest =
+        files.isEmpty()
+            ? completedFuture(null)
+            : tables.writeManifest(table, PartRecord.manifestKey(folder, nonce), files);
+    long rows = files.stream().mapToLong(DataFile::recordCount).sum();
+    return manifest.thenCombine(
+        list,
+        (written, _) ->
+            new PartRecord(
+                Stored.FORMAT, nonce, report.attempt(), report.digest(), names.size(), rows, written));
+  }
+}

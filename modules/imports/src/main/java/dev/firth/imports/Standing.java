@@ -1,0 +1,41 @@
+package dev.firth.imports;
+
+import dev.firth.tables.Definition;
+import dev.firth.tables.ImportTables.Mark;
+import dev.firth.tables.ImportTables.State;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where an import stood at some moment during the call that found out.
+ *
+ * @param table null once the table has been dropped, or if the import never made it
+ */
+record Standing(Plan plan, Mark mark, @Nullable Definition table) {
+  boolean is(State state) {
+    return mark.state() == state;
+  }
+
+  String stateText() {
+    return mark.state().name().toLowerCase(Locale.ROOT);
+  }
+
+  String partFolder(int part) {
+    return plan.folder(mark.table(), part);
+  }
+
+  /** Refuses a request that needs the import in another state. */
+  Standing require(State state) {
+    if (!is(state)) {
+      throw closed();
+    }
+    return this;
+  }
+
+  FirthException closed() {
+    return new FirthException(
+        ErrorCode.CONFLICT, "Import " + plan.id() + " has been " + stateText());
+  }
+}

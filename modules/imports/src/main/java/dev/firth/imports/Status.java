@@ -1,0 +1,46 @@
+package dev.firth.imports;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.util.RawValue;
+import dev.firth.runtime.Json;
+import dev.firth.tables.Definition;
+import dev.firth.tables.ImportTables.State;
+import java.time.Instant;
+import org.apache.iceberg.PartitionSpecParser;
+import org.apache.iceberg.SchemaParser;
+
+/** An import as the API shows it. */
+final class Status {
+  private Status() {}
+
+  /** What a listing shows, which needs no part's record. */
+  static ObjectNode brief(Standing now) {
+    Plan plan = now.plan();
+    return Json.MAPPER
+        .createObjectNode()
+        .put("id", plan.id())
+        .put("table", plan.request().table())
+        .put("state", now.stateText())
+        .put("parts", plan.request().parts())
+        .put("planned_at", Instant.ofEpochMilli(plan.createdMs()).toString())
+        .put("version", now.is(State.COMMITTED) ? Long.valueOf(now.mark().version()) : null);
+  }
+
+  static ObjectNode full(Standing now, Progress progress) {
+    PlanRequest request = now.plan().request();
+    ObjectNode status =
+        brief(now)
+            .putPOJO("missing", progress.missing())
+            .put("rows", progress.sum(PartRecord::rows))
+            .put("files", progress.sum(PartRecord::files))
+            .put("bytes", progress.sum(PartRecord::bytes))
+            .put("expected_rows", request.expectedRows())
+            .set("options", request.options());
+    Definition table = now.table();
+    if (table != null) {
+      status.putRawValue("schema", new RawValue(SchemaParser.toJson(table.schema())));
+      status.putRawValue("partition_spec", new RawValue(PartitionSpecParser.toJson(table.spec())));
+    }
+    return status;
+  }
+}

@@ -1,0 +1,179 @@
+package dev.firth.imports.footer;
+
+import static dev.firth.rows.StreamLayout.BUCKET_COLUMN;
+import static dev.firth.rows.StreamLayout.OFFSET_COLUMN;
+import static org.apache.parquet.format.CompressionCodec.GZIP;
+import static org.apache.parquet.format.CompressionCodec.LZ4_RAW;
+import static org.apache.parquet.format.CompressionCodec.SNAPPY;
+import static org.apache.parquet.format.CompressionCodec.UNCOMPRESSED;
+import static org.apache.parquet.format.CompressionCodec.ZSTD;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.ByteBuffer;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.FileFormat;
+import org.apache.iceberg.Metrics;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.types.Conversions;
+import org.apache.iceberg.types.Type;
+import org.apache.iceberg.util.BinaryUtil;
+import org.apache.iceberg.util.UnicodeUtil;
+import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.CompressionCodec;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.RowGroup;
+import org.jspecify.annotations.Nullable;
+
+/** Judges from its footer whether a file can join a table, and makes its manifest entry. */
+public final class FileCheck {
+  /** The codecs that Iceberg's Java reader has without native Hadoop libraries. */
+  private static final Set<CompressionCodec> CODECS =
+      EnumSet.of(UNCOMPRESSED, SNAPPY, GZIP, ZSTD, LZ4_RAW);
+
+  /** The length to which bounds of strings and bytes are cut, as Iceberg does by default. */
+  private static final int BOUND_LENGTH = 16;
+
+  private final PartitionSpec spec;
+  private final FileMetaData footer;
+  private final List<RowGroup> groups;
+  private final SchemaMatch match;
+  private final Map<Integer, ColumnSummary> columns = new TreeMap<>();
+
+  private FileCheck(FileMetaData footer, PartitionSpec spec) {
+    this.spec = spec;
+    this.footer = footer;
+    this.groups = footer.getRow_groups().stream().filter(g -> g.getNum_rows() > 0).toList();
+    this.match = new SchemaMatch(footer.getSchema(), spec.schema());
+  }
+
+  /**
+   * Throws {@link Misfit} unless the file fits the spec and its schema.
+   *
+   * @param partition the partition values that the file's writer states, if any, by field name
+   */
+  public static DataFile entry(
+      String uri,
+      long size,
+      FileMetaData footer,
+      PartitionSpec spec,
+      Map<String, JsonNode> partition) {
+    FileCheck check = new FileCheck(footer, spec);
+    check.summarize();
+    check.match.unproven().forEach(check::checkNoNulls);
+    DataFiles.Builder entry =
+        DataFiles.builder(spec)
+            .withPath(uri)
+            .withFormat(FileFormat.PARQUET)
+            .withFileSizeInBytes(size)
+            .withMetrics(check.metrics())
+            .withSplitOffsets(check.chunks(0).stream().map(Footers::start).sorted().toList());
+    if (!spec.fields().isEmpty() || !partition.isEmpty()) {
+      entry.withPartition(FilePartition.of(spec, check.columns, partition));
+    }
+    return entry.build();
+  }
+
+  private void summarize() {
+    List<SchemaMatch.Leaf> leaves = match.leaves();
+    if (leaves.isEmpty() || groups.stream().anyMatch(g -> g.getColumnsSize() != leaves.size())) {
+      throw new Misfit("it has no columns, or not those of its own schema");
+    }
+    for (int i = 0; i < leaves.size(); i++) {
+      SchemaMatch.Leaf leaf = leaves.get(i);
+      List<ColumnMetaData> chunks = chunks(i);
+      for (ColumnMetaData chunk : chunks) {
+        if (!CODECS.contains(chunk.getCodec())) {
+          throw new Misfit("it is compressed with %s. Use one of %s", chunk.getCodec(), CODECS);
+        }
+      }
+      if (!leaf.repeated()) {
+        ColumnSummary column = ColumnSummary.of(leaf.field().type().asPrimitiveType(), chunks);
+        if (isStreamColumn(leaf.path()) && !column.allNull()) {
+          throw new Misfit("column '%s' must be null in imported rows. Leave it out", leaf.path());
+        }
+        columns.put(leaf.field().fieldId(), column);
+      }
+    }
+  }
+
+  private static boolean isStreamColumn(String path) {
+    return path.equals(BUCKET_COLUMN) || path.equals(OFFSET_COLUMN);
+  }
+
+  private void checkNoNulls(SchemaMatch.Unproven field) {
+    for (RowGroup group : groups) {
+      boolean shown =
+          group.getColumns().subList(field.firstLeaf(), field.endLeaf()).stream()
+              .anyMatch(chunk -> showsNoNulls(chunk.getMeta_data(), field.level()));
+      if (!shown) {
+        throw new Misfit(
+            "column '%s' is required, but has nulls, or no statistics to show that it has none",
+            field.path());
+      }
+    }
+  }
+
+  /** A null count also counts null parents and empty lists. A histogram tells them apart. */
+  private static boolean showsNoNulls(ColumnMetaData chunk, int level) {
+    if (chunk.isSetSize_statistics()
+        && chunk.getSize_statistics().getDefinition_level_histogramSize() >= level) {
+      return chunk.getSize_statistics().getDefinition_level_histogram().get(level - 1) == 0;
+    }
+    return chunk.isSetStatistics()
+        && chunk.getStatistics().isSetNull_count()
+        && chunk.getStatistics().getNull_count() == 0;
+  }
+
+  private List<ColumnMetaData> chunks(int leaf) {
+    return groups.stream().map(group -> group.getColumns().get(leaf).getMeta_data()).toList();
+  }
+
+  private Metrics metrics() {
+    Map<Integer, Long> sizes = new TreeMap<>();
+    Map<Integer, Long> values = new TreeMap<>();
+    Map<Integer, Long> nulls = new TreeMap<>();
+    Map<Integer, ByteBuffer> lower = new TreeMap<>();
+    Map<Integer, ByteBuffer> upper = new TreeMap<>();
+    columns.forEach(
+        (id, column) -> {
+          sizes.put(id, column.bytes());
+          values.put(id, column.values());
+          if (column.nulls() != null) {
+            nulls.put(id, column.nulls());
+          }
+          ColumnSummary.Bounds bounds = column.bounds();
+          if (bounds != null) {
+            Type type = spec.schema().findType(id);
+            lower.put(id, Conversions.toByteBuffer(type, cutLower(type, bounds.lower())));
+            Object cut = cutUpper(type, bounds.upper());
+            if (cut != null) {
+              upper.put(id, Conversions.toByteBuffer(type, cut));
+            }
+          }
+        });
+    return new Metrics(footer.getNum_rows(), sizes, values, nulls, null, lower, upper);
+  }
+
+  private static Object cutLower(Type type, Object value) {
+    return switch (type.typeId()) {
+      case STRING -> UnicodeUtil.truncateStringMin((String) value, BOUND_LENGTH);
+      case BINARY -> BinaryUtil.truncateBinaryMin((ByteBuffer) value, BOUND_LENGTH);
+      default -> value;
+    };
+  }
+
+  /** Null when no short value lies above this one. */
+  private static @Nullable Object cutUpper(Type type, Object value) {
+    return switch (type.typeId()) {
+      case STRING -> UnicodeUtil.truncateStringMax((String) value, BOUND_LENGTH);
+      case BINARY -> BinaryUtil.truncateBinaryMax((ByteBuffer) value, BOUND_LENGTH);
+      default -> value;
+    };
+  }
+}
