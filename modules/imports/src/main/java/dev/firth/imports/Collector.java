@@ -138,7 +138,9 @@ final class Collector {
                             () -> collectPart(closed.partFolder(part.getKey()), part.getValue()))));
   }
 
-  /** The first look deletes the list of files too. Without it, the winner's folder is left whole. */
+  /**
+   * The first look deletes the list of files too. Without it, the winner's folder is left whole.
+   */
   private CompletableFuture<Void> collectPart(String folder, PartRecord winner) {
     String won = folder + winner.attempt() + "/";
     String manifest = PartRecord.manifestKey(folder, winner.nonce());

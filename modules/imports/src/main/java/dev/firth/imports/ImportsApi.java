@@ -8,10 +8,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
-import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
 import dev.firth.runtime.Loop;
-import dev.firth.runtime.api.Access;
 import dev.firth.runtime.api.Access.Scope;
 import dev.firth.runtime.api.ApiHandler;
 import dev.firth.runtime.api.ApiRequest;
@@ -20,12 +18,9 @@ import dev.firth.store.Storage;
 import dev.firth.tables.ImportTables.State;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
-import dev.firth.wire.TableName;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.regex.Pattern;
@@ -34,7 +29,6 @@ import org.jspecify.annotations.Nullable;
 /** The routes under {@code /api/imports}. */
 final class ImportsApi implements ApiHandler {
   private static final Pattern ID = Pattern.compile("\\w[\\w.:@=-]{0,127}");
-  private static final int LIST_PAGE = 100;
 
   private record PlanBody(PlanRequest request, PinnedInputs.@Nullable Encoded inputs) {}
 
@@ -43,6 +37,7 @@ final class ImportsApi implements ApiHandler {
   private final Records records;
   private final Lifecycle lifecycle;
   private final Reports reports;
+  private final Listing listing;
 
   ImportsApi(Loop loop, Storage storage, Records records, Lifecycle lifecycle, Reports reports) {
     this.loop = loop;
@@ -50,6 +45,7 @@ final class ImportsApi implements ApiHandler {
     this.records = records;
     this.lifecycle = lifecycle;
     this.reports = reports;
+    this.listing = new Listing(records, lifecycle);
   }
 
   @Override
@@ -64,7 +60,7 @@ final class ImportsApi implements ApiHandler {
       shape.set(i, "*");
     }
     return switch (request.method() + " /" + String.join("/", shape)) {
-      case "GET /" -> list(request);
+      case "GET /" -> listing.list(request.access(), limit(request));
       case "PUT /*" -> open(request);
       case "GET /*" -> status(request);
       case "GET /*/inputs" -> onPlan(request, this::inputs);
@@ -131,7 +127,7 @@ final class ImportsApi implements ApiHandler {
         .plan(id(request))
         .thenCompose(
             plan -> {
-              if (!maySee(request.access(), plan)) {
+              if (!plan.visibleTo(request.access())) {
                 request.access().require(Scope.IMPORT, plan.request().tableName());
               }
               return lifecycle.standing(plan);
@@ -206,34 +202,12 @@ final class ImportsApi implements ApiHandler {
             .thenApply(all -> answer.putRawValue("inputs", raw(all)));
   }
 
-  private CompletableFuture<ObjectNode> list(ApiRequest request) {
-    Map<String, String> query = request.query();
-    return records
-        .idsAfter(query.getOrDefault("after", ""))
-        .thenCompose(
-            ids ->
-                Futures.map(
-                        ids.stream().limit(LIST_PAGE).toList(), id -> listed(id, request.access()))
-                    .thenApply(
-                        page -> {
-                          ObjectNode answer = Json.MAPPER.createObjectNode();
-                          var shown = answer.putArray("imports");
-                          page.forEach(one -> one.map(Status::brief).ifPresent(shown::add));
-                          String next = ids.size() > LIST_PAGE ? ids.get(LIST_PAGE - 1) : null;
-                          return answer.put("next", next);
-                        }));
-  }
-
-  private CompletableFuture<Optional<Standing>> listed(String id, Access access) {
-    return records
-        .plan(id)
-        .thenCompose(
-            plan -> maySee(access, plan) ? lifecycle.find(plan) : completedFuture(Optional.empty()));
-  }
-
-  private static boolean maySee(Access access, Plan plan) {
-    TableName table = plan.request().tableName();
-    return access.allows(Scope.IMPORT, table) || access.allows(Scope.READ, table);
+  private static int limit(ApiRequest request) {
+    String limit = request.query().getOrDefault("limit", "100");
+    if (!limit.matches("[1-9][0-9]{0,3}")) {
+      throw new FirthException(ErrorCode.INVALID, "'limit' is a number from 1 to 9999");
+    }
+    return Integer.parseInt(limit);
   }
 
   private static String id(ApiRequest request) {

@@ -55,13 +55,18 @@ final class Inspector {
     Function<String, CompletableFuture<DataFile>> checkInTurn =
         file ->
             reads
-                .run(() -> result.isDone() ? failedFuture(result.exceptionNow()) : entry(file, report, spec))
+                .run(
+                    () ->
+                        result.isDone()
+                            ? failedFuture(result.exceptionNow())
+                            : entry(file, report, spec))
                 .whenComplete(
                     (_, error) -> {
                       waitingFiles--;
                       if (error != null) {
                         Throwable cause = Futures.cause(error);
-                        result.completeExceptionally(cause instanceof Misfit m ? m.of(file) : cause);
+                        result.completeExceptionally(
+                            cause instanceof Misfit m ? m.of(file) : cause);
                       }
                     });
     Futures.pipe(Futures.map(report.files(), checkInTurn), result);

@@ -11,6 +11,8 @@ import dev.firth.tables.ImportTables.State;
 import dev.firth.tables.ImportTables.Target;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -96,16 +98,34 @@ final class Lifecycle {
     return records
         .createOutcome(plan, new Outcome(Stored.FORMAT, loop.nonce(), loop.wallMs(), closed.mark()))
         .thenCompose(
-            outcome ->
-                tables.clear(plan.request().tableName(), plan.id()).thenApply(_ -> outcome));
+            outcome -> tables.clear(plan.request().tableName(), plan.id()).thenApply(_ -> outcome));
   }
 
   /** Refuses what could not be opened before it takes the ID, so that the planner can mend it. */
   private CompletableFuture<Plan> store(
       Plan plan, PinnedInputs.@Nullable Encoded inputs, Target head) {
-    tables.checkOpen(head, plan.request().newTable());
+    boolean creates = !plan.request().schema().isNull();
+    if (creates && head.table() != null) {
+      throw new FirthException(
+          ErrorCode.CONFLICT,
+          head.reserved()
+              ? "Another import is creating table %s: %s".formatted(head.name(), openOn(head))
+              : "Table %s exists. Leave out the schema to import into it".formatted(head.name()));
+    }
+    if (!creates && (head.table() == null || head.reserved())) {
+      throw new FirthException(
+          ErrorCode.NOT_FOUND,
+          "There is no table %s. Give a schema to create it".formatted(head.name()));
+    }
     return (inputs == null ? Futures.done() : records.putInputs(inputs))
         .thenCompose(_ -> records.createPlan(plan));
+  }
+
+  private static List<String> openOn(Target head) {
+    return head.marks().entrySet().stream()
+        .filter(mark -> mark.getValue().state() == State.OPEN)
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   private static Plan sameAs(Plan wanted, Plan stored) {

@@ -1,5 +1,6 @@
 package dev.firth.imports;
 
+import dev.firth.runtime.api.Access;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import java.util.UUID;
@@ -27,6 +28,11 @@ record Plan(
   /** The key prefix of a part's attempts and manifests. */
   String folder(UUID table, int part) {
     return folder(table) + part + "/";
+  }
+
+  boolean visibleTo(Access access) {
+    return access.allows(Access.Scope.IMPORT, request.tableName())
+        || access.allows(Access.Scope.READ, request.tableName());
   }
 
   /** Parses a part's number from a path. */

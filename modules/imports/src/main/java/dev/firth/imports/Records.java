@@ -63,13 +63,6 @@ final class Records {
     return create(PLANS + plan.id(), plan, Plan.class);
   }
 
-  /** One page of the IDs that sort after this one. */
-  CompletableFuture<List<String>> idsAfter(String id) {
-    return storage
-        .listPage(PLANS, PLANS + id)
-        .thenApply(page -> page.stream().map(object -> name(object, PLANS)).toList());
-  }
-
   /** Inputs are named by their content, so writing them again changes nothing. */
   CompletableFuture<Void> putInputs(PinnedInputs.Encoded inputs) {
     return storage.put(INPUTS + inputs.pinned().digest(), inputs.bytes());

@@ -108,6 +108,12 @@ final class Reports {
         list,
         (written, _) ->
             new PartRecord(
-                Stored.FORMAT, nonce, report.attempt(), report.digest(), names.size(), rows, written));
+                Stored.FORMAT,
+                nonce,
+                report.attempt(),
+                report.digest(),
+                names.size(),
+                rows,
+                written));
   }
 }

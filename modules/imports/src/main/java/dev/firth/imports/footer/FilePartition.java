@@ -103,7 +103,8 @@ final class FilePartition {
     try {
       return SingleValueParser.fromJson(type(field), value);
     } catch (RuntimeException e) {
-      throw new Misfit("%s is no value of partition field '%s' (%s)", value, field.name(), type(field));
+      throw new Misfit(
+          "%s is no value of partition field '%s' (%s)", value, field.name(), type(field));
     }
   }
 

@@ -2,9 +2,9 @@ package dev.firth.imports.footer;
 
 import java.util.Locale;
 import java.util.Objects;
-import org.apache.iceberg.types.Type.TypeID;
 import java.util.Optional;
 import org.apache.iceberg.types.Type.PrimitiveType;
+import org.apache.iceberg.types.Type.TypeID;
 import org.apache.iceberg.types.Types;
 import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.IntType;

@@ -92,7 +92,8 @@ final class SchemaMatch {
     int firstLeaf = leaves.size();
     Type type = field.type();
     if (!fits(element, type)) {
-      throw new Misfit("column '%s' is %s, but the table's is %s", path, ParquetTypes.describe(element), type);
+      throw new Misfit(
+          "column '%s' is %s, but the table's is %s", path, ParquetTypes.describe(element), type);
     } else if (type.isPrimitiveType()) {
       leaves.add(new Leaf(field, element, path, place.repeated()));
     } else if (type.isStructType()) {

@@ -1,0 +1,82 @@
+package dev.firth.imports;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.firth.imports.Records.Pending;
+import dev.firth.runtime.Futures;
+import dev.firth.runtime.Json;
+import dev.firth.runtime.api.Access;
+import dev.firth.tables.ImportTables.State;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Lists the imports that are open or closed within about a day, newest first. */
+final class Listing {
+  private static final int READS = 64;
+
+  private final Records records;
+  private final Lifecycle lifecycle;
+  private final Lanes reads = new Lanes(READS);
+
+  Listing(Records records, Lifecycle lifecycle) {
+    this.records = records;
+    this.lifecycle = lifecycle;
+  }
+
+  CompletableFuture<ObjectNode> list(Access access, int limit) {
+    return records
+        .pending()
+        .thenCompose(
+            all ->
+                Futures.map(newest(all, limit), id -> reads.run(() -> entry(id, access)))
+                    .thenApply(
+                        entries -> {
+                          ObjectNode answer = Json.MAPPER.createObjectNode();
+                          ArrayNode shown = answer.putArray("imports");
+                          entries.forEach(entry -> entry.ifPresent(shown::add));
+                          return answer.put("more", all.size() > limit);
+                        }));
+  }
+
+  private static List<String> newest(List<Pending> all, int limit) {
+    return all.stream()
+        .sorted(Comparator.comparingLong(Pending::touchedMs).reversed())
+        .limit(limit)
+        .map(Pending::id)
+        .toList();
+  }
+
+  private CompletableFuture<Optional<ObjectNode>> entry(String id, Access access) {
+    return records
+        .plan(id)
+        .thenCompose(plan -> plan.visibleTo(access) ? glance(plan) : none())
+        .thenCompose(found -> found.map(this::describe).orElseGet(Listing::none));
+  }
+
+  /** Most imports are settled, and their outcomes are remembered, so no head need be read. */
+  private CompletableFuture<Optional<Standing>> glance(Plan plan) {
+    return records
+        .outcome(plan)
+        .thenCompose(
+            outcome ->
+                outcome.isPresent()
+                    ? completedFuture(Optional.of(new Standing(plan, outcome.get().mark(), null)))
+                    : lifecycle.find(plan));
+  }
+
+  private CompletableFuture<Optional<ObjectNode>> describe(Standing now) {
+    CompletableFuture<List<Integer>> missing =
+        now.is(State.OPEN)
+            ? records.progress(now.plan()).thenApply(Progress::missing)
+            : completedFuture(List.of());
+    return missing.thenApply(parts -> Optional.of(Status.brief(now).putPOJO("missing", parts)));
+  }
+
+  private static <T> CompletableFuture<Optional<T>> none() {
+    return completedFuture(Optional.empty());
+  }
+}
