@@ -89,10 +89,10 @@ record ColumnSummary(long bytes, long values, @Nullable Long nulls, @Nullable Bo
       return switch (type.typeId()) {
         case BOOLEAN -> plain.get() != 0;
         case INTEGER, DATE -> plain.getInt();
-        case LONG, TIME, TIMESTAMP -> integer(stored, plain).longValue();
+        case LONG, TIME, TIMESTAMP -> integer(stored, bytes).longValue();
         case FLOAT -> unlessNan(plain.getFloat());
         case DOUBLE -> unlessNan(stored == Type.FLOAT ? plain.getFloat() : plain.getDouble());
-        case DECIMAL -> new BigDecimal(integer(stored, plain), ((Types.DecimalType) type).scale());
+        case DECIMAL -> new BigDecimal(integer(stored, bytes), ((Types.DecimalType) type).scale());
         case STRING -> UTF_8.newDecoder().decode(plain).toString();
         case BINARY, FIXED -> ByteBuffer.wrap(bytes);
         // Iceberg's Java reader orders UUIDs as signed numbers, and Parquet orders them as bytes.
@@ -103,11 +103,12 @@ record ColumnSummary(long bytes, long values, @Nullable Long nulls, @Nullable Bo
     }
   }
 
-  private static BigInteger integer(Type stored, ByteBuffer plain) {
+  private static BigInteger integer(Type stored, byte[] bytes) {
+    ByteBuffer plain = ByteBuffer.wrap(bytes).order(LITTLE_ENDIAN);
     return switch (stored) {
       case INT32 -> BigInteger.valueOf(plain.getInt());
       case INT64 -> BigInteger.valueOf(plain.getLong());
-      default -> new BigInteger(plain.array());
+      default -> new BigInteger(bytes);
     };
   }
 

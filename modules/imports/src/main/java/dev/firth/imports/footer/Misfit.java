@@ -1,5 +1,6 @@
 package dev.firth.imports.footer;
 
+import com.google.errorprone.annotations.FormatMethod;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import org.jspecify.annotations.Nullable;
@@ -8,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 public final class Misfit extends RuntimeException {
   private static final long serialVersionUID = 1L;
 
+  @FormatMethod
   public Misfit(String format, @Nullable Object... values) {
     super(String.format(format, values));
   }
