@@ -17,7 +17,10 @@ final class Batch {
 
   private long[] entries;
 
-  /** An open-addressed table of entry numbers, counted from 1. */
+  /**
+   * An open-addressed table of entry numbers, counted from 1. The bits that they leave free hold
+   * more of the hash, so that a search for a new ID seldom touches an entry.
+   */
   private int[] index;
 
   private int size;
@@ -53,13 +56,16 @@ final class Batch {
 
   Sighting.@Nullable Recent find(IdKey key) {
     int mask = index.length - 1;
-    for (int slot = slot(key.low(), key.number()); index[slot] != 0; slot = (slot + 1) & mask) {
-      int at = (index[slot] - 1) * STRIDE;
-      if (entries[at + NUMBER] == key.number()
+    int hash = hash(key.low(), key.number());
+    for (int slot = hash & mask; index[slot] != 0; slot = (slot + 1) & mask) {
+      int entry = index[slot] & mask;
+      int at = (entry - 1) * STRIDE;
+      if (index[slot] == ((hash & ~mask) | entry)
+          && entries[at + NUMBER] == key.number()
           && entries[at + HIGH] == key.high()
           && entries[at + LOW] == key.low()) {
         long offset = entries[at + OFFSET];
-        long end = index[slot] == size ? endOffset : entries[at + STRIDE + OFFSET];
+        long end = entry == size ? endOffset : entries[at + STRIDE + OFFSET];
         long both = entries[at + SCHEMA_AND_DIGEST];
         return new Sighting.Recent(offset, (int) (end - offset), (int) (both >> 32), (int) both);
       }
@@ -76,9 +82,7 @@ final class Batch {
   }
 
   Cursor sorted() {
-    int[] order = new int[size];
-    Arrays.setAll(order, entry -> entry * STRIDE);
-    sort(order.clone(), order, 0, size);
+    int[] order = order();
     return new Cursor() {
       private int passed;
 
@@ -95,6 +99,31 @@ final class Batch {
         return true;
       }
     };
+  }
+
+  /** Hashes are evenly spread, so a counting sort on their top bits leaves little to compare. */
+  private int[] order() {
+    int shift = Long.numberOfLeadingZeros(size);
+    int[] ends = new int[(1 << (64 - shift)) + 1];
+    for (int at = 0; at < size * STRIDE; at += STRIDE) {
+      ends[topBits(at, shift) + 1]++;
+    }
+    for (int i = 1; i < ends.length; i++) {
+      ends[i] += ends[i - 1];
+    }
+    int[] order = new int[size];
+    for (int at = 0; at < size * STRIDE; at += STRIDE) {
+      order[ends[topBits(at, shift)]++] = at;
+    }
+    int[] spare = order.clone();
+    for (int i = 0, start = 0; start < size; start = ends[i++]) {
+      sort(spare, order, start, ends[i]);
+    }
+    return order;
+  }
+
+  private int topBits(int at, int shift) {
+    return (int) ((entries[at + HIGH] ^ Long.MIN_VALUE) >>> shift);
   }
 
   /** A merge sort of positions in {@code entries}; the JDK sorts no primitives by comparator. */
@@ -131,15 +160,17 @@ final class Batch {
   }
 
   private void link(int entry) {
-    int slot = slot(entries[entry * STRIDE + LOW], entries[entry * STRIDE + NUMBER]);
+    int mask = index.length - 1;
+    int hash = hash(entries[entry * STRIDE + LOW], entries[entry * STRIDE + NUMBER]);
+    int slot = hash & mask;
     while (index[slot] != 0) {
-      slot = (slot + 1) & (index.length - 1);
+      slot = (slot + 1) & mask;
     }
-    index[slot] = entry + 1;
+    index[slot] = (hash & ~mask) | (entry + 1);
   }
 
-  private int slot(long low, long number) {
+  private static int hash(long low, long number) {
     long mixed = (low + number) * 0x9E3779B97F4A7C15L;
-    return (int) (mixed >>> Long.numberOfLeadingZeros(index.length - 1));
+    return (int) (mixed ^ (mixed >>> 32));
   }
 }

@@ -46,7 +46,7 @@ final class Memory {
 
   /** Blocks grow with their run, so that its directory stays small. */
   int blockBytes(long runBytes) {
-    return Math.clamp(runBytes / 256, Math.max(128, roundBytes() / 256), roundBytes() / 8);
+    return Math.clamp(runBytes / 64, Math.max(128, roundBytes() / 256), roundBytes() / 8);
   }
 
   /** Counts, or with a negative number stops counting, bytes that cannot be evicted. */
@@ -114,6 +114,9 @@ final class Memory {
     }
     while (used() > budget && filterBytes > 0) {
       evictFilter(withFilter.getFirst());
+    }
+    while (used() > budget && !recent.isEmpty()) {
+      forget();
     }
   }
 

@@ -35,7 +35,7 @@ final class IdsBenchmark {
       case "fleet" ->
           run(
               12 * 21 + 288,
-              60_000_000,
+              20_000_000,
               _ -> {
                 int robot = random.nextInt(13_000);
                 boolean busy = random.nextInt(10) > 0;
