@@ -32,7 +32,8 @@ public final class RowWriter {
   }
 
   public void setPresent(int bitmap, int item) {
-    out.array()[bitmap + (item >>> 3)] |= (byte) (1 << (item & 7));
+    int index = bitmap + (item >>> 3);
+    out.put(index, (byte) (out.get(index) | (1 << (item & 7))));
   }
 
   public void putBoolean(boolean value) {
@@ -104,7 +105,7 @@ public final class RowWriter {
 
   /** A little-endian view, with no copy, of what has been written. Truncating spoils it. */
   public ByteBuffer bytes() {
-    return ByteBuffer.wrap(out.array(), 0, out.position()).order(ByteOrder.LITTLE_ENDIAN);
+    return out.slice(0, out.position()).order(ByteOrder.LITTLE_ENDIAN);
   }
 
   /** The text in UTF-8. Half a surrogate pair is refused, where the JDK would write a '?'. */

@@ -1,0 +1,121 @@
+package dev.firth.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import dev.firth.client.net.Http;
+import dev.firth.client.route.Backoff;
+import dev.firth.client.route.Node;
+import dev.firth.client.route.Nodes;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import java.io.IOException;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpTimeoutException;
+import java.time.Duration;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** A cluster's HTTP API. A call blocks, and is repeated on other nodes until one answers. */
+public final class Api {
+  private static final ObjectMapper JSON =
+      new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
+  private static final Duration FIRST_TIMEOUT = Duration.ofSeconds(4);
+  private static final long LONGEST_PAUSE_MS = 2_000;
+
+  private final HttpClient http;
+  private final Nodes nodes;
+  private final Supplier<@Nullable String> token;
+  private final Duration giveUpAfter;
+
+  Api(HttpClient http, Nodes nodes, Supplier<@Nullable String> token, Duration giveUpAfter) {
+    this.http = http;
+    this.nodes = nodes;
+    this.token = token;
+    this.giveUpAfter = giveUpAfter;
+  }
+
+  /** Escapes a name for use as one segment of a path. */
+  public static String segment(String name) {
+    return URLEncoder.encode(name, UTF_8).replace("+", "%20");
+  }
+
+  public JsonNode get(String path) {
+    return call("GET", path, null);
+  }
+
+  /**
+   * Makes a request that is safe to repeat.
+   *
+   * @param path such as {@code /api/status}, already escaped
+   * @param body sent as JSON, with the components of records in snake case
+   */
+  public JsonNode call(String method, String path, @Nullable Object body) {
+    long deadlineMs = Node.nowMs() + giveUpAfter.toMillis();
+    Duration timeout = FIRST_TIMEOUT;
+    for (int tries = 1; ; tries++) {
+      Node node = nodes.pick();
+      FirthException failure;
+      try {
+        HttpResponse<String> response = send(node, method, path, body, timeout);
+        nodes.reached();
+        if (response.statusCode() / 100 == 2) {
+          return parse(response.body());
+        }
+        failure = Http.failure(response.statusCode(), response.body());
+      } catch (IOException e) {
+        node.shun();
+        failure = Http.unreachable(node.url(), e);
+        if (e instanceof HttpTimeoutException) {
+          timeout = timeout.multipliedBy(2);
+        } else if (nodes.neverReached()) {
+          // Most likely a wrong address or certificate, which no amount of waiting mends.
+          throw failure;
+        }
+      }
+      if (!failure.code().retry() || Node.nowMs() >= deadlineMs) {
+        throw failure;
+      }
+      Waits.sleep(Backoff.delayMs(tries, LONGEST_PAUSE_MS));
+    }
+  }
+
+  static JsonNode parse(String json) {
+    try {
+      return JSON.readTree(json);
+    } catch (JsonProcessingException e) {
+      throw new FirthException(ErrorCode.INVALID, "Malformed JSON: " + e.getOriginalMessage(), e);
+    }
+  }
+
+  private HttpResponse<String> send(
+      Node node, String method, String path, @Nullable Object body, Duration timeout)
+      throws IOException {
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(URI.create(node.url() + path))
+            .timeout(timeout)
+            .header("Content-Type", "application/json")
+            .method(
+                method,
+                body == null
+                    ? BodyPublishers.noBody()
+                    : BodyPublishers.ofString(JSON.valueToTree(body).toString()));
+    String authorization = Http.authorization(token.get());
+    if (authorization != null) {
+      request.header("Authorization", authorization);
+    }
+    try {
+      return http.send(request.build(), HttpResponse.BodyHandlers.ofString());
+    } catch (InterruptedException e) {
+      throw Waits.interrupted(e);
+    }
+  }
+}

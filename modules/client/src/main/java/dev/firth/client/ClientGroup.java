@@ -1,0 +1,100 @@
+package dev.firth.client;
+
+import dev.firth.client.net.Network;
+import dev.firth.client.route.Nodes;
+import dev.firth.client.stream.Session;
+import java.net.http.HttpClient;
+import java.security.NoSuchAlgorithmException;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the clients of one cluster in one process share: I/O threads, schemas and routes. Each
+ * client has its own connection, order and token, and takes about a kilobyte. Safe for any thread.
+ */
+public final class ClientGroup implements AutoCloseable {
+  private final ClientSettings settings;
+  private final Nodes nodes;
+  private final HttpClient http;
+  private final Network network;
+  private final TableCache tables;
+  private final Set<FirthClient> clients = ConcurrentHashMap.newKeySet();
+
+  private ClientGroup(ClientSettings settings) {
+    this.settings = settings;
+    nodes = new Nodes(settings.urls());
+    SSLContext tls = settings.tls() != null ? settings.tls() : defaultTls();
+    http =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .proxy(HttpClient.Builder.NO_PROXY)
+            .sslContext(tls)
+            .build();
+    network = new Network(settings.ioThreads(), tls, settings.maxConnections());
+    tables = new TableCache(nodes);
+  }
+
+  /** Starts the group's threads. Nothing connects until it is used. */
+  public static ClientGroup open(ClientSettings settings) {
+    return new ClientGroup(settings);
+  }
+
+  public FirthClient newClient() {
+    return newClient(settings.writer(), settings.token());
+  }
+
+  /** A client with its own {@link ClientSettings#writer} and {@link ClientSettings#token}. */
+  public FirthClient newClient(String writer, Supplier<@Nullable String> token) {
+    return newClient(writer, token, () -> {});
+  }
+
+  FirthClient newClient(String writer, Supplier<@Nullable String> token, Runnable afterClose) {
+    Api api = new Api(http, nodes, token, settings.giveUpAfter());
+    Session session = new Session(network, nodes, token, settings.giveUpAfter().toMillis());
+    FirthClient client =
+        new FirthClient(
+            api,
+            tables,
+            new Outbox(session, settings.maxInFlightBytes()),
+            writer,
+            closed -> {
+              clients.remove(closed);
+              afterClose.run();
+            });
+    clients.add(client);
+    return client;
+  }
+
+  /** How many stream connections the group's clients hold now. */
+  public int connections() {
+    return network.connections();
+  }
+
+  /** Closes every client, and throws the first of their failures. */
+  @Override
+  public void close() {
+    RuntimeException first = null;
+    for (FirthClient client : clients) {
+      try {
+        client.close();
+      } catch (RuntimeException e) {
+        first = first == null ? e : first;
+      }
+    }
+    network.close();
+    if (first != null) {
+      throw first;
+    }
+  }
+
+  private static SSLContext defaultTls() {
+    try {
+      return SSLContext.getDefault();
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("The JDK has no default TLS context", e);
+    }
+  }
+}

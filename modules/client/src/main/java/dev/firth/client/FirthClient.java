@@ -1,0 +1,87 @@
+package dev.firth.client;
+
+import dev.firth.wire.TableName;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+
+/**
+ * A client of one cluster. Safe for any thread.
+ *
+ * <pre>{@code
+ * try (FirthClient firth = FirthClient.connect("http://127.0.0.1:8471")) {
+ *   TableWriter events = firth.table("fleet.events");
+ *   events.write(List.of(Map.of("robot_id", "robot-17", "speed", 1.5)));
+ * }
+ * }</pre>
+ *
+ * <p>Failures are {@link dev.firth.wire.FirthException}s.
+ */
+public final class FirthClient implements AutoCloseable {
+  private final Api api;
+  private final TableCache tables;
+  private final Outbox outbox;
+  private final String writer;
+  private final Consumer<FirthClient> afterClose;
+  private final Map<KnownTable, TableWriter> writers = new ConcurrentHashMap<>();
+
+  FirthClient(
+      Api api, TableCache tables, Outbox outbox, String writer, Consumer<FirthClient> afterClose) {
+    this.api = api;
+    this.tables = tables;
+    this.outbox = outbox;
+    this.writer = writer;
+    this.afterClose = afterClose;
+  }
+
+  public static FirthClient connect(String... urls) {
+    return connect(ClientSettings.of(urls));
+  }
+
+  /** A client with threads of its own. For many clients in one process, see {@link ClientGroup}. */
+  public static FirthClient connect(ClientSettings settings) {
+    ClientGroup group = ClientGroup.open(settings);
+    return group.newClient(settings.writer(), settings.token(), group::close);
+  }
+
+  /**
+   * The writer of a streaming table, given as {@code namespace.table}. Blocks the first time that
+   * the group meets the table.
+   */
+  public TableWriter table(String name) {
+    return writers.computeIfAbsent(
+        tables.find(TableName.parse(name), api),
+        table -> new TableWriter(table, api, outbox, writer));
+  }
+
+  public Catalog catalog() {
+    return new Catalog(api, tables);
+  }
+
+  public Api api() {
+    return api;
+  }
+
+  /** Drops this client's connections, as a change of network would. No write is lost. */
+  public void reconnect() {
+    outbox.reconnect();
+  }
+
+  /** Waits for every earlier write to end, and throws if any has failed since the last flush. */
+  public void flush() {
+    outbox.flush();
+  }
+
+  /** Refuses new writes, does what {@link #flush} does, and disconnects. */
+  @Override
+  public void close() {
+    if (outbox.refuseNewWrites()) {
+      try {
+        outbox.flush();
+      } finally {
+        outbox.disconnect();
+        afterClose.accept(this);
+      }
+    }
+  }
+}

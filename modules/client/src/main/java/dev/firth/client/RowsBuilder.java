@@ -1,0 +1,69 @@
+package dev.firth.client;
+
+import dev.firth.client.schema.Misfit;
+import dev.firth.wire.RowWriter;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Checks and encodes the rows of one write as they come. For one thread. */
+public final class RowsBuilder {
+  private static final int FIRST_BYTES = 512;
+
+  private static final class Bucket {
+    final RowWriter out = new RowWriter(FIRST_BYTES);
+    int rowCount;
+  }
+
+  private final TableLayout layout;
+  private final Map<Integer, Bucket> buckets = new TreeMap<>();
+  private int rowCount;
+  private int bytes;
+
+  public RowsBuilder(TableLayout layout) {
+    this.layout = layout;
+  }
+
+  /**
+   * Adds a row: a {@link Map} from column names to values, or a record. One that does not fit is
+   * refused, and leaves the builder as it was.
+   */
+  public RowsBuilder add(Object row) {
+    try {
+      @Nullable Object[] values = layout.encoder().valuesOf(row);
+      append(values, buckets.computeIfAbsent(layout.bucketOfRow(values), unused -> new Bucket()));
+      return this;
+    } catch (Misfit e) {
+      throw e.at("Row " + (rowCount + 1));
+    }
+  }
+
+  /** The size of the rows so far, to decide when to send them. */
+  public int bytes() {
+    return bytes;
+  }
+
+  public Rows build() {
+    List<Rows.Part> parts =
+        buckets.entrySet().stream()
+            .filter(entry -> entry.getValue().rowCount > 0)
+            .map(e -> new Rows.Part(e.getKey(), e.getValue().rowCount, e.getValue().out.bytes()))
+            .toList();
+    return new Rows(layout, parts);
+  }
+
+  private void append(@Nullable Object[] values, Bucket bucket) {
+    int start = bucket.out.size();
+    try {
+      layout.encoder().writeFields(values, bucket.out);
+      Rows.checkSize((long) bytes + bucket.out.size() - start);
+    } catch (RuntimeException e) {
+      bucket.out.truncate(start);
+      throw e;
+    }
+    bytes += bucket.out.size() - start;
+    bucket.rowCount++;
+    rowCount++;
+  }
+}

@@ -1,0 +1,103 @@
+package dev.firth.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.firth.client.schema.Misfit;
+import dev.firth.client.schema.StructEncoder;
+import dev.firth.wire.BucketHash;
+import dev.firth.wire.Counts;
+import dev.firth.wire.RowWriter;
+import dev.firth.wire.TableName;
+import dev.firth.wire.TableRef;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** One schema of a streaming table, with its key and its buckets. Immutable. */
+public final class TableLayout {
+  private static final Set<String> ADDED_BY_FIRTH = Set.of("_bucket", "_offset");
+  private static final int DECIMAL_BYTES = 16;
+
+  private final TableRef table;
+  private final int schemaId;
+  private final int buckets;
+  private final List<String> columns;
+  private final StructEncoder encoder;
+  private final int keyPlace;
+  private final String keyType;
+
+  /** Takes the answer to {@code GET /api/tables/{name}}. */
+  TableLayout(TableName name, JsonNode description) {
+    table = new TableRef(UUID.fromString(description.path("uuid").asText()), name);
+    schemaId = description.path("schema").path("schema-id").asInt();
+    buckets = description.path("buckets").asInt();
+    List<JsonNode> fields = new ArrayList<>();
+    description.path("schema").path("fields").forEach(fields::add);
+    fields.removeIf(field -> ADDED_BY_FIRTH.contains(field.path("name").asText()));
+    columns = fields.stream().map(field -> field.path("name").asText()).toList();
+    encoder = new StructEncoder(fields);
+    List<Integer> ids = fields.stream().map(field -> field.path("id").asInt()).toList();
+    keyPlace = ids.indexOf(description.path("key_field_id").asInt());
+    keyType = fields.get(keyPlace).path("type").asText().replaceAll("[(\\[].*", "");
+  }
+
+  public TableRef table() {
+    return table;
+  }
+
+  public int schemaId() {
+    return schemaId;
+  }
+
+  public int buckets() {
+    return buckets;
+  }
+
+  /** The names of the columns that a row has, in the order in which they are encoded. */
+  public List<String> columns() {
+    return columns;
+  }
+
+  /** The bucket of the rows that have this value in the key column. */
+  public int bucketOf(Object key) {
+    try {
+      return bucketOfKey(key);
+    } catch (Misfit e) {
+      throw e.at("The key");
+    }
+  }
+
+  StructEncoder encoder() {
+    return encoder;
+  }
+
+  int bucketOfRow(@Nullable Object[] values) {
+    return bucketOfKey(values[keyPlace]);
+  }
+
+  private int bucketOfKey(@Nullable Object key) {
+    RowWriter encoded = new RowWriter(2 * DECIMAL_BYTES);
+    encoder.writeField(keyPlace, key, encoded);
+    return BucketHash.bucket(hash(encoded.bytes()), buckets);
+  }
+
+  private int hash(ByteBuffer key) {
+    return switch (keyType) {
+      case "int", "date" -> BucketHash.ofLong(key.getInt());
+      case "string", "binary" -> {
+        int length = Counts.getInt(key);
+        yield BucketHash.ofBytes(key, key.position(), length);
+      }
+      case "uuid", "fixed" -> BucketHash.ofBytes(key, 0, key.limit());
+      case "decimal" -> {
+        ByteBuffer bigEndian = ByteBuffer.allocate(DECIMAL_BYTES);
+        bigEndian.putLong(key.getLong(Long.BYTES)).putLong(key.getLong(0));
+        yield BucketHash.ofDecimal(new BigInteger(bigEndian.array()));
+      }
+      default -> BucketHash.ofLong(key.getLong());
+    };
+  }
+}

@@ -1,0 +1,190 @@
+package dev.firth.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.firth.client.route.Node;
+import dev.firth.client.stream.Write;
+import dev.firth.wire.Answer;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import dev.firth.wire.Frames;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes to one table. Safe for any thread.
+ *
+ * <p>A write is checked whole, and refused with an exception, before any of it is sent. The call
+ * blocks while the client has too much in flight. The write is then retried, with the same ID and
+ * bytes, until it is durable, refused for good, or {@link ClientSettings#giveUpAfter} has passed.
+ * In that last case its code allows a retry, and it may or may not be in the table.
+ *
+ * <p>A bucket's writes are committed, and their futures completed, in the order of the calls.
+ * Futures complete on an I/O thread, so what is chained to them must not block.
+ *
+ * <p>If the table is dropped, writes fail with {@link ErrorCode#STALE_TABLE}, even when a new table
+ * has the name. {@link FirthClient#table} then gives a writer for the new one.
+ */
+public final class TableWriter {
+  private static final SecureRandom RANDOM = new SecureRandom();
+  private static final int NONCE_BYTES = 12;
+  private static final int IDS_PER_REQUEST = 1000;
+  private static final long POLL_MS = 200;
+
+  private final KnownTable table;
+  private final Api api;
+  private final Outbox outbox;
+  private final String writer;
+  private @Nullable String idPrefix;
+  private long lastNumber;
+
+  TableWriter(KnownTable table, Api api, Outbox outbox, String writer) {
+    this.table = table;
+    this.api = api;
+    this.outbox = outbox;
+    this.writer = writer;
+  }
+
+  public TableLayout layout() {
+    return table.layout(api);
+  }
+
+  /**
+   * A write ID that has never been used: {@code writer/nonce:number}. The nonce is random, because
+   * a restarted robot can trust neither its clock nor its disk.
+   */
+  public synchronized String nextId() {
+    if (idPrefix == null) {
+      byte[] nonce = new byte[NONCE_BYTES];
+      RANDOM.nextBytes(nonce);
+      idPrefix = writer + "/" + Base64.getUrlEncoder().encodeToString(nonce) + ":";
+    }
+    return idPrefix + ++lastNumber;
+  }
+
+  /**
+   * Checks and encodes rows, each a {@link Map} from column names to values or a record. Before
+   * refusing one, it asks whether the schema has changed.
+   */
+  public Rows encode(Iterable<?> rows) {
+    try {
+      return encode(rows, layout());
+    } catch (FirthException e) {
+      if (e.code() != ErrorCode.INVALID) {
+        throw e;
+      }
+      return encode(rows, table.reload(api));
+    }
+  }
+
+  /** Writes rows, as {@link #encode} takes them, under a new ID. */
+  public CompletableFuture<WriteResult> write(Iterable<?> rows) {
+    return write(encode(rows));
+  }
+
+  public CompletableFuture<WriteResult> write(Rows rows) {
+    return write(nextId(), rows);
+  }
+
+  public CompletableFuture<WriteResult> write(String id, Iterable<?> rows) {
+    return write(id, encode(rows));
+  }
+
+  /**
+   * Writes under the caller's ID. It is a new write, or one of a spool that is being sent again in
+   * its first order; for any other repeat, use {@link #resend}.
+   */
+  public CompletableFuture<WriteResult> write(String id, Rows rows) {
+    return submit(id, rows, false);
+  }
+
+  /**
+   * Repeats an old write among newer ones. The owner keeps order by checking that it has the write
+   * before, and having this one would prove nothing, so the next write may wait a round trip.
+   */
+  public CompletableFuture<WriteResult> resend(String id, Rows rows) {
+    return submit(id, rows, true);
+  }
+
+  /** Which of these IDs, all of writes that hold this key, are durable; in the order given. */
+  public List<Boolean> written(Object key, List<String> ids) {
+    int bucket = layout().bucketOf(key);
+    List<Boolean> written = new ArrayList<>(ids.size());
+    for (int from = 0; from < ids.size(); from += IDS_PER_REQUEST) {
+      List<String> some = ids.subList(from, Math.min(ids.size(), from + IDS_PER_REQUEST));
+      api.call("POST", table.path() + "/written", Map.of("bucket", bucket, "ids", some))
+          .path("written")
+          .forEach(answer -> written.add(answer.asBoolean()));
+    }
+    return written;
+  }
+
+  /** Blocks until every reader that loads the table sees this write. */
+  public void awaitVisible(WriteResult write, Duration timeout) {
+    long deadlineMs = Node.nowMs() + timeout.toMillis();
+    while (!isVisible(write)) {
+      if (Node.nowMs() >= deadlineMs) {
+        throw new FirthException(
+            ErrorCode.UNAVAILABLE, "Write " + write.id() + " is durable but not yet visible");
+      }
+      Waits.sleep(POLL_MS);
+    }
+  }
+
+  private boolean isVisible(WriteResult write) {
+    long[] committed = new long[layout().buckets()];
+    for (JsonNode bucket : table.buckets(api)) {
+      committed[bucket.path("bucket").asInt()] = bucket.path("committed").asLong();
+    }
+    // A share is committed whole, and an owner forgets an offset only once it is committed.
+    return write.parts().stream().allMatch(part -> part.offset() < committed[part.bucket()]);
+  }
+
+  private static Rows encode(Iterable<?> rows, TableLayout layout) {
+    RowsBuilder builder = new RowsBuilder(layout);
+    rows.forEach(builder::add);
+    return builder.build();
+  }
+
+  private CompletableFuture<WriteResult> submit(String id, Rows rows, boolean repeat) {
+    Frames.checkId(id);
+    if (!rows.layout().table().equals(table.route(0).table())) {
+      throw new IllegalArgumentException("The rows were encoded for another table");
+    } else if (rows.parts().isEmpty()) {
+      return CompletableFuture.completedFuture(new WriteResult(id, List.of()));
+    }
+    Ending ending = new Ending();
+    Write write = new Write(id, rows.layout().schemaId(), repeat, ending);
+    for (Rows.Part part : rows.parts()) {
+      write.add(table.route(part.bucket()), part.rowCount(), part.bytes());
+    }
+    outbox.submit(write);
+    return ending.result;
+  }
+
+  private final class Ending implements Write.Listener {
+    final CompletableFuture<WriteResult> result = new CompletableFuture<>();
+
+    @Override
+    public void acknowledged(Write write, List<Answer.Ack> acks) {
+      outbox.ended(write.bytes(), null);
+      result.complete(new WriteResult(write.id(), acks));
+    }
+
+    @Override
+    public void refused(Write write, Answer.Refusal refusal) {
+      if (refusal.code() == ErrorCode.STALE_TABLE) {
+        table.markGone();
+      }
+      FirthException failure =
+          new FirthException(refusal.code(), "Write " + write.id() + ": " + refusal.message());
+      outbox.ended(write.bytes(), failure);
+      result.completeExceptionally(failure);
+    }
+  }
+}

@@ -1,0 +1,246 @@
+package dev.firth.client.net;
+
+import dev.firth.client.route.Node;
+import dev.firth.wire.Answer;
+import dev.firth.wire.FirthException;
+import dev.firth.wire.Frames;
+import dev.firth.wire.Share;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.net.StandardSocketOptions;
+import java.net.UnknownHostException;
+import java.nio.ByteBuffer;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.SocketChannel;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The client's end of a stream: it connects, upgrades, then sends shares and reads answers. It
+ * holds bytes of its own only while the socket is full or an answer is half read.
+ */
+public final class FrameSocket {
+  /** A share, and the tag that its answer will carry. */
+  public record Tagged(int tag, Share share) {}
+
+  /** The socket's user. Called on the I/O thread, and never after the socket has closed. */
+  public interface Listener {
+    void opened();
+
+    /** The next share to send, now that there is room for one. */
+    @Nullable Tagged nextShare();
+
+    /** The socket had been full, and the node has taken more bytes. */
+    void progressed();
+
+    void answered(int tag, Answer answer);
+
+    void failed(FirthException cause);
+  }
+
+  private interface Step {
+    void run() throws IOException;
+  }
+
+  private enum State {
+    CONNECTING,
+    SECURING,
+    UPGRADING,
+    OPEN,
+    CLOSED
+  }
+
+  private final Network network;
+  private final IoThread thread;
+  private final Node node;
+  private final Supplier<@Nullable String> token;
+  private final Listener listener;
+  private final Runnable flush = () -> attempt(this::flush);
+  private State state = State.CONNECTING;
+  private @Nullable SocketChannel channel;
+  private @Nullable PlainPipe socket;
+  private @Nullable Pipe pipe;
+  private @Nullable ByteBuffer unsentRows;
+  private @Nullable ByteBuffer partialAnswer;
+  private String lastOwner = "";
+  private boolean flushDue;
+
+  public FrameSocket(
+      Network network,
+      IoThread thread,
+      Node node,
+      Supplier<@Nullable String> token,
+      Listener listener) {
+    this.network = network;
+    this.thread = thread;
+    this.node = node;
+    this.token = token;
+    this.listener = listener;
+    network.count(1);
+    network.resolve(node, thread, address -> attempt(() -> connect(address)));
+  }
+
+  public boolean isOpen() {
+    return state == State.OPEN;
+  }
+
+  /** Asks the listener for shares at the end of this turn. */
+  public void flushSoon() {
+    if (!flushDue && isOpen()) {
+      flushDue = true;
+      thread.atEndOfTurn(flush);
+    }
+  }
+
+  /** Reads what has arrived, without waiting for the selector to get round to it. */
+  public void poll() {
+    attempt(this::read);
+  }
+
+  public void close() {
+    if (state == State.CLOSED) {
+      return;
+    }
+    state = State.CLOSED;
+    network.count(-1);
+    try {
+      if (channel != null) {
+        channel.close();
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void attempt(Step step) {
+    try {
+      if (state != State.CLOSED) {
+        step.run();
+      }
+    } catch (IOException e) {
+      fail(Http.unreachable(node.url(), e));
+    } catch (FirthException e) {
+      fail(e);
+    }
+  }
+
+  private void fail(FirthException cause) {
+    close();
+    listener.failed(cause);
+  }
+
+  private void connect(InetSocketAddress address) throws IOException {
+    if (address.isUnresolved()) {
+      throw new UnknownHostException("its name is unknown");
+    }
+    channel = SocketChannel.open();
+    channel.configureBlocking(false);
+    channel.setOption(StandardSocketOptions.TCP_NODELAY, true);
+    SelectionKey key = channel.register(thread.selector, SelectionKey.OP_CONNECT);
+    Step ready = () -> ready(key);
+    key.attach((Runnable) () -> attempt(ready));
+    if (channel.connect(address)) {
+      connected(key);
+    }
+  }
+
+  private void ready(SelectionKey key) throws IOException {
+    if (socket == null) {
+      if (((SocketChannel) key.channel()).finishConnect()) {
+        connected(key);
+      }
+      return;
+    }
+    if (key.isWritable() && socket.drain()) {
+      listener.progressed();
+      flushSoon();
+    }
+    if (key.isReadable()) {
+      read();
+    }
+  }
+
+  private void connected(SelectionKey key) throws IOException {
+    socket = new PlainPipe(key, thread);
+    pipe = node.isTls() ? new TlsPipe(socket, network.engineFor(node), thread) : socket;
+    state = State.SECURING;
+    upgradeOnceSecure(pipe);
+  }
+
+  private void upgradeOnceSecure(Pipe pipe) throws IOException {
+    if (state == State.SECURING && pipe.isReady()) {
+      state = State.UPGRADING;
+      pipe.send(Upgrade.request(node, token.get()));
+    }
+  }
+
+  private void read() throws IOException {
+    if (pipe == null) {
+      return;
+    }
+    ByteBuffer in = Pipe.join(partialAnswer, pipe.receive());
+    upgradeOnceSecure(pipe);
+    if (state == State.UPGRADING && Upgrade.accepted(in)) {
+      state = State.OPEN;
+      listener.opened();
+      flushSoon();
+    }
+    while (isOpen() && readAnswer(in)) {}
+    partialAnswer = Pipe.keep(in);
+  }
+
+  private boolean readAnswer(ByteBuffer in) throws IOException {
+    if (in.remaining() < Frames.LENGTH_BYTES) {
+      return false;
+    }
+    int start = in.position() + Frames.LENGTH_BYTES;
+    int length = in.getInt(in.position());
+    if (length < Frames.MIN_BYTES || length > Frames.HEAD_BYTES) {
+      throw new IOException("it sent a frame of " + length + " bytes");
+    } else if (in.limit() - start < length) {
+      return false;
+    }
+    ByteBuffer frame = in.slice(start, length);
+    in.position(start + length);
+    Answer answer = Frames.getAnswer(frame, lastOwner);
+    if (answer instanceof Answer.Ack ack) {
+      lastOwner = ack.owner();
+    } else if (Frames.tag(frame) == Frames.NO_TAG) {
+      throw new IOException(((Answer.Refusal) answer).message());
+    }
+    listener.answered(Frames.tag(frame), answer);
+    return true;
+  }
+
+  private void flush() throws IOException {
+    flushDue = false;
+    while (pipe != null && socket != null && !socket.isFull()) {
+      ByteBuffer out = thread.plainOut.clear();
+      fill(out);
+      if (out.position() == 0) {
+        return;
+      }
+      pipe.send(out.flip());
+    }
+  }
+
+  private void fill(ByteBuffer out) {
+    while (out.remaining() >= Frames.HEAD_BYTES) {
+      if (unsentRows == null) {
+        Tagged next = listener.nextShare();
+        if (next == null) {
+          return;
+        }
+        Frames.putShareHead(out, Frames.SHARE, next.tag(), next.share());
+        unsentRows = next.share().rows().duplicate();
+      }
+      int bytes = Math.min(out.remaining(), unsentRows.remaining());
+      out.put(out.position(), unsentRows, unsentRows.position(), bytes);
+      out.position(out.position() + bytes);
+      if (!unsentRows.position(unsentRows.position() + bytes).hasRemaining()) {
+        unsentRows = null;
+      }
+    }
+  }
+}

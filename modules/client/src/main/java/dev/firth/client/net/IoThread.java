@@ -1,0 +1,134 @@
+package dev.firth.client.net;
+
+import dev.firth.client.route.Node;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.System.Logger.Level;
+import java.nio.ByteBuffer;
+import java.nio.channels.Selector;
+import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/**
+ * One thread that serves any number of clients. It owns the buffers through which all their bytes
+ * pass, so that a connection needs none. Only {@link #execute} may be called from other threads.
+ */
+public final class IoThread extends Thread {
+  private static final System.Logger LOG = System.getLogger(IoThread.class.getName());
+  private static final long TICK_MS = 100;
+  private static final int TASKS_PER_TURN = 4096;
+  private static final int SEND_BYTES = 256 << 10;
+  private static final int RECEIVE_BYTES = 64 << 10;
+
+  /** Covers the framing of TLS records, and the engine's need of room for one more. */
+  private static final int TLS_SLACK_BYTES = 64 << 10;
+
+  final ByteBuffer plainOut = ByteBuffer.allocateDirect(SEND_BYTES);
+  final ByteBuffer cipherOut = ByteBuffer.allocateDirect(SEND_BYTES + TLS_SLACK_BYTES);
+  final ByteBuffer socketIn = ByteBuffer.allocateDirect(RECEIVE_BYTES);
+  final ByteBuffer plainIn = ByteBuffer.allocate(RECEIVE_BYTES + TLS_SLACK_BYTES);
+  final Selector selector;
+
+  private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+  private final Queue<Runnable> endOfTurn = new ArrayDeque<>();
+  private final Set<Runnable> tickers = new LinkedHashSet<>();
+  private final AtomicBoolean asleep = new AtomicBoolean();
+  private boolean finished;
+
+  private IoThread(int index) throws IOException {
+    super("firth-io-" + index);
+    selector = Selector.open();
+  }
+
+  static IoThread start(int index) {
+    try {
+      IoThread thread = new IoThread(index);
+      thread.setDaemon(true);
+      thread.start();
+      return thread;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  public static boolean isCurrent() {
+    return Thread.currentThread() instanceof IoThread;
+  }
+
+  public void execute(Runnable task) {
+    tasks.add(task);
+    if (asleep.get() && asleep.compareAndSet(true, false)) {
+      selector.wakeup();
+    }
+  }
+
+  /** Runs a task every tenth of a second. Ticks stand in for timers, which would cost per write. */
+  public void startTicks(Runnable ticker) {
+    tickers.add(ticker);
+  }
+
+  public void stopTicks(Runnable ticker) {
+    tickers.remove(ticker);
+  }
+
+  /** Runs a task after this turn's others, so that their writes share a system call. */
+  void atEndOfTurn(Runnable task) {
+    endOfTurn.add(task);
+  }
+
+  void finish() {
+    execute(() -> finished = true);
+  }
+
+  @Override
+  public void run() {
+    try (selector) {
+      long tickAtMs = 0;
+      while (!finished) {
+        select(tickAtMs - Node.nowMs());
+        runSome(tasks, TASKS_PER_TURN);
+        if (Node.nowMs() >= tickAtMs) {
+          tickers.forEach(IoThread::runSafely);
+          tickAtMs = Node.nowMs() + TICK_MS;
+        }
+        runSome(endOfTurn, Integer.MAX_VALUE);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void select(long waitMs) throws IOException {
+    asleep.set(true);
+    if (waitMs > 0 && tasks.isEmpty()) {
+      selector.select(key -> ready((Runnable) key.attachment()), waitMs);
+    } else {
+      selector.selectNow(key -> ready((Runnable) key.attachment()));
+    }
+    asleep.set(false);
+  }
+
+  private void ready(Runnable socket) {
+    asleep.lazySet(false);
+    runSafely(socket);
+  }
+
+  private static void runSome(Queue<Runnable> queue, int limit) {
+    Runnable task;
+    for (int i = 0; i < limit && (task = queue.poll()) != null; i++) {
+      runSafely(task);
+    }
+  }
+
+  private static void runSafely(Runnable task) {
+    try {
+      task.run();
+    } catch (RuntimeException e) {
+      LOG.log(Level.ERROR, "A task of the Firth client failed", e);
+    }
+  }
+}

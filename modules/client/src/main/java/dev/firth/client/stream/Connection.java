@@ -1,0 +1,156 @@
+package dev.firth.client.stream;
+
+import dev.firth.client.net.FrameSocket;
+import dev.firth.client.route.Node;
+import dev.firth.wire.Answer;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import dev.firth.wire.Frames;
+import dev.firth.wire.Share;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Queue;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One connection's unanswered parts, and the judgement of whether its node still serves them.
+ *
+ * <p>A paused node says nothing. One that is cut off from the store may still relay other owners'
+ * acks, so a part sent to its owner is reassured only by that node's own. A part that is being
+ * forwarded may be waiting out a handoff elsewhere, and any sign of life will do.
+ */
+final class Connection implements FrameSocket.Listener {
+  /** No handoff takes this long, so a part that has waited for it is stuck in its node. */
+  private static final long STUCK_MS = 15_000;
+
+  /** Hears of what happens on a connection. */
+  interface Events {
+    void answered(Connection connection, Part part, Answer answer);
+
+    void failed(Connection connection, FirthException cause);
+  }
+
+  final Node node;
+  private final Events events;
+  private final FrameSocket socket;
+  private final Map<Integer, Part> unanswered = new LinkedHashMap<>(4);
+  private final Queue<FrameSocket.Tagged> unsent = new ArrayDeque<>(2);
+  private int lastTag;
+  private boolean everOpened;
+  private long progressAtMs = Node.nowMs();
+  private long servedAtMs;
+  private long servedAsOwnerAtMs;
+
+  Connection(Node node, Events events, Function<FrameSocket.Listener, FrameSocket> dialer) {
+    this.node = node;
+    this.events = events;
+    socket = dialer.apply(this);
+  }
+
+  boolean isOpen() {
+    return socket.isOpen();
+  }
+
+  boolean everOpened() {
+    return everOpened;
+  }
+
+  boolean isIdle() {
+    return unanswered.isEmpty();
+  }
+
+  void send(Part part, Share share, long nowMs) {
+    if (part.connection != this) {
+      part.waitingSinceMs = nowMs;
+    }
+    lastTag = Frames.nextTag(lastTag);
+    part.connection = this;
+    part.tag = lastTag;
+    part.direct = part.route.owner() == node;
+    unanswered.put(lastTag, part);
+    unsent.add(new FrameSocket.Tagged(lastTag, share));
+    socket.flushSoon();
+  }
+
+  void forget(int tag) {
+    unanswered.remove(tag);
+  }
+
+  void close() {
+    socket.close();
+  }
+
+  /** Whether the node has failed to connect, or to serve some part, for longer than this. */
+  boolean isOverdue(long nowMs, long patienceMs) {
+    if (!seemsOverdue(nowMs, patienceMs)) {
+      return false;
+    }
+    // It may be this process that was paused or busy, with the answers waiting in the socket.
+    socket.poll();
+    return seemsOverdue(nowMs, patienceMs);
+  }
+
+  boolean isOverdue(Part part, long nowMs, long patienceMs) {
+    long waitedMs = nowMs - Math.max(part.waitingSinceMs, progressAtMs);
+    long silentMs = nowMs - (part.direct ? servedAsOwnerAtMs : servedAtMs);
+    return Math.min(waitedMs, silentMs) > patienceMs || waitedMs > STUCK_MS + patienceMs;
+  }
+
+  private boolean seemsOverdue(long nowMs, long patienceMs) {
+    if (!everOpened) {
+      return nowMs - progressAtMs > patienceMs;
+    }
+    for (Part part : unanswered.values()) {
+      if (nowMs - part.waitingSinceMs <= patienceMs) {
+        return false;
+      } else if (isOverdue(part, nowMs, patienceMs)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  @Override
+  public void opened() {
+    everOpened = true;
+    progressed();
+  }
+
+  @Override
+  public FrameSocket.@Nullable Tagged nextShare() {
+    FrameSocket.Tagged next = unsent.poll();
+    while (next != null && !unanswered.containsKey(next.tag())) {
+      next = unsent.poll();
+    }
+    return next;
+  }
+
+  @Override
+  public void progressed() {
+    progressAtMs = Node.nowMs();
+  }
+
+  @Override
+  public void answered(int tag, Answer answer) {
+    if (answer instanceof Answer.Ack ack) {
+      servedAtMs = Node.nowMs();
+      if (ack.owner().equals(node.url())) {
+        servedAsOwnerAtMs = servedAtMs;
+      }
+    } else if (((Answer.Refusal) answer).code() == ErrorCode.OVERLOADED) {
+      // A full node is alive, and the way round it leads back to it.
+      progressed();
+    }
+    Part part = unanswered.remove(tag);
+    if (part != null) {
+      events.answered(this, part, answer);
+    }
+  }
+
+  @Override
+  public void failed(FirthException cause) {
+    events.failed(this, cause);
+  }
+}

@@ -1,0 +1,127 @@
+package dev.firth.client.stream;
+
+import dev.firth.client.route.Backoff;
+import dev.firth.client.route.Route;
+import dev.firth.wire.Answer;
+import dev.firth.wire.ErrorCode;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Iterator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A client's unfinished writes to one bucket, in order. Each is sent naming the unanswered one
+ * before it, so the owner accepts them only in that order. When one must be sent again, so are all
+ * that follow it.
+ */
+final class Lane {
+  private static final long LONGEST_PAUSE_MS = 400;
+  private static final long LONGEST_OVERLOAD_PAUSE_MS = 2_000;
+
+  final Route route;
+
+  /** Every part whose write has not ended. */
+  final Deque<Part> unfinished = new ArrayDeque<>(2);
+
+  /** The parts from the first unanswered one on; first those that are out, then the others. */
+  private final Deque<Part> sent = new ArrayDeque<>(2);
+
+  private final Deque<Part> waiting = new ArrayDeque<>(2);
+  private int window = Integer.MAX_VALUE;
+  private int refusals;
+  private long resumeAtMs;
+
+  Lane(Route route) {
+    this.route = route;
+  }
+
+  void add(Part part) {
+    unfinished.add(part);
+    waiting.add(part);
+  }
+
+  boolean wantsToSend(long nowMs) {
+    return !waiting.isEmpty() && nowMs >= resumeAtMs && sent.size() < window;
+  }
+
+  void send(Connection connection, long nowMs) {
+    while (wantsToSend(nowMs)) {
+      Part after = lastUnanswered();
+      // That the owner has a repeat does not show that it has the writes sent before the repeat.
+      if (after != null && after.write.repeat && after != sent.peekFirst()) {
+        return;
+      }
+      Part part = waiting.remove();
+      sent.add(part);
+      connection.send(part, part.share(after), nowMs);
+    }
+  }
+
+  /** Gives a part that is out its last answer. */
+  void settle(Part part, Answer outcome) {
+    part.outcome = outcome;
+    while (!sent.isEmpty() && sent.getFirst().outcome != null) {
+      sent.removeFirst();
+    }
+    refusals = 0;
+    window += window < Integer.MAX_VALUE ? 1 : 0;
+  }
+
+  /** Takes a refusal that may be retried. */
+  void retry(Part part, ErrorCode code, long nowMs) {
+    rewindTo(part);
+    refusals++;
+    if (code == ErrorCode.OVERLOADED) {
+      window = Math.max(1, sent.size());
+      resumeAtMs = nowMs + Backoff.delayMs(refusals, LONGEST_OVERLOAD_PAUSE_MS);
+    } else if (code != ErrorCode.OUT_OF_ORDER || refusals > 1) {
+      resumeAtMs = nowMs + Backoff.delayMs(refusals, LONGEST_PAUSE_MS);
+    }
+  }
+
+  /** Takes back everything from the first part that is out on a lost connection. */
+  void lost(Connection connection) {
+    sent.stream()
+        .filter(part -> part.outcome == null && part.connection == connection)
+        .findFirst()
+        .ifPresent(this::rewindTo);
+  }
+
+  /** Ends every unanswered part, so that none is written after a gap. */
+  void refuseAll(Answer.Refusal refusal) {
+    for (Part part : unfinished) {
+      if (part.outcome == null) {
+        part.abandon();
+        part.outcome = refusal;
+      }
+    }
+    sent.clear();
+    waiting.clear();
+  }
+
+  /** The oldest part that has no last answer. */
+  @Nullable Part oldest() {
+    return sent.isEmpty() ? waiting.peekFirst() : sent.getFirst();
+  }
+
+  private void rewindTo(Part first) {
+    Part part;
+    do {
+      part = sent.removeLast();
+      if (part.outcome == null) {
+        part.abandon();
+        waiting.addFirst(part);
+      }
+    } while (part != first);
+  }
+
+  private @Nullable Part lastUnanswered() {
+    for (Iterator<Part> parts = sent.descendingIterator(); parts.hasNext(); ) {
+      Part part = parts.next();
+      if (part.outcome == null) {
+        return part;
+      }
+    }
+    return null;
+  }
+}

@@ -1,0 +1,53 @@
+package dev.firth.client.stream;
+
+import dev.firth.client.route.Route;
+import dev.firth.wire.Answer;
+import dev.firth.wire.Share;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** A write's share for one bucket, through all its attempts. */
+final class Part {
+  final Write write;
+  final Route route;
+  private final int rowCount;
+  private final ByteBuffer rows;
+
+  /** Its last answer: an ack, or a refusal that is not retried. */
+  @Nullable Answer outcome;
+
+  /** The connection and tag of its latest attempt. */
+  @Nullable Connection connection;
+
+  int tag;
+
+  /** Whether that connection was thought to reach the owner itself. */
+  boolean direct;
+
+  /** Since when that connection has had it, counting attempts that the node could not serve. */
+  long waitingSinceMs;
+
+  Part(Write write, Route route, int rowCount, ByteBuffer rows) {
+    this.write = write;
+    this.route = route;
+    this.rowCount = rowCount;
+    this.rows = rows;
+  }
+
+  int bytes() {
+    return rows.remaining();
+  }
+
+  Share share(@Nullable Part after) {
+    String afterId = after == null ? null : after.write.id();
+    return new Share(
+        route.table(), route.bucket(), write.id(), afterId, write.schemaId, rowCount, rows);
+  }
+
+  /** Stops waiting for the latest attempt. Its answer will be ignored. */
+  void abandon() {
+    if (connection != null) {
+      connection.forget(tag);
+    }
+  }
+}
