@@ -56,7 +56,6 @@ public final class FrameSocket {
   private final Node node;
   private final Supplier<@Nullable String> token;
   private final Listener listener;
-  private final Runnable flush = () -> attempt(this::flush);
   private State state = State.CONNECTING;
   private @Nullable SocketChannel channel;
   private @Nullable PlainPipe socket;
@@ -89,7 +88,7 @@ public final class FrameSocket {
   public void flushSoon() {
     if (!flushDue && isOpen()) {
       flushDue = true;
-      thread.atEndOfTurn(flush);
+      thread.atEndOfTurn(() -> attempt(this::flush));
     }
   }
 
