@@ -123,7 +123,7 @@ public final class Storage {
     return repeated ? new Swap.Unknown(current) : new Swap.Lost(current);
   }
 
-  private Attempts<PutResult> putIf(String key, @Nullable String etag, ByteBuf body) {
+  Attempts<PutResult> putIf(String key, @Nullable String etag, ByteBuf body) {
     return attempts(
         "write " + key,
         body.readableBytes(),

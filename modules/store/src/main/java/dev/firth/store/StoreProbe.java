@@ -1,0 +1,109 @@
+package dev.firth.store;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.firth.runtime.Futures;
+import dev.firth.runtime.Loop;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import io.netty.buffer.Unpooled;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tests, in four round trips, the store behaviour that fencing rests on.
+ *
+ * <p>A race may seem to have no winner, when the winner's reply is lost and its retry meets its own
+ * bytes. So the probe demands at most one winner, and that the object is a racer's.
+ */
+public final class StoreProbe {
+  private static final int RACERS = 6;
+
+  private final Storage storage;
+  private final String folder;
+  private final String key;
+
+  private StoreProbe(Loop loop, Store store) {
+    storage = new Storage(loop, store);
+    folder = "probes/" + loop.nonce() + "/";
+    key = folder + "object";
+  }
+
+  /** Fails, naming what the store got wrong, if it is not safe to run on. Call it on the loop. */
+  public static CompletableFuture<Void> check(Loop loop, Store store) {
+    return new StoreProbe(loop, store).run();
+  }
+
+  private CompletableFuture<Void> run() {
+    return race("create", null)
+        .thenCompose(winners -> read("create", winners))
+        .thenCompose(
+            created ->
+                race("swap", created.etag())
+                    .thenCompose(
+                        winners ->
+                            CompletableFuture.allOf(
+                                mustLose(null, "If-None-Match: * replaced an object"),
+                                mustLose(created.etag(), "If-Match accepted a stale ETag"),
+                                mustBeListed(),
+                                read("swap", winners))))
+        .whenComplete(
+            (_, _) -> Futures.logFailure(storage.delete(List.of(key)), "Deleting the probe"));
+  }
+
+  private CompletableFuture<List<String>> race(String kind, @Nullable String etag) {
+    return Futures.map(
+            IntStream.range(0, RACERS).mapToObj(racer -> kind + " " + racer).toList(),
+            text -> wins(etag, text).thenApply(won -> Optional.of(text).filter(_ -> won)))
+        .thenApply(
+            outcomes -> {
+              List<String> winners = outcomes.stream().flatMap(Optional::stream).toList();
+              require(
+                  winners.size() <= 1,
+                  "%d racing puts with %s all won"
+                      .formatted(winners.size(), etag == null ? "If-None-Match: *" : "If-Match"));
+              return winners;
+            });
+  }
+
+  private CompletableFuture<Blob> read(String kind, List<String> winners) {
+    return storage
+        .get(key)
+        .thenApply(
+            found -> {
+              String text = found.map(blob -> new String(blob.bytes(), UTF_8)).orElse("");
+              require(
+                  winners.isEmpty() ? text.startsWith(kind) : winners.contains(text),
+                  "a read after racing conditional puts did not return the winner's bytes");
+              return found.orElseThrow();
+            });
+  }
+
+  private CompletableFuture<Void> mustLose(@Nullable String etag, String problem) {
+    return wins(etag, "late").thenAccept(won -> require(!won, problem));
+  }
+
+  private CompletableFuture<Void> mustBeListed() {
+    return storage
+        .list(folder)
+        .thenAccept(listed -> require(listed.size() == 1, "a list missed a new object"));
+  }
+
+  private CompletableFuture<Boolean> wins(@Nullable String etag, String text) {
+    return storage
+        .putIf(key, etag, Unpooled.wrappedBuffer(text.getBytes(UTF_8)))
+        .run()
+        .thenApply(result -> result instanceof PutResult.Won);
+  }
+
+  private void require(boolean holds, String problem) {
+    if (!holds) {
+      throw new FirthException(
+          ErrorCode.INTERNAL,
+          "The store at " + storage.uri("") + " is not safe for Firth: " + problem);
+    }
+  }
+}

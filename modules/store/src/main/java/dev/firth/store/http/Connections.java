@@ -1,0 +1,141 @@
+package dev.firth.store.http;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.pool.AbstractChannelPoolHandler;
+import io.netty.channel.pool.ChannelHealthChecker;
+import io.netty.channel.pool.ChannelPool;
+import io.netty.channel.pool.FixedChannelPool;
+import io.netty.handler.codec.http.HttpClientCodec;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.timeout.IdleStateEvent;
+import io.netty.handler.timeout.IdleStateHandler;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+
+/** An HTTP/1.1 client with a bounded pool of kept-alive connections for each origin. */
+public final class Connections implements AutoCloseable {
+  /** The most that is read from a socket at once. It fits a core's second-level cache. */
+  public static final int READ_BYTES = 256 << 10;
+
+  private static final int MAX_CONNECTIONS = 1024;
+  private static final int MAX_WAITING = 16_384;
+  private static final int WAIT_MS = 10_000;
+  private static final int CONNECT_MS = 3_000;
+
+  /** Below S3's 20 s, so that we seldom send on a connection that the server is closing. */
+  private static final int IDLE_S = 15;
+
+  private final Bootstrap bootstrap;
+  private final Map<URI, FixedChannelPool> pools = new ConcurrentHashMap<>();
+  private @Nullable SslContext tls;
+
+  /** Trusts the certificates that the JVM trusts. */
+  public Connections(EventLoopGroup group) {
+    this(group, null);
+  }
+
+  public Connections(EventLoopGroup group, @Nullable SslContext tls) {
+    this.tls = tls;
+    this.bootstrap =
+        new Bootstrap()
+            .group(group)
+            .channel(Transport.socket(group))
+            .resolver(new OffLoopResolver())
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MS)
+            .option(
+                ChannelOption.RECVBUF_ALLOCATOR,
+                new AdaptiveRecvByteBufAllocator(1024, 4096, READ_BYTES));
+  }
+
+  /**
+   * Sends one request, once. The body's memory is in use until the future ends, and no longer.
+   *
+   * @param patienceMs how long the exchange may go without progress
+   */
+  public CompletableFuture<Reply> send(
+      URI origin, HttpRequest request, ByteBuffer[] body, long patienceMs) {
+    return new Exchange(pool(origin), request, body, patienceMs).start();
+  }
+
+  /** The pool itself, for a caller that streams. Its channels speak Netty's HTTP objects. */
+  public ChannelPool pool(URI origin) {
+    return pools.computeIfAbsent(origin, this::newPool);
+  }
+
+  @Override
+  public void close() {
+    pools.values().forEach(pool -> pool.closeAsync().awaitUninterruptibly(CONNECT_MS));
+  }
+
+  private FixedChannelPool newPool(URI origin) {
+    SslContext context = origin.getScheme().equals("https") ? tls() : null;
+    int port = origin.getPort() >= 0 ? origin.getPort() : context == null ? 80 : 443;
+    return new FixedChannelPool(
+        bootstrap.clone().remoteAddress(origin.getHost(), port),
+        new AbstractChannelPoolHandler() {
+          @Override
+          public void channelCreated(Channel channel) {
+            if (context != null) {
+              channel
+                  .pipeline()
+                  .addLast(context.newHandler(channel.alloc(), origin.getHost(), port));
+            }
+            HttpDecoderConfig decoding = new HttpDecoderConfig().setMaxChunkSize(READ_BYTES);
+            channel
+                .pipeline()
+                .addLast(new CloseWhenIdle(), new HttpClientCodec(decoding, false, false));
+          }
+        },
+        ChannelHealthChecker.ACTIVE,
+        FixedChannelPool.AcquireTimeoutAction.FAIL,
+        WAIT_MS,
+        MAX_CONNECTIONS,
+        MAX_WAITING);
+  }
+
+  private synchronized SslContext tls() {
+    if (tls == null) {
+      try {
+        tls = SslContextBuilder.forClient().endpointIdentificationAlgorithm("HTTPS").build();
+      } catch (SSLException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+    return tls;
+  }
+
+  private static final class CloseWhenIdle extends IdleStateHandler {
+    CloseWhenIdle() {
+      super(0, 0, IDLE_S);
+    }
+
+    @Override
+    protected void channelIdle(ChannelHandlerContext ctx, IdleStateEvent event) {
+      var _ = ctx.close();
+    }
+
+    /** A server that resets a pooled connection has harmed no request. */
+    @Override
+    public void exceptionCaught(ChannelHandlerContext ctx, Throwable error) {
+      if (ctx.pipeline().last() instanceof HttpClientCodec) {
+        var _ = ctx.close();
+      } else {
+        ctx.fireExceptionCaught(error);
+      }
+    }
+  }
+}

@@ -1,0 +1,64 @@
+package dev.firth.store.s3;
+
+import dev.firth.runtime.Futures;
+import dev.firth.runtime.Json;
+import dev.firth.store.http.Reply;
+import java.net.URI;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.http.SdkHttpMethod;
+
+/**
+ * Chooses where a request goes. That is the configured endpoint, unless the store offers a {@link
+ * Layout}. A layout only saves a hop: any process answers for any key.
+ */
+final class Router {
+  private static final long PATIENCE_MS = 5_000;
+
+  private final URI origin;
+  private final S3Caller caller;
+  private final AtomicBoolean asked = new AtomicBoolean();
+  private volatile @Nullable Layout layout;
+
+  Router(URI origin, S3Caller caller) {
+    this.origin = origin;
+    this.caller = caller;
+  }
+
+  /** Sends a request that concerns this key, or keys that start with it. */
+  CompletableFuture<Reply> send(String key, S3Request request, long patienceMs) {
+    Layout known = layout;
+    if (known != null) {
+      return caller.send(known.endpoints().get(known.holder(key)), request, patienceMs);
+    }
+    return caller
+        .send(origin, request, patienceMs)
+        .thenApply(
+            reply -> {
+              if (reply.headers().contains(Layout.HEADER) && asked.compareAndSet(false, true)) {
+                learn();
+              }
+              return reply;
+            });
+  }
+
+  private void learn() {
+    Futures.on(
+        caller
+            .send(origin, new S3Request(SdkHttpMethod.GET, Layout.PATH), PATIENCE_MS)
+            .thenApply(
+                reply -> {
+                  Outcomes.requireSuccess(reply);
+                  return Json.read(reply.body(), Layout.class);
+                }),
+        offered -> {
+          // A store must not talk its client out of TLS.
+          if (offered.endpoints().stream()
+              .allMatch(e -> origin.getScheme().equals(e.getScheme()))) {
+            layout = offered;
+          }
+        },
+        _ -> asked.set(false));
+  }
+}

@@ -1,0 +1,49 @@
+package dev.firth.store.s3;
+
+import dev.firth.runtime.Futures;
+import dev.firth.store.StoreException;
+import dev.firth.store.http.Connections;
+import dev.firth.store.http.Reply;
+import io.netty.channel.EventLoopGroup;
+import java.net.URI;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
+import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
+
+/** Signs and sends requests, doing none of the work on the calling thread. */
+public final class S3Caller {
+  private final EventLoopGroup group;
+  private final Connections connections;
+  private final String region;
+  private final Credentials credentials;
+
+  public S3Caller(
+      EventLoopGroup group,
+      Connections connections,
+      String region,
+      AwsCredentialsProvider credentials) {
+    this.group = group;
+    this.connections = connections;
+    this.region = region;
+    this.credentials = new Credentials(credentials);
+  }
+
+  /** Answers with any response, or fails with a {@link StoreException} when none came. */
+  public CompletableFuture<Reply> send(URI origin, S3Request request, long patienceMs) {
+    return credentials
+        .current()
+        .thenComposeAsync(
+            keys ->
+                connections.send(
+                    origin, request.sign(origin, region, keys), request.body(), patienceMs),
+            group)
+        .exceptionally(
+            failure -> {
+              Throwable error = Futures.cause(failure);
+              String problem = Objects.toString(error.getMessage(), error.toString());
+              boolean closed = error instanceof RejectedExecutionException;
+              throw new StoreException(origin + ": " + problem, !closed);
+            });
+  }
+}

@@ -1,0 +1,205 @@
+package dev.firth.store.s3;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.firth.runtime.Futures;
+import dev.firth.store.Blob;
+import dev.firth.store.Listed;
+import dev.firth.store.PutResult;
+import dev.firth.store.Store;
+import dev.firth.store.StoreException;
+import dev.firth.store.http.Connections;
+import dev.firth.store.http.Reply;
+import dev.firth.store.http.Transport;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.EventLoopGroup;
+import java.net.URLDecoder;
+import java.nio.ByteBuffer;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.http.SdkHttpMethod;
+import software.amazon.awssdk.utils.Md5Utils;
+
+/** A store that speaks the S3 protocol. It never repeats a request. */
+public final class S3Store implements Store, AutoCloseable {
+  private static final int THREADS =
+      Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 2);
+  private static final long PATIENCE_MS = 5_000;
+
+  /** Lists and deletes of a thousand keys take S3 seconds. */
+  private static final long BULK_PATIENCE_MS = 12_000;
+
+  private final String root;
+  private final String bucketPath;
+  private final String prefix;
+  private final Connections connections;
+  private final Router router;
+  private @Nullable EventLoopGroup ownGroup;
+
+  public S3Store(S3Settings settings) {
+    this(Transport.newGroup("s3", THREADS), settings);
+  }
+
+  /** Runs on the caller's event loops, which must outlive the store. */
+  public S3Store(S3Settings settings, EventLoopGroup group) {
+    prefix = settings.prefix();
+    root = "s3://" + settings.bucket() + "/" + prefix;
+    bucketPath = settings.bucketPath();
+    connections = new Connections(group);
+    router =
+        new Router(
+            settings.origin(),
+            new S3Caller(group, connections, settings.region(), settings.credentials()));
+  }
+
+  private S3Store(EventLoopGroup ownGroup, S3Settings settings) {
+    this(settings, ownGroup);
+    this.ownGroup = ownGroup;
+  }
+
+  @Override
+  public CompletableFuture<Optional<Blob>> get(String key) {
+    return send(key, request(SdkHttpMethod.GET, key)).thenApply(Outcomes::object);
+  }
+
+  @Override
+  public CompletableFuture<Optional<Blob>> getRange(String key, long offset, int length) {
+    String range =
+        offset < 0
+            ? "bytes=" + offset
+            : "bytes=" + offset + "-" + (offset + Math.max(length, 1) - 1);
+    return send(key, request(SdkHttpMethod.GET, key).header("Range", range))
+        .thenCompose(
+            reply ->
+                reply.status() == 416
+                    ? send(key, request(SdkHttpMethod.HEAD, key))
+                        .thenApply(head -> Optional.of(Outcomes.description(head)))
+                    : completedFuture(Outcomes.range(reply, offset, length)));
+  }
+
+  @Override
+  public CompletableFuture<Optional<Blob>> refresh(String key, Blob known) {
+    return send(key, request(SdkHttpMethod.GET, key).header("If-None-Match", known.etag()))
+        .thenApply(reply -> reply.status() == 304 ? Optional.of(known) : Outcomes.object(reply));
+  }
+
+  @Override
+  public CompletableFuture<Void> put(String key, ByteBuf body) {
+    return upload(key, request(SdkHttpMethod.PUT, key), body).thenAccept(Outcomes::requireSuccess);
+  }
+
+  @Override
+  public CompletableFuture<PutResult> putIf(String key, @Nullable String etag, ByteBuf body) {
+    S3Request request = request(SdkHttpMethod.PUT, key);
+    request =
+        etag == null ? request.header("If-None-Match", "*") : request.header("If-Match", etag);
+    return upload(key, request, body)
+        .thenApply(reply -> Outcomes.conditionalPut(reply, etag != null))
+        .exceptionallyCompose(
+            error ->
+                Futures.cause(error) instanceof StoreException e && e.retry()
+                    ? completedFuture(new PutResult.Unknown(String.valueOf(e.getMessage())))
+                    : CompletableFuture.failedFuture(error));
+  }
+
+  @Override
+  public CompletableFuture<List<Listed>> list(String under, String after) {
+    S3Request first = listRequest(under, PAGE);
+    return fillPage(
+        under,
+        after.isEmpty() ? first : first.query("start-after", prefix + after),
+        new ArrayList<>());
+  }
+
+  @Override
+  public CompletableFuture<Void> delete(List<String> keys) {
+    if (keys.isEmpty()) {
+      return Futures.done();
+    }
+    Xml batch = new Xml("Delete").add("Quiet", true);
+    keys.forEach(key -> batch.add(new Xml("Object").add("Key", prefix + key)));
+    byte[] body = batch.document().getBytes(UTF_8);
+    S3Request request =
+        new S3Request(SdkHttpMethod.POST, bucketPath + "/")
+            .query("delete", "")
+            .header("Content-MD5", Md5Utils.md5AsBase64(body))
+            .body(ByteBuffer.wrap(body));
+    return router
+        .send(prefix + keys.getFirst(), request, BULK_PATIENCE_MS)
+        .thenAccept(
+            reply -> {
+              List<Xml> errors = Outcomes.document(reply, "DeleteResult").all("Error");
+              if (!errors.isEmpty()) {
+                throw Outcomes.failure(errors.getFirst());
+              }
+            });
+  }
+
+  @Override
+  public String root() {
+    return root;
+  }
+
+  @Override
+  public void close() {
+    connections.close();
+    if (ownGroup != null) {
+      ownGroup.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
+    }
+  }
+
+  /** S3 may cut a page short, while to our callers a short page is the last. */
+  private CompletableFuture<List<Listed>> fillPage(
+      String under, S3Request request, List<Listed> page) {
+    return router
+        .send(prefix + under, request, BULK_PATIENCE_MS)
+        .thenCompose(
+            reply -> {
+              Xml result = Outcomes.document(reply, "ListBucketResult");
+              boolean escaped = result.text("EncodingType").equals("url");
+              result.all("Contents").forEach(item -> page.add(listed(item, escaped)));
+              if (page.size() >= PAGE || !result.text("IsTruncated").equals("true")) {
+                return completedFuture(page);
+              }
+              S3Request next =
+                  listRequest(under, PAGE - page.size())
+                      .query("continuation-token", result.text("NextContinuationToken"));
+              return fillPage(under, next, page);
+            });
+  }
+
+  private Listed listed(Xml item, boolean escaped) {
+    String key = escaped ? URLDecoder.decode(item.text("Key"), UTF_8) : item.text("Key");
+    return new Listed(
+        key.substring(prefix.length()),
+        Long.parseLong(item.text("Size")),
+        Instant.parse(item.text("LastModified")).toEpochMilli());
+  }
+
+  private S3Request listRequest(String under, int limit) {
+    return new S3Request(SdkHttpMethod.GET, bucketPath + "/")
+        .query("list-type", "2")
+        .query("encoding-type", "url")
+        .query("max-keys", Integer.toString(limit))
+        .query("prefix", prefix + under);
+  }
+
+  private CompletableFuture<Reply> upload(String key, S3Request request, ByteBuf body) {
+    body.retain();
+    return send(key, request.body(body.nioBuffers())).whenComplete((_, _) -> body.release());
+  }
+
+  private S3Request request(SdkHttpMethod method, String key) {
+    return new S3Request(method, bucketPath + "/" + prefix + key);
+  }
+
+  private CompletableFuture<Reply> send(String key, S3Request request) {
+    return router.send(prefix + key, request, PATIENCE_MS);
+  }
+}
