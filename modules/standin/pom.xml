@@ -10,5 +10,15 @@
   <artifactId>firth-standin</artifactId>
   <description>The stand-in S3 server.</description>
   <dependencies>
+    <dependency>
+      <groupId>dev.firth</groupId>
+      <artifactId>firth-store</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-simple</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

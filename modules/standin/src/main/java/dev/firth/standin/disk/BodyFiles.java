@@ -1,0 +1,132 @@
+package dev.firth.standin.disk;
+
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The folder of bodies. Files that nothing names any more are kept as spares and overwritten in
+ * place, which saves the kernel freeing and allocating every page.
+ */
+final class BodyFiles {
+  private static final Logger LOG = LoggerFactory.getLogger(BodyFiles.class);
+  private static final int FOLDERS = 64;
+  private static final int MAX_SPARES = 20_000;
+  private static final long MAX_SPARE_BYTES = 16L << 30;
+  private static final int PAGE_BYTES = 4096;
+
+  private record Spare(long capacity, long id) {}
+
+  private final Path root;
+  private final Executor blocking;
+  private final long spareLimitBytes;
+  private final AtomicLong lastId = new AtomicLong();
+  private final TreeSet<Spare> spares =
+      new TreeSet<>(Comparator.comparingLong(Spare::capacity).thenComparingLong(Spare::id));
+  private long spareBytes;
+
+  BodyFiles(Path root, Executor blocking) throws IOException {
+    this.root = root;
+    this.blocking = blocking;
+    DurableFiles.createDirectories(root);
+    for (int folder = 0; folder < FOLDERS; folder++) {
+      Files.createDirectories(folder(folder));
+    }
+    DurableFiles.sync(root);
+    spareLimitBytes = Math.min(MAX_SPARE_BYTES, Files.getFileStore(root).getUsableSpace() / 8);
+  }
+
+  /** Deletes what a crash left behind, and fails if a file that is needed has gone. */
+  void keepOnly(Set<Long> needed) throws IOException {
+    int found = 0;
+    for (int folder = 0; folder < FOLDERS; folder++) {
+      try (DirectoryStream<Path> files = Files.newDirectoryStream(folder(folder))) {
+        for (Path file : files) {
+          long id = Long.parseLong(file.getFileName().toString());
+          lastId.accumulateAndGet(id, Math::max);
+          if (needed.contains(id)) {
+            found++;
+          } else {
+            Files.delete(file);
+          }
+        }
+      }
+    }
+    if (found < needed.size()) {
+      throw new IOException((needed.size() - found) + " objects' files are missing from " + root);
+    }
+  }
+
+  Upload upload(long size) throws IOException {
+    Spare spare = takeSpare(size);
+    BodyFile file =
+        spare == null
+            ? new BodyFile(this, lastId.incrementAndGet(), size, size)
+            : new BodyFile(this, spare.id(), size, Math.max(size, spare.capacity()));
+    return new Upload(file, spare == null, blocking);
+  }
+
+  Path path(long id) {
+    return folder(id % FOLDERS).resolve(Long.toString(id));
+  }
+
+  void discard(BodyFile file, boolean reusable) {
+    if (!reusable || !addSpare(new Spare(file.capacity, file.id))) {
+      delete(file.id);
+    }
+  }
+
+  /** Frees the space that spares take, for when the disk is full or the process ends. */
+  synchronized void dropSpares() {
+    spares.forEach(spare -> delete(spare.id()));
+    spares.clear();
+    spareBytes = 0;
+  }
+
+  private void delete(long id) {
+    blocking.execute(
+        () -> {
+          try {
+            Files.deleteIfExists(path(id));
+          } catch (IOException e) {
+            LOG.warn("Could not delete {}", path(id), e);
+          }
+        });
+  }
+
+  private Path folder(long number) {
+    return root.resolve(Long.toString(number));
+  }
+
+  private synchronized boolean addSpare(Spare spare) {
+    if (spares.size() >= MAX_SPARES || spareBytes + spare.capacity() > spareLimitBytes) {
+      return false;
+    }
+    spareBytes += spare.capacity();
+    return spares.add(spare);
+  }
+
+  /** The closest fit: at most a quarter too large, or else at least half as large. */
+  private synchronized @Nullable Spare takeSpare(long size) {
+    Spare wanted = new Spare(size, 0);
+    Spare spare = spares.ceiling(wanted);
+    if (spare == null || spare.capacity() > size + size / 4 + PAGE_BYTES) {
+      spare = spares.floor(wanted);
+    }
+    if (spare == null || spare.capacity() < size / 2) {
+      return null;
+    }
+    spares.remove(spare);
+    spareBytes -= spare.capacity();
+    return spare;
+  }
+}

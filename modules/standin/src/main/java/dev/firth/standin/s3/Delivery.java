@@ -1,0 +1,64 @@
+package dev.firth.standin.s3;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.firth.runtime.Futures;
+import dev.firth.standin.admin.Fault;
+import io.netty.channel.Channel;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
+
+/**
+ * Times one request. It takes effect at a random moment within its latency, as it would on a
+ * distant store, so that requests overtake each other and answers are already old on arrival.
+ */
+final class Delivery {
+  private final Channel channel;
+  private final long effectMs;
+  private final long replyMs;
+  private final boolean replies;
+
+  Delivery(Channel channel, long latencyMs, Optional<Fault> fault) {
+    this.channel = channel;
+    Fault.Kind kind = fault.map(Fault::kind).orElse(null);
+    long delayMs = fault.map(Fault::delayMs).orElse(0L);
+    replyMs = latencyMs + (kind == Fault.Kind.SLOW ? delayMs : 0);
+    effectMs =
+        kind == Fault.Kind.LATE
+            ? replyMs + delayMs
+            : ThreadLocalRandom.current().nextLong(replyMs + 1);
+    replies = kind != Fault.Kind.LATE && kind != Fault.Kind.LOST_REPLY;
+  }
+
+  /**
+   * Starts the clock. The effect happens even if the client has gone.
+   *
+   * @param effect is given a future that completes when its moment has come
+   */
+  void run(Function<CompletableFuture<Void>, CompletableFuture<Response>> effect) {
+    CompletableFuture<Response> response =
+        effect.apply(after(effectMs)).exceptionally(Response::failure);
+    if (replies) {
+      Futures.logFailure(
+          response.thenAcceptBothAsync(
+              after(replyMs), (answer, _) -> answer.send(channel), channel.eventLoop()),
+          "A reply");
+    } else {
+      CompletableFuture<?> dropped = response.thenAccept(Response::discard);
+      CompletableFuture<?> due =
+          effectMs > replyMs ? after(replyMs) : CompletableFuture.allOf(after(replyMs), dropped);
+      Futures.logFailure(due.thenRun(() -> channel.close().isDone()), "Dropping a reply");
+    }
+  }
+
+  private CompletableFuture<Void> after(long delayMs) {
+    if (delayMs == 0) {
+      return Futures.done();
+    }
+    CompletableFuture<Void> due = new CompletableFuture<>();
+    var _ = channel.eventLoop().schedule(() -> due.complete(null), delayMs, MILLISECONDS);
+    return due;
+  }
+}

@@ -1,0 +1,92 @@
+package dev.firth.standin.s3;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.firth.standin.admin.Controls;
+import dev.firth.standin.admin.Fault;
+import dev.firth.standin.admin.Visit;
+import dev.firth.standin.bucket.S3Error;
+import dev.firth.standin.disk.Disk;
+import dev.firth.standin.disk.Entry;
+import io.netty.channel.Channel;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+
+/** Serves S3 requests in this process, with the latency and faults that they are due. */
+public final class LocalRequests {
+  static final long MAX_DOCUMENT_BYTES = 4 << 20;
+
+  private static final long MAX_PUT_BYTES = 5L << 30;
+  private static final long CUT_POLL_MS = 100;
+
+  private final S3Api api;
+  private final Disk disk;
+  private final Controls controls;
+  private final PrefixLimit limit;
+
+  public LocalRequests(S3Api api, Disk disk, Controls controls, PrefixLimit limit) {
+    this.api = api;
+    this.disk = disk;
+    this.controls = controls;
+    this.limit = limit;
+  }
+
+  Receiver receive(Channel channel, Request request, Signature signature) {
+    api.checkBucket(request);
+    Operation operation = Operation.of(request);
+    String key = operation == Operation.LIST ? request.parameter("prefix") : request.key();
+    Optional<Fault> fault =
+        controls.admit(
+            new Visit(
+                signature.accessKey(),
+                operation.countedAs,
+                key,
+                operation.writes,
+                request.condition().isPresent()));
+    Fault.Kind kind = fault.map(Fault::kind).orElse(null);
+    Delivery delivery = new Delivery(channel, controls.drawLatencyMs(), fault);
+    if (kind == Fault.Kind.CUT) {
+      return Receiver.discarding(() -> closeWhenHealed(channel, fault.orElseThrow()));
+    }
+    if (kind == Fault.Kind.CONFLICT) {
+      return refuse(delivery, new S3Error(409, "ConditionalRequestConflict", "Try again."));
+    }
+    if (kind == Fault.Kind.SLOW_DOWN || (operation.writes && !limit.allowsWrite(key))) {
+      return refuse(delivery, new S3Error(503, "SlowDown", "Reduce your request rate."));
+    }
+    if (operation.storesBody()) {
+      return store(operation, request, new Body(request, signature, MAX_PUT_BYTES), delivery);
+    }
+    return Receiver.collecting(
+        new Body(request, signature, MAX_DOCUMENT_BYTES),
+        bytes -> delivery.run(due -> due.thenCompose(_ -> api.run(operation, request, bytes))));
+  }
+
+  private Receiver store(Operation operation, Request request, Body body, Delivery delivery) {
+    BiFunction<CompletableFuture<Void>, Entry, CompletableFuture<Response>> commit =
+        (due, entry) ->
+            due.thenCompose(_ -> api.store(operation, request, entry))
+                .whenComplete((_, _) -> entry.release());
+    return Receiver.storing(
+        body,
+        disk.upload(body.length()),
+        request,
+        durable -> delivery.run(due -> durable.thenCompose(entry -> commit.apply(due, entry))));
+  }
+
+  private static Receiver refuse(Delivery delivery, S3Error error) {
+    return Receiver.discarding(() -> delivery.run(_ -> CompletableFuture.failedFuture(error)));
+  }
+
+  private void closeWhenHealed(Channel channel, Fault cut) {
+    if (channel.isActive() && controls.inForce(cut)) {
+      var _ =
+          channel
+              .eventLoop()
+              .schedule(() -> closeWhenHealed(channel, cut), CUT_POLL_MS, MILLISECONDS);
+    } else {
+      var _ = channel.close();
+    }
+  }
+}

@@ -1,0 +1,158 @@
+package dev.firth.standin.s3;
+
+import dev.firth.standin.bucket.S3Error;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.pool.ChannelPool;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.util.ReferenceCountUtil;
+import io.netty.util.concurrent.Future;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Streams a request, unchanged and so still signed, to the process that holds its key, and streams
+ * the response back. If that connection breaks, so does the client's: the outcome is unknown.
+ */
+final class Proxy implements Receiver {
+  static final String FORWARDED = "x-firth-forwarded";
+
+  private final Channel client;
+  private final ChannelPool pool;
+  private final List<Object> waiting = new ArrayList<>();
+  private @Nullable Channel holder;
+  private @Nullable S3Error unreachable;
+  private boolean ended;
+  private boolean aborted;
+
+  Proxy(Channel client, ChannelPool pool, HttpRequest request) {
+    this.client = client;
+    this.pool = pool;
+    request.headers().set(FORWARDED, 1);
+    waiting.add(request);
+    client.config().setAutoRead(false);
+    Future<Channel> acquired = pool.acquire();
+    acquired.addListener(_ -> client.eventLoop().execute(() -> connected(acquired)));
+  }
+
+  @Override
+  public void content(HttpContent content) {
+    if (holder != null) {
+      pass(client, holder, content.retain());
+    } else if (unreachable == null) {
+      waiting.add(content.retain());
+    }
+  }
+
+  @Override
+  public void end() {
+    ended = true;
+    maybeRefuse();
+  }
+
+  @Override
+  public void abort() {
+    aborted = true;
+    if (holder != null) {
+      var _ = holder.close();
+    }
+  }
+
+  private void connected(Future<Channel> acquired) {
+    client.config().setAutoRead(true);
+    if (acquired.isSuccess()) {
+      Channel channel = acquired.getNow();
+      holder = channel;
+      channel.eventLoop().execute(() -> attach(channel));
+      waiting.forEach(message -> pass(client, channel, message));
+      if (aborted) {
+        abort();
+      }
+    } else {
+      waiting.forEach(ReferenceCountUtil::release);
+      unreachable = S3Error.unavailable("The process that holds this key cannot be reached.");
+      maybeRefuse();
+    }
+    waiting.clear();
+  }
+
+  private void attach(Channel channel) {
+    Answer answer = new Answer();
+    channel.pipeline().addLast(answer);
+    if (!channel.isActive()) {
+      answer.broken(channel);
+    }
+  }
+
+  private void maybeRefuse() {
+    if (ended && unreachable != null) {
+      Response.failure(unreachable).send(client);
+    }
+  }
+
+  /** Stops reading one side while the other is behind. */
+  private static void pass(Channel from, Channel to, Object message) {
+    ChannelFuture written = to.writeAndFlush(message);
+    if (!to.isWritable()) {
+      from.config().setAutoRead(false);
+      written.addListener(_ -> from.eventLoop().execute(() -> from.config().setAutoRead(true)));
+    }
+  }
+
+  /** Runs on the thread of the connection to the holder. */
+  private final class Answer extends ChannelInboundHandlerAdapter {
+    private boolean released;
+    private boolean keepAlive;
+
+    @Override
+    public void channelRead(ChannelHandlerContext ctx, Object message) {
+      if (message instanceof HttpResponse head) {
+        keepAlive = HttpUtil.isKeepAlive(head);
+      }
+      if (message instanceof HttpObject object && object.decoderResult().isFailure()) {
+        ReferenceCountUtil.release(message);
+        broken(ctx.channel());
+      } else if (message instanceof LastHttpContent) {
+        var _ = client.writeAndFlush(message);
+        ctx.pipeline().remove(this);
+        ctx.channel().config().setAutoRead(true);
+        if (!keepAlive) {
+          var _ = ctx.close();
+        }
+        release(ctx.channel());
+      } else {
+        pass(ctx.channel(), client, message);
+      }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext ctx) {
+      broken(ctx.channel());
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext ctx, Throwable error) {
+      broken(ctx.channel());
+    }
+
+    void broken(Channel channel) {
+      var _ = client.close();
+      channel.close().addListener(_ -> release(channel));
+    }
+
+    private void release(Channel channel) {
+      if (!released) {
+        released = true;
+        var _ = pool.release(channel);
+      }
+    }
+  }
+}
