@@ -28,6 +28,7 @@ import picocli.CommandLine.ScopeType;
     footer = "%nEvery option can also be set in the environment: --some-name as FIRTH_SOME_NAME.",
     subcommands = {
       // One to a line.
+      StoreCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class Main {

@@ -1,0 +1,109 @@
+package dev.firth.cli;
+
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import java.util.ArrayList;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import dev.firth.standin.admin.Latency;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.nio.file.Path;
+import java.util.regex.Pattern;
+import dev.firth.standin.StandIn;
+import dev.firth.standin.StandInSettings;
+import java.net.URI;
+
+/** {@code firth store}. */
+@Command(
+    name = "store",
+    description = "Runs one process of the stand-in store, an S3 server over a folder.",
+    footer = {
+      "",
+      "Example:",
+      "  FIRTH_STORE_SECRET=change-me firth store --dir /var/tmp/store --port 8470"
+    })
+final class StoreCommand implements Callable<Integer> {
+  @Option(names = "--dir", required = true, description = "The folder that holds the objects.")
+  Path directory = Path.of("");
+
+  @Option(names = "--host", description = "The address to listen on (default: ${DEFAULT-VALUE}).")
+  String host = "127.0.0.1";
+
+  @Option(names = "--port", description = "The port to listen on (default: ${DEFAULT-VALUE}).")
+  int port = 8470;
+
+  @Option(names = "--bucket", description = "The one bucket's name (default: ${DEFAULT-VALUE}).")
+  String bucket = "firth";
+
+  @Option(
+      names = "--store-secret",
+      description = "The secret key, valid with any access key. Best given in the environment.")
+  String secret = "";
+
+  @Option(
+      names = "--latency",
+      paramLabel = "MIN-MAX",
+      description = "Each request's delay in milliseconds (default: ${DEFAULT-VALUE}).")
+  String latency = "50-200";
+
+  @Option(
+      names = "--peers",
+      split = ",",
+      paramLabel = "URL",
+      description = "Every process of the store, this one included, in the same order for all.")
+  List<URI> peers = new ArrayList<>();
+
+  @Option(names = "--index", description = "This process's place in --peers, from 0.")
+  int index;
+
+  @Option(
+      names = "--together",
+      paramLabel = "REGEX",
+      description = "Matches the folders that are each kept on one process, to be cheap to list.")
+  Pattern together = Pattern.compile(StandInSettings.TOGETHER);
+
+  @Option(
+      names = "--writes-per-prefix",
+      description = "Answer 503 past this many writes a second in one folder. S3 allows 3500.")
+  int writesPerPrefix;
+
+  @Option(names = "--tls-cert", description = "A PEM certificate chain, to serve https.")
+  @Nullable Path certificate;
+
+  @Option(names = "--tls-key", description = "The certificate's PEM private key.")
+  @Nullable Path key;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    try (StandIn store = StandIn.start(settings())) {
+      store.ready().join();
+      System.out.println("Serving s3://" + bucket + " at " + store.endpoint());
+      // Every answer is durable when it is sent, so a signal may end the process at any moment.
+      new CountDownLatch(1).await();
+    }
+    return 0;
+  }
+
+  private StandInSettings settings() {
+    if (secret.isBlank()) {
+      throw new IllegalArgumentException("The store needs a secret key. Set FIRTH_STORE_SECRET.");
+    }
+    if ((certificate == null) != (key == null)) {
+      throw new IllegalArgumentException("--tls-cert and --tls-key go together");
+    }
+    return new StandInSettings(
+        directory,
+        new InetSocketAddress(host, port),
+        bucket,
+        secret,
+        Latency.parse(latency),
+        peers,
+        index,
+        together,
+        writesPerPrefix,
+        certificate == null || key == null ? null : new StandInSettings.Tls(certificate, key));
+  }
+}
