@@ -59,8 +59,13 @@ public final class Api {
    * @param body sent as JSON, with the components of records in snake case
    */
   public JsonNode call(String method, String path, @Nullable Object body) {
+    return call(method, path, body, FIRST_TIMEOUT);
+  }
+
+  /** As the other, for a request that a healthy node may take this long over. */
+  JsonNode call(String method, String path, @Nullable Object body, Duration firstTimeout) {
     long deadlineMs = Node.nowMs() + giveUpAfter.toMillis();
-    Duration timeout = FIRST_TIMEOUT;
+    Duration timeout = firstTimeout;
     for (int tries = 1; ; tries++) {
       Node node = nodes.pick();
       FirthException failure;

@@ -62,6 +62,11 @@ public final class FirthClient implements AutoCloseable {
     return api;
   }
 
+  /** The bulk import with this ID, which need not have been planned yet. */
+  public BulkImport bulkImport(String id) {
+    return new BulkImport(api(), id);
+  }
+
   /** Drops this client's connections, as a change of network would. No write is lost. */
   public void reconnect() {
     outbox.reconnect();

@@ -1,0 +1,63 @@
+package dev.firth.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.List;
+import java.util.Map;
+
+/** What a bulk import is to be. Immutable: each {@code with} method returns a new plan. */
+public final class ImportPlan {
+  private final ObjectNode body;
+
+  private ImportPlan(ObjectNode body) {
+    this.body = body;
+  }
+
+  /** An import into a table that exists. */
+  public static ImportPlan into(String table, int parts) {
+    return new ImportPlan(
+        JsonNodeFactory.instance.objectNode().put("table", table).put("parts", parts));
+  }
+
+  /** An import whose commit creates the table. The schema is in Iceberg's JSON. */
+  public static ImportPlan creating(String table, int parts, String schema) {
+    return into(table, parts).with("schema", Api.parse(schema));
+  }
+
+  /** Partitions a new table. The spec is in Iceberg's JSON. */
+  public ImportPlan withPartitionSpec(String spec) {
+    return with("partition_spec", Api.parse(spec));
+  }
+
+  /** Sets a new table's properties. With {@code firth.bucket-key} it takes streams afterwards. */
+  public ImportPlan withProperties(Map<String, String> properties) {
+    ObjectNode object = body.objectNode();
+    properties.forEach(object::put);
+    return with("properties", object);
+  }
+
+  /** Refuses the commit unless the parts have exactly this many rows. */
+  public ImportPlan withExpectedRows(long rows) {
+    return with("expected_rows", body.numberNode(rows));
+  }
+
+  /** Pins one value for each part, which every attempt at that part is handed. */
+  public ImportPlan withInputs(List<? extends JsonNode> inputs) {
+    return with("inputs", body.arrayNode().addAll(inputs));
+  }
+
+  /** Stores a value that every worker finds in the status. */
+  public ImportPlan withOptions(JsonNode options) {
+    return with("options", options);
+  }
+
+  JsonNode body() {
+    return body;
+  }
+
+  private ImportPlan with(String field, JsonNode value) {
+    ObjectNode copy = body.objectNode().setAll(body);
+    return new ImportPlan(copy.set(field, value));
+  }
+}

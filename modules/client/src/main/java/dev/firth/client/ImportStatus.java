@@ -1,0 +1,70 @@
+package dev.firth.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.OptionalLong;
+
+/**
+ * Where a bulk import stands.
+ *
+ * @param json the node's whole answer
+ */
+public record ImportStatus(JsonNode json) {
+  /** Only an open import changes its state. */
+  public enum State {
+    OPEN,
+    COMMITTED,
+    ABORTED
+  }
+
+  public String id() {
+    return json.path("id").asText();
+  }
+
+  public String table() {
+    return json.path("table").asText();
+  }
+
+  public State state() {
+    return State.valueOf(json.path("state").asText().toUpperCase(Locale.ROOT));
+  }
+
+  public int parts() {
+    return json.path("parts").asInt();
+  }
+
+  /** The parts that no attempt has won yet. */
+  public List<Integer> missing() {
+    List<Integer> missing = new ArrayList<>();
+    json.path("missing").forEach(part -> missing.add(part.asInt()));
+    return missing;
+  }
+
+  /** The rows of the parts that have been won. */
+  public long rows() {
+    return json.path("rows").asLong();
+  }
+
+  /** The table's version that added the rows, once the import has committed. */
+  public OptionalLong version() {
+    return json.hasNonNull("version")
+        ? OptionalLong.of(json.get("version").asLong())
+        : OptionalLong.empty();
+  }
+
+  /** The table's schema in Iceberg's JSON. Files that have field IDs must have these. */
+  public String schema() {
+    return json.path("schema").toString();
+  }
+
+  public String partitionSpec() {
+    return json.path("partition_spec").toString();
+  }
+
+  /** What {@link ImportPlan#withOptions} was given. */
+  public JsonNode options() {
+    return json.path("options");
+  }
+}
