@@ -52,7 +52,8 @@ public final class Catalog {
   /** Drops a table and its rows. */
   public void dropTable(String name) {
     TableName table = TableName.parse(name);
-    api.call("DELETE", tablesPath(table.namespace()) + "/" + Api.segment(table.name()), null);
+    String path = tablesPath(table.namespace()) + "/" + Api.segment(table.name());
+    api.call("DELETE", path + "?purgeRequested=true", null);
     tables.forget(table);
   }
 

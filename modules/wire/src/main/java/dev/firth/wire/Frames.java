@@ -19,12 +19,12 @@ public final class Frames {
   public static final String PATH = "/api/stream";
   public static final String PROTOCOL = "firth/1";
 
+  /** The same frames between nodes, whose shares must not be forwarded again. */
+  public static final String PEER_PROTOCOL = "firth-peer/1";
+
   public static final byte SHARE = 1;
   public static final byte ACK = 2;
   public static final byte REFUSAL = 3;
-
-  /** A share that a node has passed on, and that must not be forwarded again. */
-  public static final byte FORWARDED_SHARE = 4;
 
   /** The tag of a refusal that ends the connection. No share has it. */
   public static final int NO_TAG = 0;
@@ -66,8 +66,8 @@ public final class Frames {
   }
 
   /** Writes all of a share's frame but its rows, which the caller sends next. */
-  public static void putShareHead(ByteBuffer out, byte type, int tag, Share share) {
-    int start = begin(out, type, tag);
+  public static void putShareHead(ByteBuffer out, int tag, Share share) {
+    int start = begin(out, SHARE, tag);
     out.putLong(share.table().uuid().getMostSignificantBits());
     out.putLong(share.table().uuid().getLeastSignificantBits());
     putText(out, share.table().name().toString());

@@ -231,7 +231,7 @@ public final class FrameSocket {
         if (next == null) {
           return;
         }
-        Frames.putShareHead(out, Frames.SHARE, next.tag(), next.share());
+        Frames.putShareHead(out, next.tag(), next.share());
         unsentRows = next.share().rows().duplicate();
       }
       int bytes = Math.min(out.remaining(), unsentRows.remaining());

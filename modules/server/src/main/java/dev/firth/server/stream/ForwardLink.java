@@ -1,0 +1,166 @@
+package dev.firth.server.stream;
+
+import dev.firth.runtime.Loop;
+import dev.firth.runtime.Peers;
+import dev.firth.wire.Answer;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.Frames;
+import dev.firth.wire.Share;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The forwarding end of a connection to one node, from before it is up until it fails. Whoever
+ * forwards bounds the bytes that wait for answers, and so those that wait here.
+ */
+final class ForwardLink extends SimpleChannelInboundHandler<ByteBuf> {
+  /** Small beside the store's latency, and enough to put several shares in one system call. */
+  private static final long LINGER_MS = 5;
+
+  private static final int BATCH_BYTES = 128 << 10;
+  private static final int USUAL_HEAD_BYTES = 192;
+  private static final long CHECK_MS = 100;
+  private static final long STUCK_MS = 15_000;
+  private static final long IDLE_MS = 60_000;
+
+  private record Sent(int tag, Share share, Consumer<Answer> callback, long atMs) {}
+
+  private final Loop loop;
+  private final String url;
+  private final ByteBuffer scratch;
+  private final Runnable onEnd;
+  private final SequencedMap<Integer, Sent> unanswered = new LinkedHashMap<>();
+  private final List<Sent> batch = new ArrayList<>();
+  private @Nullable Channel channel;
+  private long batchBytes;
+  private boolean lingering;
+  private int lastTag;
+  private String lastOwner = "";
+  private long heardAtMs;
+  private boolean ended;
+
+  ForwardLink(Loop loop, String url, ByteBuffer scratch, Runnable onEnd) {
+    this.loop = loop;
+    this.url = url;
+    this.scratch = scratch;
+    this.onEnd = onEnd;
+    heardAtMs = loop.nowMs();
+    loop.schedule(CHECK_MS, this::check);
+  }
+
+  void connected(Channel opened) {
+    if (ended || !opened.isActive()) {
+      opened.close();
+      fail(url + " closed the connection");
+      return;
+    }
+    channel = opened;
+    int length = Frames.LENGTH_BYTES;
+    opened
+        .pipeline()
+        .addLast(new LengthFieldBasedFrameDecoder(Frames.HEAD_BYTES, 0, length, 0, length), this);
+    flush();
+  }
+
+  void send(Share share, Consumer<Answer> callback) {
+    lastTag = Frames.nextTag(lastTag);
+    Sent sent = new Sent(lastTag, share, callback, loop.nowMs());
+    unanswered.put(lastTag, sent);
+    batch.add(sent);
+    batchBytes += USUAL_HEAD_BYTES + share.rows().remaining();
+    if (batchBytes >= BATCH_BYTES) {
+      flush();
+    } else if (!lingering) {
+      lingering = true;
+      loop.schedule(LINGER_MS, this::stopLingering);
+    }
+  }
+
+  /** Ends the link. Its place is free by the time that the callbacks run, and perhaps resend. */
+  void fail(String reason) {
+    if (ended) {
+      return;
+    }
+    ended = true;
+    onEnd.run();
+    if (channel != null) {
+      channel.close();
+    }
+    List<Sent> lost = List.copyOf(unanswered.values());
+    unanswered.clear();
+    batch.clear();
+    Answer refusal = new Answer.Refusal(ErrorCode.UNAVAILABLE, reason);
+    lost.forEach(sent -> sent.callback().accept(refusal));
+  }
+
+  private void stopLingering() {
+    lingering = false;
+    flush();
+  }
+
+  private void flush() {
+    if (channel == null || batch.isEmpty()) {
+      return;
+    }
+    ByteBuf out = channel.alloc().directBuffer(Math.toIntExact(batchBytes));
+    for (Sent sent : batch) {
+      Frames.putShareHead(scratch.clear(), sent.tag(), sent.share());
+      out.writeBytes(scratch.flip()).writeBytes(sent.share().rows().duplicate());
+    }
+    batch.clear();
+    batchBytes = 0;
+    channel.writeAndFlush(out, channel.voidPromise());
+  }
+
+  private void check() {
+    long nowMs = loop.nowMs();
+    long silentMs = nowMs - heardAtMs;
+    if (unanswered.isEmpty()) {
+      if (silentMs > IDLE_MS) {
+        fail("The connection to " + url + " was idle");
+      }
+    } else {
+      long waitedMs = nowMs - unanswered.firstEntry().getValue().atMs();
+      if (Math.min(waitedMs, silentMs) > Peers.FORWARD_TIMEOUT_MS || waitedMs > STUCK_MS) {
+        fail(url + " did not answer in time");
+      }
+    }
+    if (!ended) {
+      loop.schedule(CHECK_MS, this::check);
+    }
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) {
+    ByteBuffer frame = bytes.nioBuffer();
+    Answer answer = Frames.getAnswer(frame, lastOwner);
+    heardAtMs = loop.nowMs();
+    if (answer instanceof Answer.Ack ack) {
+      lastOwner = ack.owner();
+    }
+    Sent sent = unanswered.remove(Frames.tag(frame));
+    if (sent != null) {
+      sent.callback().accept(answer);
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    fail(url + " closed the connection");
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
+    fail("The connection to " + url + " failed: " + error.getMessage());
+  }
+}

@@ -1,0 +1,41 @@
+package dev.firth.server.stream;
+
+import dev.firth.runtime.Futures;
+import dev.firth.runtime.Loop;
+import dev.firth.server.net.Dialer;
+import dev.firth.wire.Answer;
+import dev.firth.wire.Frames;
+import dev.firth.wire.Share;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** Passes shares to other nodes, over one connection to each. Used on the loop. */
+public final class Forwarder {
+  private final Loop loop;
+  private final Dialer dialer;
+  private final Map<String, ForwardLink> links = new HashMap<>();
+  private final ByteBuffer scratch = ByteBuffer.allocate(Frames.HEAD_BYTES);
+
+  public Forwarder(Loop loop, Dialer dialer) {
+    this.loop = loop;
+    this.dialer = dialer;
+  }
+
+  /** See {@link dev.firth.runtime.Peers#forward}. */
+  public void forward(String url, Share share, Consumer<Answer> callback) {
+    ForwardLink link = links.get(url);
+    if (link != null) {
+      link.send(share, callback);
+      return;
+    }
+    ForwardLink opened = new ForwardLink(loop, url, scratch, () -> links.remove(url));
+    links.put(url, opened);
+    opened.send(share, callback);
+    Futures.on(
+        dialer.dial(url, Frames.PATH, Frames.PEER_PROTOCOL),
+        opened::connected,
+        error -> opened.fail(String.valueOf(error.getMessage())));
+  }
+}
