@@ -2,6 +2,7 @@ package dev.firth.cluster;
 
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * What one node is doing now.
@@ -20,6 +21,14 @@ public record NodeStatus(
     Map<String, Long> counters,
     List<Table> tables,
     List<Handoff> handoffs) {
+
+  /** This status with more counters. */
+  public NodeStatus withCounters(Map<String, Long> more) {
+    Map<String, Long> all = new TreeMap<>(counters);
+    all.putAll(more);
+    return new NodeStatus(
+        self, ready, members, oldestInvisibleMs, bufferedBytes, all, tables, handoffs);
+  }
 
   /** A table of which this node owns some buckets. */
   public record Table(String name, int buckets, long oldestInvisibleMs, List<Bucket> owned) {}

@@ -1,0 +1,227 @@
+package dev.firth.cluster;
+
+import dev.firth.cluster.membership.NodeRecord;
+import dev.firth.cluster.membership.Pulse;
+import dev.firth.runtime.Futures;
+import dev.firth.runtime.Loop;
+import dev.firth.runtime.Peers;
+import dev.firth.store.Storage;
+import dev.firth.store.Store;
+import dev.firth.tables.Owners;
+import dev.firth.tables.StreamTable;
+import dev.firth.tables.StreamTables;
+import dev.firth.tables.Tables;
+import dev.firth.wire.Answer;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import dev.firth.wire.Share;
+import dev.firth.wire.TableName;
+import dev.firth.wire.TableRef;
+import io.netty.buffer.ByteBufAllocator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** This process's place in the cluster, through one incarnation after another. Used on the loop. */
+public final class Cluster implements Writes, Owners {
+  private static final Logger LOG = LoggerFactory.getLogger(Cluster.class);
+
+  private static final long REJOIN_MS = 200;
+
+  /** What the cluster needs of the world. See the node's environment for each part. */
+  public record World(
+      Loop loop,
+      Storage storage,
+      Loop pulseLoop,
+      Store pulseStore,
+      Peers peers,
+      ByteBufAllocator allocator) {}
+
+  /** This node's addresses and memory budgets. */
+  public record Settings(
+      String name, String url, String flightUrl, long bufferBytes, long idBytes) {}
+
+  private final World world;
+  private final Settings settings;
+  private final StreamTables streams;
+  private final Tables tables;
+  private final KnownTables known;
+  private final Counters counters = new Counters();
+  private final CompletableFuture<Void> started = new CompletableFuture<>();
+  private Incarnation current;
+  private @Nullable CompletableFuture<Void> drained;
+
+  /** Tables and ownership each need the other, so the tables are built here, on this. */
+  public Cluster(World world, Settings settings, Function<Owners, Tables> buildTables) {
+    this.world = world;
+    this.settings = settings;
+    this.tables = buildTables.apply(this);
+    this.streams = tables.streams();
+    this.known = new KnownTables(streams, this::dropped);
+    this.current = incarnate();
+  }
+
+  /** Joins, and rejoins whenever it is fenced. Completes when it first takes writes. */
+  public CompletableFuture<Void> start() {
+    join();
+    return started;
+  }
+
+  /** Hands every bucket over and leaves for good. If that fails, the heirs take over instead. */
+  public CompletableFuture<Void> drain() {
+    if (drained == null) {
+      Incarnation last = current;
+      drained = new CompletableFuture<>();
+      Futures.pipe(
+          (last.serving() ? last.drain() : Futures.done())
+              .whenComplete((_, _) -> last.context.life().end("it was stopped")),
+          drained);
+    }
+    return drained;
+  }
+
+  public Tables tables() {
+    return tables;
+  }
+
+  public NodeStatus status() {
+    return current.status().withCounters(tables.counters());
+  }
+
+  public CompletableFuture<BucketMap> buckets(TableName name) {
+    return known.reload(name).thenCompose(table -> serving().atlas.map(table));
+  }
+
+  @Override
+  public CompletableFuture<StreamTable> table(TableName name) {
+    return known.named(name);
+  }
+
+  @Override
+  public CompletableFuture<StreamTable> reload(TableName name) {
+    return known.reload(name);
+  }
+
+  @Override
+  public void submit(Share share, Consumer<Answer> callback) {
+    route(share, true, callback);
+  }
+
+  @Override
+  public void submitForwarded(Share share, Consumer<Answer> callback) {
+    route(share, false, callback);
+  }
+
+  @Override
+  public CompletableFuture<List<Boolean>> written(TableRef table, int bucket, List<String> ids) {
+    return Futures.done().thenCompose(_ -> serving().router.written(table, bucket, ids));
+  }
+
+  @Override
+  public CompletableFuture<List<String>> committers(TableRef table, int buckets) {
+    return current.atlas.committers(table, buckets);
+  }
+
+  @Override
+  public boolean soleOwner(TableRef table) {
+    return current.ingest.ownsAll(table);
+  }
+
+  @Override
+  public CompletableFuture<Void> close(TableRef table, int buckets) {
+    return current.closer.close(table, buckets);
+  }
+
+  @Override
+  public boolean tends(String name) {
+    List<Member> members = current.roster.members();
+    return current.serving()
+        && !members.isEmpty()
+        && current.context.isSelf(members.get(Math.floorMod(name.hashCode(), members.size())));
+  }
+
+  @Override
+  public String incarnation() {
+    return current.context.self().id();
+  }
+
+  @Override
+  public CompletableFuture<Boolean> frozen(String incarnation) {
+    return NodeRecord.read(world.storage(), incarnation)
+        .thenApply(
+            found -> found.filter(r -> r.value().state() != NodeRecord.State.LIVE).isPresent());
+  }
+
+  private void route(Share share, boolean mayForward, Consumer<Answer> callback) {
+    if (current.serving()) {
+      current.router.submit(share, mayForward, callback);
+    } else {
+      callback.accept(new Answer.Refusal(ErrorCode.UNAVAILABLE, notServing()));
+    }
+  }
+
+  private Incarnation serving() {
+    if (!current.serving()) {
+      throw new FirthException(ErrorCode.UNAVAILABLE, notServing());
+    }
+    return current;
+  }
+
+  private String notServing() {
+    return settings.name() + (drained == null ? " is joining the cluster" : " has been drained");
+  }
+
+  private Incarnation incarnate() {
+    Loop loop = world.loop();
+    Context context =
+        new Context(
+            new Member(loop.nonce(), settings.name(), settings.url(), settings.flightUrl()),
+            new Lifetime(loop),
+            loop,
+            world.storage(),
+            world.peers(),
+            world.allocator(),
+            streams,
+            counters,
+            settings.bufferBytes());
+    counters.add(Counters.Name.INCARNATIONS, 1);
+    Pulse pulse = new Pulse(context, world.pulseLoop(), world.pulseStore());
+    return new Incarnation(context, pulse, known, this, settings.idBytes());
+  }
+
+  private void join() {
+    Lifetime life = current.context.life();
+    life.onEnd(this::rejoin);
+    Futures.on(
+        current.join(),
+        _ -> started.complete(null),
+        error -> life.end("it could not join: " + error.getMessage()));
+  }
+
+  private void rejoin(String reason) {
+    if (drained != null) {
+      return;
+    }
+    LOG.warn("{} drops its state and rejoins, as {}", settings.name(), reason);
+    world
+        .loop()
+        .schedule(
+            REJOIN_MS,
+            () -> {
+              if (drained == null) {
+                current = incarnate();
+                join();
+              }
+            });
+  }
+
+  private void dropped(KnownTable table) {
+    FirthException gone = KnownTables.gone(table.ref());
+    current.ingest.drop(table.ref());
+    current.router.forget(table.ref(), new Answer.Refusal(gone.code(), gone.getMessage()));
+  }
+}

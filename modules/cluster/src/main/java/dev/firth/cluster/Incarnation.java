@@ -1,0 +1,125 @@
+package dev.firth.cluster;
+
+import dev.firth.cluster.flush.Backlog;
+import dev.firth.cluster.ingest.Ingest;
+import dev.firth.cluster.ingest.OwnedTable;
+import dev.firth.cluster.membership.Pulse;
+import dev.firth.cluster.membership.Roster;
+import dev.firth.cluster.membership.Watcher;
+import dev.firth.cluster.ownership.Balancer;
+import dev.firth.cluster.ownership.Checkpointer;
+import dev.firth.cluster.ownership.Closer;
+import dev.firth.cluster.ownership.Directory;
+import dev.firth.cluster.ownership.Heir;
+import dev.firth.cluster.ownership.Mover;
+import dev.firth.cluster.routing.Atlas;
+import dev.firth.cluster.routing.Router;
+import dev.firth.tables.Owners;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One life of a node, from joining until it is fenced or drained. It holds all the state that a
+ * fence makes worthless, so rejoining is starting a new one.
+ */
+final class Incarnation {
+  private static final long REPORT_MS = 100;
+
+  /** A node that has committed nothing for this long, with older rows waiting, gives way. */
+  private static final long STUCK_MS = 8_000;
+
+  final Context context;
+  final Roster roster;
+  final Ingest ingest;
+  final Router router;
+  final Atlas atlas;
+  final Closer closer;
+
+  private final Pulse pulse;
+  private final Checkpointer checkpointer;
+  private final Heir heir;
+  private final Mover mover;
+  private final Balancer balancer;
+  private boolean joined;
+
+  Incarnation(Context context, Pulse pulse, KnownTables tables, Owners owners, long idBytes) {
+    this.context = context;
+    this.pulse = pulse;
+    StoredWriteIds ids =
+        new StoredWriteIds(context.loop(), context.storage(), context.self().id(), idBytes);
+    roster = new Roster(context);
+    Watcher watcher = new Watcher(context, roster, pulse);
+    ingest = new Ingest(context, ids, pulse::landing);
+    Directory directory = new Directory(context, tables, ingest, roster, watcher);
+    checkpointer = new Checkpointer(context, ingest, pulse);
+    heir = new Heir(context, roster, watcher, directory, ids, owners);
+    mover = new Mover(context, ingest, watcher, directory);
+    balancer = new Balancer(context, ingest, watcher, mover);
+    closer = new Closer(context, tables, ingest, directory);
+    router = new Router(context, ingest, directory);
+    atlas = new Atlas(context, ingest, directory, watcher);
+    context.life().onEnd(_ -> ids.close());
+  }
+
+  CompletableFuture<Void> join() {
+    context.life().every(REPORT_MS, this::report);
+    return pulse
+        .start()
+        .thenCompose(_ -> roster.join())
+        .thenRun(
+            () -> {
+              joined = true;
+              heir.start();
+              balancer.start();
+            });
+  }
+
+  CompletableFuture<Void> drain() {
+    return mover.drain().thenCompose(_ -> pulse.retire());
+  }
+
+  boolean serving() {
+    return joined && !context.life().over();
+  }
+
+  NodeStatus status() {
+    List<NodeStatus.Table> tables =
+        ingest.tables().stream()
+            .filter(table -> !table.buckets().isEmpty())
+            .map(Incarnation::describe)
+            .toList();
+    return new NodeStatus(
+        context.self(),
+        serving() && pulse.landing() && !ingest.draining(),
+        roster.members(),
+        ingest.backlog().oldestInvisibleMs(),
+        ingest.backlog().bytes(),
+        context.counters().totals(),
+        tables,
+        context.counters().handoffs());
+  }
+
+  private static NodeStatus.Table describe(OwnedTable table) {
+    return new NodeStatus.Table(
+        table.known().toString(),
+        table.known().buckets(),
+        table.flusher().oldestInvisibleMs(),
+        table.buckets().stream()
+            .map(
+                b ->
+                    new NodeStatus.Bucket(
+                        b.number(), b.epoch(), b.nextOffset(), b.bytesPerSecond()))
+            .toList());
+  }
+
+  private void report() {
+    Backlog backlog = ingest.backlog();
+    backlog.review();
+    pulse.report(checkpointer.progress());
+    long stuckMs = Math.min(backlog.oldestInvisibleMs(), backlog.sinceLastCommitMs());
+    // While the store is down for everyone, giving way would only add a takeover to the recovery.
+    if (Math.min(stuckMs, context.loop().nowMs() - pulse.landingSinceMs()) > STUCK_MS) {
+      context.life().end("it could not flush or commit");
+    }
+  }
+}

@@ -1,0 +1,54 @@
+package dev.firth.cluster;
+
+import dev.firth.tables.StreamTable;
+import dev.firth.wire.TableRef;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** The newest description that this node has of one streaming table. */
+public final class KnownTable {
+  private final Consumer<KnownTable> onDrop;
+  private StreamTable current;
+  private boolean dropped;
+
+  KnownTable(StreamTable first, Consumer<KnownTable> onDrop) {
+    this.current = first;
+    this.onDrop = onDrop;
+  }
+
+  public TableRef ref() {
+    return current.ref();
+  }
+
+  public int buckets() {
+    return current.layout().buckets();
+  }
+
+  public StreamTable current() {
+    return current;
+  }
+
+  public boolean dropped() {
+    return dropped;
+  }
+
+  /**
+   * Takes in what a head said. Answers arrive in any order, and a flush must know every schema that
+   * a write was checked against, so one with fewer schemas is ignored.
+   */
+  public void learn(Optional<StreamTable> head) {
+    if (head.isEmpty()) {
+      if (!dropped) {
+        dropped = true;
+        onDrop.accept(this);
+      }
+    } else if (head.get().layout().schemas().size() >= current.layout().schemas().size()) {
+      current = head.get();
+    }
+  }
+
+  @Override
+  public String toString() {
+    return ref().toString();
+  }
+}

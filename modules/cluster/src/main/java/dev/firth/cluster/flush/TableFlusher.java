@@ -1,0 +1,255 @@
+package dev.firth.cluster.flush;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.firth.cluster.Context;
+import dev.firth.cluster.KnownTable;
+import dev.firth.cluster.log.Section;
+import dev.firth.runtime.Futures;
+import dev.firth.tables.Flush;
+import dev.firth.tables.StreamTable;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Takes one table's durable rows on this node to a committed version: it cuts them into flushes,
+ * uploads those side by side, and offers them in order.
+ *
+ * <p>All of a table's owners cut on the same wall-clock ticks, so that one commit takes the flushes
+ * of all. A flush cut early for its size is uploaded at once, and offered with the tick's.
+ */
+public final class TableFlusher {
+  private static final Logger LOG = LoggerFactory.getLogger(TableFlusher.class);
+
+  private static final long BUSY_INTERVAL_MS = 1_500;
+  private static final long QUIET_INTERVAL_MS = 3_000;
+  private static final long BUSY_BYTES_PER_MS = 1_000;
+  private static final long RETRY_MS = 500;
+
+  private static final class Job {
+    final List<Section> sections = new ArrayList<>();
+    final CompletableFuture<Void> committed = new CompletableFuture<>();
+    final long firstSlot;
+    final long sinceMs;
+    final long oldestAckWallMs;
+    long bytes;
+    boolean due;
+    @Nullable Flush uploaded;
+
+    Job(long firstSlot, long sinceMs, long oldestAckWallMs) {
+      this.firstSlot = firstSlot;
+      this.sinceMs = sinceMs;
+      this.oldestAckWallMs = oldestAckWallMs;
+    }
+  }
+
+  private final Context context;
+  private final KnownTable table;
+  private final Backlog backlog;
+  private final FlushWriter writer;
+  private final ArrayDeque<Job> jobs = new ArrayDeque<>();
+  private @Nullable Job filling;
+  private long bytes;
+  private long bytesSinceTick;
+  private long lastTickMs;
+  private boolean busy;
+  private boolean late;
+  private boolean tickSet;
+  private boolean committing;
+  private boolean closed;
+
+  public TableFlusher(Context context, KnownTable table, Backlog backlog) {
+    this.context = context;
+    this.table = table;
+    this.backlog = backlog;
+    this.writer = new FlushWriter(context);
+    this.lastTickMs = context.loop().nowMs();
+  }
+
+  /** Counts memory that the log took for this table, until its flush is uploaded. */
+  public void charge(long memoryBytes) {
+    bytes += memoryBytes;
+    backlog.addBytes(memoryBytes);
+  }
+
+  /** Takes over a section that has become durable. */
+  public void add(Section section) {
+    if (closed) {
+      section.release();
+      charge(-section.memoryBytes());
+      return;
+    }
+    Job job = filling;
+    if (job == null) {
+      job = new Job(section.slot(), context.loop().nowMs(), section.loggedWallMs());
+      filling = job;
+      jobs.addLast(job);
+      backlog.setActive(this, true);
+    }
+    job.sections.add(section);
+    job.bytes += section.memoryBytes();
+    bytesSinceTick += section.memoryBytes();
+    if (job.bytes >= Math.min(FlushWriter.FLUSH_BYTES, context.bufferBytes() / 8)) {
+      cut();
+    }
+    if (!tickSet) {
+      tickSet = true;
+      context.life().after(untilTickMs(), this::tick);
+    }
+  }
+
+  /** Flushes without waiting for the tick. Completes when a head covers all rows added so far. */
+  public CompletableFuture<Void> flushNow() {
+    CompletableFuture<Void> all = jobs.isEmpty() ? Futures.done() : jobs.getLast().committed;
+    cut();
+    jobs.forEach(job -> job.due = true);
+    maybeCommit();
+    return all;
+  }
+
+  /** Drops everything, because the table is gone or the log now belongs to an heir. */
+  public void close() {
+    closed = true;
+    if (filling != null) {
+      discard(filling);
+      filling = null;
+    }
+    List<Job> dropped = List.copyOf(jobs);
+    jobs.clear();
+    backlog.setActive(this, false);
+    FirthException stopped = new FirthException(ErrorCode.UNAVAILABLE, "Flushing has stopped");
+    dropped.forEach(job -> job.committed.completeExceptionally(stopped));
+  }
+
+  public long oldestInvisibleMs() {
+    return jobs.isEmpty() ? 0 : context.loop().nowMs() - jobs.getFirst().sinceMs;
+  }
+
+  long firstNeededSlot() {
+    return jobs.isEmpty() ? Long.MAX_VALUE : jobs.getFirst().firstSlot;
+  }
+
+  long bytes() {
+    return bytes;
+  }
+
+  boolean late() {
+    return late;
+  }
+
+  void setLate(boolean late) {
+    this.late = late;
+  }
+
+  private long untilTickMs() {
+    long intervalMs = busy || !backlog.manyTables() ? BUSY_INTERVAL_MS : QUIET_INTERVAL_MS;
+    long phaseMs = context.loop().wallMs() + table.ref().hashCode();
+    return intervalMs - Math.floorMod(phaseMs, intervalMs);
+  }
+
+  private void tick() {
+    long nowMs = context.loop().nowMs();
+    busy = bytesSinceTick > BUSY_BYTES_PER_MS * (nowMs - lastTickMs);
+    bytesSinceTick = 0;
+    lastTickMs = nowMs;
+    tickSet = false;
+    var _ = flushNow();
+  }
+
+  private void cut() {
+    if (filling != null) {
+      Job job = filling;
+      filling = null;
+      write(job, context.loop().wallMs());
+    }
+  }
+
+  private void write(Job job, long throughMs) {
+    StreamTable current = table.current();
+    List<Section> sections = List.copyOf(job.sections);
+    Futures.on(
+        backlog.whileEncoding(
+            writer.encode(
+                current.layout(),
+                () -> sections.stream().flatMap(s -> s.rows().stream()).toList())),
+        encoded -> {
+          job.sections.forEach(Section::release);
+          Futures.on(
+              writer
+                  .upload(current, encoded, job.oldestAckWallMs, throughMs)
+                  .whenComplete((_, _) -> charge(-job.bytes)),
+              flush -> {
+                job.uploaded = flush;
+                maybeCommit();
+              },
+              // The rows are now only in the log, which an heir will read.
+              error ->
+                  context.life().end("a flush of " + table + " failed: " + error.getMessage()));
+        },
+        error -> {
+          LOG.error("Could not encode rows of {}; they stay in the log", table, error);
+          context
+              .loop()
+              .schedule(RETRY_MS, closed ? () -> discard(job) : () -> write(job, throughMs));
+        });
+  }
+
+  private void discard(Job job) {
+    job.sections.forEach(Section::release);
+    charge(-job.bytes);
+  }
+
+  private void maybeCommit() {
+    List<Job> due = jobs.stream().takeWhile(job -> job.due).toList();
+    List<Job> ready = due.stream().takeWhile(job -> job.uploaded != null).toList();
+    boolean worthWaiting = ready.size() < due.size() && oldestInvisibleMs() < QUIET_INTERVAL_MS;
+    if (committing || ready.isEmpty() || worthWaiting) {
+      return;
+    }
+    committing = true;
+    List<Flush> flushes = ready.stream().map(job -> requireNonNull(job.uploaded)).toList();
+    Futures.on(
+        context.streams().commit(table.ref(), flushes),
+        head -> {
+          committing = false;
+          table.learn(head);
+          if (!closed && head.isPresent()) {
+            settle(ready, head.get());
+          }
+        },
+        error -> {
+          LOG.warn("Could not commit to {}; trying again: {}", table, error.toString());
+          context
+              .life()
+              .after(
+                  RETRY_MS,
+                  () -> {
+                    committing = false;
+                    maybeCommit();
+                  });
+        });
+  }
+
+  private void settle(List<Job> offered, StreamTable head) {
+    if (!offered.stream().allMatch(job -> covers(head, requireNonNull(job.uploaded)))) {
+      context.life().end("an heir has committed some of its rows of " + table);
+      return;
+    }
+    offered.forEach(_ -> jobs.removeFirst());
+    backlog.committed();
+    backlog.setActive(this, !jobs.isEmpty());
+    offered.forEach(job -> job.committed.complete(null));
+    maybeCommit();
+  }
+
+  private static boolean covers(StreamTable head, Flush flush) {
+    return flush.ranges().stream().allMatch(r -> head.committed().get(r.bucket()) >= r.to());
+  }
+}

@@ -1,0 +1,149 @@
+package dev.firth.cluster.ingest;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.firth.cluster.Context;
+import dev.firth.cluster.KnownTable;
+import dev.firth.cluster.flush.Backlog;
+import dev.firth.cluster.log.LogWriter;
+import dev.firth.cluster.log.Section;
+import dev.firth.ids.IdSnapshot;
+import dev.firth.ids.WriteIds;
+import dev.firth.runtime.Futures;
+import dev.firth.wire.TableRef;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** The buckets that this incarnation owns, and the log and flushes that they share. */
+public final class Ingest {
+  private static final long SAMPLE_MS = 1_000;
+
+  private final Context context;
+  private final WriteIds ids;
+  private final LogWriter log;
+  private final Backlog backlog;
+  private final Map<TableRef, OwnedTable> tables = new LinkedHashMap<>();
+  private final Set<TableRef> dropped = new HashSet<>();
+  private long lastSampleMs;
+  private long load;
+  private boolean draining;
+
+  public Ingest(Context context, WriteIds ids, BooleanSupplier heartbeatsLand) {
+    this.context = context;
+    this.ids = ids;
+    this.log = new LogWriter(context, heartbeatsLand, this::durable);
+    this.backlog = new Backlog(context);
+    this.lastSampleMs = context.loop().nowMs();
+    context.life().every(SAMPLE_MS, this::sample);
+    context.life().onEnd(_ -> tables().forEach(OwnedTable::close));
+  }
+
+  /** The bucket, if this node owns it and it takes writes. */
+  public @Nullable OwnedBucket accepting(TableRef ref, int number) {
+    OwnedTable table = tables.get(ref);
+    OwnedBucket bucket = table == null ? null : table.bucket(number);
+    return bucket != null && bucket.accepting() ? bucket : null;
+  }
+
+  /**
+   * Starts to own a bucket whose record names this incarnation. Its write IDs always come from that
+   * record, even if this node has held the bucket before.
+   */
+  public CompletableFuture<Void> adopt(
+      KnownTable known, int number, long epoch, IdSnapshot snapshot, String recordEtag) {
+    if (!mayAdopt(known, number, epoch)) {
+      return Futures.done();
+    }
+    return ids.open(known.ref(), number, snapshot)
+        .thenAccept(
+            opened -> {
+              if (mayAdopt(known, number, epoch)) {
+                OwnedTable table =
+                    tables.computeIfAbsent(
+                        known.ref(), _ -> new OwnedTable(context, known, log, backlog));
+                table.add(
+                    new OwnedBucket(table, number, epoch, recordEtag, opened, snapshot.through()));
+              } else {
+                opened.close();
+              }
+            });
+  }
+
+  /** Which of these write IDs a bucket has durably accepted. */
+  public CompletableFuture<List<Boolean>> written(OwnedBucket bucket, List<String> writeIds) {
+    return Futures.map(writeIds, bucket::knows)
+        .thenCompose(known -> log.durable().thenApply(_ -> known));
+  }
+
+  /** Stops for good taking writes to a table that has been dropped. */
+  public void drop(TableRef ref) {
+    dropped.add(ref);
+    if (tables.get(ref) instanceof OwnedTable table) {
+      table.close();
+    }
+  }
+
+  /** From now on, adopts nothing. */
+  public void startDraining() {
+    draining = true;
+  }
+
+  public boolean draining() {
+    return draining;
+  }
+
+  public boolean ownsAll(TableRef ref) {
+    return tables.get(ref) instanceof OwnedTable table
+        && table.buckets().size() == table.known().buckets();
+  }
+
+  public List<OwnedTable> tables() {
+    return List.copyOf(tables.values());
+  }
+
+  public List<OwnedBucket> buckets() {
+    return tables.values().stream().flatMap(table -> table.buckets().stream()).toList();
+  }
+
+  public LogWriter log() {
+    return log;
+  }
+
+  public Backlog backlog() {
+    return backlog;
+  }
+
+  public WriteIds ids() {
+    return ids;
+  }
+
+  /** The sum of {@link OwnedBucket#load}, as of the last second. */
+  public long load() {
+    return load;
+  }
+
+  private boolean mayAdopt(KnownTable known, int number, long epoch) {
+    boolean spent = tables.get(known.ref()) instanceof OwnedTable t && t.spent(number, epoch);
+    return !spent && !draining && !dropped.contains(known.ref()) && !context.life().over();
+  }
+
+  private void durable(Section section) {
+    requireNonNull(tables.get(section.table())).flusher().add(section);
+  }
+
+  private void sample() {
+    long nowMs = context.loop().nowMs();
+    load = 0;
+    for (OwnedBucket bucket : buckets()) {
+      bucket.sample(Math.max(1, nowMs - lastSampleMs));
+      load += bucket.load();
+    }
+    lastSampleMs = nowMs;
+  }
+}

@@ -1,0 +1,295 @@
+package dev.firth.cluster.ingest;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.firth.cluster.Counters;
+import dev.firth.cluster.log.Entry;
+import dev.firth.ids.BucketIds;
+import dev.firth.ids.Sighting;
+import dev.firth.runtime.Futures;
+import dev.firth.wire.Answer;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import dev.firth.wire.Share;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A bucket that this incarnation owns at one epoch: the only thing that can give its rows offsets.
+ * It accepts from its creation until {@link #stopAccepting}, and never again.
+ */
+public final class OwnedBucket {
+  /** What a write costs a node beyond its bytes, as bytes that would cost the same. */
+  private static final int WRITE_COST_BYTES = 8_000;
+
+  private static final int MAX_HELD = 10_000;
+
+  private final OwnedTable table;
+  private final int number;
+  private final long epoch;
+  private final String recordEtag;
+  private final BucketIds ids;
+  private final long adoptedMs;
+
+  /** Writes that wait for an ID lookup, and behind which their retries and successors wait. */
+  private final Map<String, CompletableFuture<Void>> held = new HashMap<>();
+
+  /**
+   * Known IDs that were repeated behind a refused write, and so must not let their successors in.
+   */
+  private final LinkedHashSet<String> repeatsOutOfOrder = new LinkedHashSet<>();
+
+  private final Rate bytes = new Rate();
+  private final Rate load = new Rate();
+  private long nextOffset;
+  private int heldCount;
+  private boolean accepting = true;
+
+  OwnedBucket(
+      OwnedTable table, int number, long epoch, String recordEtag, BucketIds ids, long nextOffset) {
+    this.table = table;
+    this.number = number;
+    this.epoch = epoch;
+    this.recordEtag = recordEtag;
+    this.ids = ids;
+    this.nextOffset = nextOffset;
+    this.adoptedMs = table.context().loop().nowMs();
+  }
+
+  /** Logs a share unless its ID is known. Every acknowledgement waits its turn in the log. */
+  public void accept(Share share, Consumer<Answer> callback) {
+    CompletableFuture<Void> ahead = held.isEmpty() ? null : heldAhead(share);
+    CompletableFuture<Void> wait = ahead != null ? ahead : decide(share, callback);
+    if (wait != null) {
+      hold(share.detached(), callback, wait);
+    }
+  }
+
+  /** Whether a write ID has been accepted. The answer may rest on rows that are not yet durable. */
+  CompletableFuture<Boolean> knows(String id) {
+    if (!accepting) {
+      return CompletableFuture.failedFuture(new FirthException(ErrorCode.NOT_OWNER, moved()));
+    }
+    Sighting seen = ids.find(id);
+    return seen instanceof Sighting.Pending pending
+        ? pending.ready().thenCompose(_ -> knows(id))
+        : completedFuture(!(seen instanceof Sighting.Never));
+  }
+
+  /** Answers the share, or returns what to wait for before asking again. */
+  private @Nullable CompletableFuture<Void> decide(Share share, Consumer<Answer> callback) {
+    if (!accepting) {
+      callback.accept(new Answer.Refusal(ErrorCode.NOT_OWNER, moved()));
+      return null;
+    }
+    Sighting seen = ids.find(share.id());
+    if (seen instanceof Sighting.Pending pending) {
+      return pending.ready();
+    }
+    String after = share.after();
+    Sighting previous = after == null ? Sighting.LONG_AGO : ids.find(after);
+    if (previous instanceof Sighting.Pending pending) {
+      return pending.ready();
+    }
+    boolean inOrder = !(previous instanceof Sighting.Never) && !repeatsOutOfOrder.contains(after);
+    if (seen instanceof Sighting.Never) {
+      admit(share, inOrder, callback);
+    } else {
+      answerRepeat(share, seen, inOrder, callback);
+    }
+    return null;
+  }
+
+  private void admit(Share share, boolean inOrder, Consumer<Answer> callback) {
+    String objection = inOrder ? table.objection() : null;
+    if (objection != null) {
+      callback.accept(overloaded(objection));
+    } else if (inOrder) {
+      append(share, callback);
+    } else {
+      callback.accept(outOfOrder(share));
+    }
+  }
+
+  private void answerRepeat(
+      Share share, Sighting seen, boolean inOrder, Consumer<Answer> callback) {
+    if (inOrder) {
+      repeatsOutOfOrder.remove(share.id());
+      table
+          .log()
+          .answer(
+              seen instanceof Sighting.Recent first
+                  ? repeat(share, first)
+                  : duplicate(Answer.Ack.NO_OFFSET, share.rowCount()),
+              callback);
+    } else {
+      repeatsOutOfOrder.add(share.id());
+      if (repeatsOutOfOrder.size() > MAX_HELD) {
+        repeatsOutOfOrder.removeFirst();
+      }
+      callback.accept(outOfOrder(share));
+    }
+  }
+
+  private Answer outOfOrder(Share share) {
+    return new Answer.Refusal(
+        ErrorCode.OUT_OF_ORDER,
+        "%s has not accepted '%s', which '%s' follows. Send that again first."
+            .formatted(this, share.after(), share.id()));
+  }
+
+  private void append(Share share, Consumer<Answer> callback) {
+    long offset = nextOffset;
+    int rowCount = share.rowCount();
+    int length = share.rows().remaining();
+    int digest = Entry.digestOf(share.rows());
+    Entry entry =
+        new Entry(number, epoch, offset, rowCount, share.schemaId(), length, digest, share.id());
+    try {
+      table.append(entry, share.rows());
+      ids.add(share.id(), new Sighting.Recent(offset, rowCount, share.schemaId(), digest));
+    } catch (RuntimeException | Error e) {
+      // The log, the IDs and the offset may no longer agree. The store still does.
+      table.context().life().end("a write could not be logged: " + e);
+    }
+    nextOffset += rowCount;
+    bytes.add(length);
+    load.add(length + WRITE_COST_BYTES);
+    table.log().answer(ack(offset, rowCount, false), callback);
+  }
+
+  /** Equal rows have equal bytes only within one schema, so only there can they be compared. */
+  private Answer repeat(Share share, Sighting.Recent first) {
+    boolean differs =
+        share.rowCount() != first.rowCount()
+            || (share.schemaId() == first.schemaId()
+                && Entry.digestOf(share.rows()) != first.digest());
+    return differs
+        ? new Answer.Refusal(
+            ErrorCode.ID_REUSED,
+            "The ID '%s' was used for other rows in %s, at offset %d. Each write needs its own ID."
+                .formatted(share.id(), this, first.offset()))
+        : duplicate(first.offset(), first.rowCount());
+  }
+
+  private Answer duplicate(long offset, int rowCount) {
+    table.context().counters().add(Counters.Name.DUPLICATES, 1);
+    return ack(offset, rowCount, true);
+  }
+
+  private Answer ack(long offset, int rowCount, boolean duplicate) {
+    return new Answer.Ack(number, epoch, offset, rowCount, duplicate, table.context().self().url());
+  }
+
+  private Answer overloaded(String reason) {
+    table.context().counters().add(Counters.Name.OVERLOAD_REFUSALS, 1);
+    return new Answer.Refusal(
+        ErrorCode.OVERLOADED, "%s takes no writes for now: %s".formatted(this, reason));
+  }
+
+  private @Nullable CompletableFuture<Void> heldAhead(Share share) {
+    CompletableFuture<Void> sameId = held.get(share.id());
+    return sameId != null || share.after() == null ? sameId : held.get(share.after());
+  }
+
+  private void hold(Share share, Consumer<Answer> callback, CompletableFuture<Void> wait) {
+    if (heldCount >= MAX_HELD) {
+      callback.accept(overloaded("too many writes wait for their IDs to be looked up"));
+      return;
+    }
+    CompletableFuture<Void> answered = new CompletableFuture<>();
+    held.put(share.id(), answered);
+    heldCount++;
+    int length = share.rows().remaining();
+    table.flusher().charge(length);
+    Runnable release =
+        () -> {
+          held.remove(share.id(), answered);
+          heldCount--;
+          table.flusher().charge(-length);
+          // Through the loop, as a long chain of successors would otherwise overflow the stack.
+          table.context().loop().execute(() -> answered.complete(null));
+        };
+    Futures.on(
+        decideAfter(wait, share, callback),
+        _ -> release.run(),
+        error -> {
+          callback.accept(
+              new Answer.Refusal(ErrorCode.UNAVAILABLE, String.valueOf(error.getMessage())));
+          release.run();
+        });
+  }
+
+  private CompletableFuture<Void> decideAfter(
+      CompletableFuture<Void> wait, Share share, Consumer<Answer> callback) {
+    return wait.thenCompose(
+        _ -> {
+          CompletableFuture<Void> again = decide(share, callback);
+          return again == null ? Futures.done() : decideAfter(again, share, callback);
+        });
+  }
+
+  private String moved() {
+    return this + " is moving to another node";
+  }
+
+  public void stopAccepting() {
+    accepting = false;
+  }
+
+  public boolean accepting() {
+    return accepting;
+  }
+
+  void sample(long elapsedMs) {
+    bytes.sample(elapsedMs);
+    load.sample(elapsedMs);
+  }
+
+  public OwnedTable table() {
+    return table;
+  }
+
+  public int number() {
+    return number;
+  }
+
+  public long epoch() {
+    return epoch;
+  }
+
+  /** The ETag of the bucket record that gave the bucket to this node. */
+  public String recordEtag() {
+    return recordEtag;
+  }
+
+  public BucketIds ids() {
+    return ids;
+  }
+
+  public long nextOffset() {
+    return nextOffset;
+  }
+
+  public long adoptedMs() {
+    return adoptedMs;
+  }
+
+  public long bytesPerSecond() {
+    return bytes.perSecond();
+  }
+
+  /** The work that the bucket brings, in bytes a second or their equivalent. */
+  public long load() {
+    return load.perSecond();
+  }
+
+  @Override
+  public String toString() {
+    return "Bucket " + number + " of " + table.known();
+  }
+}

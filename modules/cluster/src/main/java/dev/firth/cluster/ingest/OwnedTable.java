@@ -1,0 +1,104 @@
+package dev.firth.cluster.ingest;
+
+import dev.firth.cluster.Context;
+import dev.firth.cluster.Counters;
+import dev.firth.cluster.KnownTable;
+import dev.firth.cluster.flush.Backlog;
+import dev.firth.cluster.flush.TableFlusher;
+import dev.firth.cluster.log.Entry;
+import dev.firth.cluster.log.LogWriter;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A table of which this incarnation owns, or has owned, some buckets. */
+public final class OwnedTable {
+  private final Context context;
+  private final KnownTable known;
+  private final LogWriter log;
+  private final Backlog backlog;
+  private final TableFlusher flusher;
+  private final @Nullable OwnedBucket[] buckets;
+
+  /** For each bucket, the last epoch adopted. An epoch is adopted once, whatever a read says. */
+  private final long[] spentEpochs;
+
+  private boolean closed;
+
+  OwnedTable(Context context, KnownTable known, LogWriter log, Backlog backlog) {
+    this.context = context;
+    this.known = known;
+    this.log = log;
+    this.backlog = backlog;
+    this.flusher = new TableFlusher(context, known, backlog);
+    this.buckets = new OwnedBucket[known.buckets()];
+    this.spentEpochs = new long[known.buckets()];
+  }
+
+  public KnownTable known() {
+    return known;
+  }
+
+  public TableFlusher flusher() {
+    return flusher;
+  }
+
+  public List<OwnedBucket> buckets() {
+    return Arrays.stream(buckets).filter(Objects::nonNull).toList();
+  }
+
+  @Nullable OwnedBucket bucket(int number) {
+    return buckets[number];
+  }
+
+  boolean spent(int number, long epoch) {
+    return epoch <= spentEpochs[number];
+  }
+
+  void add(OwnedBucket bucket) {
+    if (buckets[bucket.number()] instanceof OwnedBucket released) {
+      remove(released);
+    }
+    spentEpochs[bucket.number()] = bucket.epoch();
+    buckets[bucket.number()] = bucket;
+  }
+
+  /** Forgets a bucket whose record has moved on, or whose table or incarnation has ended. */
+  public void remove(OwnedBucket bucket) {
+    if (buckets[bucket.number()] == bucket) {
+      bucket.stopAccepting();
+      bucket.ids().close();
+      buckets[bucket.number()] = null;
+    }
+  }
+
+  public boolean closed() {
+    return closed;
+  }
+
+  void close() {
+    closed = true;
+    buckets().forEach(this::remove);
+    flusher.close();
+  }
+
+  void append(Entry entry, ByteBuffer rows) {
+    flusher.charge(log.append(known.ref(), entry, rows));
+    context.counters().add(Counters.Name.WRITES, 1);
+    context.counters().add(Counters.Name.WRITE_BYTES, entry.length());
+  }
+
+  @Nullable String objection() {
+    return backlog.objection(flusher);
+  }
+
+  Context context() {
+    return context;
+  }
+
+  LogWriter log() {
+    return log;
+  }
+}

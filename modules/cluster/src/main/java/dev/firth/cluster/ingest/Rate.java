@@ -1,0 +1,25 @@
+package dev.firth.cluster.ingest;
+
+/** A rate averaged over the last several seconds, or over all of a shorter life. */
+final class Rate {
+  private static final long MEMORY_MS = 6_000;
+
+  private long pending;
+  private long ageMs;
+  private double perSecond;
+
+  void add(long amount) {
+    pending += amount;
+  }
+
+  void sample(long elapsedMs) {
+    ageMs = Math.min(MEMORY_MS, ageMs + elapsedMs);
+    double weight = Math.min(1, (double) elapsedMs / ageMs);
+    perSecond += weight * (pending * 1000.0 / elapsedMs - perSecond);
+    pending = 0;
+  }
+
+  long perSecond() {
+    return (long) perSecond;
+  }
+}

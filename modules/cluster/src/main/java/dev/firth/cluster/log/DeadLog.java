@@ -1,0 +1,187 @@
+package dev.firth.cluster.log;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.firth.rows.LoggedRows;
+import dev.firth.runtime.Futures;
+import dev.firth.store.Blob;
+import dev.firth.store.Listed;
+import dev.firth.store.Storage;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+
+/** Another incarnation's log, as an heir reads and seals it. What it reads is kept for reuse. */
+public final class DeadLog {
+  /** Enough for the index of all but the busiest segments, and for the whole of a quiet one. */
+  private static final int FIRST_READ_BYTES = 192 << 10;
+
+  /** How far past the recorded position the log may have grown between two heartbeats. */
+  private static final int PROBE_SLOTS = 16;
+
+  /** Parts below this size are read together, in one request for each segment. */
+  private static final int SMALL_PART_BYTES = 128 << 10;
+
+  /**
+   * A sealed log.
+   *
+   * @param end the slot of its lowest seal
+   * @param parts everything from the replay start to the seal, in order
+   */
+  public record Sealed(long end, List<Part> parts) {}
+
+  private record Read(Segment segment, byte[] front) {}
+
+  private final Storage storage;
+  private final String incarnation;
+  private final Map<Long, Read> slots = new HashMap<>();
+  private final Map<Long, CompletableFuture<byte[]>> smallParts = new HashMap<>();
+  private long lastSeenEmpty = -1;
+
+  public DeadLog(Storage storage, String incarnation) {
+    this.storage = storage;
+    this.incarnation = incarnation;
+  }
+
+  /** Reads the indexes that are there now, which harms nothing if the writer turns out alive. */
+  public CompletableFuture<List<Part>> peek(long replayStart, long position) {
+    long limit = Math.max(position, firstUnread(replayStart)) + PROBE_SLOTS;
+    List<Long> unread =
+        LongStream.range(replayStart, limit).boxed().filter(s -> !slots.containsKey(s)).toList();
+    return Futures.each(unread, this::readSlot)
+        .thenApply(
+            _ -> {
+              long end = firstUnread(replayStart);
+              lastSeenEmpty = end < limit ? end : -1;
+              return parts(replayStart, end);
+            });
+  }
+
+  /**
+   * Seals the log of a frozen record, at the first empty slot. Every slot from the replay start up
+   * to the seal has then been seen occupied, so no hole can fill later and revive what lies beyond.
+   */
+  public CompletableFuture<Sealed> seal(long replayStart, long position) {
+    long end = firstUnread(replayStart);
+    if (slots.containsKey(end)) {
+      return completedFuture(new Sealed(end, parts(replayStart, end)));
+    }
+    if (end == lastSeenEmpty && end >= position) {
+      lastSeenEmpty = -1;
+      return storage
+          .createLarge(Segment.key(incarnation, end), Segment.encodeSeal(end))
+          .thenCompose(
+              won ->
+                  won
+                      ? completedFuture(new Sealed(end, parts(replayStart, end)))
+                      : readSlot(end).thenCompose(_ -> seal(replayStart, position)));
+    }
+    return peek(replayStart, position)
+        .thenCompose(
+            _ -> {
+              long reached = firstUnread(replayStart);
+              if (reached < position) {
+                throw Segment.corrupt(Segment.key(incarnation, reached), "it is missing");
+              }
+              return seal(replayStart, position);
+            });
+  }
+
+  /** Reads a part's shares, and checks each against its digest. */
+  public CompletableFuture<List<LoggedRows>> rows(Part part) {
+    return bytes(part)
+        .thenApply(
+            bytes -> {
+              List<LoggedRows> shares = new ArrayList<>();
+              for (Entry entry : part.entries()) {
+                shares.add(Section.take(entry, bytes));
+                if (Entry.digestOf(shares.getLast().bytes()) != entry.digest()) {
+                  throw Segment.corrupt(
+                      Segment.key(incarnation, part.slot()),
+                      "the rows of %s, bucket %d, offset %d fail their checksum"
+                          .formatted(part.table(), entry.bucket(), entry.offset()));
+                }
+              }
+              return shares;
+            });
+  }
+
+  /** Deletes a retired incarnation's log, but for the seal, which must outlast its writer. */
+  public static CompletableFuture<Void> erase(Storage storage, String incarnation, long end) {
+    String seal = Segment.key(incarnation, end);
+    return storage
+        .list(Segment.prefix(incarnation))
+        .thenCompose(
+            found ->
+                storage.delete(
+                    found.stream().map(Listed::key).filter(key -> !key.equals(seal)).toList()));
+  }
+
+  private CompletableFuture<ByteBuffer> bytes(Part part) {
+    Read read = requireNonNull(slots.get(part.slot()));
+    int position = Math.toIntExact(part.position());
+    if (position + part.length() <= read.front().length) {
+      return completedFuture(ByteBuffer.wrap(read.front(), position, part.length()));
+    }
+    if (part.length() >= SMALL_PART_BYTES) {
+      return range(part.slot(), position, part.length()).thenApply(ByteBuffer::wrap);
+    }
+    List<Part> parts = read.segment().parts();
+    int start = Math.toIntExact(parts.getFirst().position());
+    int length = parts.stream().mapToInt(Part::length).filter(n -> n < SMALL_PART_BYTES).sum();
+    return smallParts
+        .computeIfAbsent(part.slot(), slot -> range(slot, start, length))
+        .thenApply(bytes -> ByteBuffer.wrap(bytes, position - start, part.length()));
+  }
+
+  private CompletableFuture<byte[]> range(long slot, long position, int length) {
+    String key = Segment.key(incarnation, slot);
+    return storage
+        .getRange(key, position, length)
+        .thenApply(
+            found ->
+                found
+                    .map(Blob::bytes)
+                    .filter(bytes -> bytes.length == length)
+                    .orElseThrow(() -> Segment.corrupt(key, "it is missing or cut short")));
+  }
+
+  private CompletableFuture<Void> readSlot(long slot) {
+    String key = Segment.key(incarnation, slot);
+    return storage
+        .getRange(key, 0, FIRST_READ_BYTES)
+        .thenCompose(
+            first -> {
+              int needed = first.map(blob -> Segment.frontBytes(key, blob.bytes())).orElse(0);
+              return needed > FIRST_READ_BYTES
+                  ? storage.getRange(key, 0, needed)
+                  : completedFuture(first);
+            })
+        .thenAccept(
+            front ->
+                front.ifPresent(
+                    blob ->
+                        slots.put(slot, new Read(Segment.decode(key, slot, blob), blob.bytes()))));
+  }
+
+  /** The first slot that is not known to hold data: a seal, or one unread or empty. */
+  private long firstUnread(long from) {
+    long slot = from;
+    while (slots.get(slot) instanceof Read read && !read.segment().seal()) {
+      slot++;
+    }
+    return slot;
+  }
+
+  private List<Part> parts(long from, long to) {
+    return LongStream.range(from, to)
+        .mapToObj(slot -> requireNonNull(slots.get(slot)))
+        .flatMap(read -> read.segment().parts().stream())
+        .toList();
+  }
+}

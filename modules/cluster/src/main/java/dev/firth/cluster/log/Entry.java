@@ -1,0 +1,61 @@
+package dev.firth.cluster.log;
+
+import dev.firth.wire.Limits;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.zip.CRC32C;
+
+/**
+ * The log's description of one share. The rows themselves lie elsewhere in the segment.
+ *
+ * @param length of the rows, in bytes
+ * @param digest the CRC32C of the rows
+ */
+public record Entry(
+    int bucket,
+    long epoch,
+    long offset,
+    int rowCount,
+    int schemaId,
+    int length,
+    int digest,
+    String id) {
+
+  static final int MAX_BYTES = 36 + Limits.WRITE_ID_BYTES;
+
+  public long endOffset() {
+    return offset + rowCount;
+  }
+
+  /** The CRC32C of a buffer's remaining bytes. Its position does not move. */
+  public static int digestOf(ByteBuffer bytes) {
+    CRC32C crc = new CRC32C();
+    crc.update(bytes.duplicate());
+    return (int) crc.getValue();
+  }
+
+  void writeTo(ByteBuffer out) {
+    out.putShort((short) bucket).putLong(epoch).putLong(offset);
+    out.putInt(rowCount).putInt(schemaId).putInt(length).putInt(digest);
+    Segment.putText(out, id);
+  }
+
+  static List<Entry> readAll(ByteBuffer encoded) {
+    ByteBuffer in = encoded.duplicate();
+    List<Entry> entries = new ArrayList<>();
+    while (in.hasRemaining()) {
+      entries.add(
+          new Entry(
+              in.getShort(),
+              in.getLong(),
+              in.getLong(),
+              in.getInt(),
+              in.getInt(),
+              in.getInt(),
+              in.getInt(),
+              Segment.getText(in)));
+    }
+    return entries;
+  }
+}

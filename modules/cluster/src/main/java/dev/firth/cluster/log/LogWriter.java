@@ -1,0 +1,218 @@
+package dev.firth.cluster.log;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.firth.cluster.Context;
+import dev.firth.cluster.Counters;
+import dev.firth.runtime.Futures;
+import dev.firth.wire.Answer;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import dev.firth.wire.TableRef;
+import io.netty.buffer.ByteBuf;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+
+/**
+ * This incarnation's log: numbered segments, each put if absent, several at a time. Only the
+ * unbroken prefix counts as durable, so a seal in any slot stops every later acknowledgement.
+ */
+public final class LogWriter {
+  /**
+   * An acknowledgement waits for every earlier segment too, so closing more often than this buys
+   * requests and almost no latency.
+   */
+  private static final long SEGMENT_MS = 60;
+
+  /** How long the first write after a lull waits for company. */
+  private static final long LINGER_MS = 4;
+
+  private static final int SEGMENT_BYTES = 16 << 20;
+  private static final int MAX_IN_FLIGHT = 24;
+
+  private static final class Batch {
+    final long slot;
+    final Map<TableRef, Section> sections = new LinkedHashMap<>();
+    final List<Answer> answers = new ArrayList<>();
+    final List<Consumer<Answer>> callbacks = new ArrayList<>();
+    long bytes;
+    boolean stored;
+
+    Batch(long slot) {
+      this.slot = slot;
+    }
+  }
+
+  private final Context context;
+  private final BooleanSupplier heartbeatsLand;
+  private final Consumer<Section> durable;
+  private final ArrayDeque<Batch> inFlight = new ArrayDeque<>();
+  private Batch open = new Batch(0);
+  private long lastCloseMs;
+  private long position;
+  private long trimmed;
+
+  /** {@code durable} is given each section, and its memory, once the prefix includes it. */
+  public LogWriter(Context context, BooleanSupplier heartbeatsLand, Consumer<Section> durable) {
+    this.context = context;
+    this.heartbeatsLand = heartbeatsLand;
+    this.durable = durable;
+    this.lastCloseMs = context.loop().nowMs() - SEGMENT_MS;
+    context.life().onEnd(this::abandon);
+  }
+
+  /** Logs a share, and returns the memory that it takes. Follow it with {@link #answer}. */
+  public int append(TableRef table, Entry entry, ByteBuffer rows) {
+    if (open.bytes >= SEGMENT_BYTES) {
+      closeIfAllowed(open);
+    }
+    if (open.sections.isEmpty()) {
+      scheduleClose(open, Math.max(LINGER_MS, lastCloseMs + SEGMENT_MS - context.loop().nowMs()));
+    }
+    Section section = open.sections.get(table);
+    if (section == null) {
+      section = new Section(table, open.slot, context.loop().wallMs());
+      open.sections.put(table, section);
+    }
+    open.bytes += entry.length();
+    return section.append(entry, rows, context.allocator());
+  }
+
+  /**
+   * Gives the answer once everything appended so far is durable, after all earlier answers. If the
+   * incarnation ends first, the callback gets a refusal instead.
+   */
+  public void answer(Answer answer, Consumer<Answer> callback) {
+    Batch last = open.sections.isEmpty() ? inFlight.peekLast() : open;
+    if (context.life().over()) {
+      callback.accept(new Answer.Refusal(ErrorCode.UNAVAILABLE, "The node is rejoining"));
+    } else if (last == null) {
+      callback.accept(answer);
+    } else {
+      last.answers.add(answer);
+      last.callbacks.add(callback);
+    }
+  }
+
+  /** Completes once everything appended so far is durable. */
+  public CompletableFuture<Void> durable() {
+    CompletableFuture<Void> done = new CompletableFuture<>();
+    answer(
+        new Answer.Ack(0, 0, 0, 0, false, ""),
+        answer -> {
+          if (answer instanceof Answer.Refusal refusal) {
+            done.completeExceptionally(new FirthException(refusal.code(), refusal.message()));
+          } else {
+            done.complete(null);
+          }
+        });
+    return done;
+  }
+
+  /** The end of the durable prefix. */
+  public long position() {
+    return position;
+  }
+
+  /** The slot that the next share will go into. */
+  public long openSlot() {
+    return open.slot;
+  }
+
+  /** Deletes the segments below a replay start that is already in the node's record. */
+  public CompletableFuture<Void> trim(long replayStart) {
+    List<String> keys = LongStream.range(trimmed, replayStart).mapToObj(this::key).toList();
+    return context.storage().delete(keys).thenRun(() -> trimmed = Math.max(trimmed, replayStart));
+  }
+
+  private void scheduleClose(Batch batch, long delayMs) {
+    context
+        .life()
+        .after(
+            delayMs,
+            () -> {
+              closeIfAllowed(batch);
+              if (open == batch) {
+                scheduleClose(batch, SEGMENT_MS);
+              }
+            });
+  }
+
+  /** A node that may have been frozen holds back, so that whoever seals it need not chase it. */
+  private void closeIfAllowed(Batch batch) {
+    if (open != batch || inFlight.size() >= MAX_IN_FLIGHT || !heartbeatsLand.getAsBoolean()) {
+      return;
+    }
+    ByteBuf body =
+        Segment.encode(batch.slot, List.copyOf(batch.sections.values()), context.allocator());
+    open = new Batch(batch.slot + 1);
+    inFlight.addLast(batch);
+    lastCloseMs = context.loop().nowMs();
+    context.counters().add(Counters.Name.SEGMENTS, 1);
+    String key = key(batch.slot);
+    Futures.on(
+        context
+            .storage()
+            .createLarge(key, body)
+            .whenComplete((_, _) -> body.release())
+            .thenCompose(won -> won ? completedFuture(true) : holdsOurSegment(key)),
+        ours -> {
+          if (ours) {
+            batch.stored = true;
+            acknowledgePrefix();
+          } else {
+            context.life().end("its log was sealed");
+          }
+        },
+        error -> context.life().end("its log could not be written: " + error.getMessage()));
+  }
+
+  /** A lost put met either a seal or an earlier attempt of its own. */
+  private CompletableFuture<Boolean> holdsOurSegment(String key) {
+    return context
+        .storage()
+        .getRange(key, 0, Segment.HEADER_BYTES)
+        .thenApply(found -> found.isPresent() && !Segment.isSeal(key, found.get().bytes()));
+  }
+
+  private void acknowledgePrefix() {
+    while (!context.life().over() && !inFlight.isEmpty() && inFlight.peekFirst().stored) {
+      Batch batch = inFlight.peekFirst();
+      position = batch.slot + 1;
+      batch.sections.values().forEach(durable);
+      // The batch stays queued meanwhile, so an answer added by a callback takes its turn.
+      for (int i = 0; i < batch.answers.size(); i++) {
+        batch.callbacks.get(i).accept(batch.answers.get(i));
+      }
+      inFlight.removeFirst();
+    }
+  }
+
+  private void abandon(String reason) {
+    Answer refusal = new Answer.Refusal(ErrorCode.UNAVAILABLE, "The node stopped, as " + reason);
+    // The end can come from inside a callback, so the batches are left until the loop is free.
+    context
+        .loop()
+        .execute(
+            () -> {
+              inFlight.addLast(open);
+              for (Batch batch : inFlight) {
+                batch.sections.values().forEach(Section::release);
+                batch.callbacks.forEach(callback -> callback.accept(refusal));
+              }
+              inFlight.clear();
+            });
+  }
+
+  private String key(long slot) {
+    return Segment.key(context.self().id(), slot);
+  }
+}

@@ -1,0 +1,107 @@
+package dev.firth.cluster.log;
+
+import dev.firth.rows.LoggedRows;
+import dev.firth.wire.TableRef;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+
+/**
+ * One table's shares within one segment of this node's log. Rows are copied once, into these
+ * chunks; the segment's put and the flush both read them there.
+ */
+public final class Section {
+  private static final int MAX_CHUNK_BYTES = 256 << 10;
+
+  private final TableRef table;
+  private final long slot;
+  private final long loggedWallMs;
+  private final List<ByteBuf> chunks = new ArrayList<>();
+  private ByteBuffer entries = ByteBuffer.allocate(Entry.MAX_BYTES);
+  private int rowBytes;
+  private int memoryBytes;
+
+  Section(TableRef table, long slot, long loggedWallMs) {
+    this.table = table;
+    this.slot = slot;
+    this.loggedWallMs = loggedWallMs;
+  }
+
+  /** Adds a share, and returns how much more memory the section now holds. */
+  int append(Entry entry, ByteBuffer rows, ByteBufAllocator allocator) {
+    int before = memoryBytes;
+    if (chunks.isEmpty() || chunks.getLast().writableBytes() < entry.length()) {
+      // Doubling keeps a quiet table's single share exact, and a busy table's chunks few.
+      int size = Math.max(entry.length(), Math.min(rowBytes, MAX_CHUNK_BYTES));
+      chunks.add(allocator.ioBuffer(size, size));
+      memoryBytes += size;
+    }
+    if (entries.remaining() < Entry.MAX_BYTES) {
+      entries = ByteBuffer.allocate(entries.capacity() * 2).put(entries.flip());
+    }
+    chunks.getLast().writeBytes(rows.duplicate());
+    int start = entries.position();
+    entry.writeTo(entries);
+    rowBytes += entry.length();
+    memoryBytes += entries.position() - start;
+    return memoryBytes - before;
+  }
+
+  /** Views of the shares, valid until {@link #release}. Any thread may ask once it is closed. */
+  public List<LoggedRows> rows() {
+    List<LoggedRows> rows = new ArrayList<>();
+    Iterator<ByteBuf> rest = chunks.iterator();
+    ByteBuffer chunk = ByteBuffer.allocate(0);
+    for (Entry entry : Entry.readAll(entries())) {
+      if (!chunk.hasRemaining()) {
+        chunk = rest.next().nioBuffer();
+      }
+      rows.add(take(entry, chunk));
+    }
+    return rows;
+  }
+
+  /** The entry's rows, which are the next bytes of {@code from}. */
+  static LoggedRows take(Entry entry, ByteBuffer from) {
+    ByteBuffer bytes = from.slice(from.position(), entry.length());
+    from.position(from.position() + entry.length());
+    return new LoggedRows(
+        entry.bucket(), entry.offset(), entry.rowCount(), entry.schemaId(), bytes);
+  }
+
+  public void release() {
+    chunks.forEach(ByteBuf::release);
+    chunks.clear();
+  }
+
+  public TableRef table() {
+    return table;
+  }
+
+  public long slot() {
+    return slot;
+  }
+
+  public long loggedWallMs() {
+    return loggedWallMs;
+  }
+
+  public int memoryBytes() {
+    return memoryBytes;
+  }
+
+  int rowBytes() {
+    return rowBytes;
+  }
+
+  List<ByteBuf> chunks() {
+    return chunks;
+  }
+
+  ByteBuffer entries() {
+    return entries.slice(0, entries.position());
+  }
+}

@@ -1,0 +1,176 @@
+package dev.firth.cluster.log;
+
+import dev.firth.store.Blob;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import dev.firth.wire.TableName;
+import dev.firth.wire.TableRef;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.CompositeByteBuf;
+import io.netty.buffer.Unpooled;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.UUID;
+import java.util.zip.CRC32C;
+
+/**
+ * The format of a log's objects: a header, an index of every share, then the rows, table by table.
+ * A seal is a header alone. See docs/storage-format.md.
+ *
+ * @param parts where each table's shares lie, in the order stored
+ */
+record Segment(boolean seal, List<Part> parts) {
+  static final int HEADER_BYTES = 24;
+
+  private static final int MAGIC = 0x46544c47;
+  private static final short FORMAT = 1;
+  private static final short DATA = 0;
+  private static final short SEAL = 1;
+  private static final int SLOT_AT = 8;
+  private static final int INDEX_LENGTH_AT = 16;
+  private static final int CHECKSUM_AT = 20;
+  private static final int PART_FIXED_BYTES = 34;
+
+  static String prefix(String incarnation) {
+    return "logs/" + incarnation + "/";
+  }
+
+  static String key(String incarnation, long slot) {
+    return prefix(incarnation) + HexFormat.of().toHexDigits(slot);
+  }
+
+  static ByteBuf encodeSeal(long slot) {
+    return Unpooled.wrappedBuffer(finish(header(SEAL, slot, 0)));
+  }
+
+  /** Encodes a segment that shares the sections' chunks. The caller releases it. */
+  static ByteBuf encode(long slot, List<Section> sections, ByteBufAllocator allocator) {
+    // Small sections go first and together, so that an heir reads them all in one request.
+    List<Section> bySize =
+        sections.stream().sorted(Comparator.comparingInt(Section::rowBytes)).toList();
+    int indexBytes = 0;
+    for (Section section : bySize) {
+      int nameBytes = section.table().name().toString().getBytes(StandardCharsets.UTF_8).length;
+      indexBytes += PART_FIXED_BYTES + nameBytes + section.entries().remaining();
+    }
+    ByteBuffer front = header(DATA, slot, indexBytes);
+    for (Section section : bySize) {
+      UUID uuid = section.table().uuid();
+      front.putLong(uuid.getMostSignificantBits()).putLong(uuid.getLeastSignificantBits());
+      putText(front, section.table().name().toString());
+      front.putLong(section.loggedWallMs()).putInt(section.rowBytes());
+      front.putInt(section.entries().remaining()).put(section.entries());
+    }
+    CompositeByteBuf body = allocator.compositeBuffer(Integer.MAX_VALUE);
+    body.addComponent(true, allocator.ioBuffer(front.capacity()).writeBytes(finish(front)));
+    for (Section section : bySize) {
+      section.chunks().forEach(chunk -> body.addComponent(true, chunk.retainedSlice()));
+    }
+    return body;
+  }
+
+  /** How many leading bytes {@link #decode} needs, judged from the header. */
+  static int frontBytes(String key, byte[] start) {
+    ByteBuffer in = checkHeader(key, start);
+    int indexBytes = in.getInt(INDEX_LENGTH_AT);
+    if (indexBytes < 0 || indexBytes > Integer.MAX_VALUE - HEADER_BYTES) {
+      throw corrupt(key, "its index has an impossible length");
+    }
+    return HEADER_BYTES + indexBytes;
+  }
+
+  static boolean isSeal(String key, byte[] start) {
+    return checkHeader(key, start).getShort(6) != DATA;
+  }
+
+  static Segment decode(String key, long slot, Blob front) {
+    int frontBytes = frontBytes(key, front.bytes());
+    if (frontBytes > front.bytes().length) {
+      throw corrupt(key, "it ends inside its index");
+    }
+    ByteBuffer in = ByteBuffer.wrap(front.bytes(), 0, frontBytes);
+    if (in.getInt(CHECKSUM_AT) != checksum(front.bytes(), frontBytes)) {
+      throw corrupt(key, "its index fails its checksum");
+    }
+    if (in.getLong(SLOT_AT) != slot) {
+      throw corrupt(key, "it belongs in slot " + in.getLong(SLOT_AT));
+    }
+    List<Part> parts = new ArrayList<>();
+    long position = frontBytes;
+    in.position(HEADER_BYTES);
+    while (in.hasRemaining()) {
+      parts.add(readPart(in, slot, position));
+      position += parts.getLast().length();
+    }
+    if (position != front.objectSize()) {
+      throw corrupt(key, "it has " + front.objectSize() + " bytes, not " + position);
+    }
+    return new Segment(isSeal(key, front.bytes()), parts);
+  }
+
+  static FirthException corrupt(String key, String problem) {
+    return new FirthException(
+        ErrorCode.INTERNAL,
+        "The log segment %s is corrupt: %s. Its buckets stay stopped until it is restored."
+            .formatted(key, problem));
+  }
+
+  static void putText(ByteBuffer out, String text) {
+    byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+    out.putShort((short) bytes.length).put(bytes);
+  }
+
+  static String getText(ByteBuffer in) {
+    byte[] bytes = new byte[Short.toUnsignedInt(in.getShort())];
+    in.get(bytes);
+    return new String(bytes, StandardCharsets.UTF_8);
+  }
+
+  private static Part readPart(ByteBuffer in, long slot, long position) {
+    TableRef table =
+        new TableRef(new UUID(in.getLong(), in.getLong()), TableName.parse(getText(in)));
+    long loggedWallMs = in.getLong();
+    int rowBytes = in.getInt();
+    int entryBytes = in.getInt();
+    ByteBuffer entries = in.slice(in.position(), entryBytes);
+    in.position(in.position() + entryBytes);
+    return new Part(table, slot, loggedWallMs, position, rowBytes, entries);
+  }
+
+  private static ByteBuffer checkHeader(String key, byte[] start) {
+    ByteBuffer in = ByteBuffer.wrap(start);
+    if (start.length < HEADER_BYTES || in.getInt(0) != MAGIC) {
+      throw corrupt(key, "it does not start as a segment does");
+    }
+    if (in.getShort(4) != FORMAT) {
+      throw corrupt(key, "it has format " + in.getShort(4) + ", which this release cannot read");
+    }
+    return in;
+  }
+
+  private static ByteBuffer header(short kind, long slot, int indexBytes) {
+    return ByteBuffer.allocate(HEADER_BYTES + indexBytes)
+        .putInt(MAGIC)
+        .putShort(FORMAT)
+        .putShort(kind)
+        .putLong(slot)
+        .putInt(indexBytes)
+        .putInt(0);
+  }
+
+  private static byte[] finish(ByteBuffer front) {
+    return front.putInt(CHECKSUM_AT, checksum(front.array(), front.capacity())).array();
+  }
+
+  private static int checksum(byte[] front, int length) {
+    CRC32C crc = new CRC32C();
+    crc.update(front, 0, CHECKSUM_AT);
+    crc.update(front, HEADER_BYTES, length - HEADER_BYTES);
+    return (int) crc.getValue();
+  }
+}

@@ -1,0 +1,16 @@
+package dev.firth.cluster.membership;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a heartbeat says of its node.
+ *
+ * @param position the end of the log's durable prefix; once retired, the slot of the seal
+ * @param replayStart the first segment whose rows or write IDs are not yet safe elsewhere
+ * @param holdings the key of the object that lists the node's buckets and their write IDs
+ * @param load the work that the node's buckets bring, in bytes a second or their equivalent
+ */
+public record Progress(
+    long position, long replayStart, @Nullable String holdings, long load, boolean draining) {
+  public static final Progress START = new Progress(0, 0, null, 0, false);
+}

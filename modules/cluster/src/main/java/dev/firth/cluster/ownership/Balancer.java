@@ -1,0 +1,158 @@
+package dev.firth.cluster.ownership;
+
+import dev.firth.cluster.Context;
+import dev.firth.cluster.KnownTable;
+import dev.firth.cluster.Member;
+import dev.firth.cluster.ingest.Ingest;
+import dev.firth.cluster.ingest.OwnedBucket;
+import dev.firth.cluster.membership.NodeRecord;
+import dev.firth.cluster.membership.Watcher;
+import dev.firth.runtime.Futures;
+import dev.firth.store.Stored;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Sheds load from this node when it carries clearly more than a sample of the others. Each node
+ * decides only for itself. A move must leave its target lighter than the source was, by a margin,
+ * and what has just moved stays put, so buckets do not flap.
+ */
+public final class Balancer {
+  private static final long PAUSE_MS = 2_000;
+  private static final int SAMPLE = 8;
+  private static final double TOLERANCE = 1.15;
+
+  /** Below this load, about a hundred small writes a second, balance is not worth a move. */
+  private static final long MIN_LOAD = 1_000_000;
+
+  /** How long a bucket's load is measured before it may move. */
+  private static final long SETTLE_MS = 5_000;
+
+  private record Peer(Member member, long load) {}
+
+  /** Buckets that move together: a quiet table, or the same-numbered buckets of spread ones. */
+  private record Unit(List<OwnedBucket> buckets, long load) {
+    Unit(List<OwnedBucket> buckets) {
+      this(buckets, buckets.stream().mapToLong(OwnedBucket::load).sum());
+    }
+  }
+
+  private final Context context;
+  private final Ingest ingest;
+  private final Watcher watcher;
+  private final Mover mover;
+
+  public Balancer(Context context, Ingest ingest, Watcher watcher, Mover mover) {
+    this.context = context;
+    this.ingest = ingest;
+    this.watcher = watcher;
+    this.mover = mover;
+  }
+
+  public void start() {
+    long pauseMs = PAUSE_MS + context.loop().random().nextLong(PAUSE_MS);
+    context.life().repeat(pauseMs, "Balancing", this::balance);
+  }
+
+  private CompletableFuture<Void> balance() {
+    boolean recovering = watcher.watches().stream().anyMatch(w -> watcher.suspect(w.member()));
+    if (ingest.load() < MIN_LOAD || ingest.draining() || recovering) {
+      return Futures.done();
+    }
+    List<Member> others = new ArrayList<>(watcher.healthy());
+    others.remove(context.self());
+    Collections.shuffle(others, context.loop().random());
+    return Futures.map(
+            others.stream().limit(SAMPLE).toList(),
+            member -> NodeRecord.read(context.storage(), member.id()))
+        .thenCompose(
+            records ->
+                shed(
+                    records.stream()
+                        .flatMap(Optional::stream)
+                        .map(Stored::value)
+                        .filter(r -> r.state() == NodeRecord.State.LIVE && !r.progress().draining())
+                        .map(r -> new Peer(r.member(), r.progress().load()))
+                        .sorted(Comparator.comparingLong(Peer::load))
+                        .toList()));
+  }
+
+  private CompletableFuture<Void> shed(List<Peer> lightestFirst) {
+    long own = ingest.load();
+    long mean =
+        (own + lightestFirst.stream().mapToLong(Peer::load).sum()) / (lightestFirst.size() + 1);
+    boolean starved = !lightestFirst.isEmpty() && lightestFirst.getFirst().load() < mean / 2;
+    if (own <= mean * (starved ? 1.05 : TOLERANCE)) {
+      return Futures.done();
+    }
+    List<Unit> units = units(mean);
+    List<CompletableFuture<Void>> moves = new ArrayList<>();
+    // A little past the mean is allowed, since units are lumpy, but never up to our own load.
+    long ceiling = Math.min(mean + mean / 12, (own + mean) / 2);
+    long excess = own - mean;
+    for (Peer peer : lightestFirst) {
+      Unit parcel = take(units, Math.min(excess + mean / 24, ceiling - peer.load()), mean / 50);
+      excess -= parcel.load();
+      if (parcel.load() > 0) {
+        moves.add(give(parcel, peer.member(), ceiling));
+      }
+    }
+    return Futures.each(moves, move -> move);
+  }
+
+  private CompletableFuture<Void> give(Unit parcel, Member to, long ceiling) {
+    return mover
+        .offer(to, parcel.load(), ceiling)
+        .thenCompose(
+            willing ->
+                willing
+                    ? mover.move(
+                        parcel.buckets(), _ -> Optional.of(to), to.name() + " had less load")
+                    : Futures.done());
+  }
+
+  /** Removes the heaviest units that fit the room, leaving those too light to be worth a move. */
+  private static Unit take(List<Unit> heaviestFirst, long room, long minLoad) {
+    List<OwnedBucket> taken = new ArrayList<>();
+    long left = room;
+    for (Iterator<Unit> units = heaviestFirst.iterator(); units.hasNext() && left >= minLoad; ) {
+      Unit unit = units.next();
+      if (unit.load() <= left && unit.load() >= minLoad / 4) {
+        taken.addAll(unit.buckets());
+        left -= unit.load();
+        units.remove();
+      }
+    }
+    return new Unit(taken);
+  }
+
+  /** What may move, heaviest first. A unit too heavy for any one node is split into its buckets. */
+  private List<Unit> units(long mean) {
+    Map<Object, List<OwnedBucket>> groups = new LinkedHashMap<>();
+    for (OwnedBucket bucket : ingest.buckets()) {
+      if (bucket.accepting() && context.loop().nowMs() - bucket.adoptedMs() >= SETTLE_MS) {
+        KnownTable table = bucket.table().known();
+        Object group = Placement.spreads(table.buckets()) ? bucket.number() : table.ref();
+        groups.computeIfAbsent(group, _ -> new ArrayList<>()).add(bucket);
+      }
+    }
+    return groups.values().stream()
+        .map(Unit::new)
+        .flatMap(
+            unit ->
+                unit.load() > mean * TOLERANCE
+                    ? unit.buckets().stream().map(bucket -> new Unit(List.of(bucket)))
+                    : Stream.of(unit))
+        .sorted(Comparator.comparingLong(Unit::load).reversed())
+        .collect(Collectors.toCollection(ArrayList::new));
+  }
+}

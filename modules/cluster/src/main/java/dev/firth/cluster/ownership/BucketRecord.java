@@ -1,0 +1,31 @@
+package dev.firth.cluster.ownership;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.firth.cluster.Member;
+import dev.firth.cluster.Records;
+import dev.firth.ids.IdSnapshot;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Who owns a bucket, and everything that the owner starts from. A record is replaced only when the
+ * head covers all the bucket's rows and {@code ids} holds all its write IDs, by the owner itself or
+ * by a node that has sealed the owner's log. It is never deleted.
+ *
+ * @param epoch rises with every swap
+ * @param owner null when the last owner left with nobody to hand over to
+ * @param closed whether the table has been dropped, which is final
+ * @param ids whose {@code through} is the offset that this epoch starts at
+ */
+public record BucketRecord(
+    int format, long epoch, String nonce, @Nullable Member owner, boolean closed, IdSnapshot ids) {
+
+  public BucketRecord {
+    Records.checkFormat(format);
+    requireNonNull(ids);
+  }
+
+  boolean ownedBy(Member member) {
+    return owner != null && owner.id().equals(member.id());
+  }
+}

@@ -1,0 +1,108 @@
+package dev.firth.cluster.ownership;
+
+import dev.firth.cluster.Context;
+import dev.firth.cluster.Records;
+import dev.firth.cluster.ingest.Ingest;
+import dev.firth.cluster.ingest.OwnedBucket;
+import dev.firth.cluster.membership.Progress;
+import dev.firth.cluster.membership.Pulse;
+import dev.firth.ids.IdSnapshot;
+import dev.firth.runtime.Futures;
+import dev.firth.runtime.Json;
+import dev.firth.wire.TableRef;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Moves write IDs out of the log every few seconds, so that a takeover reads little of it, and
+ * deletes the segments that nobody can need any more.
+ */
+public final class Checkpointer {
+  private static final long CHECKPOINT_MS = 4_000;
+  private static final long TRIM_MS = 2_000;
+
+  private final Context context;
+  private final Ingest ingest;
+  private final Pulse pulse;
+
+  /** The holdings objects that have been published and not deleted, oldest first. */
+  private final List<String> published = new ArrayList<>();
+
+  private List<OwnedBucket> checkpointed = List.of();
+  private long idsSafeBelowSlot;
+
+  public Checkpointer(Context context, Ingest ingest, Pulse pulse) {
+    this.context = context;
+    this.ingest = ingest;
+    this.pulse = pulse;
+    context.life().repeat(CHECKPOINT_MS, "A checkpoint of write IDs", this::checkpoint);
+    context.life().repeat(TRIM_MS, "Trimming the log", this::trim);
+  }
+
+  /** What the node's record may say now. */
+  public Progress progress() {
+    return new Progress(
+        ingest.log().position(),
+        ingest.backlog().firstNeededSlot(idsSafeBelowSlot),
+        published.isEmpty() ? null : published.getLast(),
+        ingest.load(),
+        ingest.draining());
+  }
+
+  private CompletableFuture<Void> checkpoint() {
+    List<OwnedBucket> buckets = ingest.buckets();
+    long slot = ingest.log().openSlot();
+    if (slot == idsSafeBelowSlot && buckets.equals(checkpointed)) {
+      return Futures.done();
+    }
+    String key = Holdings.prefix(context.self().id()) + context.loop().nonce();
+    return snapshots(ingest, buckets)
+        .thenCompose(ids -> context.loop().compute(encoder(buckets, ids)))
+        .thenCompose(bytes -> context.storage().put(key, bytes))
+        .thenRun(
+            () -> {
+              published.add(key);
+              checkpointed = buckets;
+              idsSafeBelowSlot = slot;
+            });
+  }
+
+  /**
+   * The buckets' write IDs as of now, given only once the writes that they stand for are durable.
+   */
+  static CompletableFuture<List<IdSnapshot>> snapshots(Ingest ingest, List<OwnedBucket> buckets) {
+    return ingest
+        .ids()
+        .checkpoint(buckets.stream().map(OwnedBucket::ids).toList())
+        .thenCombine(ingest.log().durable(), (ids, _) -> ids);
+  }
+
+  private static Callable<byte[]> encoder(List<OwnedBucket> buckets, List<IdSnapshot> ids) {
+    Map<TableRef, List<Holdings.Bucket>> byTable = new LinkedHashMap<>();
+    for (int i = 0; i < buckets.size(); i++) {
+      OwnedBucket bucket = buckets.get(i);
+      byTable
+          .computeIfAbsent(bucket.table().known().ref(), _ -> new ArrayList<>())
+          .add(new Holdings.Bucket(bucket.number(), bucket.epoch(), ids.get(i)));
+    }
+    List<Holdings.Table> tables =
+        byTable.entrySet().stream().map(e -> new Holdings.Table(e.getKey(), e.getValue())).toList();
+    return () -> Json.write(new Holdings(Records.FORMAT, tables));
+  }
+
+  /** Goes by what the record is known to say, since that is what an heir would read. */
+  private CompletableFuture<Void> trim() {
+    Progress recorded = pulse.recorded();
+    List<String> superseded =
+        List.copyOf(published.subList(0, Math.max(0, published.indexOf(recorded.holdings()))));
+    return ingest
+        .log()
+        .trim(recorded.replayStart())
+        .thenCompose(_ -> context.storage().delete(superseded))
+        .thenRun(() -> published.removeAll(superseded));
+  }
+}

@@ -1,0 +1,178 @@
+package dev.firth.cluster.ownership;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.firth.cluster.Context;
+import dev.firth.cluster.KnownTable;
+import dev.firth.cluster.KnownTables;
+import dev.firth.cluster.Member;
+import dev.firth.cluster.ingest.Ingest;
+import dev.firth.cluster.membership.NodeRecord;
+import dev.firth.cluster.membership.Roster;
+import dev.firth.cluster.membership.Watcher;
+import dev.firth.cluster.ownership.BucketRecords.Read;
+import dev.firth.runtime.Futures;
+import dev.firth.runtime.Json;
+import dev.firth.runtime.SharedReads;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import dev.firth.wire.TableRef;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Finds a bucket's owner, giving it one if it has none, and adopts the buckets that turn out to be
+ * this node's. So no bucket depends on anyone having seen an event: a write is enough to revive it.
+ */
+public final class Directory {
+  private static final String ADOPT = "adopt";
+  private static final long CALL_TIMEOUT_MS = 2_000;
+
+  record Adopt(TableRef table, List<Integer> buckets) {}
+
+  private record Key(TableRef table, int bucket) {}
+
+  private final Context context;
+  private final KnownTables tables;
+  private final Ingest ingest;
+  private final Roster roster;
+  private final Watcher watcher;
+  private final BucketRecords records;
+  private final Map<Key, CompletableFuture<Read>> locating = new HashMap<>();
+  private final SharedReads<String, Boolean> retired;
+
+  public Directory(
+      Context context, KnownTables tables, Ingest ingest, Roster roster, Watcher watcher) {
+    this.context = context;
+    this.tables = tables;
+    this.ingest = ingest;
+    this.roster = roster;
+    this.watcher = watcher;
+    this.records = new BucketRecords(context);
+    this.retired =
+        new SharedReads<>(
+            id ->
+                NodeRecord.read(context.storage(), id)
+                    .thenApply(r -> r.orElseThrow().value().state() == NodeRecord.State.RETIRED));
+    context.peers().serve(ADOPT, this::adoptAsked);
+  }
+
+  /**
+   * The bucket's record, which names an owner that may or may not be alive. Fails with {@link
+   * ErrorCode#STALE_TABLE} if the table has been dropped.
+   */
+  public CompletableFuture<Read> locate(TableRef table, int bucket) {
+    Key key = new Key(table, bucket);
+    CompletableFuture<Read> running = locating.get(key);
+    if (running != null) {
+      return running;
+    }
+    CompletableFuture<Read> result = new CompletableFuture<>();
+    locating.put(key, result);
+    Futures.pipe(
+        records
+            .read(table, bucket)
+            .thenCombine(tables.find(table), (read, known) -> settle(known, read))
+            .thenCompose(settled -> settled)
+            .whenComplete((_, _) -> locating.remove(key)),
+        result);
+    return result;
+  }
+
+  /** The bucket's record as it is, with or without an owner. */
+  public CompletableFuture<Read> peek(TableRef table, int bucket) {
+    return records.read(table, bucket);
+  }
+
+  /** Tells the new owners of buckets, so that they are ready before the first write. */
+  void announce(List<Read> assigned) {
+    Map<Member, Map<TableRef, List<Integer>>> byOwner = new LinkedHashMap<>();
+    for (Read read : assigned) {
+      if (read.record().owner() instanceof Member owner) {
+        byOwner
+            .computeIfAbsent(owner, _ -> new LinkedHashMap<>())
+            .computeIfAbsent(read.table(), _ -> new ArrayList<>())
+            .add(read.bucket());
+      }
+    }
+    byOwner.forEach(
+        (owner, byTable) -> byTable.forEach((table, all) -> tell(owner, new Adopt(table, all))));
+  }
+
+  /** Where a bucket should go, of the nodes that seem well. */
+  Member place(TableRef table, int buckets, int bucket) {
+    List<Member> healthy = watcher.healthy();
+    return healthy.isEmpty() ? context.self() : Placement.choose(table, buckets, bucket, healthy);
+  }
+
+  /**
+   * Whether an incarnation is retired, by a read that begins now. A record that still names one was
+   * never written to: its heirs moved on all that were, before they retired it.
+   */
+  CompletableFuture<Boolean> retired(Member member) {
+    return retired.read(member.id());
+  }
+
+  BucketRecords records() {
+    return records;
+  }
+
+  private CompletableFuture<Read> settle(KnownTable table, Read read) {
+    BucketRecord record = read.record();
+    Member owner = record.owner();
+    if (record.closed()) {
+      table.learn(Optional.empty());
+      throw KnownTables.gone(table.ref());
+    }
+    if (owner == null) {
+      return assign(table, read);
+    }
+    if (context.isSelf(owner)) {
+      return ingest
+          .adopt(table, read.bucket(), record.epoch(), record.ids(), requireNonNull(read.etag()))
+          .thenApply(_ -> read);
+    }
+    if (roster.contains(owner) && !watcher.retired(owner)) {
+      return completedFuture(read);
+    }
+    return retired(owner).thenCompose(is -> is ? assign(table, read) : completedFuture(read));
+  }
+
+  private CompletableFuture<Read> assign(KnownTable table, Read read) {
+    if (context.life().over()) {
+      throw new FirthException(ErrorCode.UNAVAILABLE, "The node is rejoining");
+    }
+    Member chosen = place(table.ref(), table.buckets(), read.bucket());
+    return records
+        .handOver(read, chosen, read.record().ids())
+        .thenCompose(
+            next -> {
+              boolean ours = next.record().ownedBy(chosen) && !context.isSelf(chosen);
+              if (ours) {
+                announce(List.of(next));
+              }
+              return ours ? completedFuture(next) : settle(table, next);
+            });
+  }
+
+  private void tell(Member owner, Adopt adopt) {
+    byte[] request = Json.write(adopt);
+    // If this is lost, the first write to arrive has the same effect.
+    var _ =
+        context.isSelf(owner)
+            ? adoptAsked(request)
+            : context.peers().call(owner.url(), ADOPT, request, CALL_TIMEOUT_MS);
+  }
+
+  private CompletableFuture<byte[]> adoptAsked(byte[] request) {
+    Adopt adopt = Json.read(request, Adopt.class);
+    return Futures.each(adopt.buckets(), bucket -> locate(adopt.table(), bucket))
+        .thenApply(_ -> new byte[0]);
+  }
+}

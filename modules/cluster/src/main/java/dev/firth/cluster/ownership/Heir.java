@@ -1,0 +1,83 @@
+package dev.firth.cluster.ownership;
+
+import dev.firth.cluster.Context;
+import dev.firth.cluster.Member;
+import dev.firth.cluster.log.DeadLog;
+import dev.firth.cluster.membership.NodeRecord;
+import dev.firth.cluster.membership.Roster;
+import dev.firth.cluster.membership.Watch;
+import dev.firth.cluster.membership.Watcher;
+import dev.firth.ids.WriteIds;
+import dev.firth.runtime.Futures;
+import dev.firth.store.Listed;
+import dev.firth.store.Storage;
+import dev.firth.tables.Owners;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** Acts on what the watcher sees: takes over dead nodes, and clears away retired ones. */
+public final class Heir {
+  private static final long CLEAR_MS = 700;
+
+  private final Context context;
+  private final Roster roster;
+  private final Watcher watcher;
+  private final Takeover.Tools tools;
+  private Map<Watch, Takeover> takeovers = new LinkedHashMap<>();
+
+  public Heir(
+      Context context,
+      Roster roster,
+      Watcher watcher,
+      Directory directory,
+      WriteIds ids,
+      Owners owners) {
+    this.context = context;
+    this.roster = roster;
+    this.watcher = watcher;
+    this.tools = new Takeover.Tools(context, watcher, directory, new Rescue(context, owners), ids);
+  }
+
+  public void start() {
+    watcher.start(this::advance);
+    // Uneven pauses keep the watchers of one node from all swapping the roster at once.
+    long pauseMs = CLEAR_MS + context.loop().random().nextLong(CLEAR_MS);
+    context.life().repeat(pauseMs, "Clearing away retired nodes", this::clearRetired);
+  }
+
+  private void advance() {
+    Map<Watch, Takeover> next = new LinkedHashMap<>();
+    for (Watch watch : watcher.watches()) {
+      Member member = watch.member();
+      if (watcher.suspect(member)
+          && !watcher.retired(member)
+          && watcher.heirs(member).contains(context.self())) {
+        Takeover running = takeovers.get(watch);
+        next.put(watch, running != null ? running : new Takeover(tools, watch));
+      }
+    }
+    takeovers = next;
+    next.values().forEach(Takeover::advance);
+  }
+
+  /** A member leaves the roster last, so that a clearing that fails is repeated. */
+  private CompletableFuture<Void> clearRetired() {
+    List<Watch> retired =
+        watcher.watches().stream().filter(watch -> watcher.retired(watch.member())).toList();
+    if (retired.isEmpty()) {
+      return Futures.done();
+    }
+    return Futures.each(retired, watch -> erase(watch.record().orElseThrow().value()))
+        .thenCompose(_ -> roster.remove(retired.stream().map(Watch::member).toList()));
+  }
+
+  private CompletableFuture<Void> erase(NodeRecord retired) {
+    Storage storage = context.storage();
+    String id = retired.member().id();
+    return DeadLog.erase(storage, id, retired.progress().position())
+        .thenCompose(_ -> storage.list(Holdings.prefix(id)))
+        .thenCompose(found -> storage.delete(found.stream().map(Listed::key).toList()));
+  }
+}

@@ -1,0 +1,46 @@
+package dev.firth.cluster.ownership;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.firth.cluster.Records;
+import dev.firth.ids.IdSnapshot;
+import dev.firth.store.Storage;
+import dev.firth.store.Stored;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import dev.firth.wire.TableRef;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** An incarnation's buckets and their write IDs, as of its last checkpoint. */
+public record Holdings(int format, List<Table> tables) {
+  static final Holdings NONE = new Holdings(Records.FORMAT, List.of());
+
+  /** The buckets held of one table. */
+  public record Table(TableRef ref, List<Bucket> buckets) {}
+
+  /** One bucket, with the IDs that supersede those in its record of the same epoch. */
+  public record Bucket(int bucket, long epoch, IdSnapshot ids) {}
+
+  public Holdings {
+    Records.checkFormat(format);
+  }
+
+  static String prefix(String incarnation) {
+    return "holdings/" + incarnation + "/";
+  }
+
+  static CompletableFuture<Holdings> read(Storage storage, @Nullable String key) {
+    if (key == null) {
+      return completedFuture(NONE);
+    }
+    return storage
+        .get(key)
+        .thenApply(
+            found ->
+                Stored.parse(found, Holdings.class)
+                    .orElseThrow(() -> new FirthException(ErrorCode.INTERNAL, key + " is missing"))
+                    .value());
+  }
+}

@@ -1,0 +1,182 @@
+package dev.firth.cluster.ownership;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.firth.cluster.Context;
+import dev.firth.cluster.Counters;
+import dev.firth.cluster.KnownTable;
+import dev.firth.cluster.Member;
+import dev.firth.cluster.NodeStatus;
+import dev.firth.cluster.ingest.Ingest;
+import dev.firth.cluster.ingest.OwnedBucket;
+import dev.firth.cluster.ingest.OwnedTable;
+import dev.firth.cluster.membership.Watcher;
+import dev.firth.ids.IdSnapshot;
+import dev.firth.runtime.Futures;
+import dev.firth.runtime.Json;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Planned moves, which seal nothing: the owner itself finishes a bucket's rows and hands it on. */
+public final class Mover {
+  private static final Logger LOG = LoggerFactory.getLogger(Mover.class);
+
+  private static final String OFFER = "offer";
+  private static final long OFFER_TIMEOUT_MS = 1_000;
+
+  /** For how long load that was promised may not yet show in the measured rate. */
+  private static final long PROMISE_MS = 6_000;
+
+  /**
+   * Asks an incarnation to take on load.
+   *
+   * @param ceiling the load past which it should say no
+   */
+  record Offer(String incarnation, long load, long ceiling) {}
+
+  private final Context context;
+  private final Ingest ingest;
+  private final Watcher watcher;
+  private final Directory directory;
+  private final Set<CompletableFuture<Void>> moving = new LinkedHashSet<>();
+  private long promised;
+
+  public Mover(Context context, Ingest ingest, Watcher watcher, Directory directory) {
+    this.context = context;
+    this.ingest = ingest;
+    this.watcher = watcher;
+    this.directory = directory;
+    context.peers().serve(OFFER, request -> completedFuture(Json.write(consider(request))));
+  }
+
+  /** Hands every bucket to nodes that answer, or leaves it without an owner if none does. */
+  public CompletableFuture<Void> drain() {
+    ingest.startDraining();
+    List<Member> others = new ArrayList<>(watcher.healthy());
+    others.remove(context.self());
+    // A few dozen nodes are enough to share one node's load, in a cluster of any size.
+    Collections.shuffle(others, context.loop().random());
+    List<Member> asked =
+        others.stream().limit(32).sorted(Comparator.comparing(Member::name)).toList();
+    return Futures.map(asked, member -> offer(member, 0, Long.MAX_VALUE))
+        .thenCompose(
+            answers -> {
+              List<Member> willing =
+                  IntStream.range(0, asked.size())
+                      .filter(answers::get)
+                      .mapToObj(asked::get)
+                      .toList();
+              return move(ingest.buckets(), bucket -> successor(bucket, willing), "it was drained");
+            })
+        .thenCompose(_ -> Futures.each(moving, move -> move));
+  }
+
+  /** Whether the member is up and will take this much more load. */
+  CompletableFuture<Boolean> offer(Member member, long load, long ceiling) {
+    byte[] request = Json.write(new Offer(member.id(), load, ceiling));
+    return context
+        .peers()
+        .call(member.url(), OFFER, request, OFFER_TIMEOUT_MS)
+        .handle((answer, error) -> error == null && Json.read(answer, Boolean.class));
+  }
+
+  /**
+   * Hands buckets on. They never accept again here, whatever becomes of the swap; and if it cannot
+   * be finished the incarnation ends, so that its heirs finish it.
+   */
+  CompletableFuture<Void> move(
+      List<OwnedBucket> chosen, Function<OwnedBucket, Optional<Member>> to, String cause) {
+    List<OwnedBucket> buckets = chosen.stream().filter(OwnedBucket::accepting).toList();
+    if (buckets.isEmpty()) {
+      return Futures.done();
+    }
+    long startMs = context.loop().nowMs();
+    buckets.forEach(OwnedBucket::stopAccepting);
+    CompletableFuture<List<IdSnapshot>> ids = Checkpointer.snapshots(ingest, buckets);
+    Map<OwnedTable, List<Integer>> byTable = new LinkedHashMap<>();
+    for (int i = 0; i < buckets.size(); i++) {
+      byTable.computeIfAbsent(buckets.get(i).table(), _ -> new ArrayList<>()).add(i);
+    }
+    CompletableFuture<Void> move =
+        Futures.each(
+            byTable.entrySet(),
+            table ->
+                committed(table.getKey())
+                    .thenCompose(_ -> ids)
+                    .thenCompose(
+                        all ->
+                            Futures.map(
+                                table.getValue(), i -> handOver(buckets.get(i), to, all.get(i))))
+                    .thenAccept(directory::announce)
+                    .exceptionallyCompose(
+                        error ->
+                            table.getKey().closed()
+                                ? Futures.done()
+                                : CompletableFuture.failedFuture(error)));
+    moving.add(move);
+    Futures.on(
+        move.whenComplete((_, _) -> moving.remove(move)),
+        _ -> report(buckets.size(), cause, context.loop().nowMs() - startMs),
+        error -> context.life().end("a move failed: " + error.getMessage()));
+    return move;
+  }
+
+  private CompletableFuture<Void> committed(OwnedTable table) {
+    return ingest.log().durable().thenCompose(_ -> table.flusher().flushNow());
+  }
+
+  private CompletableFuture<BucketRecords.Read> handOver(
+      OwnedBucket bucket, Function<OwnedBucket, Optional<Member>> to, IdSnapshot ids) {
+    return directory
+        .records()
+        .handOver(BucketRecords.of(bucket), to.apply(bucket).orElse(null), ids)
+        .thenApply(
+            read -> {
+              bucket.table().remove(bucket);
+              return read;
+            });
+  }
+
+  private static Optional<Member> successor(OwnedBucket bucket, List<Member> willing) {
+    KnownTable table = bucket.table().known();
+    return willing.isEmpty()
+        ? Optional.empty()
+        : Optional.of(Placement.choose(table.ref(), table.buckets(), bucket.number(), willing));
+  }
+
+  private boolean consider(byte[] request) {
+    Offer offer = Json.read(request, Offer.class);
+    boolean willing =
+        offer.incarnation().equals(context.self().id())
+            && !context.life().over()
+            && !ingest.draining()
+            && ingest.load() + promised + offer.load() <= offer.ceiling();
+    if (willing) {
+      promised += offer.load();
+      context.life().after(PROMISE_MS, () -> promised -= offer.load());
+    }
+    return willing;
+  }
+
+  private void report(int buckets, String cause, long tookMs) {
+    LOG.info("Handed over {} buckets in {} ms, as {}", buckets, tookMs, cause);
+    context.counters().add(Counters.Name.BUCKETS_MOVED, buckets);
+    context
+        .counters()
+        .record(
+            new NodeStatus.Handoff(
+                context.loop().wallMs(), context.self().name(), cause, buckets, tookMs));
+  }
+}

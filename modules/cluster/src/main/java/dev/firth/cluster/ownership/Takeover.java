@@ -1,0 +1,253 @@
+package dev.firth.cluster.ownership;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.firth.cluster.Context;
+import dev.firth.cluster.Counters;
+import dev.firth.cluster.Member;
+import dev.firth.cluster.NodeStatus;
+import dev.firth.cluster.log.DeadLog;
+import dev.firth.cluster.log.Entry;
+import dev.firth.cluster.log.Part;
+import dev.firth.cluster.membership.NodeRecord;
+import dev.firth.cluster.membership.Progress;
+import dev.firth.cluster.membership.Watch;
+import dev.firth.cluster.membership.Watcher;
+import dev.firth.cluster.ownership.BucketRecords.Read;
+import dev.firth.ids.IdSnapshot;
+import dev.firth.ids.WriteIds;
+import dev.firth.runtime.Futures;
+import dev.firth.store.Stored;
+import dev.firth.tables.StreamTable;
+import dev.firth.wire.TableRef;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One heir's part in the takeover of one incarnation:
+ *
+ * <ol>
+ *   <li>Freeze its record, then seal its log.
+ *   <li>For each table, commit the log's rows and store its write IDs, then hand each bucket on.
+ *   <li>Retire the record.
+ * </ol>
+ *
+ * Anyone can repeat any step. The heirs share the tables out, and each later goes over the shares
+ * of the others, so none has to hear that another has finished or died.
+ */
+final class Takeover {
+  private static final Logger LOG = LoggerFactory.getLogger(Takeover.class);
+
+  /** How long an heir leaves a table to each heir before it that still seems well. */
+  private static final long TURN_MS = 3_500;
+
+  private static final long RETRY_MS = 1_000;
+
+  /** The parts of an incarnation that takeovers work with. */
+  record Tools(
+      Context context, Watcher watcher, Directory directory, Rescue rescue, WriteIds ids) {}
+
+  private final Tools tools;
+  private final Context context;
+  private final Watch watch;
+  private final Member dead;
+  private DeadLog log;
+  private final Set<TableRef> running = new HashSet<>();
+  private final Set<TableRef> finished = new HashSet<>();
+  private DeadLog.@Nullable Sealed sealed;
+  private List<Estate> estates = List.of();
+  private String cause = "it gave up or was frozen by another heir";
+  private boolean readAhead;
+  private boolean stepping;
+  private long startMs = -1;
+  private long notBeforeMs = Long.MIN_VALUE;
+  private int handedOn;
+
+  Takeover(Tools tools, Watch watch) {
+    this.tools = tools;
+    this.context = tools.context();
+    this.watch = watch;
+    this.dead = watch.member();
+    this.log = new DeadLog(context.storage(), dead.id());
+  }
+
+  /** Does whatever can be done now. It is called several times a second. */
+  void advance() {
+    if (stepping || context.life().over() || context.loop().nowMs() < notBeforeMs) {
+      return;
+    }
+    Stored<NodeRecord> record = watch.record().orElseThrow();
+    Progress progress = record.value().progress();
+    if (watch.state() == NodeRecord.State.RETIRED) {
+      return;
+    }
+    if (watch.state() == NodeRecord.State.LIVE) {
+      if (tools.watcher().dead(watch)) {
+        startMs = context.loop().nowMs();
+        cause = "its heartbeats stopped";
+        step(move(record, NodeRecord.State.FROZEN, progress));
+      } else if (!readAhead) {
+        readAhead = true;
+        var _ = readAhead(progress);
+      }
+    } else if (sealed == null) {
+      startMs = startMs < 0 ? context.loop().nowMs() : startMs;
+      step(seal(progress));
+    } else if (finished.size() < estates.size()) {
+      estates.stream().filter(this::ourTurn).toList().forEach(this::start);
+    } else {
+      long end = sealed.end();
+      step(move(record, NodeRecord.State.RETIRED, new Progress(end, end, null, 0, false)));
+    }
+  }
+
+  /** Spends the wait for certainty on reads, which are harmless if the node turns out alive. */
+  private CompletableFuture<Void> readAhead(Progress progress) {
+    return log.peek(progress.replayStart(), progress.position())
+        .thenCompose(
+            parts ->
+                Futures.each(
+                    parts.stream().map(Part::table).distinct().filter(t -> rank(t) == 0).toList(),
+                    context.streams()::warm));
+  }
+
+  private CompletableFuture<Void> move(
+      Stored<NodeRecord> record, NodeRecord.State state, Progress progress) {
+    long sentMs = context.loop().nowMs();
+    return NodeRecord.move(context.loop(), context.storage(), record, state, progress)
+        .thenAccept(seen -> watch.saw(seen, sentMs, context.loop().nowMs()));
+  }
+
+  private CompletableFuture<Void> seal(Progress progress) {
+    return log.seal(progress.replayStart(), progress.position())
+        .thenAcceptBoth(
+            Holdings.read(context.storage(), progress.holdings()),
+            (result, holdings) -> {
+              estates = Estate.of(holdings, result.parts());
+              sealed = result;
+            });
+  }
+
+  private void step(CompletableFuture<Void> step) {
+    stepping = true;
+    Futures.on(
+        step,
+        _ -> {
+          stepping = false;
+          if (tools.watcher().dead(watch)) {
+            advance();
+          }
+        },
+        error -> {
+          stepping = false;
+          failed(error);
+        });
+  }
+
+  private boolean ourTurn(Estate estate) {
+    TableRef table = estate.table();
+    return !running.contains(table)
+        && !finished.contains(table)
+        && context.loop().nowMs() - startMs >= rank(table) * TURN_MS;
+  }
+
+  /** How many heirs come before this one for a table. */
+  private int rank(TableRef table) {
+    List<Member> heirs = tools.watcher().heirs(dead);
+    int self = heirs.indexOf(context.self());
+    return self < 0 ? heirs.size() : Math.floorMod(self - (long) table.hashCode(), heirs.size());
+  }
+
+  private void start(Estate estate) {
+    running.add(estate.table());
+    Futures.on(
+        recover(estate).whenComplete((_, _) -> running.remove(estate.table())),
+        _ -> {
+          finished.add(estate.table());
+          if (running.isEmpty()) {
+            report();
+          }
+        },
+        this::failed);
+  }
+
+  private CompletableFuture<Void> recover(Estate estate) {
+    Map<Integer, List<Entry>> entries = estate.entriesByBucket();
+    BucketRecords records = tools.directory().records();
+    CompletableFuture<Optional<StreamTable>> rescued = tools.rescue().run(log, estate);
+    return Futures.map(entries.keySet(), bucket -> records.read(estate.table(), bucket))
+        .thenCompose(
+            all -> {
+              List<Read> left = all.stream().filter(r -> r.record().ownedBy(dead)).toList();
+              List<WriteIds.Tail> tails =
+                  left.stream()
+                      .map(read -> estate.ids(read, requireNonNull(entries.get(read.bucket()))))
+                      .toList();
+              return tools
+                  .ids()
+                  .extend(tails)
+                  .thenCombine(rescued, (ids, head) -> handOn(left, ids, head))
+                  .thenCompose(handed -> handed);
+            });
+  }
+
+  private CompletableFuture<Void> handOn(
+      List<Read> left, List<IdSnapshot> ids, Optional<StreamTable> head) {
+    Directory directory = tools.directory();
+    List<Integer> indexes = IntStream.range(0, left.size()).boxed().toList();
+    return Futures.map(indexes, i -> handOn(left.get(i), ids.get(i), head))
+        .thenAccept(
+            swapped -> {
+              handedOn += swapped.size();
+              directory.announce(swapped);
+            });
+  }
+
+  private CompletableFuture<Read> handOn(Read read, IdSnapshot ids, Optional<StreamTable> head) {
+    Directory directory = tools.directory();
+    if (head.isEmpty()) {
+      return directory.records().close(read);
+    }
+    long committed = head.get().committed().get(read.bucket());
+    if (committed < ids.through()) {
+      throw new IllegalStateException(
+          "Bucket %d of %s is committed to %d, short of %d"
+              .formatted(read.bucket(), read.table(), committed, ids.through()));
+    }
+    Member next = directory.place(read.table(), head.get().layout().buckets(), read.bucket());
+    return directory.records().handOver(read, next, ids);
+  }
+
+  private void report() {
+    if (handedOn > 0) {
+      long tookMs = context.loop().nowMs() - startMs;
+      LOG.warn(
+          "Took over {} buckets from {} in {} ms, as {}", handedOn, dead.name(), tookMs, cause);
+      context.counters().add(Counters.Name.TAKEOVERS, 1);
+      context
+          .counters()
+          .record(
+              new NodeStatus.Handoff(
+                  context.loop().wallMs(), dead.name(), cause, handedOn, tookMs));
+      handedOn = 0;
+    }
+  }
+
+  /** Starts again from the seal, with nothing cached, in case what was read has been repaired. */
+  private void failed(Throwable error) {
+    if (watch.state() != NodeRecord.State.RETIRED && !context.life().over()) {
+      LOG.error("The takeover of {} failed, and will be tried again: {}", dead.name(), "" + error);
+    }
+    notBeforeMs = context.loop().nowMs() + RETRY_MS;
+    log = new DeadLog(context.storage(), dead.id());
+    sealed = null;
+  }
+}

@@ -1,0 +1,117 @@
+package dev.firth.cluster.routing;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.firth.cluster.BucketMap;
+import dev.firth.cluster.Context;
+import dev.firth.cluster.Member;
+import dev.firth.cluster.ingest.Ingest;
+import dev.firth.cluster.membership.Watcher;
+import dev.firth.cluster.ownership.BucketRecords;
+import dev.firth.cluster.ownership.Directory;
+import dev.firth.runtime.Futures;
+import dev.firth.tables.StreamTable;
+import dev.firth.wire.TableRef;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Cached answers about who owns what, for clients and for finding a table's committer. */
+public final class Atlas {
+  private static final long MAP_FRESH_MS = 500;
+  private static final long COMMITTER_FRESH_MS = 2_500;
+
+  /** A committer and its deputy are the first owners found among this many buckets. */
+  private static final int CANDIDATE_BUCKETS = 4;
+
+  private record Cached(long readMs, CompletableFuture<List<BucketRecords.Read>> reads) {}
+
+  private final Context context;
+  private final Ingest ingest;
+  private final Directory directory;
+  private final Watcher watcher;
+  private final Map<TableRef, Cached> maps = new HashMap<>();
+  private final Map<TableRef, Cached> candidates = new HashMap<>();
+
+  public Atlas(Context context, Ingest ingest, Directory directory, Watcher watcher) {
+    this.context = context;
+    this.ingest = ingest;
+    this.directory = directory;
+    this.watcher = watcher;
+    context.life().every(60_000, this::evict);
+  }
+
+  /** Every bucket's owner. A bucket that has none is given one. */
+  public CompletableFuture<BucketMap> map(StreamTable table) {
+    Cached cached = maps.get(table.ref());
+    if (cached == null || stale(cached, MAP_FRESH_MS)) {
+      cached = read(table.layout().buckets(), bucket -> directory.locate(table.ref(), bucket));
+      maps.put(table.ref(), cached);
+    }
+    return cached.reads().thenApply(reads -> describe(table, reads));
+  }
+
+  /** See {@link Owners#committers}. A stale answer is given while a fresh one is read. */
+  public CompletableFuture<List<String>> committers(TableRef table, int buckets) {
+    if (ingest.accepting(table, 0) != null) {
+      return completedFuture(List.of());
+    }
+    Cached known = candidates.get(table);
+    if (known != null && !stale(known, COMMITTER_FRESH_MS)) {
+      return known.reads().thenApply(this::urls);
+    }
+    Cached fresh =
+        read(Math.min(buckets, CANDIDATE_BUCKETS), bucket -> directory.peek(table, bucket));
+    if (known == null || known.reads().isCompletedExceptionally()) {
+      candidates.put(table, fresh);
+      return fresh.reads().thenApply(this::urls);
+    }
+    candidates.put(table, new Cached(fresh.readMs(), known.reads()));
+    Futures.on(fresh.reads(), _ -> candidates.put(table, fresh), _ -> {});
+    return known.reads().thenApply(this::urls);
+  }
+
+  private List<String> urls(List<BucketRecords.Read> reads) {
+    return reads.stream()
+        .flatMap(read -> Stream.ofNullable(read.record().owner()))
+        .filter(watcher::seemsWell)
+        .map(Member::url)
+        .takeWhile(url -> !url.equals(context.self().url()))
+        .distinct()
+        .limit(2)
+        .toList();
+  }
+
+  private static BucketMap describe(StreamTable table, List<BucketRecords.Read> reads) {
+    List<BucketMap.Entry> entries = new ArrayList<>();
+    for (BucketRecords.Read read : reads) {
+      Member owner = requireNonNull(read.record().owner());
+      long committed = table.committed().get(read.bucket());
+      entries.add(
+          new BucketMap.Entry(
+              read.bucket(), read.record().epoch(), owner.name(), owner.url(), committed));
+    }
+    return new BucketMap(table.ref().uuid(), entries.getFirst().node(), entries);
+  }
+
+  private Cached read(int buckets, Function<Integer, CompletableFuture<BucketRecords.Read>> read) {
+    return new Cached(
+        context.loop().nowMs(), Futures.map(IntStream.range(0, buckets).boxed().toList(), read));
+  }
+
+  private boolean stale(Cached cached, long freshMs) {
+    return cached.reads().isCompletedExceptionally()
+        || (cached.reads().isDone() && context.loop().nowMs() - cached.readMs() > freshMs);
+  }
+
+  private void evict() {
+    maps.values().removeIf(cached -> stale(cached, MAP_FRESH_MS));
+    candidates.values().removeIf(cached -> stale(cached, 4 * COMMITTER_FRESH_MS));
+  }
+}

@@ -1,0 +1,216 @@
+package dev.firth.cluster.routing;
+
+import dev.firth.cluster.Context;
+import dev.firth.cluster.Counters;
+import dev.firth.cluster.Member;
+import dev.firth.cluster.ingest.OwnedBucket;
+import dev.firth.cluster.ownership.BucketRecord;
+import dev.firth.runtime.Futures;
+import dev.firth.runtime.Loop;
+import dev.firth.wire.Answer;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import dev.firth.wire.Share;
+import dev.firth.wire.TableRef;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The way from this node to one bucket's owner, and the shares that are on it, oldest first.
+ *
+ * <p>While the owner answers, shares are sent as they come. When it does not, the route is
+ * unsettled: it holds them, polls the bucket's record, and probes with the oldest. A new owner, or
+ * an answer to the probe, settles it, and everything is sent again in order. Sending a share twice
+ * is harmless, and {@link Share#after} keeps the order.
+ */
+final class Route {
+  private static final long POLL_MS = 150;
+
+  /** How long a share waits out a handoff before its sender is told to retry. */
+  private static final long HOLD_MS = 6_000;
+
+  private static final class Passenger {
+    final Share share;
+    final Consumer<Answer> callback;
+    final boolean mayForward;
+    final long deadlineMs;
+    int attempt;
+    boolean sent;
+
+    Passenger(Share share, Consumer<Answer> callback, boolean mayForward, long deadlineMs) {
+      this.share = share;
+      this.callback = callback;
+      this.mayForward = mayForward;
+      this.deadlineMs = deadlineMs;
+    }
+  }
+
+  private final Router router;
+  private final Context context;
+  private final TableRef table;
+  private final int bucket;
+  private final Set<Passenger> passengers = new LinkedHashSet<>();
+  private @Nullable Member owner;
+  private long epoch;
+  private boolean settled;
+  private boolean polling;
+  private String problem = "its owner is being looked up";
+
+  Route(Router router, Context context, TableRef table, int bucket) {
+    this.router = router;
+    this.context = context;
+    this.table = table;
+    this.bucket = bucket;
+  }
+
+  boolean isEmpty() {
+    return passengers.isEmpty();
+  }
+
+  boolean stalled() {
+    return !settled;
+  }
+
+  void add(Share share, Consumer<Answer> callback, boolean mayForward) {
+    Passenger passenger =
+        new Passenger(share, callback, mayForward, context.loop().nowMs() + HOLD_MS);
+    passengers.add(passenger);
+    // A peer that forwards to us may know of an assignment that we have not read yet.
+    if (settled && (mayForward || router.accepting(table, bucket) != null)) {
+      send(passenger);
+    } else {
+      unsettle();
+    }
+  }
+
+  void refuseAll(Answer.Refusal refusal) {
+    List.copyOf(passengers).forEach(passenger -> finish(passenger, refusal));
+  }
+
+  private void send(Passenger passenger) {
+    int attempt = ++passenger.attempt;
+    passenger.sent = true;
+    Consumer<Answer> callback = answer -> answered(passenger, attempt, answer);
+    OwnedBucket local = router.accepting(table, bucket);
+    if (local != null) {
+      local.accept(passenger.share, callback);
+    } else if (owner == null || owner.url().equals(context.self().url())) {
+      callback.accept(new Answer.Refusal(ErrorCode.NOT_OWNER, "it is changing hands"));
+    } else if (passenger.mayForward) {
+      context.counters().add(Counters.Name.FORWARDED, 1);
+      context.peers().forward(owner.url(), passenger.share, callback);
+    } else {
+      finish(passenger, new Answer.Refusal(ErrorCode.NOT_OWNER, "it belongs to " + owner.name()));
+    }
+  }
+
+  private void answered(Passenger passenger, int attempt, Answer answer) {
+    if (attempt != passenger.attempt || !passengers.contains(passenger)) {
+      return;
+    }
+    if (answer instanceof Answer.Refusal refusal && worthWaiting(passenger, refusal.code())) {
+      passenger.sent = false;
+      problem = refusal.message();
+      unsettle();
+      return;
+    }
+    finish(passenger, answer);
+    if (!settled) {
+      settle();
+    }
+  }
+
+  private boolean worthWaiting(Passenger passenger, ErrorCode code) {
+    return switch (code) {
+      case NOT_OWNER, UNAVAILABLE, STALE_TABLE -> true;
+      // What it follows may be among those that we are about to send again.
+      case OUT_OF_ORDER -> !settled && passengers.iterator().next() != passenger;
+      default -> false;
+    };
+  }
+
+  private void finish(Passenger passenger, Answer answer) {
+    if (passengers.remove(passenger)) {
+      router.release(passenger.share);
+      passenger.callback.accept(answer);
+    }
+  }
+
+  private void settle() {
+    settled = true;
+    for (Passenger passenger : List.copyOf(passengers)) {
+      if (settled && !passenger.sent && passengers.contains(passenger)) {
+        send(passenger);
+      }
+    }
+  }
+
+  private void unsettle() {
+    settled = false;
+    if (!polling) {
+      polling = true;
+      poll();
+    }
+  }
+
+  private void poll() {
+    expire();
+    if (settled || passengers.isEmpty()) {
+      polling = false;
+      return;
+    }
+    Loop.Timer expiry = context.loop().schedule(HOLD_MS, this::expireWhilePolling);
+    Futures.on(
+        router
+            .locate(table, bucket)
+            .whenComplete(
+                (_, _) -> {
+                  expiry.cancel();
+                  context.life().after(POLL_MS, this::poll);
+                }),
+        read -> located(read.record()),
+        error -> {
+          problem = String.valueOf(error.getMessage());
+          if (error instanceof FirthException e && e.code() == ErrorCode.STALE_TABLE) {
+            refuseAll(new Answer.Refusal(e.code(), e.getMessage()));
+          }
+        });
+  }
+
+  private void located(BucketRecord record) {
+    if (record.epoch() > epoch) {
+      epoch = record.epoch();
+      owner = record.owner();
+      passengers.forEach(passenger -> passenger.sent = false);
+      settle();
+    } else if (router.accepting(table, bucket) != null) {
+      settle();
+    } else if (!settled) {
+      List<Passenger> waiting = List.copyOf(passengers);
+      waiting.stream().filter(p -> !p.mayForward && !p.sent).forEach(this::send);
+      waiting.stream().filter(p -> p.mayForward).limit(1).filter(p -> !p.sent).forEach(this::send);
+    }
+  }
+
+  /** The store has not answered, so nothing is known that could help those who wait. */
+  private void expireWhilePolling() {
+    refuseAll(unavailable());
+  }
+
+  private void expire() {
+    long nowMs = context.loop().nowMs();
+    passengers.stream()
+        .takeWhile(passenger -> nowMs >= passenger.deadlineMs)
+        .toList()
+        .forEach(passenger -> finish(passenger, unavailable()));
+  }
+
+  private Answer.Refusal unavailable() {
+    return new Answer.Refusal(
+        ErrorCode.UNAVAILABLE,
+        "Bucket %d of %s has no owner that answers: %s".formatted(bucket, table, problem));
+  }
+}

@@ -1,0 +1,157 @@
+package dev.firth.cluster.routing;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.firth.cluster.Context;
+import dev.firth.cluster.Counters;
+import dev.firth.cluster.Member;
+import dev.firth.cluster.ingest.Ingest;
+import dev.firth.cluster.ingest.OwnedBucket;
+import dev.firth.cluster.ownership.BucketRecords;
+import dev.firth.cluster.ownership.Directory;
+import dev.firth.runtime.Json;
+import dev.firth.wire.Answer;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import dev.firth.wire.Share;
+import dev.firth.wire.TableRef;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Takes each share to its bucket's owner: straight in when that is this node, else by a route. */
+public final class Router {
+  private static final String WRITTEN = "written";
+  private static final long CALL_TIMEOUT_MS = 5_000;
+
+  /** What a share costs in memory beyond its rows. */
+  private static final int SHARE_OVERHEAD_BYTES = 400;
+
+  record Question(TableRef table, int bucket, List<String> ids) {}
+
+  private final Context context;
+  private final Ingest ingest;
+  private final Directory directory;
+  private final Map<TableRef, Map<Integer, Route>> routes = new LinkedHashMap<>();
+  private long carriedBytes;
+
+  public Router(Context context, Ingest ingest, Directory directory) {
+    this.context = context;
+    this.ingest = ingest;
+    this.directory = directory;
+    context.peers().serve(WRITTEN, this::writtenAsked);
+    context
+        .life()
+        .onEnd(
+            reason -> {
+              Answer.Refusal refusal =
+                  new Answer.Refusal(ErrorCode.UNAVAILABLE, "The node stopped, as " + reason);
+              List.copyOf(routes.keySet()).forEach(table -> forget(table, refusal));
+            });
+  }
+
+  /** See {@link Writes#submit}. */
+  public void submit(Share share, boolean mayForward, Consumer<Answer> callback) {
+    OwnedBucket local = ingest.accepting(share.table(), share.bucket());
+    if (local != null && (carriedBytes == 0 || route(share).isEmpty())) {
+      local.accept(share, callback);
+      return;
+    }
+    Route route = route(share);
+    long limit = context.bufferBytes() / 4;
+    // Past half the limit, only routes that are keeping up take more, so one dead owner's traffic
+    // does not crowd out the rest.
+    if (carriedBytes > limit || (carriedBytes > limit / 2 && route.stalled())) {
+      context.counters().add(Counters.Name.OVERLOAD_REFUSALS, 1);
+      callback.accept(
+          new Answer.Refusal(ErrorCode.OVERLOADED, "Too many writes are waiting for their owners"));
+      return;
+    }
+    carriedBytes += weight(share);
+    route.add(share.detached(), callback, mayForward);
+  }
+
+  /** See {@link Writes#written}. */
+  public CompletableFuture<List<Boolean>> written(TableRef table, int bucket, List<String> ids) {
+    byte[] request = Json.write(new Question(table, bucket, ids));
+    return directory
+        .locate(table, bucket)
+        .thenCompose(
+            read -> {
+              Member owner = requireNonNull(read.record().owner());
+              return context.isSelf(owner)
+                  ? writtenAsked(request)
+                  : context.peers().call(owner.url(), WRITTEN, request, CALL_TIMEOUT_MS);
+            })
+        .thenApply(answer -> List.of(Json.read(answer, Boolean[].class)));
+  }
+
+  /** Refuses all that waits for a table, and drops its routes. */
+  public void forget(TableRef table, Answer.Refusal refusal) {
+    Map<Integer, Route> dropped = routes.remove(table);
+    if (dropped != null) {
+      dropped.values().forEach(route -> route.refuseAll(refusal));
+    }
+  }
+
+  @Nullable OwnedBucket accepting(TableRef table, int bucket) {
+    return ingest.accepting(table, bucket);
+  }
+
+  CompletableFuture<BucketRecords.Read> locate(TableRef table, int bucket) {
+    return directory.locate(table, bucket);
+  }
+
+  void release(Share share) {
+    carriedBytes -= weight(share);
+  }
+
+  /**
+   * A node that was replaced without knowing it would say "no" of writes that its successor took,
+   * so the answer stands only if the record, read after the question, still has our epoch.
+   */
+  private CompletableFuture<byte[]> writtenAsked(byte[] request) {
+    Question question = Json.read(request, Question.class);
+    return directory
+        .locate(question.table(), question.bucket())
+        .thenCompose(
+            _ -> {
+              OwnedBucket bucket = ingest.accepting(question.table(), question.bucket());
+              if (bucket == null) {
+                throw changingHands();
+              }
+              return ingest
+                  .written(bucket, question.ids())
+                  .thenCombine(
+                      directory.peek(question.table(), question.bucket()),
+                      (known, read) -> {
+                        if (read.record().epoch() != bucket.epoch()) {
+                          throw changingHands();
+                        }
+                        return Json.write(known);
+                      });
+            });
+  }
+
+  private static FirthException changingHands() {
+    return new FirthException(ErrorCode.UNAVAILABLE, "The bucket is changing hands");
+  }
+
+  private Route route(Share share) {
+    Map<Integer, Route> ofTable = routes.computeIfAbsent(share.table(), _ -> new HashMap<>());
+    Route route = ofTable.get(share.bucket());
+    if (route == null) {
+      route = new Route(this, context, share.table(), share.bucket());
+      ofTable.put(share.bucket(), route);
+    }
+    return route;
+  }
+
+  private static long weight(Share share) {
+    return share.rows().remaining() + SHARE_OVERHEAD_BYTES;
+  }
+}

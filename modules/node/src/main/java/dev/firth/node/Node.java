@@ -1,0 +1,95 @@
+package dev.firth.node;
+
+import dev.firth.cluster.BucketMap;
+import dev.firth.cluster.Cluster;
+import dev.firth.cluster.NodeStatus;
+import dev.firth.cluster.Writes;
+import dev.firth.imports.Imports;
+import dev.firth.runtime.Loop;
+import dev.firth.runtime.api.ApiHandler;
+import dev.firth.store.Storage;
+import dev.firth.tables.Tables;
+import dev.firth.wire.TableName;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One Firth node, as protocol code alone: it owns no threads and opens no sockets. Construct it and
+ * call it only on its loop.
+ */
+public final class Node {
+  private final Cluster cluster;
+  private final Tables tables;
+  private final Imports imports;
+
+  public Node(Environment environment, NodeSettings settings) {
+    Loop loop = environment.loop();
+    Storage storage = new Storage(loop, environment.store());
+    cluster =
+        new Cluster(
+            new Cluster.World(
+                loop,
+                storage,
+                environment.pulseLoop(),
+                environment.pulseStore(),
+                environment.peers(),
+                environment.allocator()),
+            new Cluster.Settings(
+                settings.name(),
+                settings.url(),
+                settings.flightUrl(),
+                settings.bufferBytes(),
+                settings.idBytes()),
+            owners ->
+                new Tables(
+                    loop,
+                    storage,
+                    environment.peers(),
+                    owners,
+                    settings.readerConfig(),
+                    settings.graceMs()));
+    tables = cluster.tables();
+    imports = new Imports(loop, storage, tables, cluster, settings.graceMs());
+  }
+
+  /** Joins the cluster. Completes when the node takes writes. */
+  public CompletableFuture<Void> start() {
+    return cluster
+        .start()
+        .thenRun(
+            () -> {
+              tables.start();
+              imports.start();
+            });
+  }
+
+  /** Hands every bucket over and leaves the cluster. */
+  public CompletableFuture<Void> drain() {
+    imports.stop();
+    return cluster.drain().whenComplete((_, _) -> tables.stop());
+  }
+
+  public ApiHandler imports() {
+    return imports.api();
+  }
+
+  public CompletableFuture<List<TableName>> tables() {
+    return tables.list();
+  }
+
+  public Writes writes() {
+    return cluster;
+  }
+
+  public ApiHandler catalog() {
+    return tables.catalog();
+  }
+
+  public CompletableFuture<BucketMap> buckets(TableName table) {
+    return cluster.buckets(table);
+  }
+
+  public NodeStatus status() {
+    return cluster.status();
+  }
+}

@@ -1,0 +1,39 @@
+package dev.firth.runtime;
+
+import java.util.ArrayDeque;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** Lets work start, in the order asked, while the weights of the running work fit a limit. */
+public final class Gate {
+  private record Waiter(long weight, CompletableFuture<Void> turn) {}
+
+  private final long limit;
+  private final ArrayDeque<Waiter> waiting = new ArrayDeque<>();
+  private long used;
+
+  public Gate(long limit) {
+    this.limit = limit;
+  }
+
+  /** Runs the work when there is room. Work heavier than the limit runs alone. */
+  public <T> CompletableFuture<T> run(long weight, Supplier<CompletableFuture<T>> work) {
+    CompletableFuture<Void> turn = new CompletableFuture<>();
+    waiting.addLast(new Waiter(weight, turn));
+    admit();
+    return turn.thenCompose(_ -> work.get())
+        .whenComplete(
+            (_, _) -> {
+              used -= weight;
+              admit();
+            });
+  }
+
+  private void admit() {
+    while (!waiting.isEmpty() && (used == 0 || used + waiting.getFirst().weight() <= limit)) {
+      Waiter next = waiting.removeFirst();
+      used += next.weight();
+      next.turn().complete(null);
+    }
+  }
+}
