@@ -38,8 +38,9 @@
     <maven.compiler.release>25</maven.compiler.release>
     <lint.strict>true</lint.strict>
     <iceberg.version>1.12.0</iceberg.version>
-    <!-- Records carry byte arrays to avoid copies, and are never compared. -->
-    <errorprone.flags>-Xplugin:ErrorProne -Xep:ArrayRecordComponent:OFF</errorprone.flags>
+    <!-- Records carry byte arrays to avoid copies, and are never compared. A type pattern may
+         stand for a null check that also binds a name. -->
+    <errorprone.flags>-Xplugin:ErrorProne -Xep:ArrayRecordComponent:OFF -Xep:BadInstanceof:OFF</errorprone.flags>
   </properties>
 
   <dependencyManagement>

@@ -14,6 +14,7 @@ import dev.firth.cluster.ownership.Heir;
 import dev.firth.cluster.ownership.Mover;
 import dev.firth.cluster.routing.Atlas;
 import dev.firth.cluster.routing.Router;
+import dev.firth.ids.StoredWriteIds;
 import dev.firth.tables.Owners;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -11,6 +11,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.slf4j.Logger;
@@ -55,6 +56,12 @@ public final class Futures {
   public static <A, T> CompletableFuture<Void> each(
       Collection<A> items, Function<A, CompletableFuture<T>> action) {
     return map(items, action).thenAccept(_ -> {});
+  }
+
+  /** Goes on with the results of two futures that run side by side. */
+  public static <A, B, T> CompletableFuture<T> both(
+      CompletableFuture<A> a, CompletableFuture<B> b, BiFunction<A, B, CompletableFuture<T>> next) {
+    return CompletableFuture.allOf(a, b).thenCompose(_ -> next.apply(a.join(), b.join()));
   }
 
   /** Fails with {@link ErrorCode#UNAVAILABLE} if the future takes too long. The work goes on. */

@@ -1,9 +1,9 @@
 package dev.firth.cluster.flush;
 
 import dev.firth.cluster.Context;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
-import java.util.Map;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +21,7 @@ public final class Backlog {
 
   private final Context context;
   private final Set<TableFlusher> active = new LinkedHashSet<>();
-  private final Map<Object, Long> encodingSinceMs = new LinkedHashMap<>();
+  private final List<Long> encodingSinceMs = new ArrayList<>();
   private long bytes;
   private long lastCommitMs;
   private boolean cpuBehind;
@@ -54,8 +54,7 @@ public final class Backlog {
   public void review() {
     long nowMs = context.loop().nowMs();
     cpuBehind =
-        !encodingSinceMs.isEmpty()
-            && nowMs - encodingSinceMs.values().iterator().next() > MAX_ENCODE_WAIT_MS;
+        !encodingSinceMs.isEmpty() && nowMs - encodingSinceMs.getFirst() > MAX_ENCODE_WAIT_MS;
     active.forEach(table -> table.setLate(table.oldestInvisibleMs() > MAX_TABLE_AGE_MS));
   }
 
@@ -94,8 +93,9 @@ public final class Backlog {
   }
 
   <T> CompletableFuture<T> whileEncoding(CompletableFuture<T> encoding) {
-    encodingSinceMs.put(encoding, context.loop().nowMs());
-    return encoding.whenComplete((_, _) -> encodingSinceMs.remove(encoding));
+    Long sinceMs = context.loop().nowMs();
+    encodingSinceMs.add(sinceMs);
+    return encoding.whenComplete((_, _) -> encodingSinceMs.remove(sinceMs));
   }
 
   void committed() {

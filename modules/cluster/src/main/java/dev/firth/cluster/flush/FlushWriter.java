@@ -4,6 +4,7 @@ import dev.firth.cluster.Context;
 import dev.firth.cluster.Counters;
 import dev.firth.rows.EncodedFile;
 import dev.firth.rows.LoggedRows;
+import dev.firth.rows.ParquetEncoder;
 import dev.firth.rows.StreamLayout;
 import dev.firth.runtime.Futures;
 import dev.firth.tables.Flush;

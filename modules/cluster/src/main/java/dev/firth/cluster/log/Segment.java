@@ -94,7 +94,7 @@ record Segment(boolean seal, List<Part> parts) {
       throw corrupt(key, "it ends inside its index");
     }
     ByteBuffer in = ByteBuffer.wrap(front.bytes(), 0, frontBytes);
-    if (in.getInt(CHECKSUM_AT) != checksum(front.bytes(), frontBytes)) {
+    if (in.getInt(CHECKSUM_AT) != checksum(in, frontBytes)) {
       throw corrupt(key, "its index fails its checksum");
     }
     if (in.getLong(SLOT_AT) != slot) {
@@ -163,14 +163,14 @@ record Segment(boolean seal, List<Part> parts) {
         .putInt(0);
   }
 
-  private static byte[] finish(ByteBuffer front) {
-    return front.putInt(CHECKSUM_AT, checksum(front.array(), front.capacity())).array();
+  private static ByteBuffer finish(ByteBuffer front) {
+    return front.putInt(CHECKSUM_AT, checksum(front, front.capacity())).clear();
   }
 
-  private static int checksum(byte[] front, int length) {
+  private static int checksum(ByteBuffer front, int length) {
     CRC32C crc = new CRC32C();
-    crc.update(front, 0, CHECKSUM_AT);
-    crc.update(front, HEADER_BYTES, length - HEADER_BYTES);
+    crc.update(front.slice(0, CHECKSUM_AT));
+    crc.update(front.slice(HEADER_BYTES, length - HEADER_BYTES));
     return (int) crc.getValue();
   }
 }

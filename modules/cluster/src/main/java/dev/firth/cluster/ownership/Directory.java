@@ -76,10 +76,7 @@ public final class Directory {
     CompletableFuture<Read> result = new CompletableFuture<>();
     locating.put(key, result);
     Futures.pipe(
-        records
-            .read(table, bucket)
-            .thenCombine(tables.find(table), (read, known) -> settle(known, read))
-            .thenCompose(settled -> settled)
+        Futures.both(tables.find(table), records.read(table, bucket), this::settle)
             .whenComplete((_, _) -> locating.remove(key)),
         result);
     return result;

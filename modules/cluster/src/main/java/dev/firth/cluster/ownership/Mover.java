@@ -18,11 +18,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -50,7 +48,7 @@ public final class Mover {
   private final Ingest ingest;
   private final Watcher watcher;
   private final Directory directory;
-  private final Set<CompletableFuture<Void>> moving = new LinkedHashSet<>();
+  private CompletableFuture<Void> allMoves = Futures.done();
   private long promised;
 
   public Mover(Context context, Ingest ingest, Watcher watcher, Directory directory) {
@@ -80,7 +78,7 @@ public final class Mover {
                       .toList();
               return move(ingest.buckets(), bucket -> successor(bucket, willing), "it was drained");
             })
-        .thenCompose(_ -> Futures.each(moving, move -> move));
+        .thenCompose(_ -> allMoves);
   }
 
   /** Whether the member is up and will take this much more load. */
@@ -125,9 +123,9 @@ public final class Mover {
                             table.getKey().closed()
                                 ? Futures.done()
                                 : CompletableFuture.failedFuture(error)));
-    moving.add(move);
+    allMoves = CompletableFuture.allOf(allMoves, move);
     Futures.on(
-        move.whenComplete((_, _) -> moving.remove(move)),
+        move,
         _ -> report(buckets.size(), cause, context.loop().nowMs() - startMs),
         error -> context.life().end("a move failed: " + error.getMessage()));
     return move;

@@ -48,14 +48,13 @@ final class Rescue {
       return completedFuture(found);
     }
     StreamTable head = found.orElseThrow();
-    return Futures.map(pieces, piece -> flush(head, log, piece))
-        .thenCombine(
+    return Futures.both(
+            Futures.map(pieces, piece -> flush(head, log, piece)),
             owners.committers(head.ref(), head.layout().buckets()),
             (flushes, committers) ->
                 committers.isEmpty()
                     ? context.streams().commitHere(head.ref(), flushes)
                     : context.streams().commit(head.ref(), flushes))
-        .thenCompose(committed -> committed)
         .thenCompose(
             next -> {
               if (next.isPresent() && next.get().committed().equals(head.committed())) {

@@ -191,11 +191,8 @@ final class Takeover {
                   left.stream()
                       .map(read -> estate.ids(read, requireNonNull(entries.get(read.bucket()))))
                       .toList();
-              return tools
-                  .ids()
-                  .extend(tails)
-                  .thenCombine(rescued, (ids, head) -> handOn(left, ids, head))
-                  .thenCompose(handed -> handed);
+              return Futures.both(
+                  tools.ids().extend(tails), rescued, (ids, head) -> handOn(left, ids, head));
             });
   }
 

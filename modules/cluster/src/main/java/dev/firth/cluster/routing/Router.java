@@ -29,7 +29,7 @@ public final class Router {
   private static final long CALL_TIMEOUT_MS = 5_000;
 
   /** What a share costs in memory beyond its rows. */
-  private static final int SHARE_OVERHEAD_BYTES = 400;
+  private static final long SHARE_OVERHEAD_BYTES = 400;
 
   record Question(TableRef table, int bucket, List<String> ids) {}
 
