@@ -41,6 +41,12 @@ public final class Futures {
     return result;
   }
 
+  /** Like {@link #callOn}, for an action that gives a future. */
+  public static <T> CompletableFuture<T> enter(
+      Executor executor, Callable<CompletableFuture<T>> action) {
+    return callOn(executor, action).thenCompose(started -> started);
+  }
+
   /** Starts an action on every item at once, and gathers the results in order once all end. */
   public static <A, T> CompletableFuture<List<T>> map(
       Collection<A> items, Function<A, CompletableFuture<T>> action) {

@@ -28,6 +28,9 @@ public record Caller(
   public static final Caller UNRESTRICTED =
       new Caller(EnumSet.of(Scope.ADMIN), List.of(ALL_TABLES), null, true, NEVER);
 
+  /** The sender of a request that needs no token. */
+  public static final Caller NOBODY = new Caller(Set.of(), List.of(), null, false, NEVER);
+
   @Override
   public boolean allows(Scope scope, @Nullable TableName table) {
     return !isExpired()
@@ -41,10 +44,14 @@ public record Caller(
     Access.super.require(scope, table);
   }
 
-  /** Requires some scope on the table. That is enough to learn its schema and its owners. */
+  /** Whether it has some scope on the table. That is enough to learn its schema and its owners. */
+  public boolean knows(TableName table) {
+    return !scopes.isEmpty() && covers(table);
+  }
+
   public void requireAny(TableName table) {
     requireUnexpired();
-    if (scopes.isEmpty() || !covers(table)) {
+    if (!knows(table)) {
       throw new FirthException(ErrorCode.FORBIDDEN, "The token has no scope on " + table);
     }
   }
@@ -68,6 +75,22 @@ public record Caller(
 
   public boolean isExpired() {
     return expiresAtMs != NEVER && System.currentTimeMillis() >= expiresAtMs;
+  }
+
+  /** Refuses a grant that would not limit its holder as it seems to. */
+  void requireSound() {
+    if (key != null && !scopes.equals(Set.of(Scope.WRITE))) {
+      throw new IllegalArgumentException("A token with a key can have only the scope 'write'");
+    }
+    if (key != null && (key.isEmpty() || key.contains("/"))) {
+      throw new IllegalArgumentException("A token's key cannot be empty or hold a slash");
+    }
+    for (String pattern : tables) {
+      if (!pattern.matches("\\*|[^*]+\\.(\\*|[^*.]+)")) {
+        throw new IllegalArgumentException(
+            "Tables are named as *, namespace.* or namespace.table, not as '" + pattern + "'");
+      }
+    }
   }
 
   /** An ID names at most one key, so two keys never share an ID. */

@@ -1,0 +1,37 @@
+package dev.firth.server;
+
+import dev.firth.node.NodeSettings;
+import dev.firth.server.auth.Tokens;
+import dev.firth.server.net.Tls;
+import java.net.InetSocketAddress;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How a node meets the network.
+ *
+ * @param bodyBytes the memory for HTTP and Flight bodies
+ * @param runOpen the operator's word that a node beyond loopback may lack TLS or tokens
+ */
+public record ServerSettings(
+    NodeSettings node,
+    InetSocketAddress http,
+    InetSocketAddress flight,
+    long bodyBytes,
+    @Nullable Tls tls,
+    @Nullable Tokens tokens,
+    boolean runOpen) {
+
+  public ServerSettings {
+    if (http.isUnresolved()) {
+      throw new IllegalArgumentException("Unknown host " + http.getHostString());
+    }
+    boolean exposed =
+        !http.getAddress().isLoopbackAddress() || !flight.getAddress().isLoopbackAddress();
+    if (exposed && (tls == null || tokens == null) && !runOpen) {
+      throw new IllegalArgumentException(
+          "To listen on %s, a node needs TLS (--tls-cert, --tls-key) and tokens (--token-secret-file)."
+                  .formatted(http.getHostString())
+              + " To let anyone on the network read, write and drop tables, say --run-open-to-anyone.");
+    }
+  }
+}

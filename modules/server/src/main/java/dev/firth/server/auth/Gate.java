@@ -1,0 +1,79 @@
+package dev.firth.server.auth;
+
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import io.netty.util.NetUtil;
+import java.net.InetAddress;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** Decides, from a request's headers, who sent it. Safe for any thread. */
+public final class Gate {
+  private static final String BEARER = "Bearer ";
+  private static final int CACHED_TOKENS = 65_536;
+
+  private final @Nullable Tokens tokens;
+  private final boolean onLoopback;
+  private final Map<String, Caller> verified = new ConcurrentHashMap<>();
+
+  /** Without {@code tokens}, everyone but other sites' web pages may do everything. */
+  public Gate(@Nullable Tokens tokens, boolean onLoopback) {
+    this.tokens = tokens;
+    this.onLoopback = onLoopback;
+  }
+
+  /** The sender of this Authorization header. Throws {@link ErrorCode#UNAUTHENTICATED}. */
+  public Caller identify(@Nullable String authorization) {
+    if (tokens == null) {
+      return Caller.UNRESTRICTED;
+    }
+    if (authorization == null
+        || !authorization.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
+      throw new FirthException(
+          ErrorCode.UNAUTHENTICATED, "Send a token in the header 'Authorization: Bearer TOKEN'");
+    }
+    Caller caller = verified.get(authorization);
+    if (caller == null) {
+      caller = tokens.verify(authorization.substring(BEARER.length()).strip());
+      remember(authorization, caller);
+    }
+    caller.requireUnexpired();
+    return caller;
+  }
+
+  /**
+   * Where there are no tokens, refuses what another site's page made a browser send. Such a request
+   * names a foreign origin or, if the site has pointed its own name at 127.0.0.1, a foreign host.
+   */
+  public void refuseOtherSites(String host, @Nullable String origin) {
+    if (tokens != null) {
+      return;
+    }
+    if (origin != null && !origin.equals("http://" + host) && !origin.equals("https://" + host)) {
+      throw new FirthException(ErrorCode.FORBIDDEN, "Pages of other sites may not call this node");
+    }
+    if (onLoopback && !isLoopback(host)) {
+      throw new FirthException(
+          ErrorCode.FORBIDDEN, "Without tokens, this node answers only to localhost and 127.0.0.1");
+    }
+  }
+
+  private void remember(String authorization, Caller caller) {
+    // A node's connection outlives its token, so a node's caller does not know when that expires.
+    if (caller.isNode()) {
+      return;
+    }
+    if (verified.size() >= CACHED_TOKENS) {
+      verified.clear();
+    }
+    verified.put(authorization, caller);
+  }
+
+  private static boolean isLoopback(String host) {
+    int colon = host.lastIndexOf(':');
+    String name = colon > host.lastIndexOf(']') ? host.substring(0, colon) : host;
+    InetAddress literal = NetUtil.createInetAddressFromIpAddressString(name);
+    return literal == null ? name.equalsIgnoreCase("localhost") : literal.isLoopbackAddress();
+  }
+}

@@ -1,0 +1,240 @@
+package dev.firth.server.flight;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.firth.rows.BucketRows;
+import dev.firth.runtime.Futures;
+import dev.firth.runtime.api.Access.Scope;
+import dev.firth.server.auth.Caller;
+import dev.firth.server.flight.FlightMessages.Data;
+import dev.firth.server.ingest.Intake;
+import dev.firth.server.ingest.Receipt;
+import dev.firth.server.ingest.Target;
+import dev.firth.server.ingest.Write;
+import dev.firth.server.net.BodyBudget;
+import dev.firth.server.net.Refusals;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import dev.firth.wire.TableName;
+import io.grpc.ServerCall;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One DoPut call, on its connection's thread. It asks gRPC for a message only once the last has
+ * been submitted, which keeps batches in order wherever they are converted.
+ *
+ * <p>A batch that is wrong gets an error and the stream goes on. A batch that is refused before its
+ * buckets are known, for a reason that may pass, ends the stream, since no later one may overtake
+ * it.
+ */
+final class PutStream extends ServerCall.Listener<byte[]> {
+  private static final int UNSETTLED_SHARES = 65_536;
+
+  /** A stream's first misfits each check for a schema change. After that, one a second does. */
+  private static final int EAGER_RELOADS = 3;
+
+  private static final long RELOAD_SPACING_NS = 1_000_000_000;
+
+  private final Intake intake;
+  private final Caller caller;
+  private final Executor home;
+  private final BodyBudget.Claim arriving;
+  private final Results results;
+  private final StreamOrder order = new StreamOrder();
+  private @Nullable TableName table;
+  private @Nullable ByteBuffer schemaMessage;
+  private @Nullable BatchReader reader;
+  private int reloads;
+  private long reloadedAtNs;
+
+  PutStream(
+      Results results, Intake intake, Caller caller, Executor home, BodyBudget.Claim arriving) {
+    this.results = results;
+    this.intake = intake;
+    this.caller = caller;
+    this.home = home;
+    this.arriving = arriving;
+  }
+
+  @Override
+  public void onMessage(byte[] message) {
+    if (results.isEnding()) {
+      return;
+    }
+    results.beginMessage();
+    try {
+      take(FlightMessages.data(message));
+    } catch (RuntimeException e) {
+      fail(e);
+    }
+  }
+
+  private void take(Data data) {
+    if (table == null) {
+      table = FlightMessages.table(data.descriptor());
+    }
+    caller.require(Scope.WRITE, table);
+    if (!data.header().hasRemaining()) {
+      next();
+    } else if (schemaMessage == null) {
+      schemaMessage = data.header();
+      then(intake.targets().fresh(table), this::bind, this::fail);
+    } else if (BatchReader.isDictionary(data)) {
+      requireNonNull(reader).keepDictionary(data);
+      next();
+    } else {
+      takeBatch(data);
+    }
+  }
+
+  private void bind(Target target) {
+    reader = new BatchReader(target, requireNonNull(schemaMessage), caller);
+    next();
+  }
+
+  private void takeBatch(Data data) {
+    String id = null;
+    try {
+      if (!data.metadata().hasRemaining()) {
+        throw new FirthException(
+            ErrorCode.INVALID, "Send the write's ID as the batch's app_metadata");
+      }
+      id = Write.parseId(data.metadata());
+      caller.requireWrite(requireNonNull(table), id);
+    } catch (FirthException e) {
+      refuse(id, e);
+      return;
+    }
+    convert(id, data, true);
+  }
+
+  private void convert(String id, Data data, boolean mayReload) {
+    BatchReader current = requireNonNull(reader);
+    then(
+        intake.convert(data.body().remaining(), () -> current.read(id, data)),
+        this::submit,
+        error -> {
+          FirthException refusal = Refusals.of(error);
+          if (refusal.code().retry()) {
+            fail(refusal);
+          } else if (mayReload && refusal.code() == ErrorCode.INVALID && takeReloadTurn()) {
+            reloadFor(id, data, refusal);
+          } else {
+            refuse(id, refusal);
+          }
+        });
+  }
+
+  private boolean takeReloadTurn() {
+    if (++reloads > EAGER_RELOADS && System.nanoTime() - reloadedAtNs < RELOAD_SPACING_NS) {
+      return false;
+    }
+    reloadedAtNs = System.nanoTime();
+    return true;
+  }
+
+  private void reloadFor(String id, Data data, FirthException refusal) {
+    BatchReader old = requireNonNull(reader);
+    then(
+        intake.targets().fresh(requireNonNull(table)),
+        fresh -> {
+          if (old.target().hasSchemaOf(fresh.table())) {
+            refuse(id, refusal);
+          } else if (old.canRebindTo(fresh)) {
+            reader = new BatchReader(fresh, requireNonNull(schemaMessage), caller);
+            convert(id, data, false);
+          } else {
+            fail(tableChanged());
+          }
+        },
+        this::fail);
+  }
+
+  private void submit(Write write) {
+    if (order.size() > UNSETTLED_SHARES) {
+      fail(
+          new FirthException(
+              ErrorCode.OUT_OF_ORDER, "Too many refused writes were not sent again"));
+      return;
+    }
+    String id = write.id();
+    try {
+      var answers = intake.submit(order.send(write));
+      List<Integer> buckets = write.parts().stream().map(BucketRows::bucket).toList();
+      Results.Slot slot = results.reserve(write.bytes(), buckets.size());
+      then(
+          answers,
+          all -> {
+            Receipt receipt = Receipt.of(id, all);
+            order.answered(id, buckets, all, receipt.asksForRetry());
+            slot.fill(receipt);
+            if (receipt.isRefused(ErrorCode.STALE_TABLE)) {
+              results.end(tableChanged());
+            }
+          },
+          results::abort);
+      next();
+    } catch (FirthException blocked) {
+      refuse(id, blocked);
+    }
+  }
+
+  private void refuse(@Nullable String id, FirthException refusal) {
+    results.reserve(0, 1).fill(Receipt.refused(id, refusal));
+    next();
+  }
+
+  private void next() {
+    arriving.release();
+    results.endMessage();
+  }
+
+  private void fail(Throwable error) {
+    results.end(Refusals.of(error));
+    next();
+  }
+
+  private FirthException tableChanged() {
+    return new FirthException(ErrorCode.STALE_TABLE, table + " has changed; open a new stream");
+  }
+
+  /** Goes on at once if the future is complete, and otherwise later, on this stream's thread. */
+  private <T> void then(
+      CompletableFuture<T> future, Consumer<T> success, Consumer<Throwable> failure) {
+    Executor where = future.isDone() ? Runnable::run : home;
+    Futures.on(
+        future,
+        value -> where.execute(() -> guarded(() -> success.accept(value))),
+        error -> where.execute(() -> guarded(() -> failure.accept(error))));
+  }
+
+  private void guarded(Runnable step) {
+    try {
+      if (!results.isClosed()) {
+        step.run();
+      }
+    } catch (RuntimeException e) {
+      results.abort(e);
+    }
+  }
+
+  @Override
+  public void onReady() {
+    results.pace();
+  }
+
+  @Override
+  public void onHalfClose() {
+    results.end(null);
+  }
+
+  @Override
+  public void onCancel() {
+    results.cancelled();
+  }
+}

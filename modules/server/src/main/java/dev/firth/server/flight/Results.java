@@ -1,0 +1,152 @@
+package dev.firth.server.flight;
+
+import dev.firth.runtime.Json;
+import dev.firth.server.ingest.Receipt;
+import dev.firth.server.net.Refusals;
+import dev.firth.wire.FirthException;
+import io.grpc.Metadata;
+import io.grpc.ServerCall;
+import io.grpc.Status;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The gRPC side of one DoPut call: it sends results in the order of their batches, lets the sender
+ * run only so far ahead of them, and closes the call after the last. Used on the call's thread.
+ */
+final class Results {
+  private static final int WINDOW_SHARES = 8_192;
+  private static final long WINDOW_BYTES = 32 << 20;
+
+  /** Results that a sender may leave unread, beyond what its own gRPC library buffers. */
+  private static final int UNREAD_BYTES = 1 << 20;
+
+  /** The place of one batch's result. */
+  final class Slot {
+    private final long bytes;
+    private final int shares;
+    private @Nullable Receipt receipt;
+
+    private Slot(long bytes, int shares) {
+      this.bytes = bytes;
+      this.shares = shares;
+    }
+
+    void fill(Receipt value) {
+      receipt = value;
+      sendReady();
+    }
+  }
+
+  private enum Input {
+    IDLE,
+    REQUESTED,
+    BUSY
+  }
+
+  private final ServerCall<byte[], byte[]> call;
+  private final Queue<Slot> slots = new ArrayDeque<>(2);
+  private long bytesInFlight;
+  private int sharesInFlight;
+  private Input input = Input.IDLE;
+  private @Nullable Status ending;
+  private boolean closed;
+
+  Results(ServerCall<byte[], byte[]> call) {
+    this.call = call;
+    call.setOnReadyThreshold(UNREAD_BYTES);
+    call.sendHeaders(new Metadata());
+  }
+
+  Slot reserve(long bytes, int shares) {
+    Slot slot = new Slot(bytes, Math.max(1, shares));
+    slots.add(slot);
+    bytesInFlight += slot.bytes;
+    sharesInFlight += slot.shares;
+    return slot;
+  }
+
+  void beginMessage() {
+    input = Input.BUSY;
+  }
+
+  void endMessage() {
+    input = Input.IDLE;
+    pace();
+  }
+
+  /** Closes the call once every batch so far has its result: well, or with this failure. */
+  void end(@Nullable FirthException failure) {
+    if (ending == null || ending.isOk()) {
+      ending = failure == null ? Status.OK : statusOf(failure);
+    }
+    pace();
+  }
+
+  /** Closes the call now. The outcome of the batches that have no result yet is unknown. */
+  void abort(Throwable error) {
+    close(statusOf(Refusals.of(error)));
+  }
+
+  void cancelled() {
+    closed = true;
+  }
+
+  boolean isEnding() {
+    return closed || ending != null;
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  /** Asks for the next message, or closes the call, if the time has come. */
+  void pace() {
+    if (closed || input == Input.BUSY) {
+      return;
+    }
+    if (ending != null) {
+      if (slots.isEmpty()) {
+        close(ending);
+      }
+    } else if (input == Input.IDLE && hasRoom()) {
+      input = Input.REQUESTED;
+      call.request(1);
+    }
+  }
+
+  private boolean hasRoom() {
+    return sharesInFlight < WINDOW_SHARES && bytesInFlight < WINDOW_BYTES && call.isReady();
+  }
+
+  private void sendReady() {
+    for (Slot next = slots.peek(); next != null && next.receipt != null; next = slots.peek()) {
+      slots.remove();
+      bytesInFlight -= next.bytes;
+      sharesInFlight -= next.shares;
+      if (!closed) {
+        call.sendMessage(FlightMessages.putResult(Json.write(next.receipt)));
+      }
+    }
+    pace();
+  }
+
+  private void close(Status status) {
+    if (!closed) {
+      closed = true;
+      call.close(status, new Metadata());
+    }
+  }
+
+  static Status statusOf(FirthException failure) {
+    Status status =
+        switch (failure.code()) {
+          case UNAUTHENTICATED -> Status.UNAUTHENTICATED;
+          case FORBIDDEN -> Status.PERMISSION_DENIED;
+          case NOT_FOUND -> Status.NOT_FOUND;
+          default -> failure.code().retry() ? Status.UNAVAILABLE : Status.INVALID_ARGUMENT;
+        };
+    return status.withDescription(failure.getMessage());
+  }
+}

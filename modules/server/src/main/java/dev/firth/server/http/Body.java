@@ -1,0 +1,56 @@
+package dev.firth.server.http;
+
+import dev.firth.server.net.BodyBudget;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import dev.firth.wire.Limits;
+import io.netty.buffer.ByteBuf;
+import java.util.Arrays;
+
+/** A request's body as it arrives, within the size limit and the node's memory for bodies. */
+final class Body {
+  private static final int FIRST_BYTES = 32 << 10;
+
+  private final BodyBudget.Claim claim;
+  private final long announced;
+  private byte[] bytes = new byte[0];
+  private int size;
+
+  /** {@code announced} is the Content-Length, or negative if there is none. */
+  Body(BodyBudget budget, long announced) {
+    requireSize(announced);
+    this.announced = announced;
+    claim = budget.open();
+  }
+
+  void append(ByteBuf chunk) {
+    int count = chunk.readableBytes();
+    requireSize((long) size + count);
+    if (size + count > bytes.length) {
+      long ceiling = announced >= 0 ? announced : Limits.WRITE_BYTES;
+      int capacity = (int) Math.min(ceiling, Math.max(FIRST_BYTES, 2L * (size + count)));
+      claim.grow(capacity - bytes.length);
+      bytes = Arrays.copyOf(bytes, capacity);
+    }
+    chunk.readBytes(bytes, size, count);
+    size += count;
+  }
+
+  byte[] bytes() {
+    if (size < bytes.length) {
+      bytes = Arrays.copyOf(bytes, size);
+    }
+    return bytes;
+  }
+
+  void release() {
+    claim.release();
+  }
+
+  private static void requireSize(long size) {
+    if (size > Limits.WRITE_BYTES) {
+      throw new FirthException(
+          ErrorCode.TOO_LARGE, "A body may take at most " + Limits.WRITE_BYTES + " bytes");
+    }
+  }
+}

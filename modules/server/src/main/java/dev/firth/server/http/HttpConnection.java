@@ -1,0 +1,186 @@
+package dev.firth.server.http;
+
+import dev.firth.runtime.Futures;
+import dev.firth.runtime.api.ApiRequest;
+import dev.firth.runtime.api.ApiResponse;
+import dev.firth.server.auth.Caller;
+import dev.firth.server.auth.Gate;
+import dev.firth.server.net.BodyBudget;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.timeout.IdleStateEvent;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Reads one connection's requests. Whatever the headers can refuse is refused before the body. */
+final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
+  /** A request whose body is arriving. */
+  private record Incoming(HttpRequest head, Router.Match route, Caller caller, Body body) {}
+
+  private final Router router;
+  private final Upgrades upgrades;
+  private final Gate gate;
+  private final BodyBudget budget;
+  private final ResponseQueue responses;
+  private @Nullable Incoming incoming;
+
+  HttpConnection(
+      Router router, Upgrades upgrades, Gate gate, BodyBudget budget, ResponseQueue responses) {
+    this.router = router;
+    this.upgrades = upgrades;
+    this.gate = gate;
+    this.budget = budget;
+    this.responses = responses;
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
+    if (responses.isClosing()) {
+      return;
+    }
+    HttpRequest head =
+        message instanceof HttpRequest request
+            ? request
+            : incoming == null ? null : incoming.head();
+    if (head == null) {
+      return; // The body of a request that has been refused.
+    }
+    try {
+      read(context, message);
+    } catch (RuntimeException e) {
+      dropIncoming();
+      FullHttpResponse refusal = Responses.error(head, e);
+      // A sender that waits for leave may or may not send its body, so the next byte is ambiguous.
+      if (message.decoderResult().isFailure()
+          || HttpUtil.is100ContinueExpected(head)
+          || refusal.status().code() == ErrorCode.TOO_LARGE.httpStatus()) {
+        HttpUtil.setKeepAlive(refusal, false);
+      }
+      responses.reserve().fill(refusal);
+    }
+  }
+
+  private void read(ChannelHandlerContext context, HttpObject message) {
+    if (message.decoderResult().isFailure()) {
+      throw new FirthException(
+          ErrorCode.INVALID, "The request is not valid HTTP, or its headers are too long");
+    }
+    if (message instanceof HttpRequest head) {
+      begin(context, head);
+    }
+    Incoming request = incoming;
+    if (request != null && message instanceof HttpContent chunk) {
+      request.body().append(chunk.content());
+      if (message instanceof LastHttpContent) {
+        dispatch(context, request);
+      }
+    }
+  }
+
+  private void begin(ChannelHandlerContext context, HttpRequest head) {
+    HttpHeaders headers = head.headers();
+    gate.refuseOtherSites(
+        headers.get(HttpHeaderNames.HOST, ""), headers.get(HttpHeaderNames.ORIGIN));
+    String authorization = headers.get(HttpHeaderNames.AUTHORIZATION);
+    if (Upgrades.isFor(head)) {
+      if (!responses.isEmpty()) {
+        throw new FirthException(ErrorCode.INVALID, "An upgrade cannot follow unanswered requests");
+      }
+      upgrades.start(context.channel(), head, gate.identify(authorization));
+      return;
+    }
+    Router.Match route = router.find(head.method().name(), Uris.segments(head.uri()));
+    Caller caller = route.needsToken() ? gate.identify(authorization) : Caller.NOBODY;
+    if (!headers.get(HttpHeaderNames.CONTENT_ENCODING, "identity").equalsIgnoreCase("identity")) {
+      throw new FirthException(ErrorCode.UNSUPPORTED_MEDIA_TYPE, "A body cannot be compressed");
+    }
+    long length =
+        HttpUtil.isTransferEncodingChunked(head) ? -1 : HttpUtil.getContentLength(head, 0L);
+    if (length != 0 && !route.needsToken()) {
+      throw new FirthException(ErrorCode.INVALID, "This request takes no body");
+    }
+    incoming = new Incoming(head, route, caller, new Body(budget, length));
+    if (HttpUtil.is100ContinueExpected(head)) {
+      responses.reserve().fill(Responses.interim(HttpResponseStatus.CONTINUE));
+    }
+  }
+
+  private void dispatch(ChannelHandlerContext context, Incoming request) {
+    HttpRequest head = request.head();
+    ApiRequest parsed =
+        new ApiRequest(
+            head.method().name(),
+            request.route().arguments(),
+            Uris.query(head.uri()),
+            headersOf(head),
+            request.body().bytes(),
+            request.caller());
+    CompletableFuture<ApiResponse> answer =
+        request.route().endpoint().handle(parsed, request.caller(), context.executor());
+    incoming = null;
+    ResponseQueue.Slot slot = responses.reserve();
+    Futures.logFailure(
+        answer
+            .handleAsync(
+                (response, error) -> {
+                  request.body().release();
+                  return error == null
+                      ? Responses.to(head, response)
+                      : Responses.error(head, error);
+                },
+                context.executor())
+            .thenAccept(slot::fill),
+        "Answering a request");
+  }
+
+  private static Map<String, String> headersOf(HttpRequest head) {
+    Map<String, String> headers = new HashMap<>();
+    for (Map.Entry<String, String> header : head.headers()) {
+      headers.put(header.getKey().toLowerCase(Locale.ROOT), header.getValue());
+    }
+    return headers;
+  }
+
+  private void dropIncoming() {
+    if (incoming != null) {
+      incoming.body().release();
+      incoming = null;
+    }
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    responses.pace();
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof IdleStateEvent && responses.isEmpty()) {
+      context.close();
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    dropIncoming();
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
+    context.close();
+  }
+}

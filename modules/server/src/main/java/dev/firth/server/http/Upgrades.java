@@ -1,0 +1,88 @@
+package dev.firth.server.http;
+
+import dev.firth.server.auth.Caller;
+import dev.firth.server.net.Upgrade;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import dev.firth.wire.Frames;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelPipeline;
+import io.netty.channel.EventLoop;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.HttpResponseEncoder;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.timeout.IdleStateHandler;
+import java.util.Map;
+
+/**
+ * Takes connections out of HTTP and moves them to the protocol loop. By then the costly part, the
+ * TLS handshake and the token's signature, has been done elsewhere.
+ *
+ * @param forAll protocols by name, open to any caller
+ * @param forNodes protocols that only another node may enter
+ */
+public record Upgrades(
+    EventLoop protocolLoop, Map<String, Upgrade> forAll, Map<String, Upgrade> forNodes) {
+
+  static boolean isFor(HttpRequest request) {
+    return request.uri().equals(Frames.PATH);
+  }
+
+  void start(Channel channel, HttpRequest request, Caller caller) {
+    String protocol = request.headers().get(HttpHeaderNames.UPGRADE, "");
+    Upgrade upgrade = find(protocol, caller);
+    channel.config().setAutoRead(false);
+    // The sender waits for the 101, so nothing arrives while the channel is between threads.
+    channel
+        .eventLoop()
+        .execute(
+            () -> {
+              if (channel.isActive()) {
+                move(channel, () -> finish(channel, protocol, upgrade, caller));
+              }
+            });
+  }
+
+  private Upgrade find(String protocol, Caller caller) {
+    if (forNodes.containsKey(protocol) && !caller.isNode()) {
+      throw new FirthException(ErrorCode.FORBIDDEN, "Only a node may use " + protocol);
+    }
+    Upgrade upgrade = forNodes.getOrDefault(protocol, forAll.get(protocol));
+    if (upgrade == null) {
+      throw new FirthException(
+          ErrorCode.INVALID, "Send the header 'Upgrade: " + Frames.PROTOCOL + "'");
+    }
+    return upgrade;
+  }
+
+  private void move(Channel channel, Runnable then) {
+    ChannelPipeline pipeline = channel.pipeline();
+    pipeline.remove(HttpConnection.class);
+    pipeline.remove(HttpRequestDecoder.class);
+    pipeline.remove(IdleStateHandler.class);
+    ChannelFutureListener whenMoved =
+        moved -> {
+          if (moved.isSuccess()) {
+            then.run();
+          }
+        };
+    channel.deregister().addListener(_ -> protocolLoop.register(channel).addListener(whenMoved));
+  }
+
+  private static void finish(Channel channel, String protocol, Upgrade upgrade, Caller caller) {
+    FullHttpResponse response = Responses.interim(HttpResponseStatus.SWITCHING_PROTOCOLS);
+    response
+        .headers()
+        .set(HttpHeaderNames.CONNECTION, HttpHeaderValues.UPGRADE)
+        .set(HttpHeaderNames.UPGRADE, protocol);
+    channel.writeAndFlush(response).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+    channel.pipeline().remove(HttpResponseEncoder.class);
+    channel.config().setAutoRead(true);
+    upgrade.accept(channel, caller);
+  }
+}

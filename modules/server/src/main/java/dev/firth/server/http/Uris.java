@@ -1,0 +1,43 @@
+package dev.firth.server.http;
+
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Takes a request's target apart. */
+final class Uris {
+  private Uris() {}
+
+  /** Each segment is decoded alone, so that an escaped slash stays inside its segment. */
+  static List<String> segments(String uri) {
+    List<String> segments = new ArrayList<>();
+    try {
+      for (String raw : new QueryStringDecoder(uri).rawPath().split("/", 0)) {
+        if (!raw.isEmpty()) {
+          segments.add(new QueryStringDecoder(raw).path());
+        }
+      }
+    } catch (IllegalArgumentException _) {
+      throw badEscape();
+    }
+    return segments;
+  }
+
+  static Map<String, String> query(String uri) {
+    Map<String, String> query = new HashMap<>();
+    try {
+      new QueryStringDecoder(uri).parameters().forEach((k, all) -> query.put(k, all.getFirst()));
+    } catch (IllegalArgumentException _) {
+      throw badEscape();
+    }
+    return query;
+  }
+
+  private static FirthException badEscape() {
+    return new FirthException(ErrorCode.INVALID, "The URL has a bad percent escape");
+  }
+}

@@ -1,0 +1,62 @@
+package dev.firth.server.ingest;
+
+import dev.firth.rows.BucketRows;
+import dev.firth.server.auth.Caller;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import dev.firth.wire.Frames;
+import dev.firth.wire.Limits;
+import dev.firth.wire.Share;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A write that has been checked whole, and split by bucket. */
+public record Write(Target target, String id, List<BucketRows> parts, long bytes) {
+  /** Makes the checks that converting the rows did not: their size, and whose they are. */
+  public static Write checked(Target target, String id, List<BucketRows> parts, Caller caller) {
+    long bytes = 0;
+    String key = caller.key();
+    for (BucketRows part : parts) {
+      bytes += part.bytes().remaining();
+      if (key != null && !target.schema().allKeysEqual(part.bytes(), part.rowCount(), key)) {
+        throw new FirthException(
+            ErrorCode.FORBIDDEN, "The token may write only rows whose key is '" + key + "'");
+      }
+    }
+    requireSize(bytes);
+    return new Write(target, id, parts, bytes);
+  }
+
+  public static void requireSize(long bytes) {
+    if (bytes > Limits.WRITE_BYTES) {
+      throw new FirthException(
+          ErrorCode.TOO_LARGE,
+          "A write may take %d bytes, and this takes %d".formatted(Limits.WRITE_BYTES, bytes));
+    }
+  }
+
+  /** Decodes an ID strictly, since replacing bad bytes would make different IDs equal. */
+  public static String parseId(ByteBuffer bytes) {
+    try {
+      String id = StandardCharsets.UTF_8.newDecoder().decode(bytes.duplicate()).toString();
+      Frames.checkId(id);
+      return id;
+    } catch (CharacterCodingException _) {
+      throw new FirthException(ErrorCode.INVALID, "A write ID must be UTF-8 text");
+    }
+  }
+
+  public Share share(BucketRows part, @Nullable String after) {
+    return new Share(
+        target.table().ref(),
+        part.bucket(),
+        id,
+        after,
+        target.schema().schemaId(),
+        part.rowCount(),
+        part.bytes());
+  }
+}

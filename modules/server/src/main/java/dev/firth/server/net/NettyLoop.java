@@ -1,0 +1,94 @@
+package dev.firth.server.net;
+
+import dev.firth.runtime.Futures;
+import dev.firth.runtime.Loop;
+import io.netty.channel.EventLoop;
+import java.security.SecureRandom;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+import java.util.random.RandomGeneratorFactory;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A loop that is a Netty event loop, so that connections can live on it with no thread handoff. */
+public final class NettyLoop implements Loop {
+  private static final Logger LOG = LoggerFactory.getLogger(NettyLoop.class);
+  private static final int SEED_BYTES = 48;
+
+  private final EventLoop events;
+  private final Executor compute;
+  private final Executor background;
+  private final RandomGenerator random;
+  private final long startNs = System.nanoTime();
+
+  NettyLoop(EventLoop events, Executor compute, Executor background) {
+    this.events = events;
+    this.compute = compute;
+    this.background = background;
+    byte[] seed = new byte[SEED_BYTES];
+    new SecureRandom().nextBytes(seed);
+    random = RandomGeneratorFactory.of("L64X256MixRandom").create(seed);
+  }
+
+  public EventLoop events() {
+    return events;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    events.execute(task);
+  }
+
+  @Override
+  public Timer schedule(long delayMs, Runnable task) {
+    Future<?> timer = events.schedule(() -> runLogged(task), delayMs, TimeUnit.MILLISECONDS);
+    return () -> timer.cancel(false);
+  }
+
+  @Override
+  public long nowMs() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs);
+  }
+
+  @Override
+  public long wallMs() {
+    return System.currentTimeMillis();
+  }
+
+  @Override
+  public RandomGenerator random() {
+    return random;
+  }
+
+  @Override
+  public <T> CompletableFuture<T> compute(Callable<T> work) {
+    return runOn(compute, work);
+  }
+
+  @Override
+  public <T> CompletableFuture<T> background(Callable<T> work) {
+    return runOn(background, work);
+  }
+
+  private <T> CompletableFuture<T> runOn(Executor executor, Callable<T> work) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    Futures.on(
+        Futures.callOn(executor, work),
+        value -> execute(() -> result.complete(value)),
+        error -> execute(() -> result.completeExceptionally(error)));
+    return result;
+  }
+
+  /** Netty logs what an ordinary task throws, but keeps a timer's failure in its future. */
+  private static void runLogged(Runnable task) {
+    try {
+      task.run();
+    } catch (RuntimeException | Error e) {
+      LOG.error("A timer failed", e);
+    }
+  }
+}

@@ -1,0 +1,150 @@
+package dev.firth.server.net;
+
+import dev.firth.runtime.Futures;
+import dev.firth.server.auth.Tokens;
+import dev.firth.store.http.Transport;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.HttpClientCodec;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Connects to other nodes, with TLS and a node's token if this node uses them. */
+public final class NodeDialer implements Dialer {
+  private static final long LIMIT_MS = 3_000;
+
+  private final NettyLoop loop;
+  private final @Nullable Tls tls;
+  private final @Nullable Tokens tokens;
+
+  public NodeDialer(NettyLoop loop, @Nullable Tls tls, @Nullable Tokens tokens) {
+    this.loop = loop;
+    this.tls = tls;
+    this.tokens = tokens;
+  }
+
+  @Override
+  public CompletableFuture<Channel> dial(String url, String path, String protocol) {
+    URI node = URI.create(url);
+    CompletableFuture<Channel> upgraded = new CompletableFuture<>();
+    var timer =
+        loop.schedule(LIMIT_MS, () -> upgraded.completeExceptionally(new IOException("no answer")));
+    // Looking a name up blocks.
+    Thread.startVirtualThread(
+        () -> {
+          var address = new InetSocketAddress(node.getHost(), node.getPort());
+          loop.execute(() -> connect(address, request(node, path, protocol), upgraded));
+        });
+    return upgraded.handle(
+        (channel, error) -> {
+          timer.cancel();
+          if (error != null) {
+            throw new FirthException(
+                ErrorCode.UNAVAILABLE, "Cannot reach " + url + ": " + error.getMessage(), error);
+          }
+          return channel;
+        });
+  }
+
+  private void connect(
+      InetSocketAddress address, HttpRequest request, CompletableFuture<Channel> upgraded) {
+    if (address.isUnresolved()) {
+      upgraded.completeExceptionally(new IOException("unknown host"));
+      return;
+    }
+    ChannelFuture connected =
+        new Bootstrap()
+            .group(loop.events())
+            .channel(Transport.socket(loop.events()))
+            .handler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    if (tls != null) {
+                      String host = address.getHostString();
+                      channel
+                          .pipeline()
+                          .addLast(
+                              tls.peers().newHandler(channel.alloc(), host, address.getPort()));
+                    }
+                    channel.pipeline().addLast(new HttpClientCodec(), new Handshake(upgraded));
+                  }
+                })
+            .connect(address);
+    Channel channel = connected.channel();
+    Futures.on(upgraded, _ -> {}, _ -> channel.close());
+    connected.addListener(
+        attempt -> {
+          if (attempt.isSuccess()) {
+            channel
+                .writeAndFlush(request)
+                .addListener(ChannelFutureListener.FIRE_EXCEPTION_ON_FAILURE);
+          } else {
+            upgraded.completeExceptionally(attempt.cause());
+          }
+        });
+  }
+
+  private HttpRequest request(URI node, String path, String protocol) {
+    HttpRequest request = new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, path);
+    request
+        .headers()
+        .set(HttpHeaderNames.HOST, node.getAuthority())
+        .set(HttpHeaderNames.CONNECTION, HttpHeaderValues.UPGRADE)
+        .set(HttpHeaderNames.UPGRADE, protocol);
+    if (tokens != null) {
+      request.headers().set(HttpHeaderNames.AUTHORIZATION, "Bearer " + tokens.forNode());
+    }
+    return request;
+  }
+
+  /** Waits for the 101, and then takes HTTP out of the pipeline. */
+  private static final class Handshake extends SimpleChannelInboundHandler<HttpObject> {
+    private final CompletableFuture<Channel> upgraded;
+
+    Handshake(CompletableFuture<Channel> upgraded) {
+      this.upgraded = upgraded;
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
+      if (message instanceof HttpResponse response
+          && !response.status().equals(HttpResponseStatus.SWITCHING_PROTOCOLS)) {
+        upgraded.completeExceptionally(new IOException("it answered " + response.status()));
+      } else if (message instanceof LastHttpContent && !upgraded.isDone()) {
+        context.pipeline().remove(this).remove(HttpClientCodec.class);
+        upgraded.complete(context.channel());
+      }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+      upgraded.completeExceptionally(new IOException("it closed the connection"));
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
+      upgraded.completeExceptionally(error);
+    }
+  }
+}

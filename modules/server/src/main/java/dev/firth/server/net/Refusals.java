@@ -1,0 +1,24 @@
+package dev.firth.server.net;
+
+import dev.firth.runtime.Futures;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Decides what the sender of a request is told about a failure. */
+public final class Refusals {
+  private static final Logger LOG = LoggerFactory.getLogger(Refusals.class);
+
+  private Refusals() {}
+
+  /** The failure itself if it was written for users. Any other is logged, and not shown. */
+  public static FirthException of(Throwable error) {
+    Throwable cause = Futures.cause(error);
+    if (cause instanceof FirthException refusal) {
+      return refusal;
+    }
+    LOG.error("A request failed", cause);
+    return new FirthException(ErrorCode.INTERNAL, "Internal error; see the node's log");
+  }
+}

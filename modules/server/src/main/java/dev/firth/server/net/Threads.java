@@ -1,0 +1,90 @@
+package dev.firth.server.net;
+
+import dev.firth.store.http.Transport;
+import io.netty.channel.EventLoopGroup;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.EventExecutor;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * All of a node's threads. None of the pools is shared between work that clients can cause at will
+ * and work that the promises depend on.
+ */
+public final class Threads implements AutoCloseable {
+  private static final int CORES = Runtime.getRuntime().availableProcessors();
+
+  private final EventLoopGroup protocolGroup = Transport.newGroup("protocol", 1);
+  private final EventLoopGroup pulseGroup = Transport.newGroup("pulse", 1);
+  private final EventLoopGroup io = Transport.newGroup("io", Math.clamp(CORES / 2, 1, 4));
+  private final EventLoopGroup store = Transport.newGroup("store", Math.clamp(CORES / 4, 1, 2));
+  private final ExecutorService compute = pool("compute", Math.clamp(CORES, 2, 8));
+  private final ExecutorService parsers = pool("parse", Math.clamp(CORES / 2, 1, 4));
+  private final ExecutorService background = pool("background", 1);
+  private final NettyLoop protocol = loopOn(protocolGroup);
+  private final NettyLoop pulse = loopOn(pulseGroup);
+
+  /** Runs the node, the stream protocol's connections and calls between nodes. */
+  public NettyLoop protocol() {
+    return protocol;
+  }
+
+  /** Runs heartbeats, and their connections to the store. */
+  public NettyLoop pulse() {
+    return pulse;
+  }
+
+  /** Runs HTTP and Flight connections and TLS handshakes, and converts small writes. */
+  public EventLoopGroup io() {
+    return io;
+  }
+
+  /** Runs connections to the store. */
+  public EventLoopGroup store() {
+    return store;
+  }
+
+  /** Converts large writes. Its queue is bounded by the memory that their bodies may take. */
+  public Executor parsers() {
+    return parsers;
+  }
+
+  /** The thread of {@link #io} that makes this call. */
+  public EventExecutor currentIo() {
+    for (EventExecutor thread : io) {
+      if (thread.inEventLoop()) {
+        return thread;
+      }
+    }
+    throw new IllegalStateException(Thread.currentThread() + " is not an I/O thread");
+  }
+
+  @Override
+  public void close() {
+    List.of(compute, parsers, background).forEach(ExecutorService::shutdownNow);
+    List.of(io, protocolGroup, pulseGroup, store).stream()
+        .map(group -> group.shutdownGracefully(0, 1, TimeUnit.SECONDS))
+        .toList()
+        .forEach(end -> end.awaitUninterruptibly(2, TimeUnit.SECONDS));
+  }
+
+  private NettyLoop loopOn(EventLoopGroup group) {
+    return new NettyLoop(
+        group.next(), compute, task -> background.execute(() -> runThenRest(task)));
+  }
+
+  /** Resting as long as the task ran holds background work to half a core. */
+  private static void runThenRest(Runnable task) {
+    long startNs = System.nanoTime();
+    task.run();
+    LockSupport.parkNanos(System.nanoTime() - startNs);
+  }
+
+  private static ExecutorService pool(String name, int threads) {
+    return Executors.newFixedThreadPool(threads, new DefaultThreadFactory(name, true));
+  }
+}

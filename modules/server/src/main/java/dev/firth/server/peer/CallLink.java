@@ -1,0 +1,102 @@
+package dev.firth.server.peer;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.firth.runtime.Futures;
+import dev.firth.runtime.Loop;
+import dev.firth.server.peer.CallFrames.Frame;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.timeout.IdleStateEvent;
+import io.netty.handler.timeout.IdleStateHandler;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** The calling end of a connection to one node, with any number of calls in flight. */
+final class CallLink extends SimpleChannelInboundHandler<Frame> {
+  private static final int IDLE_S = 60;
+
+  /** A connection that answers nothing for this long is replaced: its path may have vanished. */
+  private static final long SILENCE_MS = 5_000;
+
+  private final Loop loop;
+  private final String url;
+  private final Channel channel;
+  private final Map<Integer, CompletableFuture<byte[]>> calls = new HashMap<>();
+  private int nextTag;
+  private boolean awaitingAnswer;
+  private long silentSinceMs;
+
+  CallLink(Loop loop, String url, Channel channel) {
+    this.loop = loop;
+    this.url = url;
+    this.channel = channel;
+    CallFrames.install(channel);
+    channel.pipeline().addLast(new IdleStateHandler(0, 0, IDLE_S), this);
+  }
+
+  /** Sends a call. Its caller may fail the result at any time, to give up on it. */
+  void send(String operation, byte[] request, CompletableFuture<byte[]> result) {
+    if (!channel.isWritable()) {
+      result.completeExceptionally(unavailable("takes no more calls"));
+      return;
+    }
+    if (!awaitingAnswer) {
+      awaitingAnswer = true;
+      silentSinceMs = loop.nowMs();
+    }
+    int tag = nextTag++;
+    calls.put(tag, result);
+    Futures.on(result, _ -> {}, _ -> abandon(tag));
+    channel.writeAndFlush(new Frame(tag, operation, request), channel.voidPromise());
+  }
+
+  private void abandon(int tag) {
+    if (calls.remove(tag) != null && awaitingAnswer && loop.nowMs() - silentSinceMs > SILENCE_MS) {
+      channel.close();
+    }
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, Frame answer) {
+    awaitingAnswer = false;
+    CompletableFuture<byte[]> result = calls.remove(answer.tag());
+    if (result == null) {
+      return;
+    }
+    if (answer.label().equals(CallFrames.OK)) {
+      result.complete(answer.body());
+    } else {
+      result.completeExceptionally(
+          new FirthException(ErrorCode.parse(answer.label()), new String(answer.body(), UTF_8)));
+    }
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof IdleStateEvent && calls.isEmpty()) {
+      channel.close();
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    List<CompletableFuture<byte[]>> unanswered = List.copyOf(calls.values());
+    calls.clear();
+    unanswered.forEach(call -> call.completeExceptionally(unavailable("closed the connection")));
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
+    channel.close();
+  }
+
+  private FirthException unavailable(String why) {
+    return new FirthException(ErrorCode.UNAVAILABLE, url + " " + why);
+  }
+}

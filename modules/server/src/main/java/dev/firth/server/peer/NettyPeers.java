@@ -1,0 +1,98 @@
+package dev.firth.server.peer;
+
+import dev.firth.runtime.Futures;
+import dev.firth.runtime.Loop;
+import dev.firth.runtime.Peers;
+import dev.firth.server.auth.Caller;
+import dev.firth.server.net.Dialer;
+import dev.firth.server.net.Upgrade;
+import dev.firth.server.stream.Forwarder;
+import dev.firth.wire.Answer;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import dev.firth.wire.Frames;
+import dev.firth.wire.Share;
+import io.netty.channel.Channel;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * Reaches other nodes over the network. Calls have a connection apart from forwarded shares, so
+ * that a commit never queues behind rows.
+ */
+public final class NettyPeers implements Peers, Upgrade {
+  public static final String PROTOCOL = "firth-call/1";
+
+  private final Loop loop;
+  private final Dialer dialer;
+  private final Forwarder forwarder;
+  private final Map<String, CompletableFuture<CallLink>> links = new HashMap<>();
+  private final Map<String, Function<byte[], CompletableFuture<byte[]>>> handlers = new HashMap<>();
+
+  public NettyPeers(Loop loop, Dialer dialer) {
+    this.loop = loop;
+    this.dialer = dialer;
+    forwarder = new Forwarder(loop, dialer);
+  }
+
+  @Override
+  public CompletableFuture<byte[]> call(
+      String url, String operation, byte[] request, long timeoutMs) {
+    if (request.length > CallFrames.MAX_BODY_BYTES) {
+      return CompletableFuture.failedFuture(
+          new FirthException(ErrorCode.UNAVAILABLE, operation + " is too large to pass to " + url));
+    }
+    CompletableFuture<byte[]> answer = new CompletableFuture<>();
+    CompletableFuture<byte[]> timed =
+        Futures.within(loop, timeoutMs, operation + " at " + url, answer);
+    Futures.on(timed, _ -> {}, answer::completeExceptionally);
+    Futures.on(
+        link(url),
+        link -> {
+          if (!answer.isDone()) {
+            link.send(operation, request, answer);
+          }
+        },
+        answer::completeExceptionally);
+    return timed;
+  }
+
+  @Override
+  public void serve(String operation, Function<byte[], CompletableFuture<byte[]>> handler) {
+    handlers.put(operation, handler);
+  }
+
+  @Override
+  public void forward(String url, Share share, Consumer<Answer> callback) {
+    forwarder.forward(url, share, callback);
+  }
+
+  @Override
+  public void accept(Channel channel, Caller caller) {
+    CallFrames.install(channel);
+    channel.pipeline().addLast(new CallEndpoint(handlers));
+  }
+
+  private CompletableFuture<CallLink> link(String url) {
+    CompletableFuture<CallLink> known = links.get(url);
+    if (known != null) {
+      return known;
+    }
+    CompletableFuture<CallLink> link = new CompletableFuture<>();
+    links.put(url, link);
+    Futures.on(
+        dialer.dial(url, Frames.PATH, PROTOCOL),
+        channel -> {
+          channel.closeFuture().addListener(_ -> links.remove(url, link));
+          link.complete(new CallLink(loop, url, channel));
+        },
+        error -> {
+          links.remove(url, link);
+          link.completeExceptionally(error);
+        });
+    return link;
+  }
+}
