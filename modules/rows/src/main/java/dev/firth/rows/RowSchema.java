@@ -1,34 +1,223 @@
 package dev.firth.rows;
 
+import dev.firth.rows.format.BadValue;
+import dev.firth.rows.format.Bytes;
+import dev.firth.rows.format.Field;
+import dev.firth.rows.format.RowBytes;
+import dev.firth.rows.format.RowChecker;
+import dev.firth.rows.text.TextValues;
+import dev.firth.wire.BucketHash;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.types.Types.NestedField;
 
 /** One schema of a table, compiled. Immutable, and safe for any thread. */
 public final class RowSchema {
-  private RowSchema() {}
+  private static final int NO_KEY = -1;
+
+  private final Schema schema;
+  private final PartitionSpec spec;
+  private final Field row;
+  private final int keyIndex;
+  private final int buckets;
+
+  private RowSchema(Schema schema, PartitionSpec spec, Field row, int keyIndex, int buckets) {
+    this.schema = schema;
+    this.spec = spec;
+    this.row = row;
+    this.keyIndex = keyIndex;
+    this.buckets = buckets;
+  }
 
   /** Throws INVALID for an unknown schema ID, or a type or key that streams cannot carry. */
   public static RowSchema of(StreamLayout layout, int schemaId) {
-    throw new UnsupportedOperationException();
+    Schema schema = layout.schemas().get(schemaId);
+    if (schema == null) {
+      throw invalid("The table has no schema " + schemaId);
+    }
+    Field row = Field.row(writtenColumns(schema), layout.spec());
+    int keyIndex = row.indexOf(layout.keyFieldId());
+    if (keyIndex < 0) {
+      throw invalid("The bucket key is not a top-level column of schema " + schemaId);
+    }
+    Field key = row.children[keyIndex];
+    return switch (key.kind) {
+      case INT, LONG, DECIMAL, FIXED, STRING, BINARY ->
+          new RowSchema(schema, layout.spec(), row, keyIndex, layout.buckets());
+      case BOOLEAN, FLOAT, DOUBLE, STRUCT, LIST, MAP ->
+          throw invalid("Column '" + key.path + "' is a " + key.type + ", which cannot be a key");
+    };
   }
 
   /** The rows of a table that need not have a bucket key, as imports write them. */
   public static RowSchema unkeyed(Schema schema, PartitionSpec spec) {
-    throw new UnsupportedOperationException();
+    return new RowSchema(schema, spec, Field.row(writtenColumns(schema), spec), NO_KEY, 1);
   }
 
   public int schemaId() {
-    throw new UnsupportedOperationException();
+    return schema.schemaId();
   }
 
-  /** Throws INVALID unless the bytes from position to limit are such rows, all in the bucket. */
+  /**
+   * Throws INVALID, naming the row and the column, unless the bytes from position to limit are that
+   * many canonical rows, which can become Parquet and whose keys all fall in the bucket.
+   */
   public void check(ByteBuffer rows, int rowCount, int bucket) {
-    throw new UnsupportedOperationException();
+    if (rowCount < 1) {
+      throw invalid("A share must have at least one row");
+    }
+    ByteBuffer bytes = RowBytes.littleEndian(rows);
+    RowChecker checker = new RowChecker(row, bytes);
+    int at = bytes.position();
+    int done = 0;
+    try {
+      for (; done < rowCount; done++) {
+        int end = checker.check(at);
+        int actual = bucketOf(bytes, at);
+        if (actual != bucket) {
+          throw new BadValue(key(), "the key is in bucket " + actual + ", not " + bucket);
+        }
+        at = end;
+      }
+    } catch (BadValue bad) {
+      throw bad.inRow(done + 1L);
+    }
+    if (at != bytes.limit()) {
+      throw invalid((bytes.limit() - at) + " bytes follow the last of " + rowCount + " rows");
+    }
   }
 
   /** Whether every row's key is the one that the text spells. The rows need not be checked yet. */
   public boolean allKeysEqual(ByteBuffer rows, int rowCount, String key) {
-    throw new UnsupportedOperationException();
+    Bytes expected = new Bytes(key.length() + 16);
+    try {
+      TextValues.write(key(), key, expected);
+    } catch (BadValue notAKey) {
+      return false;
+    }
+    ByteBuffer wanted = expected.view();
+    ByteBuffer bytes = RowBytes.littleEndian(rows);
+    RowChecker checker = new RowChecker(row, bytes);
+    int at = bytes.position();
+    for (int i = 0; i < rowCount; i++) {
+      try {
+        int end = checker.check(at);
+        int keyAt = keyAt(bytes, at);
+        if (!bytes.slice(keyAt, RowBytes.skip(key(), bytes, keyAt) - keyAt).equals(wanted)) {
+          return false;
+        }
+        at = end;
+      } catch (BadValue bad) {
+        throw bad.inRow(i + 1L);
+      }
+    }
+    return true;
+  }
+
+  Schema schema() {
+    return schema;
+  }
+
+  PartitionSpec spec() {
+    return spec;
+  }
+
+  Field row() {
+    return row;
+  }
+
+  /** Checks the rows that a write was converted to, and groups them by ascending bucket. */
+  List<BucketRows> split(Bytes rows, int rowCount) {
+    ByteBuffer bytes = rows.view();
+    RowChecker checker = new RowChecker(row, bytes);
+    int[] ends = new int[rowCount];
+    int[] bucketOfRow = new int[rowCount];
+    boolean mixed = false;
+    for (int i = 0; i < rowCount; i++) {
+      int at = i == 0 ? 0 : ends[i - 1];
+      try {
+        ends[i] = checker.check(at);
+        bucketOfRow[i] = bucketOf(bytes, at);
+      } catch (BadValue bad) {
+        throw bad.inRow(i + 1L);
+      }
+      mixed |= bucketOfRow[i] != bucketOfRow[0];
+    }
+    if (mixed) {
+      return regroup(rows, ends, bucketOfRow);
+    }
+    return rowCount == 0
+        ? List.of()
+        : List.of(new BucketRows(bucketOfRow[0], rowCount, rows.fitted()));
+  }
+
+  /** The columns that writers fill in. */
+  static List<NestedField> writtenColumns(Schema schema) {
+    List<NestedField> columns = new ArrayList<>(schema.columns());
+    columns.removeIf(
+        column ->
+            column.name().equals(StreamLayout.BUCKET_COLUMN)
+                || column.name().equals(StreamLayout.OFFSET_COLUMN));
+    return columns;
+  }
+
+  private List<BucketRows> regroup(Bytes rows, int[] ends, int[] bucketOfRow) {
+    Bytes[] shares = new Bytes[buckets];
+    int[] counts = new int[buckets];
+    int at = 0;
+    for (int i = 0; i < ends.length; i++) {
+      int bucket = bucketOfRow[i];
+      if (counts[bucket]++ == 0) {
+        shares[bucket] = new Bytes(ends[i] - at);
+      }
+      shares[bucket].put(rows.array(), at, ends[i] - at);
+      at = ends[i];
+    }
+    List<BucketRows> parts = new ArrayList<>();
+    for (int bucket = 0; bucket < buckets; bucket++) {
+      if (counts[bucket] > 0) {
+        parts.add(new BucketRows(bucket, counts[bucket], shares[bucket].fitted()));
+      }
+    }
+    return parts;
+  }
+
+  private Field key() {
+    return row.children[keyIndex];
+  }
+
+  private int keyAt(ByteBuffer rows, int rowAt) {
+    int at = RowBytes.find(row, rows, rowAt, keyIndex);
+    if (at < 0) {
+      throw new BadValue(key(), "the bucket key must not be null");
+    }
+    return at;
+  }
+
+  private int bucketOf(ByteBuffer rows, int rowAt) {
+    int at = keyAt(rows, rowAt);
+    Field key = key();
+    int hash =
+        switch (key.kind) {
+          case INT -> BucketHash.ofLong(rows.getInt(at));
+          case LONG -> BucketHash.ofLong(rows.getLong(at));
+          case DECIMAL ->
+              BucketHash.ofDecimal(RowBytes.int128(rows.getLong(at + 8), rows.getLong(at)));
+          case FIXED -> BucketHash.ofBytes(rows, at, key.width);
+          default -> {
+            int length = RowBytes.count(rows, at);
+            yield BucketHash.ofBytes(rows, at + RowBytes.countBytes(length), length);
+          }
+        };
+    return BucketHash.bucket(hash, buckets);
+  }
+
+  private static FirthException invalid(String message) {
+    return new FirthException(ErrorCode.INVALID, message);
   }
 }

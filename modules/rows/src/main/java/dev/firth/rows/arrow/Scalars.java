@@ -1,0 +1,239 @@
+package dev.firth.rows.arrow;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.DAYS;
+
+import dev.firth.rows.arrow.Vector.Copier;
+import dev.firth.rows.arrow.Vector.Layout;
+import dev.firth.rows.format.BadValue;
+import dev.firth.rows.format.Bytes;
+import dev.firth.rows.format.Field;
+import dev.firth.rows.format.Kind;
+import dev.firth.rows.format.RowBytes;
+import dev.firth.rows.format.Values;
+import dev.firth.rows.text.TextValues;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.apache.arrow.flatbuf.Date;
+import org.apache.arrow.flatbuf.DateUnit;
+import org.apache.arrow.flatbuf.Decimal;
+import org.apache.arrow.flatbuf.FixedSizeBinary;
+import org.apache.arrow.flatbuf.FloatingPoint;
+import org.apache.arrow.flatbuf.Int;
+import org.apache.arrow.flatbuf.Precision;
+import org.apache.arrow.flatbuf.Time;
+import org.apache.arrow.flatbuf.Timestamp;
+import org.apache.arrow.flatbuf.Type;
+import org.apache.iceberg.types.Type.TypeID;
+
+/** Binds Arrow's primitive types. A value converts to its column's type only if nothing is lost. */
+final class Scalars {
+  /** By Arrow's number for each. */
+  private static final List<TimeUnit> UNITS =
+      List.of(TimeUnit.SECONDS, TimeUnit.MILLISECONDS, TimeUnit.MICROSECONDS, TimeUnit.NANOSECONDS);
+
+  private static final double EXACT_DOUBLES = 0x1p53;
+  private static final int INLINE_VIEW_BYTES = 12;
+
+  private interface BytesCopier {
+    void copy(ByteBuffer source, int from, int length, Bytes out);
+  }
+
+  private Scalars() {}
+
+  static Vector bind(Field column, ArrowField field) {
+    return switch (field.type()) {
+      case Type.Utf8, Type.Binary -> offsets(bytes(column, field), false);
+      case Type.LargeUtf8, Type.LargeBinary -> offsets(bytes(column, field), true);
+      case Type.Utf8View, Type.BinaryView -> views(bytes(column, field));
+      default -> Vector.of(Layout.ONE_BUFFER, fixedWidth(column, field));
+    };
+  }
+
+  static int integerBytes(int bits) {
+    if (bits != 8 && bits != 16 && bits != 32 && bits != 64) {
+      throw Messages.malformed("an integer has " + bits + " bits");
+    }
+    return bits / 8;
+  }
+
+  private static Copier fixedWidth(Field column, ArrowField field) {
+    return switch (field.type()) {
+      case Type.Bool -> {
+        require(column.kind == Kind.BOOLEAN, column, field);
+        yield (array, i, out) -> out.putByte(RowBytes.bit(array.buffers()[0], 0, i) ? 1 : 0);
+      }
+      case Type.Int -> integers(column, field);
+      case Type.FloatingPoint -> floats(column, field);
+      case Type.Decimal -> decimals(column, field);
+      case Type.Date -> {
+        boolean days = field.details(new Date()).unit() == DateUnit.DAY;
+        yield times(column, field, days ? DAYS : TimeUnit.MILLISECONDS, days ? 4 : 8);
+      }
+      case Type.Timestamp ->
+          times(column, field, UNITS.get(field.details(new Timestamp()).unit()), 8);
+      case Type.Time -> {
+        Time time = field.details(new Time());
+        yield times(column, field, UNITS.get(time.unit()), integerBytes(time.bitWidth()));
+      }
+      case Type.FixedSizeBinary -> {
+        int width = field.details(new FixedSizeBinary()).byteWidth();
+        BytesCopier bytes = bytes(column, field);
+        yield (array, i, out) ->
+            bytes.copy(array.buffers()[0], Math.multiplyExact(i, width), width, out);
+      }
+      default -> throw field.cannotFill(column);
+    };
+  }
+
+  private static Copier integers(Field column, ArrowField field) {
+    Int type = field.details(new Int());
+    int bytes = integerBytes(type.bitWidth());
+    boolean signed = type.isSigned();
+    require(isExact(column) || isFloating(column), column, field);
+    return (array, i, out) -> {
+      long value = array.integer(0, i, bytes, signed);
+      if (value < 0 && !signed) {
+        putNumber(column, new BigDecimal(Long.toUnsignedString(value)), out);
+      } else if (column.kind == Kind.INT || column.kind == Kind.LONG) {
+        Values.putInteger(column, value, out);
+      } else {
+        putNumber(column, BigDecimal.valueOf(value), out);
+      }
+    };
+  }
+
+  private static Copier floats(Field column, ArrowField field) {
+    require(isExact(column) || isFloating(column), column, field);
+    return switch (field.details(new FloatingPoint()).precision()) {
+      case Precision.HALF ->
+          (array, i, out) ->
+              putFloating(column, Float.float16ToFloat(array.buffers()[0].getShort(2 * i)), out);
+      case Precision.SINGLE ->
+          (array, i, out) -> putFloating(column, array.buffers()[0].getFloat(4 * i), out);
+      case Precision.DOUBLE ->
+          (array, i, out) -> putFloating(column, array.buffers()[0].getDouble(8 * i), out);
+      default -> throw field.cannotFill(column);
+    };
+  }
+
+  private static Copier decimals(Field column, ArrowField field) {
+    Decimal type = field.details(new Decimal());
+    int bits = type.bitWidth();
+    int scale = type.scale();
+    require(isExact(column) && List.of(32, 64, 128, 256).contains(bits), column, field);
+    return (array, i, out) -> {
+      byte[] bigEndian = new byte[bits / 8];
+      for (int at = 0; at < bigEndian.length; at++) {
+        bigEndian[bigEndian.length - 1 - at] = array.buffers()[0].get(i * bigEndian.length + at);
+      }
+      Values.putExact(column, new BigDecimal(new BigInteger(bigEndian), scale), out);
+    };
+  }
+
+  private static Copier times(Field column, ArrowField field, TimeUnit from, int bytes) {
+    TypeID type = column.type.typeId();
+    boolean ofDay = field.type() == Type.Time;
+    require(
+        ofDay ? type == TypeID.TIME : type == TypeID.DATE || type == TypeID.TIMESTAMP,
+        column,
+        field);
+    TimeUnit to = type == TypeID.DATE ? DAYS : TimeUnit.MICROSECONDS;
+    return (array, i, out) -> {
+      long value = array.integer(0, i, bytes, true);
+      long converted = to.convert(value, from);
+      if (from.convert(converted, to) != value || (converted != value && isSaturated(converted))) {
+        throw BadValue.doesNotFit(column, value + " " + from.name().toLowerCase(Locale.ROOT));
+      }
+      Values.putInteger(column, converted, out);
+    };
+  }
+
+  private static boolean isSaturated(long value) {
+    return value == Long.MIN_VALUE || value == Long.MAX_VALUE;
+  }
+
+  private static void putNumber(Field column, BigDecimal value, Bytes out) {
+    if (!isFloating(column)) {
+      Values.putExact(column, value, out);
+    } else if (new BigDecimal(value.doubleValue()).compareTo(value) == 0) {
+      putFloating(column, value.doubleValue(), out);
+    } else {
+      throw BadValue.doesNotFit(column, value);
+    }
+  }
+
+  /**
+   * pandas turns an integer column that has nulls into floats, so whole ones fill exact columns.
+   */
+  private static void putFloating(Field column, double value, Bytes out) {
+    if (column.kind == Kind.DOUBLE) {
+      out.putLong(Double.doubleToLongBits(value));
+    } else if (column.kind == Kind.FLOAT && ((float) value == value || Double.isNaN(value))) {
+      out.putInt(Float.floatToIntBits((float) value));
+    } else if (column.kind != Kind.FLOAT && Math.abs(value) < EXACT_DOUBLES) {
+      Values.putExact(column, BigDecimal.valueOf(value), out);
+    } else {
+      throw BadValue.doesNotFit(column, value);
+    }
+  }
+
+  private static BytesCopier bytes(Field column, ArrowField field) {
+    Kind kind = column.kind;
+    require(kind == Kind.STRING || kind == Kind.BINARY || kind == Kind.FIXED, column, field);
+    boolean text = List.of(Type.Utf8, Type.LargeUtf8, Type.Utf8View).contains(field.type());
+    if (text && column.type.typeId() == TypeID.UUID) {
+      return (source, from, length, out) ->
+          TextValues.write(column, UTF_8.decode(source.slice(from, length)).toString(), out);
+    }
+    return (source, from, length, out) -> {
+      Objects.checkFromIndexSize(from, length, source.limit());
+      Values.putLength(column, length, out);
+      out.put(source, from, length);
+    };
+  }
+
+  private static Vector offsets(BytesCopier bytes, boolean large) {
+    return Vector.of(
+        Layout.TWO_BUFFERS,
+        (array, i, out) -> {
+          int from = array.offset(0, i, large);
+          bytes.copy(array.buffers()[1], from, array.offset(0, i + 1, large) - from, out);
+        });
+  }
+
+  private static Vector views(BytesCopier bytes) {
+    return Vector.of(
+        Layout.VIEWS,
+        (array, i, out) -> {
+          ByteBuffer views = array.buffers()[0];
+          int length = views.getInt(16 * i);
+          if (length <= INLINE_VIEW_BYTES) {
+            bytes.copy(views, 16 * i + 4, length, out);
+          } else {
+            int buffer = Objects.checkIndex(views.getInt(16 * i + 8), array.buffers().length - 1);
+            bytes.copy(array.buffers()[1 + buffer], views.getInt(16 * i + 12), length, out);
+          }
+        });
+  }
+
+  private static boolean isExact(Field column) {
+    TypeID type = column.type.typeId();
+    return type == TypeID.INTEGER || type == TypeID.LONG || type == TypeID.DECIMAL;
+  }
+
+  private static boolean isFloating(Field column) {
+    return column.kind == Kind.FLOAT || column.kind == Kind.DOUBLE;
+  }
+
+  private static void require(boolean converts, Field column, ArrowField field) {
+    if (!converts) {
+      throw field.cannotFill(column);
+    }
+  }
+}

@@ -1,0 +1,49 @@
+package dev.firth.rows.arrow;
+
+import dev.firth.rows.format.Bytes;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An Arrow field bound to a column: how to find its arrays in a batch, and encode their values.
+ *
+ * @param children in Arrow's order
+ */
+record Vector(Layout layout, Vector[] children, Copier copier, @Nullable Dictionary dictionary) {
+  private static final Vector[] NO_CHILDREN = {};
+
+  /** The buffers that follow the validity bitmap. */
+  enum Layout {
+    /** Not even the bitmap. */
+    NULLS(0),
+    NO_BUFFER(0),
+    ONE_BUFFER(1),
+    TWO_BUFFERS(2),
+    /** The views, and as many data buffers as the batch says. */
+    VIEWS(1);
+
+    final int buffers;
+
+    Layout(int buffers) {
+      this.buffers = buffers;
+    }
+  }
+
+  /** Encodes a value that is not null, or throws BadValue. */
+  interface Copier {
+    void copy(Array array, int index, Bytes out);
+  }
+
+  static Vector of(Layout layout, Copier copier) {
+    return new Vector(layout, NO_CHILDREN, copier, null);
+  }
+
+  static Vector of(Layout layout, Vector child, Copier copier) {
+    return new Vector(layout, new Vector[] {child}, copier, null);
+  }
+
+  boolean isPresent(Array array, int index) {
+    return layout != Layout.NULLS
+        && array.isValid(index)
+        && (dictionary == null || dictionary.isPresent(array, index));
+  }
+}

@@ -1,0 +1,65 @@
+package dev.firth.rows.format;
+
+import java.nio.ByteBuffer;
+
+/** Checks UTF-8 in place, eight bytes at a time while it is ASCII. */
+public final class Utf8 {
+  private static final long HIGH_BITS = 0x8080808080808080L;
+
+  private Utf8() {}
+
+  /** The index of the first malformed sequence in a range of a little-endian buffer, or -1. */
+  public static int firstError(ByteBuffer bytes, int from, int to) {
+    return isAscii(bytes, from, to) ? -1 : scan(bytes, from, to);
+  }
+
+  private static boolean isAscii(ByteBuffer bytes, int from, int to) {
+    int length = to - from;
+    if (length < Long.BYTES) {
+      return bytes.limit() - from >= Long.BYTES
+          && (bytes.getLong(from) & ((1L << (8 * length)) - 1) & HIGH_BITS) == 0;
+    }
+    int last = to - Long.BYTES;
+    long seen = bytes.getLong(last);
+    for (int at = from; at < last; at += Long.BYTES) {
+      seen |= bytes.getLong(at);
+    }
+    return (seen & HIGH_BITS) == 0;
+  }
+
+  private static int scan(ByteBuffer bytes, int from, int to) {
+    int at = from;
+    while (at < to) {
+      int length = bytes.get(at) >= 0 ? 1 : sequenceLength(bytes, at, to);
+      if (length == 0) {
+        return at;
+      }
+      at += length;
+    }
+    return -1;
+  }
+
+  /** Zero for a sequence that is cut short, overlong, a surrogate or beyond Unicode. */
+  private static int sequenceLength(ByteBuffer bytes, int at, int to) {
+    int lead = bytes.get(at) & 0xFF;
+    int length = Integer.numberOfLeadingZeros(~lead << 24);
+    if (length < 2 || length > 4 || length > to - at) {
+      return 0;
+    }
+    int codePoint = lead & (0x7F >> length);
+    for (int i = 1; i < length; i++) {
+      int next = bytes.get(at + i);
+      if ((next & 0xC0) != 0x80) {
+        return 0;
+      }
+      codePoint = codePoint << 6 | (next & 0x3F);
+    }
+    boolean valid =
+        switch (length) {
+          case 2 -> codePoint >= 0x80;
+          case 3 -> codePoint >= 0x800 && !Character.isSurrogate((char) codePoint);
+          default -> codePoint >= 0x10000 && codePoint <= Character.MAX_CODE_POINT;
+        };
+    return valid ? length : 0;
+  }
+}

@@ -1,0 +1,171 @@
+package dev.firth.rows.parquet;
+
+import dev.firth.rows.format.Bytes;
+import dev.firth.rows.format.Kind;
+import java.util.Arrays;
+
+/** The least and the greatest of a column's values, and how many are NaN. */
+final class Bounds {
+  /** Values are compared, and kept, only this far: more than any bound that is published. */
+  static final int PREFIX_BYTES = 72;
+
+  private static final byte[] NONE = {};
+
+  private final Leaf leaf;
+  private final boolean numeric;
+
+  /** Flips the sign of a big-endian decimal, so that its bytes order as unsigned ones do. */
+  private final long signFlip;
+
+  private boolean empty = true;
+  private long nans;
+
+  /** Integers, the bits of doubles in an order-keeping form, or the first eight bytes of others. */
+  private long least = Long.MAX_VALUE;
+
+  private long greatest = Long.MIN_VALUE;
+  private byte[] leastBytes = NONE;
+  private byte[] greatestBytes = NONE;
+
+  Bounds(Leaf leaf) {
+    this.leaf = leaf;
+    this.numeric = leaf.physical().code < Leaf.Physical.BYTE_ARRAY.code;
+    this.signFlip = leaf.field().kind == Kind.DECIMAL ? 0 : Long.MIN_VALUE;
+  }
+
+  boolean isEmpty() {
+    return numeric ? least > greatest : empty;
+  }
+
+  /** Whether repeats of a value change nothing. */
+  boolean ignoresRepeats() {
+    return leaf.field().kind != Kind.FLOAT && leaf.field().kind != Kind.DOUBLE;
+  }
+
+  long nans() {
+    return nans;
+  }
+
+  /** In plain encoding, without a length. */
+  byte[] least() {
+    return numeric ? plain(least, -0.0) : leastBytes;
+  }
+
+  byte[] greatest() {
+    return numeric ? plain(greatest, 0.0) : greatestBytes;
+  }
+
+  /** Takes in plain values, of which a long one may have no more than its prefix. */
+  void add(Bytes values, int longValue) {
+    switch (leaf.physical()) {
+      case BOOLEAN, INT32, INT64 -> addIntegers(values);
+      case FLOAT, DOUBLE -> addFloats(values);
+      case BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY -> addByteArrays(values, longValue);
+    }
+  }
+
+  void add(Bounds other) {
+    nans += other.nans;
+    if (numeric) {
+      least = Math.min(least, other.least);
+      greatest = Math.max(greatest, other.greatest);
+    } else if (!other.empty) {
+      Bytes both = new Bytes(2 * PREFIX_BYTES);
+      both.put(other.leastBytes);
+      both.put(other.greatestBytes);
+      addByteArray(both, 0, other.leastBytes.length);
+      addByteArray(both, other.leastBytes.length, other.greatestBytes.length);
+    }
+  }
+
+  private void addIntegers(Bytes values) {
+    int width = leaf.width();
+    int spare = Long.SIZE - 8 * width;
+    long min = least;
+    long max = greatest;
+    for (int at = 0; at < values.size(); at += width) {
+      long value = values.getLong(at) << spare >> spare;
+      min = Math.min(min, value);
+      max = Math.max(max, value);
+    }
+    least = min;
+    greatest = max;
+  }
+
+  private void addFloats(Bytes values) {
+    int width = leaf.width();
+    long min = least;
+    long max = greatest;
+    for (int at = 0; at < values.size(); at += width) {
+      double value =
+          width == Float.BYTES
+              ? Float.intBitsToFloat(values.getInt(at))
+              : Double.longBitsToDouble(values.getLong(at));
+      if (Double.isNaN(value)) {
+        nans++;
+      } else {
+        long ordered = flipNegative(Double.doubleToRawLongBits(value));
+        min = Math.min(min, ordered);
+        max = Math.max(max, ordered);
+      }
+    }
+    least = min;
+    greatest = max;
+  }
+
+  private void addByteArrays(Bytes values, int longValue) {
+    int at = 0;
+    while (at < values.size()) {
+      int length = leaf.width();
+      if (length == 0) {
+        length = values.getInt(at);
+        length = length >= longValue ? PREFIX_BYTES : length;
+        at += Integer.BYTES;
+      }
+      addByteArray(values, at, Math.min(length, PREFIX_BYTES));
+      at += length;
+    }
+  }
+
+  private void addByteArray(Bytes values, int at, int length) {
+    long head = Long.reverseBytes(values.getPrefix(at, length)) ^ signFlip;
+    if (empty || head < least || (head == least && compare(values, at, length, leastBytes) < 0)) {
+      least = head;
+      leastBytes = Arrays.copyOfRange(values.array(), at, at + length);
+    }
+    if (empty
+        || head > greatest
+        || (head == greatest && compare(values, at, length, greatestBytes) > 0)) {
+      greatest = head;
+      greatestBytes = Arrays.copyOfRange(values.array(), at, at + length);
+    }
+    empty = false;
+  }
+
+  private static int compare(Bytes values, int at, int length, byte[] bound) {
+    return Arrays.compareUnsigned(values.array(), at, at + length, bound, 0, bound.length);
+  }
+
+  /** Parquet asks that a bound of zero cover both zeros. */
+  private byte[] plain(long bound, double zero) {
+    long bits = bound;
+    if (!ignoresRepeats()) {
+      double value = Double.longBitsToDouble(flipNegative(bound));
+      value = value == 0 ? zero : value;
+      bits =
+          leaf.width() == Float.BYTES
+              ? Float.floatToRawIntBits((float) value)
+              : Double.doubleToRawLongBits(value);
+    }
+    byte[] bytes = new byte[leaf.width()];
+    for (int i = 0; i < bytes.length; i++) {
+      bytes[i] = (byte) (bits >>> (8 * i));
+    }
+    return bytes;
+  }
+
+  /** Its own inverse. */
+  private static long flipNegative(long bits) {
+    return bits ^ (bits >> 63 >>> 1);
+  }
+}

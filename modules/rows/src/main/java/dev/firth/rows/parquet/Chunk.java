@@ -1,0 +1,218 @@
+package dev.firth.rows.parquet;
+
+import dev.firth.rows.format.Bytes;
+import dev.firth.rows.parquet.Leaf.Physical;
+import dev.firth.rows.parquet.Page.Role;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** One column of one row group. It chooses each page's encoding, and whether to compress it. */
+final class Chunk {
+  /** After a page of binary values has not shrunk, this many go by before the next is sampled. */
+  private static final int UNSAMPLED_PAGES = 3;
+
+  /** Where a chunk lies in its file, and what it holds. */
+  record Written(
+      Leaf leaf,
+      int start,
+      int dataStart,
+      int storedBytes,
+      long rawBytes,
+      boolean zstd,
+      boolean hasPlainPages,
+      long levels,
+      long nulls,
+      Bounds bounds) {}
+
+  private final Leaf leaf;
+  private final Workspace workspace;
+  private final Bounds bounds;
+  private final List<Page> pages = new ArrayList<>();
+  private @Nullable Dictionary dictionary;
+  private boolean plain;
+  private long levels;
+  private long present;
+  private int pagesUntilSample;
+
+  Chunk(Leaf leaf, Workspace workspace) {
+    this.leaf = leaf;
+    this.workspace = workspace;
+    this.bounds = new Bounds(leaf);
+    this.plain = leaf.physical() == Physical.BOOLEAN;
+  }
+
+  /** Takes what the column has gathered, which must end with a whole row. */
+  void addPage(Column column, boolean last) {
+    int count = column.defs.size();
+    Bytes page = workspace.page();
+    writeLevels(column.reps, leaf.maxRep(), page);
+    int values = writeLevels(column.defs, leaf.maxDef(), page);
+    if (present + values == 0) {
+      pages.add(new Page(Role.VALUES, count, page.size(), Parts.of(page.toArray())));
+    } else if (writeIndexes(column, values, last, page)) {
+      pages.add(numbers(Role.INDEXES, count, page));
+    } else {
+      bounds.add(column.values, Column.LONG_VALUE);
+      pages.add(plainPage(column, count, page));
+    }
+    levels += count;
+    present += values;
+    column.clear();
+  }
+
+  Written writeTo(Parts file) {
+    boolean indexed = dictionary != null && dictionary.size() > 0;
+    if (dictionary != null && indexed) {
+      prependDictionary(dictionary);
+    }
+    boolean zstd = false;
+    boolean hasPlainPages = false;
+    for (Page page : pages) {
+      zstd |= page.isCompressed();
+      hasPlainPages |= page.role() == Role.VALUES;
+    }
+    int start = file.size();
+    int dataStart = start;
+    long rawBytes = 0;
+    for (Page page : pages) {
+      rawBytes += page.writeTo(file, zstd);
+      dataStart = page.role() == Role.DICTIONARY ? file.size() : dataStart;
+    }
+    int stored = file.size() - start;
+    return new Written(
+        leaf,
+        start,
+        dataStart,
+        stored,
+        rawBytes,
+        zstd,
+        hasPlainPages,
+        levels,
+        levels - present,
+        bounds);
+  }
+
+  /** Returns how many of the levels are the highest. */
+  private int writeLevels(Bytes levelBytes, int highest, Bytes page) {
+    int count = levelBytes.size();
+    if (highest == 0) {
+      return count;
+    }
+    byte[] bytes = levelBytes.array();
+    int length = page.extend(Integer.BYTES);
+    int highestCount = 0;
+    if (Arrays.mismatch(bytes, 0, count - 1, bytes, 1, count) < 0) {
+      Hybrid.writeRun(bytes[0], count, Hybrid.bitWidth(highest), page);
+      highestCount = bytes[0] == highest ? count : 0;
+    } else {
+      int[] ints = workspace.ints(count);
+      for (int i = 0; i < count; i++) {
+        ints[i] = bytes[i];
+        highestCount += (highest - 1 - bytes[i]) >>> 31;
+      }
+      Hybrid.write(ints, count, Hybrid.bitWidth(highest), page);
+    }
+    page.setInt(length, page.size() - length - Integer.BYTES);
+    return highestCount;
+  }
+
+  /** Once this has failed, the rest of the chunk is plain. */
+  private boolean writeIndexes(Column column, int count, boolean last, Bytes page) {
+    plain |= !column.tails.isEmpty();
+    if (plain) {
+      return false;
+    }
+    if (dictionary == null) {
+      dictionary = new Dictionary(leaf.width());
+    }
+    int[] indexes = workspace.ints(count);
+    if (!dictionary.index(column.values, count, last, indexes)) {
+      plain = true;
+      return false;
+    }
+    if (!bounds.ignoresRepeats()) {
+      bounds.add(column.values, Column.LONG_VALUE);
+    }
+    int bitWidth = Math.max(1, Hybrid.bitWidth(dictionary.size() - 1));
+    page.putByte(bitWidth);
+    Hybrid.write(indexes, count, bitWidth, page);
+    return true;
+  }
+
+  private void prependDictionary(Dictionary used) {
+    // Readers expect no plain page before an indexed one, so the leading pages of nulls change
+    // role.
+    for (int i = 0; pages.get(i).role() == Role.VALUES; i++) {
+      Page nulls = pages.get(i);
+      nulls.body().add(ByteBuffer.wrap(new byte[] {1}));
+      pages.set(i, new Page(Role.INDEXES, nulls.count(), nulls.rawBytes() + 1, nulls.body()));
+    }
+    if (bounds.ignoresRepeats()) {
+      bounds.add(used.entries(), Column.LONG_VALUE);
+    }
+    Bytes entries = used.entries();
+    pages.addFirst(
+        leaf.width() > 0
+            ? numbers(Role.DICTIONARY, used.size(), entries)
+            : new Page(Role.DICTIONARY, used.size(), entries.size(), workspace.compress(entries)));
+  }
+
+  private Page plainPage(Column column, int count, Bytes page) {
+    if (leaf.physical() == Physical.BOOLEAN) {
+      packBooleans(column.values, page);
+      return numbers(Role.VALUES, count, page);
+    }
+    int valuesAt = page.size();
+    page.put(column.values);
+    if (!column.tails.isEmpty()) {
+      return longValues(column.tails, count, page.toArray(), valuesAt);
+    }
+    return leaf.width() > 0 && leaf.width() <= 16
+        ? numbers(Role.VALUES, count, page)
+        : new Page(Role.VALUES, count, page.size(), workspace.compress(page));
+  }
+
+  private Page numbers(Role role, int count, Bytes raw) {
+    Parts body = workspace.looksRandom(raw) ? Parts.of(raw.toArray()) : workspace.compress(raw);
+    return new Page(role, count, raw.size(), body);
+  }
+
+  private Page longValues(List<Column.Tail> tails, int count, byte[] copied, int valuesAt) {
+    ByteBuffer between = ByteBuffer.wrap(copied);
+    Parts raw = new Parts();
+    int from = 0;
+    for (Column.Tail tail : tails) {
+      raw.add(between.slice(from, valuesAt + tail.at() - from));
+      raw.add(tail.bytes());
+      from = valuesAt + tail.at();
+    }
+    raw.add(between.slice(from, copied.length - from));
+    boolean shrinks = false;
+    if (pagesUntilSample-- == 0) {
+      shrinks = oftenRepeat(tails) || workspace.sampleShrinks(raw);
+      pagesUntilSample = shrinks ? 0 : UNSAMPLED_PAGES;
+    }
+    return new Page(Role.VALUES, count, raw.size(), shrinks ? workspace.compress(raw) : raw);
+  }
+
+  /** A sample is too short to hold two copies of a long value. */
+  private static boolean oftenRepeat(List<Column.Tail> tails) {
+    Set<Long> middles = HashSet.newHashSet(tails.size());
+    for (Column.Tail tail : tails) {
+      middles.add(tail.bytes().getLong(tail.bytes().limit() / 2));
+    }
+    return middles.size() < tails.size() - tails.size() / 12;
+  }
+
+  private static void packBooleans(Bytes values, Bytes page) {
+    for (int at = 0; at < values.size(); at += Long.BYTES) {
+      page.putByte(
+          (int) Long.compress(values.getPrefix(at, values.size() - at), 0x0101010101010101L));
+    }
+  }
+}

@@ -1,0 +1,93 @@
+package dev.firth.rows.parquet;
+
+import dev.firth.rows.format.Bytes;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The levels and plain values that one column has gathered for its next page. */
+final class Column {
+  /** Of a value this long only the prefix is copied. The rest stays where it is until the end. */
+  static final int LONG_VALUE = 512;
+
+  private static final int PAGE_LEVELS = 20_000;
+  private static final int PAGE_COPIED_BYTES = 256 << 10;
+  private static final int PAGE_BYTES = 1 << 20;
+
+  /** The rest of a long value, and the place in {@link #values} where it belongs. */
+  record Tail(int at, ByteBuffer bytes) {}
+
+  final Leaf leaf;
+  final Bytes values;
+  final Bytes defs;
+  final Bytes reps;
+  final List<Tail> tails = new ArrayList<>();
+
+  private final boolean repeated;
+  private int tailBytes;
+
+  /** Rows with a level so far. A row that lacks the whole top-level column is filled in later. */
+  private int rows;
+
+  Column(Leaf leaf, int expectedRows) {
+    int capacity = Math.min(expectedRows, 1024);
+    this.leaf = leaf;
+    this.repeated = leaf.maxRep() > 0;
+    this.values = new Bytes(capacity * Long.BYTES);
+    this.defs = new Bytes(capacity);
+    this.reps = new Bytes(0);
+  }
+
+  void level(int row, int rep, int def) {
+    if (rep == 0) {
+      if (rows != row) {
+        fillTo(row);
+      }
+      rows++;
+    }
+    defs.putByte(def);
+    if (repeated) {
+      reps.putByte(rep);
+    }
+  }
+
+  /** Adds the same level many times, within the current row. */
+  void moreLevels(int count, int rep, int def) {
+    defs.fill(def, count);
+    reps.fill(rep, count);
+  }
+
+  void fillTo(int row) {
+    defs.putZeros(row - rows);
+    if (repeated) {
+      reps.putZeros(row - rows);
+    }
+    rows = row;
+  }
+
+  void binary(ByteBuffer source, int at, int length) {
+    values.putInt(length);
+    if (length < LONG_VALUE) {
+      values.put(source, at, length);
+      return;
+    }
+    values.put(source, at, Bounds.PREFIX_BYTES);
+    int rest = length - Bounds.PREFIX_BYTES;
+    tails.add(new Tail(values.size(), source.slice(at + Bounds.PREFIX_BYTES, rest)));
+    tailBytes += rest;
+  }
+
+  boolean pageIsFull() {
+    return defs.size() >= PAGE_LEVELS
+        || values.size() >= PAGE_COPIED_BYTES
+        || tailBytes >= PAGE_BYTES;
+  }
+
+  void clear() {
+    values.truncate(0);
+    defs.truncate(0);
+    reps.truncate(0);
+    tails.clear();
+    tailBytes = 0;
+  }
+}

@@ -1,0 +1,114 @@
+package dev.firth.rows.parquet;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.firth.rows.format.Field;
+import dev.firth.rows.format.Kind;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.iceberg.Metrics;
+import org.apache.iceberg.util.BinaryUtil;
+import org.apache.iceberg.util.ByteBuffers;
+import org.apache.iceberg.util.UnicodeUtil;
+import org.jspecify.annotations.Nullable;
+
+/** A file's Iceberg metrics, within the same limits as Iceberg's own defaults. */
+final class FileMetrics {
+  private static final int COLUMNS = 100;
+  private static final int BOUND_LENGTH = 16;
+
+  private final Map<Integer, Long> sizes = new HashMap<>();
+  private final Map<Integer, Long> values = new HashMap<>();
+  private final Map<Integer, Long> nulls = new HashMap<>();
+  private final Map<Integer, Long> nans = new HashMap<>();
+  private final Map<Integer, ByteBuffer> lower = new HashMap<>();
+  private final Map<Integer, ByteBuffer> upper = new HashMap<>();
+
+  private FileMetrics() {}
+
+  static Metrics of(List<Footer.RowGroup> groups, Set<Integer> alwaysFieldIds) {
+    long rows = 0;
+    for (Footer.RowGroup group : groups) {
+      rows += group.rows();
+    }
+    FileMetrics all = new FileMetrics();
+    List<Chunk.Written> first = groups.getFirst().chunks();
+    for (int column = 0; column < first.size(); column++) {
+      Leaf leaf = first.get(column).leaf();
+      if (column < COLUMNS || alwaysFieldIds.contains(leaf.field().id)) {
+        all.add(leaf, groups, column, rows);
+      }
+    }
+    return new Metrics(rows, all.sizes, all.values, all.nulls, all.nans, all.lower, all.upper);
+  }
+
+  static byte[] shortLowerBound(Field field, byte[] least) {
+    if (least.length <= BOUND_LENGTH) {
+      return least;
+    }
+    return field.kind == Kind.STRING
+        ? UnicodeUtil.truncateStringMin(new String(least, UTF_8), BOUND_LENGTH).getBytes(UTF_8)
+        : Arrays.copyOf(least, BOUND_LENGTH);
+  }
+
+  /** Null if nothing short is greater. */
+  static byte @Nullable [] shortUpperBound(Field field, byte[] greatest) {
+    if (greatest.length <= BOUND_LENGTH) {
+      return greatest;
+    }
+    if (field.kind == Kind.STRING) {
+      String bound = UnicodeUtil.truncateStringMax(new String(greatest, UTF_8), BOUND_LENGTH);
+      return bound == null ? null : bound.getBytes(UTF_8);
+    }
+    return ByteBuffers.toByteArray(
+        BinaryUtil.truncateBinaryMax(ByteBuffer.wrap(greatest), BOUND_LENGTH));
+  }
+
+  private void add(Leaf leaf, List<Footer.RowGroup> groups, int column, long rows) {
+    Field field = leaf.field();
+    Integer id = field.id;
+    Bounds bounds = new Bounds(leaf);
+    long size = 0;
+    long nullCount = 0;
+    for (Footer.RowGroup group : groups) {
+      Chunk.Written chunk = group.chunks().get(column);
+      size += chunk.storedBytes();
+      nullCount += chunk.nulls();
+      bounds.add(chunk.bounds());
+    }
+    sizes.put(id, size);
+    if (leaf.maxRep() > 0) {
+      return;
+    }
+    values.put(id, rows);
+    nulls.put(id, nullCount);
+    if (field.kind == Kind.FLOAT || field.kind == Kind.DOUBLE) {
+      nans.put(id, bounds.nans());
+    }
+    if (!bounds.isEmpty()) {
+      lower.put(id, ByteBuffer.wrap(shortLowerBound(field, serialized(leaf, bounds.least()))));
+      byte[] greatest = shortUpperBound(field, serialized(leaf, bounds.greatest()));
+      if (greatest != null) {
+        upper.put(id, ByteBuffer.wrap(greatest));
+      }
+    }
+  }
+
+  /** Iceberg serializes a value as Parquet's plain encoding does, except for a decimal. */
+  private static byte[] serialized(Leaf leaf, byte[] plain) {
+    if (leaf.field().kind != Kind.DECIMAL) {
+      return plain;
+    }
+    boolean bigEndian = leaf.physical() == Leaf.Physical.FIXED_LEN_BYTE_ARRAY;
+    byte[] bytes = new byte[plain.length];
+    for (int i = 0; i < bytes.length; i++) {
+      bytes[i] = plain[bigEndian ? i : bytes.length - 1 - i];
+    }
+    return new BigInteger(bytes).toByteArray();
+  }
+}

@@ -1,0 +1,236 @@
+package dev.firth.rows.text;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import dev.firth.rows.format.BadValue;
+import dev.firth.rows.format.Bytes;
+import dev.firth.rows.format.Field;
+import dev.firth.rows.format.Kind;
+import dev.firth.rows.format.RowBytes;
+import dev.firth.rows.format.Values;
+import dev.firth.wire.Limits;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Encodes rows from JSON objects, or from cells of text. It throws {@link BadValue} for what cannot
+ * be encoded, and leaves the rules about encoded rows to the row checker.
+ */
+public final class RowParser {
+  public static final JsonFactory JSON =
+      JsonFactory.builder()
+          .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
+          .streamReadConstraints(
+              StreamReadConstraints.builder().maxStringLength(Limits.WRITE_BYTES).build())
+          .build();
+
+  /** As microseconds these span 1973 to 5138. No present-day count of other units falls between. */
+  private static final long LEAST_MICROS = 100_000_000_000_000L;
+
+  private static final long MOST_MICROS = 100_000_000_000_000_000L;
+
+  private final Field row;
+  private final Bytes out;
+  private final Map<Field, StructBuilder> builders = new IdentityHashMap<>(2);
+
+  public RowParser(Field row, Bytes out) {
+    this.row = row;
+    this.out = out;
+  }
+
+  /** Reads the object that starts at the parser's current token. */
+  public void object(JsonParser json) throws IOException {
+    value(row, json);
+  }
+
+  /** A null cell is a null, and a nested column's cell is JSON. */
+  public void cells(List<String> columns, List<? extends @Nullable String> cells) {
+    if (cells.size() != columns.size()) {
+      throw new BadValue(
+          row, cells.size() + " values were given for " + columns.size() + " columns");
+    }
+    StructBuilder builder = begin(row);
+    for (int i = 0; i < columns.size(); i++) {
+      Field field = builder.field(columns.get(i));
+      String cell = cells.get(i);
+      if (cell != null) {
+        text(field, cell);
+        builder.filled();
+      }
+    }
+    builder.end();
+  }
+
+  private void text(Field field, String text) {
+    if (field.children.length == 0) {
+      TextValues.write(field, text, out);
+      return;
+    }
+    try (JsonParser json = JSON.createParser(text)) {
+      json.nextToken();
+      value(field, json);
+      if (json.nextToken() != null) {
+        throw new BadValue(field, "more follows the JSON value");
+      }
+    } catch (JsonProcessingException malformed) {
+      throw new BadValue(field, "malformed JSON: " + malformed.getOriginalMessage());
+    } catch (IOException impossible) {
+      throw new UncheckedIOException(impossible);
+    }
+  }
+
+  private void value(Field field, JsonParser json) throws IOException {
+    JsonToken token = json.currentToken();
+    if (token == JsonToken.VALUE_STRING) {
+      string(field, json);
+    } else if (token != null && token.isNumeric()) {
+      number(field, json);
+    } else if (token != null && token.isBoolean() && field.kind == Kind.BOOLEAN) {
+      out.putByte(token == JsonToken.VALUE_TRUE ? 1 : 0);
+    } else if (token == JsonToken.START_OBJECT && field.kind == Kind.STRUCT) {
+      struct(field, json);
+    } else if (token == JsonToken.START_OBJECT && field.kind == Kind.MAP) {
+      map(field, json);
+    } else if (token == JsonToken.START_ARRAY && field.kind == Kind.LIST) {
+      list(field.children[0], json);
+    } else {
+      throw wrongType(field, json);
+    }
+  }
+
+  private void string(Field field, JsonParser json) throws IOException {
+    String text = json.getText();
+    boolean hasTextForm =
+        switch (field.type.typeId()) {
+          case BOOLEAN, INTEGER, LONG, STRUCT, LIST, MAP -> false;
+          case FLOAT, DOUBLE -> TextValues.isNotFinite(text);
+          default -> true;
+        };
+    if (!hasTextForm) {
+      throw wrongType(field, json);
+    }
+    TextValues.write(field, text, out);
+  }
+
+  private void number(Field field, JsonParser json) throws IOException {
+    boolean isLong =
+        json.hasToken(JsonToken.VALUE_NUMBER_INT)
+            && json.getNumberType() != JsonParser.NumberType.BIG_INTEGER;
+    switch (field.type.typeId()) {
+      case FLOAT, DOUBLE -> TextValues.finite(field, json.getText(), out);
+      case INTEGER, LONG, DECIMAL -> {
+        if (isLong && field.kind != Kind.DECIMAL) {
+          Values.putInteger(field, json.getLongValue(), out);
+        } else {
+          TextValues.write(field, json.getText(), out);
+        }
+      }
+      case TIMESTAMP -> {
+        long micros = isLong ? json.getLongValue() : 0;
+        if (micros < LEAST_MICROS || micros >= MOST_MICROS) {
+          String problem = " is not plainly microseconds since 1970; send ISO 8601 text";
+          throw new BadValue(field, BadValue.shorten(json.getText()) + problem);
+        }
+        out.putLong(micros);
+      }
+      default -> throw wrongType(field, json);
+    }
+  }
+
+  private void struct(Field struct, JsonParser json) throws IOException {
+    StructBuilder builder = begin(struct);
+    for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
+      Field field = builder.field(name);
+      if (json.nextToken() != JsonToken.VALUE_NULL) {
+        value(field, json);
+        builder.filled();
+      }
+    }
+    builder.end();
+  }
+
+  private void list(Field element, JsonParser json) throws IOException {
+    int start = out.size();
+    Bytes bitmap = new Bytes(8);
+    int count = 0;
+    while (json.nextToken() != JsonToken.END_ARRAY) {
+      item(element, json, bitmap, count++);
+    }
+    insertHeader(start, count, new Bytes(0), bitmap);
+  }
+
+  private void map(Field map, JsonParser json) throws IOException {
+    int start = out.size();
+    Bytes keys = new Bytes(64, Limits.WRITE_BYTES);
+    Bytes bitmap = new Bytes(8);
+    Set<ByteBuffer> seen = new HashSet<>();
+    for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
+      int keyAt = out.size();
+      text(map.children[0], name);
+      byte[] key = Arrays.copyOfRange(out.array(), keyAt, out.size());
+      out.truncate(keyAt);
+      if (!seen.add(ByteBuffer.wrap(key))) {
+        throw new BadValue(map, "the key '" + BadValue.shorten(name) + "' is given twice");
+      }
+      keys.put(key);
+      json.nextToken();
+      item(map.children[1], json, bitmap, seen.size() - 1);
+    }
+    insertHeader(start, seen.size(), keys, bitmap);
+  }
+
+  private void item(Field item, JsonParser json, Bytes bitmap, int index) throws IOException {
+    if (item.required) {
+      value(item, json);
+      return;
+    }
+    bitmap.putZeros(RowBytes.bitmapBytes(index + 1) - bitmap.size());
+    if (!json.hasToken(JsonToken.VALUE_NULL)) {
+      bitmap.setBit(0, index);
+      value(item, json);
+    }
+  }
+
+  private void insertHeader(int at, int count, Bytes keys, Bytes bitmap) {
+    Bytes header = new Bytes(Integer.BYTES + keys.size() + bitmap.size());
+    header.putVarint(count);
+    header.put(keys);
+    header.put(bitmap);
+    out.insert(at, header);
+  }
+
+  private StructBuilder begin(Field struct) {
+    StructBuilder builder = builders.computeIfAbsent(struct, type -> new StructBuilder(type, out));
+    builder.begin();
+    return builder;
+  }
+
+  private static BadValue wrongType(Field field, JsonParser json) throws IOException {
+    String found =
+        switch (json.currentToken()) {
+          case null -> "nothing";
+          case START_OBJECT -> "an object";
+          case START_ARRAY -> "an array";
+          case VALUE_STRING -> "the string '" + BadValue.shorten(json.getText()) + "'";
+          default -> BadValue.shorten(json.getText());
+        };
+    String expected =
+        switch (field.kind) {
+          case STRUCT, MAP -> "an object";
+          case LIST -> "an array";
+          default -> field.type.toString();
+        };
+    return new BadValue(field, "expected " + expected + ", but found " + found);
+  }
+}

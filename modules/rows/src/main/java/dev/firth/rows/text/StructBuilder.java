@@ -1,0 +1,74 @@
+package dev.firth.rows.text;
+
+import dev.firth.rows.format.BadValue;
+import dev.firth.rows.format.Bytes;
+import dev.firth.rows.format.Field;
+import dev.firth.rows.format.RowBytes;
+import java.util.Arrays;
+
+/** Encodes structs of one type whose fields arrive by name, in any order. */
+final class StructBuilder {
+  private final Field struct;
+  private final Bytes out;
+  private final int[] starts;
+  private final int[] ends;
+
+  /** The number of the last struct in which each field was named, to catch a second mention. */
+  private final long[] namedIn;
+
+  private long number;
+  private int bitmap;
+  private int lastNamed;
+  private boolean inOrder;
+
+  StructBuilder(Field struct, Bytes out) {
+    this.struct = struct;
+    this.out = out;
+    this.starts = new int[struct.children.length];
+    this.ends = new int[struct.children.length];
+    this.namedIn = new long[struct.children.length];
+  }
+
+  void begin() {
+    number++;
+    bitmap = out.putZeros(RowBytes.bitmapBytes(starts.length));
+    lastNamed = -1;
+    inOrder = true;
+  }
+
+  /** Starts a field. It is null unless the caller adds its value and then calls {@link #filled}. */
+  Field field(String name) {
+    int index = struct.indexOf(name);
+    if (index < 0) {
+      throw BadValue.unknownColumn(struct, name);
+    }
+    if (namedIn[index] == number) {
+      throw new BadValue(struct.children[index], "it is given twice");
+    }
+    namedIn[index] = number;
+    inOrder &= index > lastNamed;
+    lastNamed = index;
+    starts[index] = out.size();
+    ends[index] = out.size();
+    return struct.children[index];
+  }
+
+  void filled() {
+    ends[lastNamed] = out.size();
+    out.setBit(bitmap, lastNamed);
+  }
+
+  void end() {
+    if (inOrder) {
+      return;
+    }
+    int first = bitmap + RowBytes.bitmapBytes(starts.length);
+    byte[] unordered = Arrays.copyOfRange(out.array(), first, out.size());
+    out.truncate(first);
+    for (int i = 0; i < starts.length; i++) {
+      if (namedIn[i] == number) {
+        out.put(unordered, starts[i] - first, ends[i] - starts[i]);
+      }
+    }
+  }
+}
