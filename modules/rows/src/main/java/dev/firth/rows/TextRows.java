@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import dev.firth.rows.format.BadValue;
 import dev.firth.rows.format.Bytes;
+import dev.firth.rows.format.Field;
 import dev.firth.rows.format.RowChecker;
 import dev.firth.rows.text.RowParser;
 import io.netty.buffer.ByteBufAllocator;
@@ -29,12 +30,28 @@ public final class TextRows {
     this.parser = new RowParser(schema.row(), out);
   }
 
+  /** Appends one row, with the parser's help or without. */
+  public interface Encoder<E extends Exception> {
+    void encode(RowParser parser, Bytes out) throws E;
+  }
+
+  /** The columns that rows have. */
+  public Field row() {
+    return schema.row();
+  }
+
+  /** Adds and checks a row. It throws {@link BadValue}, for callers that name rows in their way. */
+  public <E extends Exception> void add(Encoder<E> encoder) throws E {
+    out.truncate(kept);
+    encoder.encode(parser, out);
+    kept = new RowChecker(schema.row(), out.view()).check(kept);
+    rowCount++;
+  }
+
   /** Adds the object whose first token is the parser's current one. */
   public void addJson(JsonParser json, long row) throws IOException {
-    out.truncate(kept);
     try {
-      parser.object(json);
-      keep();
+      add((rows, _) -> rows.object(json));
     } catch (BadValue bad) {
       throw bad.inRow(row);
     } catch (JsonProcessingException malformed) {
@@ -44,10 +61,8 @@ public final class TextRows {
 
   /** Adds a row of cells, in which null stands for null and a nested value is JSON. */
   public void addCells(List<String> columns, List<? extends @Nullable String> cells, long row) {
-    out.truncate(kept);
     try {
-      parser.cells(columns, cells);
-      keep();
+      add((rows, _) -> rows.cells(columns, cells));
     } catch (BadValue bad) {
       throw bad.inRow(row);
     }
@@ -60,15 +75,24 @@ public final class TextRows {
 
   /** One file for each partition. The rows are then forgotten. */
   public List<EncodedFile> encode(ByteBufAllocator allocator) {
+    out.truncate(kept);
     List<EncodedFile> files =
         ParquetEncoder.encodeUnlogged(schema, out.view(), rowCount, allocator);
-    rowCount = 0;
-    kept = 0;
+    clear();
     return files;
   }
 
-  private void keep() {
-    kept = new RowChecker(schema.row(), out.view()).check(kept);
-    rowCount++;
+  /** The rows of a keyed schema, by bucket. They are then forgotten. */
+  public List<BucketRows> take() {
+    Bytes copy = new Bytes(kept);
+    copy.put(out.array(), 0, kept);
+    List<BucketRows> shares = schema.split(copy, rowCount);
+    clear();
+    return shares;
+  }
+
+  public void clear() {
+    rowCount = 0;
+    kept = 0;
   }
 }

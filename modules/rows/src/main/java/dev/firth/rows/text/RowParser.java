@@ -72,7 +72,8 @@ public final class RowParser {
     builder.end();
   }
 
-  private void text(Field field, String text) {
+  /** Appends the value that a cell spells. */
+  public void text(Field field, String text) {
     if (field.children.length == 0) {
       TextValues.write(field, text, out);
       return;
@@ -110,6 +111,9 @@ public final class RowParser {
   }
 
   private void string(Field field, JsonParser json) throws IOException {
+    if (field.kind == Kind.STRING && plain(field, json)) {
+      return;
+    }
     String text = json.getText();
     boolean hasTextForm =
         switch (field.type.typeId()) {
@@ -128,7 +132,11 @@ public final class RowParser {
         json.hasToken(JsonToken.VALUE_NUMBER_INT)
             && json.getNumberType() != JsonParser.NumberType.BIG_INTEGER;
     switch (field.type.typeId()) {
-      case FLOAT, DOUBLE -> TextValues.finite(field, json.getText(), out);
+      case FLOAT, DOUBLE -> {
+        if (!plain(field, json)) {
+          TextValues.finite(field, json.getText(), out);
+        }
+      }
       case INTEGER, LONG, DECIMAL -> {
         if (isLong && field.kind != Kind.DECIMAL) {
           Values.putInteger(field, json.getLongValue(), out);
@@ -146,6 +154,11 @@ public final class RowParser {
       }
       default -> throw wrongType(field, json);
     }
+  }
+
+  private boolean plain(Field field, JsonParser json) throws IOException {
+    return PlainValues.write(
+        field, json.getTextCharacters(), json.getTextOffset(), json.getTextLength(), out);
   }
 
   private void struct(Field struct, JsonParser json) throws IOException {
