@@ -1,0 +1,124 @@
+package dev.firth.cluster;
+
+import dev.firth.runtime.Loop;
+import dev.firth.store.Blob;
+import dev.firth.store.Listed;
+import dev.firth.store.MemoryStore;
+import dev.firth.store.PutResult;
+import dev.firth.store.Storage;
+import dev.firth.store.Store;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.buffer.UnpooledByteBufAllocator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** Parts of a world for tests that need no tables and no peers. */
+public final class Fixtures {
+  private Fixtures() {}
+
+  public static Context context(Loop loop, Store store, String id) {
+    return new Context(
+        new Member(id, id, "http://" + id, "grpc://" + id),
+        new Lifetime(loop),
+        loop,
+        new Storage(loop, store),
+        null,
+        UnpooledByteBufAllocator.DEFAULT,
+        null,
+        new Counters(),
+        1 << 30);
+  }
+
+  /** A store that counts requests, and can delay them or hold those for one key. */
+  public static final class HoldingStore implements Store {
+    private final Loop loop;
+    private final Store behind;
+    private final long maxDelayMs;
+    private CompletableFuture<Void> released = new CompletableFuture<>();
+    private String heldPrefix;
+    private long requests;
+
+    public HoldingStore(Loop loop) {
+      this(loop, new MemoryStore(loop::wallMs), 0);
+    }
+
+    public HoldingStore(Loop loop, Store behind, long maxDelayMs) {
+      this.loop = loop;
+      this.behind = behind;
+      this.maxDelayMs = maxDelayMs;
+    }
+
+    public void hold(String prefix) {
+      heldPrefix = prefix;
+      released = new CompletableFuture<>();
+    }
+
+    public void release() {
+      heldPrefix = null;
+      released.complete(null);
+    }
+
+    public Store behind() {
+      return behind;
+    }
+
+    public long requests() {
+      return requests;
+    }
+
+    private <T> CompletableFuture<T> pass(String key, Supplier<CompletableFuture<T>> request) {
+      requests++;
+      boolean held = heldPrefix != null && key.startsWith(heldPrefix);
+      long halfMs = loop.random().nextLong(maxDelayMs / 4, maxDelayMs + 1) / 2;
+      return (held ? released : loop.sleep(halfMs))
+          .thenCompose(_ -> request.get())
+          .thenCombine(loop.sleep(2 * halfMs), (answer, _) -> answer);
+    }
+
+    @Override
+    public CompletableFuture<Optional<Blob>> get(String key) {
+      return pass(key, () -> behind.get(key));
+    }
+
+    @Override
+    public CompletableFuture<Optional<Blob>> getRange(String key, long offset, int length) {
+      return pass(key, () -> behind.getRange(key, offset, length));
+    }
+
+    @Override
+    public CompletableFuture<Optional<Blob>> refresh(String key, Blob known) {
+      return pass(key, () -> behind.refresh(key, known));
+    }
+
+    @Override
+    public CompletableFuture<Void> put(String key, ByteBuf body) {
+      ByteBuf copy = Unpooled.wrappedBuffer(ByteBufUtil.getBytes(body));
+      return pass(key, () -> behind.put(key, copy));
+    }
+
+    @Override
+    public CompletableFuture<PutResult> putIf(String key, String etag, ByteBuf body) {
+      ByteBuf copy = Unpooled.wrappedBuffer(ByteBufUtil.getBytes(body));
+      return pass(key, () -> behind.putIf(key, etag, copy));
+    }
+
+    @Override
+    public CompletableFuture<List<Listed>> list(String prefix, String after) {
+      return pass(prefix, () -> behind.list(prefix, after));
+    }
+
+    @Override
+    public CompletableFuture<Void> delete(List<String> keys) {
+      return pass("", () -> behind.delete(keys));
+    }
+
+    @Override
+    public String root() {
+      return behind.root();
+    }
+  }
+}

@@ -1,0 +1,137 @@
+package dev.firth.cluster.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.firth.cluster.Context;
+import dev.firth.cluster.Fixtures;
+import dev.firth.cluster.Fixtures.HoldingStore;
+import dev.firth.rows.LoggedRows;
+import dev.firth.runtime.ManualLoop;
+import dev.firth.store.Storage;
+import dev.firth.wire.Answer;
+import dev.firth.wire.FirthException;
+import dev.firth.wire.TableName;
+import dev.firth.wire.TableRef;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+class LogTest {
+  private static final TableRef TABLE = new TableRef(new UUID(1, 2), new TableName("a.b", "t"));
+
+  private final ManualLoop loop = new ManualLoop(1);
+  private final HoldingStore store = new HoldingStore(loop);
+  private final Context context = Fixtures.context(loop, store, "writer");
+  private final List<Answer> answers = new ArrayList<>();
+  private final LogWriter log = new LogWriter(context, () -> true, Section::release);
+  private long offset;
+
+  @Test
+  void acknowledgesOnlyTheUnbrokenPrefix() {
+    store.hold(key(1));
+    write(10);
+    write(10);
+    write(10);
+    assertThat(answers).hasSize(1);
+
+    store.release();
+    loop.advance(100);
+    assertThat(answers).extracting(a -> ((Answer.Ack) a).offset()).containsExactly(0L, 1L, 2L);
+  }
+
+  @Test
+  void aSealInAHoleEndsTheLogThere() {
+    write(10);
+    store.hold(key(1));
+    write(10);
+    write(10);
+
+    DeadLog.Sealed sealed = loop.await(heir().seal(0, 0));
+    store.release();
+    loop.advance(100);
+
+    assertThat(sealed.end()).isEqualTo(1);
+    assertThat(sealed.parts()).hasSize(1);
+    assertThat(loop.await(heir().seal(0, 0)).end()).isEqualTo(1);
+    assertThat(context.life().over()).isTrue();
+    assertThat(answers).hasSize(3).filteredOn(Answer.Ack.class::isInstance).hasSize(1);
+  }
+
+  @Test
+  void anHeirReadsBackSharesOfEverySize() {
+    List<byte[]> written = new ArrayList<>();
+    for (int size : new int[] {1, 100_000, 127_000, 300_000, 3_000_000}) {
+      written.add(append(TABLE, size));
+      written.add(append(new TableRef(new UUID(3, size), TABLE.name()), 120_000));
+      written.add(append(TABLE, size / 2 + 1));
+      loop.advance(100);
+    }
+    DeadLog heir = heir();
+    List<LoggedRows> read = new ArrayList<>();
+    loop.await(heir.seal(0, 2)).parts().forEach(part -> read.addAll(loop.await(heir.rows(part))));
+
+    read.sort(Comparator.comparingLong(LoggedRows::offset));
+    assertThat(read)
+        .extracting(LoggedRows::bytes)
+        .isEqualTo(written.stream().map(ByteBuffer::wrap).toList());
+  }
+
+  @Test
+  void aMissingSegmentIsNeverSkipped() {
+    write(10);
+    write(10);
+    loop.await(context.storage().delete(List.of(key(0))));
+
+    assertThatThrownBy(() -> loop.await(heir().seal(0, 2))).hasMessageContaining("is missing");
+  }
+
+  @Test
+  void everyChangedBitAndEveryCutIsNoticed() {
+    append(TABLE, 30);
+    write(20);
+    byte[] good = loop.await(context.storage().get(key(0))).orElseThrow().bytes();
+    for (int bit = 0; bit < good.length * 8; bit++) {
+      byte[] flipped = good.clone();
+      flipped[bit / 8] ^= (byte) (1 << (bit % 8));
+      assertCorrupt(flipped);
+      assertCorrupt(Arrays.copyOf(good, bit / 8));
+    }
+  }
+
+  private void assertCorrupt(byte[] segment) {
+    loop.await(context.storage().put(key(0), segment));
+    DeadLog heir = heir();
+    assertThatThrownBy(
+            () -> loop.await(heir.seal(0, 1)).parts().forEach(p -> loop.await(heir.rows(p))))
+        .isInstanceOf(FirthException.class)
+        .hasMessageContaining(key(0) + " is corrupt");
+  }
+
+  private void write(int size) {
+    append(TABLE, size);
+    loop.advance(100);
+  }
+
+  private byte[] append(TableRef table, int size) {
+    byte[] bytes = new byte[size];
+    loop.random().nextBytes(bytes);
+    ByteBuffer rows = ByteBuffer.wrap(bytes);
+    log.append(
+        table, new Entry(0, 1, offset, 1, 0, size, Entry.digestOf(rows), "é:" + offset), rows);
+    log.answer(new Answer.Ack(0, 1, offset++, 1, false, ""), answers::add);
+    return bytes;
+  }
+
+  private DeadLog heir() {
+    return new DeadLog(new Storage(loop, store.behind()), "writer");
+  }
+
+  private static String key(long slot) {
+    return Segment.key("writer", slot);
+  }
+}

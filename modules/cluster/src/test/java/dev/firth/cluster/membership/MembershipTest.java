@@ -1,0 +1,107 @@
+package dev.firth.cluster.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.firth.cluster.Context;
+import dev.firth.cluster.Fixtures;
+import dev.firth.cluster.Fixtures.HoldingStore;
+import dev.firth.cluster.Member;
+import dev.firth.runtime.Futures;
+import dev.firth.runtime.ManualLoop;
+import dev.firth.store.MemoryStore;
+import dev.firth.store.Store;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Heartbeats, the roster and watching, on a store that answers in 50 to 200 simulated ms. */
+class MembershipTest {
+  private record Joined(Context context, HoldingStore store, Roster roster, Watcher watcher) {}
+
+  private final ManualLoop loop = new ManualLoop(7);
+  private final Store shared = new MemoryStore(loop::wallMs);
+
+  @Test
+  void aCrowdJoinsAtOnceAndEachNodeCostsWhatItDoesInASmallCluster() {
+    double small = requestsPerNodeSecond(start(6, new MemoryStore(loop::wallMs)));
+    long startMs = loop.nowMs();
+    List<Joined> crowd = start(500, shared);
+
+    assertThat(loop.nowMs() - startMs).isLessThan(10_000);
+    assertThat(crowd).allMatch(node -> node.roster().members().size() == 500);
+    assertThat(requestsPerNodeSecond(crowd)).isBetween(10.0, small * 1.1);
+  }
+
+  @Test
+  void everyOneOfManyDeadNodesIsFoundByALiveHeirAndNoLiveNodeIs() {
+    List<Joined> nodes = start(200, shared);
+    List<Member> ring = nodes.getFirst().roster().ring();
+    Set<Member> dead = new HashSet<>(ring.subList(50, 62));
+    IntStream.range(0, 20).forEach(i -> dead.add(ring.get(loop.random().nextInt(200))));
+    nodes.stream().filter(n -> dead.contains(n.context().self())).forEach(n -> n.store().hold(""));
+
+    loop.advance(4_000);
+
+    assertThat(foundDead(nodes, dead)).isEqualTo(dead);
+  }
+
+  @Test
+  void anOutageOfTheStoreMakesNobodySuspectAnybody() {
+    List<Joined> nodes = start(5, shared);
+    nodes.forEach(node -> node.store().hold("nodes/" + node.context().self().id()));
+    loop.advance(10_000);
+    assertThat(foundDead(nodes, Set.of())).isEmpty();
+
+    for (Joined node : nodes) {
+      node.store().release();
+      loop.advance(200);
+      assertThat(foundDead(nodes, Set.of())).isEmpty();
+    }
+  }
+
+  private Set<Member> foundDead(List<Joined> nodes, Set<Member> silenced) {
+    Set<Member> found = new HashSet<>();
+    for (Joined node : nodes) {
+      Member self = node.context().self();
+      for (Watch watch : node.watcher().watches()) {
+        if (!silenced.contains(self)
+            && node.watcher().dead(watch)
+            && node.watcher().heirs(watch.member()).contains(self)) {
+          found.add(watch.member());
+        }
+      }
+    }
+    return found;
+  }
+
+  private double requestsPerNodeSecond(List<Joined> nodes) {
+    long before = nodes.stream().mapToLong(node -> node.store().requests()).sum();
+    loop.advance(5_000);
+    long after = nodes.stream().mapToLong(node -> node.store().requests()).sum();
+    return (after - before) / 5.0 / nodes.size();
+  }
+
+  private List<Joined> start(int count, Store store) {
+    List<Joined> nodes = loop.await(Futures.map(Collections.nCopies(count, store), this::join));
+    loop.advance(2_000);
+    return nodes;
+  }
+
+  private CompletableFuture<Joined> join(Store behind) {
+    HoldingStore store = new HoldingStore(loop, behind, 200);
+    Context context = Fixtures.context(loop, store, loop.nonce());
+    Pulse pulse = new Pulse(context, loop, store);
+    context.life().every(100, () -> pulse.report(Progress.START));
+    Roster roster = new Roster(context);
+    Watcher watcher = new Watcher(context, roster, pulse);
+    return pulse
+        .start()
+        .thenCompose(_ -> roster.join())
+        .thenRun(() -> watcher.start(() -> {}))
+        .thenApply(_ -> new Joined(context, store, roster, watcher));
+  }
+}
