@@ -9,7 +9,7 @@ import java.util.concurrent.ConcurrentHashMap;
 /** One process's latency, faults and counts. */
 public final class Controls {
   private static final int MAX_REWRITTEN = 100;
-  private static final int MAX_ACCESS_KEYS = 100_000;
+  private static final int MAX_NAMES = 100_000;
 
   /** The faults in force. The first that strikes a request decides its fate. */
   public record Faults(List<Fault> faults) {
@@ -19,6 +19,8 @@ public final class Controls {
   }
 
   private final Map<String, Map<String, Long>> requests = new ConcurrentHashMap<>();
+  private final Map<String, Long> lost = new ConcurrentHashMap<>();
+  private final Map<Long, Long> lateMs = new ConcurrentHashMap<>();
   private final Set<String> rewritten = ConcurrentHashMap.newKeySet();
   private volatile Latency latency;
   private volatile Faults faults = new Faults(List.of());
@@ -31,7 +33,7 @@ public final class Controls {
   public Optional<Fault> admit(Visit visit) {
     requests
         .computeIfAbsent(
-            requests.size() < MAX_ACCESS_KEYS ? visit.accessKey() : "others",
+            requests.size() < MAX_NAMES ? visit.accessKey() : "others",
             _ -> new ConcurrentHashMap<>())
         .merge(visit.operation(), 1L, Long::sum);
     for (Fault fault : faults.faults()) {
@@ -58,6 +60,14 @@ public final class Controls {
     this.faults = faults;
   }
 
+  public void noteAnswer(Visit visit, int status, long late) {
+    lateMs.merge(late <= 1 ? 1 : Long.highestOneBit(late - 1) * 2, 1L, Long::sum);
+    if (status == 412 && visit.write()) {
+      String folder = visit.key().substring(0, visit.key().indexOf('/') + 1);
+      lost.merge(lost.size() < MAX_NAMES ? folder : "others", 1L, Long::sum);
+    }
+  }
+
   public void noteRewrite(String key) {
     if (rewritten.size() < MAX_REWRITTEN) {
       rewritten.add(key);
@@ -65,6 +75,6 @@ public final class Controls {
   }
 
   public Counts counts() {
-    return Counts.sum(List.of(new Counts(requests, List.copyOf(rewritten))));
+    return Counts.sum(List.of(new Counts(requests, lost, lateMs, List.copyOf(rewritten))));
   }
 }

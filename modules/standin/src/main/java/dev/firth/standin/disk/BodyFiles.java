@@ -85,7 +85,6 @@ final class BodyFiles {
     }
   }
 
-  /** Frees the space that spares take, for when the disk is full or the process ends. */
   synchronized void dropSpares() {
     spares.forEach(spare -> delete(spare.id()));
     spares.clear();

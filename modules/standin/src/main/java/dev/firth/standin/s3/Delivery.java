@@ -3,11 +3,14 @@ package dev.firth.standin.s3;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.firth.runtime.Futures;
+import dev.firth.standin.admin.Controls;
 import dev.firth.standin.admin.Fault;
+import dev.firth.standin.admin.Visit;
 import io.netty.channel.Channel;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
 /**
@@ -16,15 +19,19 @@ import java.util.function.Function;
  */
 final class Delivery {
   private final Channel channel;
+  private final Controls controls;
+  private final Visit visit;
   private final long effectMs;
   private final long replyMs;
   private final boolean replies;
 
-  Delivery(Channel channel, long latencyMs, Optional<Fault> fault) {
+  Delivery(Channel channel, Controls controls, Visit visit, Optional<Fault> fault) {
     this.channel = channel;
+    this.controls = controls;
+    this.visit = visit;
     Fault.Kind kind = fault.map(Fault::kind).orElse(null);
     long delayMs = fault.map(Fault::delayMs).orElse(0L);
-    replyMs = latencyMs + (kind == Fault.Kind.SLOW ? delayMs : 0);
+    replyMs = controls.drawLatencyMs() + (kind == Fault.Kind.SLOW ? delayMs : 0);
     effectMs =
         kind == Fault.Kind.LATE
             ? replyMs + delayMs
@@ -38,19 +45,26 @@ final class Delivery {
    * @param effect is given a future that completes when its moment has come
    */
   void run(Function<CompletableFuture<Void>, CompletableFuture<Response>> effect) {
+    long startNanos = System.nanoTime();
     CompletableFuture<Response> response =
         effect.apply(after(effectMs)).exceptionally(Response::failure);
     if (replies) {
       Futures.logFailure(
           response.thenAcceptBothAsync(
-              after(replyMs), (answer, _) -> answer.send(channel), channel.eventLoop()),
+              after(replyMs), (answer, _) -> reply(answer, startNanos), channel.eventLoop()),
           "A reply");
     } else {
       CompletableFuture<?> dropped = response.thenAccept(Response::discard);
       CompletableFuture<?> due =
           effectMs > replyMs ? after(replyMs) : CompletableFuture.allOf(after(replyMs), dropped);
-      Futures.logFailure(due.thenRun(() -> channel.close().isDone()), "Dropping a reply");
+      Futures.logFailure(due.thenApply(_ -> channel.close()), "Dropping a reply");
     }
+  }
+
+  private void reply(Response answer, long startNanos) {
+    long tookMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+    controls.noteAnswer(visit, answer.status(), tookMs - replyMs);
+    answer.send(channel);
   }
 
   private CompletableFuture<Void> after(long delayMs) {

@@ -1,5 +1,6 @@
 package dev.firth.standin.s3;
 
+import dev.firth.runtime.Futures;
 import dev.firth.standin.admin.AdminCalls;
 import dev.firth.standin.bucket.S3Error;
 import dev.firth.standin.group.AdminApi;
@@ -8,7 +9,6 @@ import dev.firth.standin.group.Group;
 import dev.firth.store.http.Connections;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpRequest;
-import java.util.Optional;
 
 /** Decides, from a request's head, who deals with it. */
 public final class Dispatcher {
@@ -64,10 +64,13 @@ public final class Dispatcher {
     return Receiver.collecting(
         new Body(request, signature, LocalRequests.MAX_DOCUMENT_BYTES),
         json ->
-            new Delivery(channel, 0, Optional.empty())
-                .run(
-                    due ->
-                        due.thenCompose(_ -> admin.answer(name, json).thenApply(Response::json))));
+            Futures.logFailure(
+                admin
+                    .answer(name, json)
+                    .thenApply(Response::json)
+                    .exceptionally(Response::failure)
+                    .thenAcceptAsync(response -> response.send(channel), channel.eventLoop()),
+                "A reply"));
   }
 
   private void requireAdmitted() {

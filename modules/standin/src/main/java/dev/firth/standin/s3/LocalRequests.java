@@ -36,16 +36,16 @@ public final class LocalRequests {
     api.checkBucket(request);
     Operation operation = Operation.of(request);
     String key = operation == Operation.LIST ? request.parameter("prefix") : request.key();
-    Optional<Fault> fault =
-        controls.admit(
-            new Visit(
-                signature.accessKey(),
-                operation.countedAs,
-                key,
-                operation.writes,
-                request.condition().isPresent()));
+    Visit visit =
+        new Visit(
+            signature.accessKey(),
+            operation.countedAs,
+            key,
+            operation.writes,
+            request.condition().isPresent());
+    Optional<Fault> fault = controls.admit(visit);
     Fault.Kind kind = fault.map(Fault::kind).orElse(null);
-    Delivery delivery = new Delivery(channel, controls.drawLatencyMs(), fault);
+    Delivery delivery = new Delivery(channel, controls, visit, fault);
     if (kind == Fault.Kind.CUT) {
       return Receiver.discarding(() -> closeWhenHealed(channel, fault.orElseThrow()));
     }

@@ -64,6 +64,10 @@ final class Response {
     return '"' + etag + '"';
   }
 
+  int status() {
+    return head.status().code();
+  }
+
   Response header(String name, Object value) {
     head.headers().set(name, value);
     return this;

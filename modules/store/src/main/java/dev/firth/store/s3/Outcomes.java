@@ -23,7 +23,7 @@ final class Outcomes {
           "RequestTimeout",
           "RequestTimeTooSkewed",
           "SlowDown");
-  private static final Pattern CONTENT_RANGE = Pattern.compile("bytes \\d+-\\d+/(\\d{1,18})");
+  private static final Pattern CONTENT_RANGE = Pattern.compile("bytes [-\\d]+/(\\d{1,18})");
 
   private Outcomes() {}
 

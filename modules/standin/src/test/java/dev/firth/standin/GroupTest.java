@@ -1,0 +1,155 @@
+package dev.firth.standin;
+
+import static dev.firth.standin.Stores.body;
+import static dev.firth.standin.Stores.text;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.firth.runtime.Json;
+import dev.firth.store.Listed;
+import dev.firth.store.StoreException;
+import dev.firth.store.s3.Layout;
+import dev.firth.store.s3.S3Store;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(60)
+class GroupTest {
+  @TempDir Path directory;
+  private List<URI> peers;
+  private Layout layout;
+  private final Map<Integer, StandIn> running = new TreeMap<>();
+  private S3Store store;
+
+  @BeforeEach
+  void start() throws IOException {
+    peers = Stores.freeEndpoints(3);
+    layout = new Layout(peers, Pattern.compile(StandInSettings.TOGETHER));
+    Stores.startGroup(directory, peers).forEach(process -> running.put(running.size(), process));
+    store = Stores.client(running.get(0));
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+    store.close();
+    for (StandIn process : running.values()) {
+      process.close();
+    }
+  }
+
+  @Test
+  void theClientLearnsToGoStraightToTheHolder() throws Exception {
+    String key = keyOn(1);
+    store.put(key, body("one")).join();
+    Stores.eventually(() -> text(store, key).isPresent() && survivesLossOfFront(key));
+  }
+
+  @Test
+  void aMissingProcessIsAnErrorAndNeverAnAbsence() throws IOException {
+    running.remove(1).close();
+    assertThatThrownBy(() -> store.get(keyOn(1)).join()).hasCauseInstanceOf(StoreException.class);
+    assertThatThrownBy(() -> store.list("", "").join()).hasCauseInstanceOf(StoreException.class);
+  }
+
+  @Test
+  void aFolderThatIsKeptTogetherIsListedByItsHolderAlone() throws IOException {
+    String folder = nameOn(0, "cluster/holdings/%d/");
+    List<String> keys = IntStream.range(0, 10).mapToObj(n -> folder + n).toList();
+    keys.forEach(key -> store.put(key, body("")).join());
+    running.remove(1).close();
+    running.remove(2).close();
+    assertThat(store.list(folder, "").join()).extracting(Listed::key).isEqualTo(keys);
+  }
+
+  @Test
+  void numberedKeysSpreadEvenly() {
+    Layout wide = new Layout(Collections.nCopies(64, peers.getFirst()), layout.together());
+    int[] held = new int[64];
+    for (int n = 0; n < 64_000; n++) {
+      held[wide.holder("logs/0123abcd/%020d".formatted(n))]++;
+    }
+    assertThat(Arrays.stream(held)).allMatch(count -> count > 850 && count < 1150);
+  }
+
+  @Test
+  void aProcessThatReturnsWithItsDiskServesEvenWhileAWitnessIsDown() throws IOException {
+    store.put(keyOn(0), body("one")).join();
+    running.remove(0).close();
+    running.remove(1).close();
+    restart(0, "p0").join();
+    assertThat(text(store, keyOn(0))).contains("one");
+  }
+
+  @Test
+  void aProcessThatReturnsWithAnEmptyDiskRefusesToServe() throws IOException {
+    running.remove(1).close();
+    assertThatThrownBy(restart(1, "empty")::join).hasMessageContaining("not the disk");
+    assertThatThrownBy(() -> store.get(keyOn(1)).join()).hasMessageContaining("503");
+    assertThatThrownBy(() -> store.list("", "").join()).hasMessageContaining("503");
+  }
+
+  @Test
+  void aProcessThatReturnsWithAnOldCopyOfItsDiskRefusesToServe() throws Exception {
+    try (Stream<Path> files = Files.walk(directory.resolve("p1"))) {
+      for (Path file : files.toList()) {
+        Files.copy(
+            file, directory.resolve("old").resolve(directory.resolve("p1").relativize(file)));
+      }
+    }
+    store.put(keyOn(1), body("fence")).join();
+    Path witness = directory.resolve("p2/witness.json");
+    Stores.eventually(
+        () -> Json.MAPPER.readTree(witness.toFile()).at("/claims/1/sequence").asLong() > 0);
+    running.remove(1).close();
+    assertThatThrownBy(restart(1, "old")::join).hasMessageContaining("stale");
+  }
+
+  @Test
+  void aDiskServesOnlyInItsOwnPlace() throws IOException {
+    running.remove(1).close();
+    running.remove(2).close();
+    assertThatThrownBy(() -> restart(1, "p2").join()).hasMessageContaining("belongs to process 2");
+    assertThatThrownBy(() -> Stores.startPeer(directory.resolve("p1"), peers.subList(0, 2), 1))
+        .hasMessageContaining("of 3 processes");
+  }
+
+  private boolean survivesLossOfFront(String key) throws IOException {
+    running.remove(0).close();
+    boolean read = store.get(key).handle((_, error) -> error == null).join();
+    restart(0, "p0").join();
+    return read;
+  }
+
+  private CompletableFuture<Void> restart(int index, String folder) throws IOException {
+    running.put(index, Stores.startPeer(directory.resolve(folder), peers, index));
+    return running.get(index).ready();
+  }
+
+  private String keyOn(int process) {
+    return nameOn(process, "key-%d");
+  }
+
+  private String nameOn(int process, String format) {
+    return IntStream.range(0, 1000)
+        .mapToObj(format::formatted)
+        .filter(key -> layout.holder(key) == process)
+        .findFirst()
+        .orElseThrow();
+  }
+}

@@ -1,0 +1,168 @@
+package dev.firth.store.s3;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpServer;
+import dev.firth.store.Listed;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+
+/** Responses that S3 may give and the stand-in does not. */
+@Timeout(60)
+class S3StoreTest {
+  private record Canned(int status, String body) {}
+
+  private final Queue<Canned> script = new ConcurrentLinkedQueue<>();
+  private final List<String> queries = new CopyOnWriteArrayList<>();
+  private final AtomicBoolean credentialsFail = new AtomicBoolean();
+  private HttpServer server;
+  private S3Store store;
+
+  @BeforeEach
+  void start() throws IOException {
+    server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            exchange.getRequestBody().readAllBytes();
+            queries.add(exchange.getRequestURI().getQuery());
+            Canned next = script.remove();
+            exchange.getResponseHeaders().set("ETag", "\"e\"");
+            exchange.sendResponseHeaders(next.status(), 0);
+            exchange.getResponseBody().write(next.body().getBytes(UTF_8));
+          }
+        });
+    server.start();
+    store = open();
+  }
+
+  @AfterEach
+  void stop() {
+    store.close();
+    server.stop(0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "200, '', Won",
+    "412, PreconditionFailed, Lost",
+    "404, NoSuchKey, Lost",
+    "409, ConditionalRequestConflict, Unknown",
+    "429, TooManyRequests, Unknown",
+    "400, RequestTimeout, Unknown",
+    "400, ExpiredToken, Unknown",
+    "500, InternalError, Unknown",
+    "503, SlowDown, Unknown",
+    "404, NoSuchBucket, Refused",
+    "403, AccessDenied, Refused",
+    "301, PermanentRedirect, Refused",
+    "501, NotImplemented, Refused"
+  })
+  void sendsASwapOnceAndNamesItsOutcome(int status, String code, String outcome) {
+    script.add(new Canned(status, "<Error><Code>" + code + "</Code></Error>"));
+    assertThat(
+            store
+                .putIf("key", "\"old\"", Unpooled.wrappedBuffer(new byte[10]))
+                .handle((result, _) -> result == null ? "Refused" : result.toString())
+                .join())
+        .startsWith(outcome);
+    assertThat(queries).hasSize(1);
+  }
+
+  @Test
+  void aProxysNotFoundIsNoAbsence() {
+    script.add(new Canned(404, "<html>No backend</html>"));
+    assertThatThrownBy(() -> store.get("key").join()).hasMessageContaining("404");
+  }
+
+  @Test
+  void cutsARangeThatTheStoreIgnored() {
+    script.add(new Canned(200, "0123456789"));
+    assertThat(store.getRange("key", -4, 2).join().orElseThrow().bytes())
+        .asString(UTF_8)
+        .isEqualTo("67");
+  }
+
+  @Test
+  void fillsAPageThatTheStoreCutShort() {
+    String page =
+        """
+        <ListBucketResult><IsTruncated>%s</IsTruncated>
+        <NextContinuationToken>next</NextContinuationToken><Contents><Key>p/%s</Key>
+        <Size>1</Size><LastModified>2027-01-01T00:00:00.000Z</LastModified></Contents>
+        </ListBucketResult>\
+        """;
+    script.add(new Canned(200, page.formatted(true, "a")));
+    script.add(new Canned(200, page.formatted(false, "b")));
+    assertThat(store.list("", "").join()).extracting(Listed::key).containsExactly("a", "b");
+    assertThat(queries.getLast()).contains("continuation-token=next", "max-keys=999");
+  }
+
+  @Test
+  void findsAnErrorInsideASuccess() {
+    script.add(
+        new Canned(
+            200,
+            "<DeleteResult><Error><Key>p/a</Key><Code>AccessDenied</Code></Error></DeleteResult>"));
+    assertThatThrownBy(() -> store.delete(List.of("a")).join())
+        .hasMessageContaining("AccessDenied");
+  }
+
+  @Test
+  void asksAgainForCredentialsThatFailed() {
+    credentialsFail.set(true);
+    try (S3Store fresh = open()) {
+      assertThatThrownBy(() -> fresh.get("key").join()).hasMessageContaining("no credentials");
+      credentialsFail.set(false);
+      script.add(new Canned(200, "found"));
+      assertThat(fresh.get("key").join()).isPresent();
+    }
+  }
+
+  @Test
+  void addressesAmazonByHostUnlessTheBucketHasDots() {
+    S3Settings plain = settings("s3://lake/a/b/", null);
+    assertThat(plain.origin() + plain.bucketPath() + "/" + plain.prefix())
+        .isEqualTo("https://lake.s3.eu-west-1.amazonaws.com/a/b/");
+    S3Settings dotted = settings("s3://my.lake", null);
+    assertThat(dotted.origin() + dotted.bucketPath() + "/" + dotted.prefix())
+        .isEqualTo("https://s3.eu-west-1.amazonaws.com/my.lake/");
+    assertThatThrownBy(() -> settings("lake/a", null)).hasMessageContaining("s3://BUCKET");
+  }
+
+  private S3Store open() {
+    return new S3Store(
+        settings("s3://lake/p", URI.create("http://127.0.0.1:" + server.getAddress().getPort())));
+  }
+
+  private S3Settings settings(String location, URI endpoint) {
+    return new S3Settings(
+        URI.create(location),
+        endpoint,
+        "eu-west-1",
+        () -> {
+          if (credentialsFail.get()) {
+            throw new IllegalStateException("no credentials");
+          }
+          return AwsBasicCredentials.create("access", "secret");
+        });
+  }
+}
