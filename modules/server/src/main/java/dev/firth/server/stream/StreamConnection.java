@@ -1,0 +1,125 @@
+package dev.firth.server.stream;
+
+import dev.firth.wire.FirthException;
+import dev.firth.wire.Frames;
+import dev.firth.wire.Share;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reads one connection's frames, in place whenever a read holds them whole. A bad share is refused
+ * alone; bytes that are not frames end the connection. It stops reading while the sender does.
+ */
+final class StreamConnection extends ChannelInboundHandlerAdapter {
+  private static final Logger LOG = LoggerFactory.getLogger(StreamConnection.class);
+  private static final long STALLED_MS = 30_000;
+  private static final long IDLE_MS = 600_000;
+
+  private final StreamServer server;
+  private final Channel channel;
+  private final Admission admission;
+  private final Answers answers;
+  private @Nullable PartialFrame partial;
+  private long sinceBytesMs;
+  private long sinceFrameMs;
+
+  StreamConnection(StreamServer server, Channel channel, Admission admission) {
+    this.server = server;
+    this.channel = channel;
+    this.admission = admission;
+    answers = new Answers(server, channel);
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    ByteBuf in = (ByteBuf) message;
+    sinceBytesMs = 0;
+    try {
+      while (in.isReadable() && channel.isOpen()) {
+        readFrame(in);
+      }
+    } catch (FirthException e) {
+      answers.send(Frames.NO_TAG, Admission.refusal(e));
+      answers.flush();
+      channel.close();
+    } finally {
+      in.release();
+    }
+  }
+
+  private void readFrame(ByteBuf in) {
+    if (partial == null && in.readableBytes() >= PartialFrame.PREFIX_BYTES) {
+      int size = PartialFrame.sizeAt(in);
+      if (size <= in.readableBytes()) {
+        serve(frameAt(in, size), null);
+        in.skipBytes(size);
+        return;
+      }
+    }
+    PartialFrame frame =
+        partial != null ? partial : new PartialFrame(channel.alloc(), server.budget);
+    partial = frame;
+    if (frame.take(in)) {
+      partial = null;
+      serve(frameAt(frame.bytes(), frame.bytes().readableBytes()), frame.refusal());
+      frame.release();
+    }
+  }
+
+  private void serve(ByteBuffer frame, @Nullable FirthException refusal) {
+    sinceFrameMs = 0;
+    int tag = Frames.tag(frame);
+    try {
+      if (refusal != null) {
+        throw refusal;
+      }
+      Share share = Frames.getShare(frame, server.schemas::table);
+      admission.admit(share, answer -> answers.send(tag, answer));
+    } catch (RuntimeException e) {
+      answers.send(tag, Admission.refusal(e));
+    }
+  }
+
+  /** Heap rows are taken to be immutable further on, so a pooled heap buffer is not lent out. */
+  private static ByteBuffer frameAt(ByteBuf in, int size) {
+    int length = size - Frames.LENGTH_BYTES;
+    ByteBuffer view = in.nioBuffer(in.readerIndex() + Frames.LENGTH_BYTES, length);
+    return view.isDirect() ? view.slice() : ByteBuffer.allocate(length).put(view).flip();
+  }
+
+  /** Closes the connection if it holds memory for a sender that has stopped, or is long unused. */
+  void age(long elapsedMs) {
+    sinceBytesMs += elapsedMs;
+    sinceFrameMs += elapsedMs;
+    boolean holdsMemory = partial != null || !channel.isWritable();
+    if (sinceFrameMs > IDLE_MS || (holdsMemory && sinceBytesMs > STALLED_MS)) {
+      channel.close();
+    }
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    channel.config().setAutoRead(channel.isWritable());
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    server.closed(this);
+    if (partial != null) {
+      partial.release();
+      partial = null;
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
+    LOG.debug("A stream from {} failed", channel.remoteAddress(), error);
+    channel.close();
+  }
+}
