@@ -15,6 +15,11 @@
       <artifactId>firth-runtime</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>dev.firth</groupId>
+      <artifactId>firth-client</artifactId>
+      <version>${project.version}</version>
+    </dependency>
   </dependencies>
   <build>
     <resources>

@@ -27,7 +27,11 @@ import picocli.CommandLine.ScopeType;
     scope = ScopeType.INHERIT,
     footer = "%nEvery option can also be set in the environment: --some-name as FIRTH_SOME_NAME.",
     subcommands = {
-      // One to a line.
+      DevCommand.class,
+      ServeCommand.class,
+      StatusCommand.class,
+      DrainCommand.class,
+      TokenCommand.class,
       StoreCommand.class,
       CommandLine.HelpCommand.class,
     })

@@ -1,5 +1,8 @@
 package dev.firth.cli;
 
+import dev.firth.client.ClientSettings;
+import dev.firth.client.Trust;
+import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
@@ -18,4 +21,10 @@ final class NodeOptions {
       paramLabel = "PEM",
       description = "Certificates to trust, in place of the system's.")
   @Nullable Path tlsCa;
+
+  ClientSettings settings() throws IOException {
+    return ClientSettings.of(url.toString())
+        .withToken(token)
+        .withTls(tlsCa == null ? null : Trust.certificatesIn(tlsCa));
+  }
 }

@@ -1,20 +1,20 @@
 package dev.firth.cli;
 
-import picocli.CommandLine.Command;
-import picocli.CommandLine.Option;
-import java.util.ArrayList;
-import java.util.concurrent.Callable;
-import java.util.concurrent.CountDownLatch;
-import java.io.IOException;
-import java.net.InetSocketAddress;
-import dev.firth.standin.admin.Latency;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-import java.util.regex.Pattern;
 import dev.firth.standin.StandIn;
 import dev.firth.standin.StandInSettings;
+import dev.firth.standin.admin.Latency;
+import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.net.URI;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
 /** {@code firth store}. */
 @Command(

@@ -63,7 +63,7 @@ public final class Api {
   }
 
   /** As the other, for a request that a healthy node may take this long over. */
-  JsonNode call(String method, String path, @Nullable Object body, Duration firstTimeout) {
+  public JsonNode call(String method, String path, @Nullable Object body, Duration firstTimeout) {
     long deadlineMs = Node.nowMs() + giveUpAfter.toMillis();
     Duration timeout = firstTimeout;
     for (int tries = 1; ; tries++) {

@@ -11,7 +11,8 @@ import java.util.Map;
  *     Zero picks a free range.
  * @param latency the store's delay in milliseconds, such as {@code 50-200}
  * @param nodeMemory for each node, such as {@code 2g}
- * @param nodeEnvironment more {@code FIRTH_} settings for the nodes
+ * @param nodeEnvironment more {@code FIRTH_} settings for the nodes. For TLS, set {@code
+ *     FIRTH_TLS_CA} along with the certificate and its key.
  */
 public record ClusterPlan(
     Path dir,

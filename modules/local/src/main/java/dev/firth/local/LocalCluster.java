@@ -1,8 +1,8 @@
 package dev.firth.local;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.stream.Collectors.joining;
 
+import dev.firth.client.Trust;
 import dev.firth.runtime.Json;
 import java.io.IOException;
 import java.net.HttpURLConnection;
@@ -18,6 +18,9 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A stand-in store and some nodes, each a child process. Every node signs with its own access key,
@@ -31,13 +34,17 @@ public final class LocalCluster implements AutoCloseable {
 
   private final ClusterPlan plan;
   private final int firstPort;
-  private final String secret = UUID.randomUUID().toString();
+  private final String secret;
+  private final @Nullable SSLContext tls;
   private final Map<Integer, FirthProcess> stores = new ConcurrentHashMap<>();
   private final Map<Integer, FirthProcess> nodes = new ConcurrentHashMap<>();
 
   private LocalCluster(ClusterPlan plan) throws IOException {
     this.plan = plan;
     firstPort = Ports.claim(plan.port(), plan.storeProcesses() + 2 * plan.nodes());
+    secret = secretIn(plan.dir());
+    String trusted = plan.nodeEnvironment().get("FIRTH_TLS_CA");
+    tls = trusted == null ? null : Trust.certificatesIn(Path.of(trusted));
   }
 
   /** Starts every process, waits until all are ready, and writes {@code cluster.json}. */
@@ -114,10 +121,6 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   private void startStore(int index) throws IOException {
-    String keys =
-        Stream.concat(Stream.of(USER_KEY), indexes(plan.nodes()).map(LocalCluster::nodeName))
-            .map(key -> key + ":" + secret)
-            .collect(joining(","));
     List<String> arguments =
         List.of(
             "store",
@@ -130,7 +133,7 @@ public final class LocalCluster implements AutoCloseable {
     stores.put(
         index,
         FirthProcess.start(
-            arguments, List.of(), Map.of("FIRTH_KEYS", keys), logOf("store-" + index)));
+            arguments, List.of(), Map.of("FIRTH_STORE_SECRET", secret), logOf("store-" + index)));
   }
 
   private void startNode(int index) throws IOException {
@@ -152,18 +155,19 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   private void awaitStore(int index) throws IOException, InterruptedException {
-    store(index).await(() -> Ports.isListening(firstPort + index));
+    store(index).await(() -> answersOk(storeUrl(index) + "/_firth/ready"));
   }
 
   private void awaitNode(int index) throws IOException, InterruptedException {
-    node(index).await(() -> isReady(nodeInfo(index)));
+    node(index).await(() -> answersOk(nodeInfo(index).http() + "/ready"));
   }
 
-  private static boolean isReady(ClusterInfo.Node node) {
+  private boolean answersOk(String url) {
     try {
-      var probe =
-          (HttpURLConnection)
-              URI.create(node.http() + "/ready").toURL().openConnection(Proxy.NO_PROXY);
+      var probe = (HttpURLConnection) URI.create(url).toURL().openConnection(Proxy.NO_PROXY);
+      if (probe instanceof HttpsURLConnection secured && tls != null) {
+        secured.setSSLSocketFactory(tls.getSocketFactory());
+      }
       probe.setReadTimeout(PROBE_TIMEOUT_MS);
       int status = probe.getResponseCode();
       probe.disconnect();
@@ -171,6 +175,16 @@ public final class LocalCluster implements AutoCloseable {
     } catch (IOException _) {
       return false;
     }
+  }
+
+  /** The store's secret is kept with its data, so that a user's settings outlive a restart. */
+  private static String secretIn(Path dir) throws IOException {
+    Path file = Files.createDirectories(dir).resolve("store-secret");
+    if (!Files.exists(file)) {
+      Path draft = Files.createTempFile(dir, "secret", ".tmp");
+      Files.move(Files.writeString(draft, UUID.randomUUID().toString()), file);
+    }
+    return Files.readString(file);
   }
 
   /** Replaces the file in one step, since its appearance is what says that the cluster is ready. */
@@ -184,8 +198,8 @@ public final class LocalCluster implements AutoCloseable {
     int port = httpPort(index);
     return new ClusterInfo.Node(
         nodeName(index),
-        "http://127.0.0.1:" + port,
-        "grpc://127.0.0.1:" + (port + 1),
+        (tls == null ? "http" : "https") + "://127.0.0.1:" + port,
+        (tls == null ? "grpc" : "grpc+tls") + "://127.0.0.1:" + (port + 1),
         node(index).pid());
   }
 

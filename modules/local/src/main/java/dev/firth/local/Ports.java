@@ -3,7 +3,6 @@ package dev.firth.local;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
-import java.net.Socket;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 
@@ -34,14 +33,6 @@ final class Ports {
       }
     }
     throw new IOException("Found no run of " + count + " free ports");
-  }
-
-  static boolean isListening(int port) {
-    try (var _ = new Socket(InetAddress.getLoopbackAddress(), port)) {
-      return true;
-    } catch (IOException _) {
-      return false;
-    }
   }
 
   private static boolean isFree(int port) {

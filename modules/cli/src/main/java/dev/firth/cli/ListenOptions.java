@@ -1,0 +1,96 @@
+package dev.firth.cli;
+
+import dev.firth.server.net.Tls;
+import io.netty.util.NetUtil;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** Where a node listens, and by what address others reach it. */
+final class ListenOptions {
+  @Option(names = "--host", description = "The address to listen on (${DEFAULT-VALUE}).")
+  String host = "127.0.0.1";
+
+  @Option(names = "--port", description = "The HTTP port (${DEFAULT-VALUE}).")
+  int port = 8471;
+
+  @Option(names = "--flight-port", paramLabel = "PORT", description = "The Flight port (the next).")
+  @Nullable Integer flightPort;
+
+  @Option(
+      names = "--advertise",
+      paramLabel = "HOST[:PORT]",
+      description =
+          "Where other nodes and clients reach this node (--host, or this machine's name).")
+  @Nullable String advertise;
+
+  @Option(names = "--tls-cert", paramLabel = "PEM", description = "The node's certificate chain.")
+  @Nullable Path certificate;
+
+  @Option(names = "--tls-key", paramLabel = "PEM", description = "Its private key, in PKCS#8.")
+  @Nullable Path key;
+
+  @Option(
+      names = "--tls-ca",
+      paramLabel = "PEM",
+      description = "Who signed the other nodes' certificates, if the system does not trust them.")
+  @Nullable Path trusted;
+
+  @Option(
+      names = "--run-open-to-anyone",
+      description = "Listen beyond loopback without TLS or tokens.")
+  boolean runOpen;
+
+  InetSocketAddress http() {
+    return address(port);
+  }
+
+  InetSocketAddress flight() {
+    return address(flightPort == null ? port + 1 : flightPort);
+  }
+
+  String url() throws IOException {
+    URI advertised = advertised();
+    int reachedAt = advertised.getPort() < 0 ? port : advertised.getPort();
+    return (key == null ? "http://" : "https://") + advertised.getHost() + ":" + reachedAt;
+  }
+
+  String flightUrl() throws IOException {
+    return (key == null ? "grpc://" : "grpc+tls://")
+        + advertised().getHost()
+        + ":"
+        + flight().getPort();
+  }
+
+  @Nullable Tls tls() throws IOException {
+    if ((certificate == null) != (key == null)) {
+      throw new IllegalArgumentException("--tls-cert and --tls-key go together");
+    }
+    return certificate == null || key == null ? null : Tls.load(certificate, key, trusted);
+  }
+
+  private InetSocketAddress address(int number) {
+    if (number == 0) {
+      throw new IllegalArgumentException("A node needs a fixed port, since it tells others of it");
+    }
+    return new InetSocketAddress(host, number);
+  }
+
+  private URI advertised() throws IOException {
+    String name = advertise;
+    if (name == null) {
+      boolean wildcard = InetAddress.getByName(host).isAnyLocalAddress();
+      name = wildcard ? InetAddress.getLocalHost().getCanonicalHostName() : host;
+    }
+    boolean bare = !name.startsWith("[") && NetUtil.isValidIpV6Address(name);
+    URI uri = URI.create("http://" + (bare ? "[" + name + "]" : name));
+    if (uri.getHost() == null || !uri.getPath().isEmpty()) {
+      throw new IllegalArgumentException("--advertise takes HOST or HOST:PORT, not '" + name + "'");
+    }
+    return uri;
+  }
+}

@@ -1,0 +1,111 @@
+package dev.firth.cli;
+
+import dev.firth.client.Api;
+import dev.firth.client.FirthClient;
+import dev.firth.runtime.Json;
+import dev.firth.server.status.ClusterStatus;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.function.Function;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code firth status}. */
+@Command(
+    name = "status",
+    description = "Shows the nodes, the tables that lag or are busiest, and recent handoffs.",
+    footer = {"", "Example:", "  firth status --filter fleet. --json"})
+final class StatusCommand implements Callable<Integer> {
+  @Option(
+      names = "--filter",
+      paramLabel = "TEXT",
+      description = "Only tables whose names hold this.")
+  String filter = "";
+
+  @Option(names = "--from", paramLabel = "N", description = "Skip N nodes. At most 64 are asked.")
+  int from;
+
+  @Mixin NodeOptions node = new NodeOptions();
+  @Mixin Output output = new Output();
+
+  @Override
+  public Integer call() throws IOException {
+    try (FirthClient client = FirthClient.connect(node.settings())) {
+      var answer = client.api().get("/api/cluster?from=" + from + "&filter=" + Api.segment(filter));
+      ClusterStatus status = Json.MAPPER.treeToValue(answer, ClusterStatus.class);
+      output.print(
+          status, () -> (nodes(status) + tables(status) + handoffs(status)).stripTrailing());
+    }
+    return 0;
+  }
+
+  private static String nodes(ClusterStatus status) {
+    return columns(
+        List.of("NODE", "URL", "STATE", "BUCKETS", "MB/S", "CORES", "OLDEST INVISIBLE"),
+        status.nodes(),
+        status.nodeCount(),
+        n ->
+            List.of(
+                n.name(),
+                n.url(),
+                n.state(),
+                n.buckets(),
+                Units.megabytes(n.bytesPerSecond()),
+                n.cores(),
+                Units.seconds(n.oldestInvisibleMs())));
+  }
+
+  private static String tables(ClusterStatus status) {
+    return columns(
+        List.of("TABLE", "BUCKETS", "OWNERS", "MB/S", "OLDEST INVISIBLE"),
+        status.tables(),
+        status.tableCount(),
+        t ->
+            List.of(
+                t.name(),
+                t.bucketCount(),
+                t.buckets().stream().map(ClusterStatus.Bucket::node).distinct().count(),
+                Units.megabytes(t.bytesPerSecond()),
+                Units.seconds(t.oldestInvisibleMs())));
+  }
+
+  private static String handoffs(ClusterStatus status) {
+    return columns(
+        List.of("HANDOFF AT", "FROM", "BY", "BUCKETS", "TOOK", "CAUSE"),
+        status.handoffs(),
+        status.handoffs().size(),
+        h ->
+            List.of(
+                Instant.ofEpochMilli(h.atMs()),
+                h.from(),
+                h.by(),
+                h.buckets(),
+                Units.seconds(h.durationMs()),
+                h.cause()));
+  }
+
+  private static <T> String columns(
+      List<String> headings, List<T> items, int total, Function<T, List<?>> cells) {
+    if (items.isEmpty()) {
+      return "";
+    }
+    List<List<?>> rows = new ArrayList<>(List.of(headings));
+    items.forEach(item -> rows.add(cells.apply(item)));
+    StringBuilder format = new StringBuilder();
+    for (int i = 0; i < headings.size(); i++) {
+      int column = i;
+      int width =
+          rows.stream().mapToInt(row -> row.get(column).toString().length()).max().orElse(1);
+      format.append("%-").append(width + 2).append('s');
+    }
+    StringBuilder text = new StringBuilder();
+    rows.forEach(
+        row ->
+            text.append(format.toString().formatted(row.toArray()).stripTrailing()).append('\n'));
+    return text + (total > items.size() ? "(" + items.size() + " of " + total + ")\n\n" : "\n");
+  }
+}

@@ -1,0 +1,70 @@
+package dev.firth.cli;
+
+import dev.firth.runtime.api.Access.Scope;
+import dev.firth.server.auth.Tokens;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code firth token}. */
+@Command(
+    name = "token",
+    description = "Makes a bearer token from the cluster's secret. It contacts no node.",
+    footer = {
+      "",
+      "Examples:",
+      "  firth token --scope write --tables 'fleet.*' --key robot-17 --life 90d",
+      "  firth token --scope admin --tables '*' --life 1h"
+    })
+final class TokenCommand implements Callable<Integer> {
+  @Option(
+      names = "--scope",
+      required = true,
+      split = ",",
+      paramLabel = "SCOPE",
+      description = "Any of read, write, import and admin.")
+  List<Scope> scopes = new ArrayList<>();
+
+  @Option(
+      names = "--tables",
+      required = true,
+      split = ",",
+      paramLabel = "PATTERN",
+      description = "Any of *, namespace.* and namespace.table.")
+  List<String> tables = new ArrayList<>();
+
+  @Option(names = "--key", description = "Allow only this bucket key's rows and write IDs.")
+  @Nullable String key;
+
+  @Option(
+      names = "--life",
+      paramLabel = "TIME",
+      converter = Units.Time.class,
+      description = "How long it is valid, such as 12h or 90d (1d).")
+  Duration life = Duration.ofDays(1);
+
+  @Mixin SecretOptions secret = new SecretOptions();
+  @Mixin Output output = new Output();
+
+  @Override
+  public Integer call() throws IOException {
+    Tokens tokens = secret.tokens();
+    if (tokens == null) {
+      throw new IllegalArgumentException("Give --token-secret-file, or set FIRTH_TOKEN_SECRET");
+    }
+    Instant expiry = Instant.now().plus(life).truncatedTo(ChronoUnit.SECONDS);
+    String token = tokens.mint(EnumSet.copyOf(scopes), tables, key, expiry);
+    output.print(Map.of("token", token, "expires", expiry.toString()), () -> token);
+    return 0;
+  }
+}

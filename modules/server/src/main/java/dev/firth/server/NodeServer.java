@@ -1,0 +1,120 @@
+package dev.firth.server;
+
+import dev.firth.node.Environment;
+import dev.firth.node.Node;
+import dev.firth.runtime.Futures;
+import dev.firth.server.api.Routes;
+import dev.firth.server.auth.Gate;
+import dev.firth.server.flight.FlightServer;
+import dev.firth.server.http.HttpServer;
+import dev.firth.server.http.Upgrades;
+import dev.firth.server.ingest.Intake;
+import dev.firth.server.net.BodyBudget;
+import dev.firth.server.net.NettyLoop;
+import dev.firth.server.net.NodeDialer;
+import dev.firth.server.net.Threads;
+import dev.firth.server.peer.NettyPeers;
+import dev.firth.server.status.Metrics;
+import dev.firth.server.stream.StreamServer;
+import dev.firth.store.Store;
+import dev.firth.store.StoreProbe;
+import dev.firth.wire.Frames;
+import io.grpc.Server;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** A node with its threads and its two ports. */
+public final class NodeServer implements AutoCloseable {
+  /** How long a drained node goes on answering, so that its last answers reach their senders. */
+  private static final long LINGER_MS = 500;
+
+  private final ServerSettings settings;
+  private final Threads threads = new Threads();
+  private final NettyLoop loop = threads.protocol();
+  private final NettyPeers peers;
+  private final Environment environment;
+  private final CompletableFuture<Void> left = new CompletableFuture<>();
+  private @Nullable Node node;
+  private @Nullable Server flight;
+  private @Nullable CompletableFuture<Void> draining;
+
+  /** {@code stores} opens the cluster's store on the given threads; it is asked twice. */
+  public NodeServer(ServerSettings settings, Function<EventLoopGroup, Store> stores) {
+    this.settings = settings;
+    peers = new NettyPeers(loop, new NodeDialer(loop, settings.tls(), settings.tokens()));
+    environment =
+        new Environment(
+            loop,
+            stores.apply(threads.store()),
+            threads.pulse(),
+            stores.apply(threads.pulse().events()),
+            peers,
+            ByteBufAllocator.DEFAULT);
+  }
+
+  /** Checks the store, listens, and returns once the node has joined its cluster. */
+  public void start() throws IOException {
+    Futures.enter(loop, () -> StoreProbe.check(loop, environment.store())).join();
+    Node started = onLoop(() -> node = new Node(environment, settings.node()));
+    listen(started);
+    Futures.enter(loop, started::start).join();
+  }
+
+  /** Hands every bucket over and leaves the cluster. Any thread may call, any number of times. */
+  public CompletableFuture<Void> drain() {
+    return Futures.enter(
+        loop,
+        () -> {
+          if (draining == null) {
+            draining = node == null ? Futures.done() : node.drain();
+            Futures.pipe(draining.thenCompose(_ -> loop.sleep(LINGER_MS)), left);
+          }
+          return draining;
+        });
+  }
+
+  /** Completes when a drain is over, and the process may exit. */
+  public CompletableFuture<Void> left() {
+    return left;
+  }
+
+  /** Stops at once, as a crash would. */
+  @Override
+  public void close() {
+    if (flight != null) {
+      flight.shutdownNow();
+    }
+    threads.close();
+  }
+
+  private void listen(Node served) throws IOException {
+    Gate gate = new Gate(settings.tokens(), settings.http().getAddress().isLoopbackAddress());
+    BodyBudget bodies = new BodyBudget(settings.bodyBytes());
+    Intake intake = onLoop(() -> new Intake(loop, served.writes(), threads.parsers()));
+    Routes routes =
+        onLoop(() -> new Routes(loop, served, peers, intake, new Metrics(bodies), this::drain));
+    Upgrades upgrades = onLoop(() -> upgrades(served, intake, bodies));
+    new HttpServer(routes.router(), upgrades, gate, bodies, settings.tls())
+        .listen(settings.http(), threads.io());
+    flight =
+        new FlightServer(threads, intake, gate, bodies).listen(settings.flight(), settings.tls());
+  }
+
+  private Upgrades upgrades(Node served, Intake intake, BodyBudget bodies) {
+    StreamServer streams = new StreamServer(loop, served.writes(), intake.targets(), bodies);
+    return new Upgrades(
+        loop.events(),
+        Map.of(Frames.PROTOCOL, streams.forClients()),
+        Map.of(NettyPeers.PROTOCOL, peers, Frames.PEER_PROTOCOL, streams.forPeers()));
+  }
+
+  private <T> T onLoop(Callable<T> work) {
+    return Futures.callOn(loop, work).join();
+  }
+}

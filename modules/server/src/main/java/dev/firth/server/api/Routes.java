@@ -1,0 +1,131 @@
+package dev.firth.server.api;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.firth.node.Node;
+import dev.firth.runtime.Futures;
+import dev.firth.runtime.Loop;
+import dev.firth.runtime.Peers;
+import dev.firth.runtime.api.Access.Scope;
+import dev.firth.runtime.api.ApiHandler;
+import dev.firth.runtime.api.ApiRequest;
+import dev.firth.runtime.api.ApiResponse;
+import dev.firth.server.auth.Caller;
+import dev.firth.server.http.Router;
+import dev.firth.server.ingest.Intake;
+import dev.firth.server.status.ClusterSurvey;
+import dev.firth.server.status.Metrics;
+import dev.firth.server.status.NodeReports;
+import dev.firth.server.status.StatusPage;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
+
+/** The whole HTTP API, as docs/openapi.yaml describes it. */
+public final class Routes {
+  private final Router router = new Router();
+  private final Loop loop;
+  private final Node node;
+  private final NodeReports reports;
+
+  /** Call it on the loop. */
+  public Routes(
+      Loop loop,
+      Node node,
+      Peers peers,
+      Intake intake,
+      Metrics metrics,
+      Supplier<CompletableFuture<Void>> drain) {
+    this.loop = loop;
+    this.node = node;
+    reports = new NodeReports(loop, peers, node::status);
+    addTables(intake);
+    mount("/iceberg/**", node::catalog);
+    mount("/api/imports/**", node::imports);
+    addStatus(new ClusterSurvey(peers), metrics);
+    json(
+        "POST",
+        "/api/drain",
+        (_, caller) -> {
+          caller.require(Scope.ADMIN, null);
+          String name = reports.latest().self().name();
+          return drain.get().thenApply(_ -> Map.of("drained", name));
+        });
+  }
+
+  public Router router() {
+    return router;
+  }
+
+  private void addTables(Intake intake) {
+    TableApi tables = new TableApi(node, intake.targets(), () -> reports.latest().members());
+    router.add("POST", "/api/tables/*/writes", new WriteApi(intake));
+    json("GET", "/api/tables", tables::list);
+    json("GET", "/api/tables/*", tables::describe);
+    json("GET", "/api/tables/*/buckets", tables::buckets);
+    json("POST", "/api/tables/*/written", tables::written);
+  }
+
+  private void addStatus(ClusterSurvey survey, Metrics metrics) {
+    StatusPage.addTo(router);
+    router.addPublic(
+        "/health",
+        (_, _, _) -> Futures.callOn(loop, () -> ApiResponse.json(200, Map.of("alive", true))));
+    router.addPublic("/ready", (_, _, _) -> Futures.callOn(loop, this::readiness));
+    router.add(
+        "GET",
+        "/metrics",
+        (_, caller, io) -> {
+          caller.require(Scope.READ, null);
+          return Futures.callOn(loop, node::status)
+              .thenCompose(status -> Futures.callOn(io, () -> metrics.render(status)));
+        });
+    json(
+        "GET",
+        "/api/status",
+        (_, caller) -> {
+          caller.require(Scope.READ, null);
+          return completedFuture(node.status());
+        });
+    json(
+        "GET",
+        "/api/cluster",
+        (request, caller) -> {
+          caller.require(Scope.READ, null);
+          return survey.take(
+              node.status(), firstNode(request), request.query().getOrDefault("filter", ""));
+        });
+  }
+
+  private ApiResponse readiness() {
+    boolean ready = node.status().ready();
+    return ApiResponse.json(ready ? 200 : 503, Map.of("ready", ready));
+  }
+
+  private static int firstNode(ApiRequest request) {
+    String from = request.query().getOrDefault("from", "0");
+    if (!from.matches("[0-9]{1,9}")) {
+      throw new FirthException(ErrorCode.INVALID, "'from' must be a whole number");
+    }
+    return Integer.parseInt(from);
+  }
+
+  private void mount(String pattern, Supplier<ApiHandler> handler) {
+    router.add(
+        "*", pattern, (request, _, _) -> Futures.enter(loop, () -> handler.get().handle(request)));
+  }
+
+  /** Adds an action that runs on the loop, and whose result is sent as JSON. */
+  private void json(
+      String method, String pattern, BiFunction<ApiRequest, Caller, CompletableFuture<?>> action) {
+    router.add(
+        method,
+        pattern,
+        (request, caller, io) ->
+            Futures.enter(loop, () -> action.apply(request, caller))
+                .thenApplyAsync(result -> ApiResponse.json(200, result), io));
+  }
+}
