@@ -1,0 +1,257 @@
+package dev.firth.rows;
+
+import static org.apache.iceberg.types.Types.NestedField.optional;
+import static org.apache.iceberg.types.Types.NestedField.required;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.UnpooledByteBufAllocator;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.PartitionField;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.data.GenericRecord;
+import org.apache.iceberg.data.Record;
+import org.apache.iceberg.expressions.Expression;
+import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.expressions.InclusiveMetricsEvaluator;
+import org.apache.iceberg.transforms.Transform;
+import org.apache.iceberg.types.Comparators;
+import org.apache.iceberg.types.Conversions;
+import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.Types;
+import org.apache.iceberg.types.Types.NestedField;
+import org.apache.iceberg.util.NaNUtil;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class ParquetEncoderTest {
+  private static final UnpooledByteBufAllocator HEAP = new UnpooledByteBufAllocator(false);
+
+  static LongStream seeds() {
+    return LongStream.range(0, Long.getLong("seeds", 100));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void icebergReadsBackEveryRowAndTheMetricsAreTrue(long seed) {
+    RandomTable table = new RandomTable(seed);
+    Log log = new Log(table, table.layout());
+    log.write(table.schema, seed % 25 == 0 ? 45_000 : table.pick(List.of(1, 9, 300, 1500)));
+
+    EncodedFile file = log.flush().getFirst();
+
+    assertSameRows(Reference.read(table.schema, file), log.expected());
+    for (NestedField column : table.schema.columns()) {
+      if (column.type().isPrimitiveType()) {
+        assertMetrics(table.schema, column, log.expected(), file);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void rowsOfOlderSchemasLandInTheirPartitionsInTheCurrentOne(long seed) {
+    RandomTable table = new RandomTable(seed);
+    Schema current = table.evolved();
+    PartitionSpec spec = randomSpec(table, current);
+    Map<Integer, Schema> schemas = Map.of(0, table.schema, 1, current);
+    Log log = new Log(table, new StreamLayout(schemas, 1, spec, RandomTable.KEY_ID, table.buckets));
+    log.write(table.schema, 12);
+    log.write(current, 6);
+    log.write(table.schema, 2);
+
+    Map<List<Object>, List<Record>> expected = new HashMap<>();
+    for (Record row : log.expected()) {
+      expected.computeIfAbsent(partitionOf(spec, row), _ -> new ArrayList<>()).add(row);
+    }
+    List<EncodedFile> files = log.flush();
+
+    assertThat(files).hasSameSizeAs(expected.keySet());
+    for (EncodedFile file : files) {
+      DataFile entry = file.at("s3://b/f.parquet");
+      List<Object> partition = new ArrayList<>();
+      for (int i = 0; i < spec.fields().size(); i++) {
+        partition.add(entry.partition().get(i, spec.javaClasses()[i]));
+      }
+      assertSameRows(Reference.read(current, file), expected.get(partition));
+    }
+  }
+
+  @Test
+  void longValuesAreCompressedOnlyWhereThatPays() {
+    Random random = new Random(1);
+    ByteBuffer repeated = noise(random, 40_000);
+
+    assertThat(storedShare(300, _ -> noise(random, 9000))).isBetween(1.0, 1.01);
+    assertThat(storedShare(300, _ -> ByteBuffer.allocate(9000))).isLessThan(0.01);
+    assertThat(storedShare(300, _ -> repeated)).isLessThan(0.1);
+    assertThat(storedShare(3000, i -> i < 1000 ? noise(random, 9000) : ByteBuffer.allocate(9000)))
+        .isBetween(0.33, 0.5);
+    assertThat(storedShare(3, i -> i == 0 ? ByteBuffer.allocate(5 << 20) : noise(random, 5 << 20)))
+        .isBetween(0.66, 0.68);
+  }
+
+  @Test
+  void aDictionaryThatOverflowsGivesWayToPlainPages() {
+    Random random = new Random(1);
+    ByteBuffer common = noise(random, 100);
+
+    assertThat(storedShare(40_000, i -> i < 20_000 ? common : noise(random, 100)))
+        .isBetween(0.5, 0.56);
+  }
+
+  /** Writes and reads back a binary column, and returns the file's size over that of the values. */
+  private static double storedShare(int rowCount, IntFunction<ByteBuffer> values) {
+    Schema schema =
+        new Schema(
+            required(1, "key", Types.IntegerType.get()),
+            optional(2, "blob", Types.BinaryType.get()));
+    List<Record> rows =
+        IntStream.range(0, rowCount)
+            .mapToObj(i -> GenericRecord.create(schema).copy("key", 7, "blob", values.apply(i)))
+            .toList();
+    ByteBuffer encoded = Reference.encode(schema, rows);
+    RowSchema unkeyed = RowSchema.unkeyed(schema, PartitionSpec.unpartitioned());
+    EncodedFile file = ParquetEncoder.encodeUnlogged(unkeyed, encoded, rowCount, HEAP).getFirst();
+    assertSameRows(Reference.read(schema, file), rows);
+    long bytes = rows.stream().mapToLong(row -> row.get(1, ByteBuffer.class).remaining()).sum();
+    return file.bytes().readableBytes() / (double) bytes;
+  }
+
+  private static ByteBuffer noise(Random random, int length) {
+    byte[] bytes = new byte[length];
+    random.nextBytes(bytes);
+    return ByteBuffer.wrap(bytes);
+  }
+
+  private static PartitionSpec randomSpec(RandomTable table, Schema schema) {
+    PartitionSpec.Builder spec = PartitionSpec.builderFor(schema);
+    for (NestedField column : schema.columns()) {
+      String name = column.name();
+      if (column.type().isPrimitiveType() && table.random.nextInt(4) == 0) {
+        switch (column.type().typeId()) {
+          case TIMESTAMP -> spec.hour(name);
+          case DATE -> spec.month(name);
+          case STRING, DECIMAL -> spec.truncate(name, 2);
+          case LONG, BINARY -> spec.bucket(name, 3);
+          default -> spec.identity(name);
+        }
+      }
+    }
+    return spec.build();
+  }
+
+  @SuppressWarnings("unchecked")
+  private static List<Object> partitionOf(PartitionSpec spec, Record row) {
+    List<Object> values = new ArrayList<>();
+    for (PartitionField field : spec.fields()) {
+      NestedField column = spec.schema().findField(field.sourceId());
+      Object value = Reference.internal(row.getField(column.name()));
+      values.add(((Transform<Object, ?>) field.transform()).bind(column.type()).apply(value));
+    }
+    return values;
+  }
+
+  static void assertSameRows(List<Record> actual, List<Record> expected) {
+    assertThat(actual.size()).isEqualTo(expected.size());
+    for (int i = 0; i < actual.size(); i++) {
+      assertThat(actual.get(i)).as("row %d", i).isEqualTo(expected.get(i));
+    }
+  }
+
+  private static void assertMetrics(
+      Schema schema, NestedField column, List<Record> rows, EncodedFile file) {
+    DataFile entry = file.at("s3://b/f.parquet");
+    List<Object> all =
+        rows.stream().map(row -> Reference.internal(row.getField(column.name()))).toList();
+    List<Object> ordered = all.stream().filter(v -> v != null && !NaNUtil.isNaN(v)).toList();
+    int id = column.fieldId();
+    assertThat(entry.valueCounts().get(id)).isEqualTo(rows.size());
+    assertThat(entry.nullValueCounts().get(id)).isEqualTo(Collections.frequency(all, null));
+    assertThat(entry.nanValueCounts().getOrDefault(id, 0L))
+        .isEqualTo(all.stream().filter(NaNUtil::isNaN).count());
+    assertThat(entry.lowerBounds().containsKey(id)).isEqualTo(!ordered.isEmpty());
+    if (ordered.isEmpty() || column.type().typeId() == Type.TypeID.UUID) {
+      return; // Iceberg's Java library orders UUIDs as signed numbers, against its own spec.
+    }
+    Comparator<Object> order = Comparators.forType(column.type().asPrimitiveType());
+    Object least = Collections.min(ordered, order);
+    Object greatest = Collections.max(ordered, order);
+    if (least instanceof Number number && number.doubleValue() != 0) {
+      Object lower = Conversions.fromByteBuffer(column.type(), entry.lowerBounds().get(id));
+      assertThat(lower).isEqualTo(least);
+    }
+    for (Object extreme : List.of(least, greatest)) {
+      Expression filter = Expressions.equal(column.name(), extreme);
+      assertThat(new InclusiveMetricsEvaluator(schema, filter).eval(entry)).isTrue();
+      byte[] bytes = ByteBufUtil.getBytes(file.bytes());
+      assertThat(Reference.read(schema.select(column.name()), bytes, filter)).isNotEmpty();
+    }
+  }
+
+  /** Gives rows their offsets as an owner would, and remembers what the table should then hold. */
+  private static final class Log {
+    private final RandomTable table;
+    private final StreamLayout layout;
+    private final List<LoggedRows> shares = new ArrayList<>();
+    private final List<List<Record>> buckets = new ArrayList<>();
+
+    Log(RandomTable table, StreamLayout layout) {
+      this.table = table;
+      this.layout = layout;
+      IntStream.range(0, table.buckets).forEach(_ -> buckets.add(new ArrayList<>()));
+    }
+
+    void write(Schema schema, int rowCount) {
+      RowSchema rowSchema = RowSchema.of(layout, schema.schemaId());
+      for (int left = rowCount; left > 0; left -= 30) {
+        Map<Integer, List<Record>> write = new HashMap<>();
+        for (int i = 0; i < Math.min(30, left); i++) {
+          Record row = table.row(schema);
+          write
+              .computeIfAbsent(Reference.bucket(schema, row, table.buckets), _ -> new ArrayList<>())
+              .add(row);
+        }
+        write.forEach((bucket, rows) -> append(rowSchema, bucket, rows));
+      }
+    }
+
+    private void append(RowSchema schema, int bucket, List<Record> rows) {
+      ByteBuffer encoded = Reference.encode(schema.schema(), rows);
+      int size = encoded.remaining() + 3;
+      ByteBuffer bytes =
+          table.random.nextInt(50) == 0
+              ? ByteBuffer.allocateDirect(size)
+              : ByteBuffer.allocate(size);
+      bytes.position(3).put(encoded).position(3);
+      schema.check(bytes, rows.size(), bucket);
+      List<Record> logged = buckets.get(bucket);
+      shares.add(new LoggedRows(bucket, logged.size(), rows.size(), schema.schemaId(), bytes));
+      for (Record row : rows) {
+        Record stored = (Record) Reference.project(row, layout.schema().asStruct());
+        logged.add(stored.copy("_bucket", bucket, "_offset", (long) logged.size()));
+      }
+    }
+
+    List<EncodedFile> flush() {
+      return ParquetEncoder.encode(layout, shares, HEAP);
+    }
+
+    List<Record> expected() {
+      return buckets.stream().flatMap(List::stream).toList();
+    }
+  }
+}
