@@ -2,11 +2,15 @@ package dev.firth.tables;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.firth.tables.head.Keys;
+import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
 import java.util.Map;
+import java.util.UUID;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.SortOrder;
+import org.apache.iceberg.TableMetadata;
 
 /**
  * The part of a table's metadata that commits of data leave alone. Immutable, and safe for any
@@ -20,6 +24,17 @@ public record Definition(
     int specId,
     SortOrder order,
     Map<String, String> properties) {
+
+  public static Definition of(TableName name, TableMetadata table) {
+    return new Definition(
+        new TableRef(UUID.fromString(table.uuid()), name),
+        table.schemasById(),
+        table.currentSchemaId(),
+        table.specsById(),
+        table.defaultSpecId(),
+        table.sortOrder(),
+        table.properties());
+  }
 
   public Schema schema() {
     return requireNonNull(schemas.get(schemaId));
@@ -35,7 +50,7 @@ public record Definition(
 
   /** The key prefix of the table's files. Only files under it are ever collected. */
   public String prefix() {
-    return "tables/" + ref.uuid() + "/";
+    return Keys.table(ref.uuid());
   }
 
   /** The key prefix of the files that nodes flush and compact. */

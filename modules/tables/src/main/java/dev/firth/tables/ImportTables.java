@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * that was on the store during the call. The caller judges by that head's marks.
  */
 public interface ImportTables {
+  /** The most imports that one table can have open or not yet cleared. */
+  int MAX_MARKS = 256;
+
   /** Reads the head of a name from the store, after this call. */
   CompletableFuture<Target> read(TableName name);
 
@@ -26,8 +29,8 @@ public interface ImportTables {
    * seen} was read. In the last case the answer has no mark for it: read the plan, and call again.
    *
    * @param create reserves the name for a table that readers see once the import commits. Fails
-   *     with CONFLICT if the name is taken or reserved, and NOT_FOUND if its namespace is missing.
-   *     When null, fails with NOT_FOUND unless the table exists.
+   *     with CONFLICT if the name is taken or reserved. A missing namespace is created. When null,
+   *     fails with NOT_FOUND unless the table exists.
    */
   CompletableFuture<Target> open(Target seen, String id, @Nullable NewTable create);
 

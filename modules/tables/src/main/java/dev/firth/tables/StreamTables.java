@@ -1,5 +1,6 @@
 package dev.firth.tables;
 
+import dev.firth.wire.ErrorCode;
 import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
 import java.util.List;

@@ -4,6 +4,16 @@ import dev.firth.runtime.Loop;
 import dev.firth.runtime.Peers;
 import dev.firth.runtime.api.ApiHandler;
 import dev.firth.store.Storage;
+import dev.firth.tables.catalog.ImportHeads;
+import dev.firth.tables.catalog.RestCatalog;
+import dev.firth.tables.commit.Commits;
+import dev.firth.tables.commit.Context;
+import dev.firth.tables.commit.Counters;
+import dev.firth.tables.commit.Rewrites;
+import dev.firth.tables.commit.Streams;
+import dev.firth.tables.garbage.Collector;
+import dev.firth.tables.head.Heads;
+import dev.firth.tables.head.Keys;
 import dev.firth.wire.TableName;
 import java.util.List;
 import java.util.Map;
@@ -11,39 +21,85 @@ import java.util.concurrent.CompletableFuture;
 
 /** A node's tables. It lives as long as the process, and is used on the loop. */
 public final class Tables {
+  private static final long FORGET_EVERY_MS = 30_000;
+
+  private final Context context;
+  private final Commits commits;
+  private final RestCatalog catalog;
+  private final StreamTables streams;
+  private final ImportTables imports;
+  private final TableFiles files;
+  private final Collector collector;
+  private Loop.Timer forgetting = () -> {};
+
+  /**
+   * Also registers the committer's operations with the peers.
+   *
+   * @param readerConfig what an Iceberg client needs to reach the store, sent with each table
+   * @param graceMs how long a file outlives the last version that reaches it
+   */
   public Tables(
       Loop loop,
       Storage storage,
       Peers peers,
       Owners owners,
       Map<String, String> readerConfig,
-      long graceMs) {}
+      long graceMs) {
+    context = new Context(loop, storage, new Heads(loop, storage), owners, new Counters());
+    commits = new Commits(context, peers);
+    catalog = new RestCatalog(context, commits, readerConfig);
+    streams = new Streams(context, commits);
+    imports = new ImportHeads(context, commits);
+    files = new Rewrites(context, commits);
+    collector = new Collector(context, commits, graceMs);
+  }
 
   public StreamTables streams() {
-    throw new UnsupportedOperationException();
+    return streams;
   }
 
   public ImportTables imports() {
-    throw new UnsupportedOperationException();
+    return imports;
   }
 
   public TableFiles files() {
-    throw new UnsupportedOperationException();
+    return files;
   }
 
+  /** The Iceberg REST catalog. Its paths start with {@code v1}. */
   public ApiHandler catalog() {
-    throw new UnsupportedOperationException();
+    return catalog;
   }
 
+  /** The tables that readers see. This reads every head. */
   public CompletableFuture<List<TableName>> list() {
-    throw new UnsupportedOperationException();
+    return context.heads().names(Keys.HEADS, head -> head.visible().isPresent());
+  }
+
+  /** Every name that a table has or once had. This only lists the heads. */
+  public CompletableFuture<List<TableName>> names() {
+    return context.heads().names(Keys.HEADS);
   }
 
   public Map<String, Long> counters() {
-    throw new UnsupportedOperationException();
+    return context.counters().byName();
   }
 
-  public void start() {}
+  /** Starts to collect garbage, and to free the memory of tables that are not in use. */
+  public void start() {
+    collector.start();
+    forgetIdle();
+  }
 
-  public void stop() {}
+  public void stop() {
+    collector.stop();
+    forgetting.cancel();
+  }
+
+  private void forgetIdle() {
+    context.heads().forgetIdle();
+    commits.forgetIdle();
+    catalog.forgetIdle();
+    forgetting = context.loop().schedule(FORGET_EVERY_MS, this::forgetIdle);
+  }
 }

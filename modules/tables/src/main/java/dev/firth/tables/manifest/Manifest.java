@@ -25,7 +25,13 @@ public record Manifest(
   public static final long UNASSIGNED = -1;
 
   /** How many files have one status, and their rows. */
-  public record Count(int files, long rows) {}
+  public record Count(int files, long rows) {
+    public static final Count NONE = new Count(0, 0);
+
+    public Count plus(Count other) {
+      return new Count(files + other.files, rows + other.rows);
+    }
+  }
 
   /** The values of one partition field, in Iceberg's single-value encoding. */
   public record Bounds(
@@ -33,6 +39,15 @@ public record Manifest(
       @Nullable Boolean hasNan,
       byte @Nullable [] lower,
       byte @Nullable [] upper) {}
+
+  /** No delete file in these manifests applies to a data file with a higher sequence number. */
+  public static long lastDeleteSequence(List<Manifest> manifests) {
+    return manifests.stream()
+        .filter(m -> m.deletes && m.liveFiles() > 0)
+        .mapToLong(Manifest::sequence)
+        .max()
+        .orElse(UNASSIGNED);
+  }
 
   public int liveFiles() {
     return added.files() + existing.files();

@@ -1,0 +1,76 @@
+package dev.firth.tables.catalog;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.firth.runtime.Json;
+import dev.firth.runtime.api.ApiRequest;
+import dev.firth.runtime.api.ApiResponse;
+import dev.firth.tables.ImportTables;
+import dev.firth.tables.rules.TableRules;
+import java.util.List;
+import java.util.Map;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.PartitionSpecParser;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.SchemaParser;
+import org.apache.iceberg.SortOrder;
+import org.apache.iceberg.SortOrderParser;
+import org.apache.iceberg.util.JsonUtil;
+
+/** The JSON of Iceberg's REST API. What does not parse is refused as invalid. */
+final class Bodies {
+  static final ApiResponse NO_CONTENT = new ApiResponse(204, Map.of(), new byte[0]);
+
+  /** Joins a namespace's levels in a path or a query. */
+  private static final String LEVEL_SEPARATOR = "\u001f";
+
+  /** A request to create a table. */
+  record Creation(String name, ImportTables.NewTable table, SortOrder order, boolean staged) {}
+
+  private Bodies() {}
+
+  static JsonNode parse(ApiRequest request) {
+    return Json.readRequest(request.body(), ObjectNode.class);
+  }
+
+  static Creation creation(JsonNode body) {
+    return TableRules.judge(
+        () -> {
+          Schema schema = SchemaParser.fromJson(JsonUtil.get("schema", body));
+          PartitionSpec spec =
+              body.hasNonNull("partition-spec")
+                  ? PartitionSpecParser.fromJson(schema, body.get("partition-spec"))
+                  : PartitionSpec.unpartitioned();
+          SortOrder order =
+              body.hasNonNull("write-order")
+                  ? SortOrderParser.fromJson(schema, body.get("write-order"))
+                  : SortOrder.unsorted();
+          return new Creation(
+              JsonUtil.getString("name", body),
+              new ImportTables.NewTable(schema, spec, map(body, "properties")),
+              order,
+              body.path("stage-create").asBoolean());
+        });
+  }
+
+  static Map<String, String> map(JsonNode body, String field) {
+    return body.hasNonNull(field)
+        ? TableRules.judge(() -> JsonUtil.getStringMap(field, body))
+        : Map.of();
+  }
+
+  static List<String> list(JsonNode body, String field) {
+    return body.hasNonNull(field)
+        ? TableRules.judge(() -> JsonUtil.getStringList(field, body))
+        : List.of();
+  }
+
+  /** A namespace's name, from a path segment or a query. */
+  static String namespace(String text) {
+    return text.replace(LEVEL_SEPARATOR, ".");
+  }
+
+  static List<String> levels(String namespace) {
+    return List.of(namespace.split("\\.", -1));
+  }
+}

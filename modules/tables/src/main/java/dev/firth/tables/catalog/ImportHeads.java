@@ -1,0 +1,124 @@
+package dev.firth.tables.catalog;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.firth.tables.Definition;
+import dev.firth.tables.ImportTables;
+import dev.firth.tables.commit.Change;
+import dev.firth.tables.commit.Commits;
+import dev.firth.tables.commit.Context;
+import dev.firth.tables.commit.Lifecycle;
+import dev.firth.tables.head.Head;
+import dev.firth.tables.manifest.Entry;
+import dev.firth.tables.manifest.ManifestBuilder;
+import dev.firth.wire.TableName;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.SortOrder;
+import org.jspecify.annotations.Nullable;
+
+/** Tables as imports see them. */
+public final class ImportHeads implements ImportTables {
+  private final Context context;
+  private final Commits commits;
+  private final Lifecycle lifecycle;
+  private final Namespaces namespaces;
+
+  public ImportHeads(Context context, Commits commits) {
+    this.context = context;
+    this.commits = commits;
+    this.lifecycle = new Lifecycle(context, commits);
+    this.namespaces = new Namespaces(context);
+  }
+
+  @Override
+  public CompletableFuture<Target> read(TableName name) {
+    return context.heads().read(name).thenCompose(stored -> target(name, stored.head()));
+  }
+
+  @Override
+  public CompletableFuture<Target> open(Target seen, String id, @Nullable NewTable create) {
+    TableName name = seen.name();
+    if (create == null) {
+      return submit(name, new Change.OpenImport(id, seen.cleared(), null));
+    }
+    return creation(name, create)
+        .thenCompose(change -> submit(name, new Change.OpenImport(id, seen.cleared(), change)))
+        .exceptionallyCompose(
+            // The name may have been taken by this very import.
+            error ->
+                read(name)
+                    .thenCompose(
+                        now ->
+                            now.marks().containsKey(id) || now.cleared() != seen.cleared()
+                                ? completedFuture(now)
+                                : failedFuture(error)))
+        .thenCompose(target -> namespaces.ensure(name.namespace()).thenApply(_ -> target));
+  }
+
+  @Override
+  public CompletableFuture<Target> commit(TableName name, String id, List<Part> parts) {
+    return submit(name, new Change.CommitImport(id, parts));
+  }
+
+  @Override
+  public CompletableFuture<Target> abort(TableName name, String id) {
+    return submit(name, new Change.AbortImport(id));
+  }
+
+  @Override
+  public CompletableFuture<Target> clear(TableName name, String id) {
+    return submit(name, new Change.ClearImport(id));
+  }
+
+  @Override
+  public CompletableFuture<Part> writeManifest(Definition table, String key, List<DataFile> files) {
+    PartitionSpec spec = files.isEmpty() ? table.spec() : table.spec(files.getFirst().specId());
+    String uri = context.storage().uri(key);
+    long bytes = files.stream().mapToLong(DataFile::fileSizeInBytes).sum();
+    return context
+        .loop()
+        .compute(
+            () -> {
+              ManifestBuilder builder = new ManifestBuilder(spec);
+              files.forEach(file -> builder.add(Entry.added(file)));
+              return builder.build(uri);
+            })
+        .thenCompose(
+            built ->
+                context
+                    .storage()
+                    .put(key, built.file())
+                    .thenApply(_ -> new Part(built.manifest(), bytes)));
+  }
+
+  private CompletableFuture<Change.Create> creation(TableName name, NewTable table) {
+    return lifecycle
+        .vacancy(name)
+        .thenCompose(
+            vacancy ->
+                lifecycle
+                    .stage(name, vacancy, table, SortOrder.unsorted())
+                    .thenCompose(staged -> lifecycle.creation(name, vacancy, staged)))
+        .thenCompose(change -> namespaces.ensure(name.namespace()).thenApply(_ -> change));
+  }
+
+  private CompletableFuture<Target> submit(TableName name, Change change) {
+    return commits.submit(name, change).thenCompose(head -> target(name, head));
+  }
+
+  private CompletableFuture<Target> target(TableName name, Head head) {
+    Head.Table table = head.table();
+    if (table == null) {
+      return completedFuture(new Target(name, null, false, head.imports(), head.cleared()));
+    }
+    return context
+        .heads()
+        .definition(name, table)
+        .thenApply(
+            found -> new Target(name, found, table.reserved(), head.imports(), head.cleared()));
+  }
+}

@@ -1,0 +1,100 @@
+package dev.firth.tables.catalog;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.firth.runtime.api.Access;
+import dev.firth.runtime.api.ApiRequest;
+import dev.firth.runtime.api.ApiResponse;
+import dev.firth.tables.commit.Refusals;
+import dev.firth.tables.head.Keys;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.apache.iceberg.exceptions.UnprocessableEntityException;
+
+/** The catalog's calls on namespaces. Any token may read them; changing one takes an admin. */
+final class NamespaceCalls {
+  private final Namespaces namespaces;
+
+  NamespaceCalls(Namespaces namespaces) {
+    this.namespaces = namespaces;
+  }
+
+  CompletableFuture<ApiResponse> list(ApiRequest request) {
+    String parent = Bodies.namespace(request.query().getOrDefault("parent", ""));
+    if (!parent.isEmpty() && !Keys.isNamespace(parent)) {
+      throw Namespaces.missing(parent);
+    }
+    return namespaces
+        .children(parent)
+        .thenCompose(
+            children ->
+                parent.isEmpty() || !children.isEmpty()
+                    ? completedFuture(children)
+                    : namespaces.load(parent).thenApply(_ -> children))
+        .thenApply(
+            children ->
+                ApiResponse.json(
+                    200, Map.of("namespaces", children.stream().map(Bodies::levels).toList())));
+  }
+
+  CompletableFuture<ApiResponse> create(ApiRequest request) {
+    request.access().require(Access.Scope.ADMIN, null);
+    JsonNode body = Bodies.parse(request);
+    List<String> levels = Bodies.list(body, "namespace");
+    String name = String.join(".", levels);
+    if (!levels.equals(Bodies.levels(name))) {
+      throw Refusals.badName(name);
+    }
+    Map<String, String> properties = Bodies.map(body, "properties");
+    return namespaces.create(name, properties).thenApply(_ -> describe(name, properties));
+  }
+
+  CompletableFuture<ApiResponse> load(String name) {
+    return namespaces.load(name).thenApply(properties -> describe(name, properties));
+  }
+
+  CompletableFuture<ApiResponse> exists(String name) {
+    return namespaces.load(name).thenApply(_ -> Bodies.NO_CONTENT);
+  }
+
+  CompletableFuture<ApiResponse> drop(String name, ApiRequest request) {
+    request.access().require(Access.Scope.ADMIN, null);
+    return namespaces.drop(name).thenApply(_ -> Bodies.NO_CONTENT);
+  }
+
+  CompletableFuture<ApiResponse> update(String name, ApiRequest request) {
+    request.access().require(Access.Scope.ADMIN, null);
+    JsonNode body = Bodies.parse(request);
+    Map<String, String> updates = Bodies.map(body, "updates");
+    Set<String> removals = new TreeSet<>(Bodies.list(body, "removals"));
+    if (!Collections.disjoint(removals, updates.keySet())) {
+      throw new UnprocessableEntityException("A property cannot be both updated and removed");
+    }
+    return namespaces
+        .load(name)
+        .thenCompose(
+            before -> {
+              Map<Boolean, List<String>> present =
+                  removals.stream().collect(Collectors.partitioningBy(before::containsKey));
+              Map<String, Object> answer = new TreeMap<>();
+              answer.put("updated", updates.keySet());
+              answer.put("removed", present.get(true));
+              answer.put("missing", present.get(false));
+              return namespaces
+                  .update(name, updates, removals)
+                  .thenApply(_ -> ApiResponse.json(200, answer));
+            });
+  }
+
+  private static ApiResponse describe(String name, Map<String, String> properties) {
+    return ApiResponse.json(
+        200, Map.of("namespace", Bodies.levels(name), "properties", properties));
+  }
+}

@@ -1,0 +1,179 @@
+package dev.firth.tables.catalog;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.firth.runtime.Futures;
+import dev.firth.runtime.Json;
+import dev.firth.store.Blob;
+import dev.firth.store.Swap;
+import dev.firth.tables.commit.Context;
+import dev.firth.tables.commit.Refusals;
+import dev.firth.tables.head.Keys;
+import dev.firth.tables.head.Waves;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.apache.iceberg.exceptions.AlreadyExistsException;
+import org.apache.iceberg.exceptions.NamespaceNotEmptyException;
+import org.apache.iceberg.exceptions.NoSuchNamespaceException;
+import org.jspecify.annotations.Nullable;
+
+/** Namespaces, each one swapped record. A nested namespace's levels are joined by dots. */
+final class Namespaces {
+  private static final int FORMAT = 1;
+
+  /**
+   * A namespace's record.
+   *
+   * @param properties null once it has been dropped
+   */
+  private record Stored(
+      int format, long counter, String nonce, @Nullable Map<String, String> properties) {}
+
+  /** The properties that should follow some others. Empty stands for no namespace. */
+  private interface Edit {
+    Optional<Map<String, String>> apply(Optional<Map<String, String>> properties);
+  }
+
+  private final Context context;
+
+  Namespaces(Context context) {
+    this.context = context;
+  }
+
+  CompletableFuture<Map<String, String>> load(String name) {
+    return find(name).thenApply(found -> found.orElseThrow(() -> missing(name)));
+  }
+
+  CompletableFuture<Void> create(String name, Map<String, String> properties) {
+    if (!Keys.isNamespace(name)) {
+      throw Refusals.badName(name);
+    }
+    return edit(
+        name,
+        found -> {
+          if (found.isPresent()) {
+            throw new AlreadyExistsException("Namespace already exists: %s", name);
+          }
+          return Optional.of(properties);
+        });
+  }
+
+  CompletableFuture<Void> ensure(String name) {
+    return edit(name, found -> found.or(() -> Optional.of(Map.of())));
+  }
+
+  CompletableFuture<Void> update(String name, Map<String, String> updates, Set<String> removals) {
+    return edit(
+        name,
+        found -> {
+          Map<String, String> properties = new TreeMap<>(found.orElseThrow(() -> missing(name)));
+          properties.putAll(updates);
+          properties.keySet().removeAll(removals);
+          return Optional.of(properties);
+        });
+  }
+
+  /**
+   * Drops an empty namespace. A table may be created meanwhile, so both sides look again after
+   * their swap, and whichever sees the other brings the namespace back.
+   */
+  CompletableFuture<Void> drop(String name) {
+    return load(name)
+        .thenCompose(
+            properties ->
+                requireEmpty(name)
+                    .thenCompose(_ -> edit(name, _ -> Optional.empty()))
+                    .thenCompose(
+                        _ ->
+                            requireEmpty(name)
+                                .exceptionallyCompose(
+                                    error ->
+                                        edit(name, found -> found.or(() -> Optional.of(properties)))
+                                            .thenCompose(_ -> failedFuture(error)))));
+  }
+
+  /** The namespaces one level below a parent, or below the root if that is empty. */
+  CompletableFuture<List<String>> children(String parent) {
+    String prefix = parent.isEmpty() ? "" : parent + ".";
+    return context
+        .storage()
+        .list(Keys.namespace(prefix))
+        .thenCompose(
+            listed ->
+                Waves.flatMap(
+                    listed.stream().map(record -> Keys.namespaceOf(record.key())).toList(),
+                    Waves.RECORDS,
+                    name -> find(name).thenApply(found -> found.map(_ -> name).stream().toList())))
+        .thenApply(names -> names.stream().map(name -> childOf(prefix, name)).distinct().toList());
+  }
+
+  static NoSuchNamespaceException missing(String name) {
+    return new NoSuchNamespaceException("Namespace does not exist: %s", name);
+  }
+
+  private static String childOf(String prefix, String descendant) {
+    int dot = descendant.indexOf('.', prefix.length());
+    return dot < 0 ? descendant : descendant.substring(0, dot);
+  }
+
+  private CompletableFuture<Void> requireEmpty(String name) {
+    return context
+        .heads()
+        .names(Keys.heads(name), head -> head.table() != null)
+        .thenAcceptBoth(
+            children(name),
+            (tables, children) -> {
+              if (!tables.isEmpty() || !children.isEmpty()) {
+                throw new NamespaceNotEmptyException(
+                    "Namespace %s is not empty: it holds %s",
+                    name, tables.isEmpty() ? children.getFirst() : tables.getFirst());
+              }
+            });
+  }
+
+  private CompletableFuture<Optional<Map<String, String>>> find(String name) {
+    return Keys.isNamespace(name)
+        ? context
+            .storage()
+            .get(Keys.namespace(name))
+            .thenApply(blob -> parse(blob).map(Stored::properties))
+        : completedFuture(Optional.empty());
+  }
+
+  private CompletableFuture<Void> edit(String name, Edit edit) {
+    return Keys.isNamespace(name)
+        ? context.storage().get(Keys.namespace(name)).thenCompose(blob -> edit(name, blob, edit))
+        : failedFuture(missing(name));
+  }
+
+  private CompletableFuture<Void> edit(String name, Optional<Blob> blob, Edit edit) {
+    Optional<Stored> stored = parse(blob);
+    Optional<Map<String, String>> before = stored.map(Stored::properties);
+    Optional<Map<String, String>> after = edit.apply(before);
+    if (after.equals(before)) {
+      return Futures.done();
+    }
+    long counter = stored.map(Stored::counter).orElse(0L) + 1;
+    byte[] bytes =
+        Json.write(new Stored(FORMAT, counter, context.loop().nonce(), after.orElse(null)));
+    return context
+        .storage()
+        .swap(Keys.namespace(name), blob.map(Blob::etag).orElse(null), bytes)
+        .thenCompose(
+            swap ->
+                switch (swap) {
+                  case Swap.Won _ -> Futures.done();
+                  case Swap.Lost(Optional<Blob> current) -> edit(name, current, edit);
+                  case Swap.Unknown(Optional<Blob> current) -> edit(name, current, edit);
+                });
+  }
+
+  private static Optional<Stored> parse(Optional<Blob> blob) {
+    return blob.map(found -> Json.read(found.bytes(), Stored.class));
+  }
+}

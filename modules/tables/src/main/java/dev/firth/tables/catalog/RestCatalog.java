@@ -1,0 +1,137 @@
+package dev.firth.tables.catalog;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.firth.runtime.Futures;
+import dev.firth.runtime.api.ApiHandler;
+import dev.firth.runtime.api.ApiRequest;
+import dev.firth.runtime.api.ApiResponse;
+import dev.firth.tables.commit.Commits;
+import dev.firth.tables.commit.Context;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import dev.firth.wire.TableName;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.apache.iceberg.exceptions.AlreadyExistsException;
+import org.apache.iceberg.exceptions.NamespaceNotEmptyException;
+import org.apache.iceberg.exceptions.NoSuchNamespaceException;
+import org.apache.iceberg.exceptions.UnprocessableEntityException;
+import org.apache.iceberg.rest.Endpoint;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The Iceberg REST catalog: routes its calls, and gives errors Iceberg's shape. */
+public final class RestCatalog implements ApiHandler {
+  private static final Logger LOG = LoggerFactory.getLogger(RestCatalog.class);
+
+  private interface Call {
+    CompletableFuture<ApiResponse> answer(ApiRequest request);
+  }
+
+  private record Problem(String message, String type, int code) {}
+
+  private final Map<Endpoint, Call> calls = new LinkedHashMap<>();
+  private final Loads loads;
+
+  public RestCatalog(Context context, Commits commits, Map<String, String> readerConfig) {
+    loads = new Loads(context, commits, readerConfig);
+    Namespaces stored = new Namespaces(context);
+    NamespaceCalls namespaces = new NamespaceCalls(stored);
+    TableCalls tables = new TableCalls(context, commits, stored, loads);
+    calls.put(Endpoint.V1_LOAD_TABLE, r -> tables.load(table(r), r));
+    calls.put(Endpoint.V1_TABLE_EXISTS, r -> tables.exists(table(r), r));
+    calls.put(Endpoint.V1_UPDATE_TABLE, r -> tables.commit(table(r), r));
+    calls.put(Endpoint.V1_DELETE_TABLE, r -> tables.drop(table(r), r));
+    calls.put(Endpoint.V1_LIST_TABLES, r -> tables.list(namespace(r), r));
+    calls.put(Endpoint.V1_CREATE_TABLE, r -> tables.create(namespace(r), r));
+    calls.put(Endpoint.V1_LIST_NAMESPACES, namespaces::list);
+    calls.put(Endpoint.V1_CREATE_NAMESPACE, namespaces::create);
+    calls.put(Endpoint.V1_LOAD_NAMESPACE, r -> namespaces.load(namespace(r)));
+    calls.put(Endpoint.V1_NAMESPACE_EXISTS, r -> namespaces.exists(namespace(r)));
+    calls.put(Endpoint.V1_UPDATE_NAMESPACE, r -> namespaces.update(namespace(r), r));
+    calls.put(Endpoint.V1_DELETE_NAMESPACE, r -> namespaces.drop(namespace(r), r));
+  }
+
+  @Override
+  public CompletableFuture<ApiResponse> handle(ApiRequest request) {
+    return Futures.done().thenCompose(_ -> route(request)).exceptionally(e -> error(request, e));
+  }
+
+  public void forgetIdle() {
+    loads.forgetIdle();
+  }
+
+  private CompletableFuture<ApiResponse> route(ApiRequest request) {
+    if (request.method().equals("GET") && request.path().equals(List.of("v1", "config"))) {
+      List<String> endpoints = calls.keySet().stream().map(Endpoint::toString).toList();
+      return completedFuture(
+          ApiResponse.json(
+              200, Map.of("defaults", Map.of(), "overrides", Map.of(), "endpoints", endpoints)));
+    }
+    for (Map.Entry<Endpoint, Call> call : calls.entrySet()) {
+      if (matches(call.getKey(), request)) {
+        return call.getValue().answer(request);
+      }
+    }
+    throw new UnsupportedOperationException(
+        "Firth's catalog has no %s /%s"
+            .formatted(request.method(), String.join("/", request.path())));
+  }
+
+  private static boolean matches(Endpoint endpoint, ApiRequest request) {
+    if (!endpoint.httpMethod().equals(request.method())) {
+      return false;
+    }
+    String[] pattern = endpoint.path().replace("/{prefix}", "").substring(1).split("/", -1);
+    List<String> path = request.path();
+    return pattern.length == path.size()
+        && IntStream.range(0, pattern.length)
+            .allMatch(i -> pattern[i].startsWith("{") || pattern[i].equals(path.get(i)));
+  }
+
+  private static String namespace(ApiRequest request) {
+    return Bodies.namespace(request.path().get(2));
+  }
+
+  private static TableName table(ApiRequest request) {
+    return new TableName(namespace(request), request.path().get(4));
+  }
+
+  private static ApiResponse error(ApiRequest request, Throwable thrown) {
+    Throwable error = Futures.cause(thrown);
+    int status =
+        switch (error) {
+          case FirthException e -> e.code().httpStatus();
+          case NoSuchNamespaceException _ -> 404;
+          case UnsupportedOperationException _ -> 406;
+          case AlreadyExistsException _, NamespaceNotEmptyException _ -> 409;
+          case UnprocessableEntityException _ -> 422;
+          default -> {
+            LOG.error("A catalog call failed", error);
+            yield 500;
+          }
+        };
+    String type =
+        error instanceof FirthException e
+            ? type(e.code(), request)
+            : error.getClass().getSimpleName();
+    return ApiResponse.json(
+        status, Map.of("error", new Problem(String.valueOf(error.getMessage()), type, status)));
+  }
+
+  private static String type(ErrorCode code, ApiRequest request) {
+    return switch (code) {
+      case NOT_FOUND -> "NoSuchTableException";
+      case CONFLICT ->
+          matches(Endpoint.V1_UPDATE_TABLE, request)
+              ? "CommitFailedException"
+              : "AlreadyExistsException";
+      case FORBIDDEN -> "ForbiddenException";
+      default -> code.retry() ? "ServiceUnavailableException" : "BadRequestException";
+    };
+  }
+}

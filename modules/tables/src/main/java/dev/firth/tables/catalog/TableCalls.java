@@ -1,0 +1,212 @@
+package dev.firth.tables.catalog;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.firth.runtime.api.Access;
+import dev.firth.runtime.api.ApiRequest;
+import dev.firth.runtime.api.ApiResponse;
+import dev.firth.store.Blob;
+import dev.firth.tables.commit.Change;
+import dev.firth.tables.commit.Commits;
+import dev.firth.tables.commit.Context;
+import dev.firth.tables.commit.Lifecycle;
+import dev.firth.tables.commit.Refusals;
+import dev.firth.tables.head.Head;
+import dev.firth.tables.head.Keys;
+import dev.firth.tables.head.Metadata;
+import dev.firth.tables.head.Waves;
+import dev.firth.tables.manifest.Manifest;
+import dev.firth.tables.manifest.ManifestList;
+import dev.firth.tables.rules.OutsideCommit;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import dev.firth.wire.TableName;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The catalog's calls on tables. Loading one takes the read scope, and changing one an admin. */
+final class TableCalls {
+  private final Context context;
+  private final Commits commits;
+  private final Namespaces namespaces;
+  private final Loads loads;
+  private final Lifecycle lifecycle;
+
+  TableCalls(Context context, Commits commits, Namespaces namespaces, Loads loads) {
+    this.context = context;
+    this.commits = commits;
+    this.namespaces = namespaces;
+    this.loads = loads;
+    this.lifecycle = new Lifecycle(context, commits);
+  }
+
+  /** Lists the tables on which the token has any scope. */
+  CompletableFuture<ApiResponse> list(String namespace, ApiRequest request) {
+    return namespaces
+        .load(namespace)
+        .thenCompose(
+            _ -> context.heads().names(Keys.heads(namespace), h -> h.visible().isPresent()))
+        .thenApply(
+            names ->
+                names.stream()
+                    .filter(
+                        name ->
+                            Arrays.stream(Access.Scope.values())
+                                .anyMatch(scope -> request.access().allows(scope, name)))
+                    .map(name -> Map.of("namespace", Bodies.levels(namespace), "name", name.name()))
+                    .toList())
+        .thenApply(tables -> ApiResponse.json(200, Map.of("identifiers", tables)));
+  }
+
+  CompletableFuture<ApiResponse> load(TableName name, ApiRequest request) {
+    request.access().require(Access.Scope.READ, name);
+    return loads.load(name, request);
+  }
+
+  CompletableFuture<ApiResponse> exists(TableName name, ApiRequest request) {
+    request.access().require(Access.Scope.READ, name);
+    return context
+        .heads()
+        .read(name)
+        .thenApply(stored -> visible(name, stored.head()))
+        .thenApply(_ -> Bodies.NO_CONTENT);
+  }
+
+  CompletableFuture<ApiResponse> drop(TableName name, ApiRequest request) {
+    request.access().require(Access.Scope.ADMIN, name);
+    boolean purge = Boolean.parseBoolean(request.query().get("purgeRequested"));
+    return lifecycle.drop(name, purge).thenApply(_ -> Bodies.NO_CONTENT);
+  }
+
+  CompletableFuture<ApiResponse> create(String namespace, ApiRequest request) {
+    Bodies.Creation creation = Bodies.creation(Bodies.parse(request));
+    TableName name = new TableName(namespace, creation.name());
+    request.access().require(Access.Scope.ADMIN, name);
+    return vacancy(name)
+        .thenCompose(
+            vacancy ->
+                lifecycle
+                    .stage(name, vacancy, creation.table(), creation.order())
+                    .thenCompose(
+                        table ->
+                            lifecycle
+                                .creation(name, vacancy, table)
+                                .thenCompose(
+                                    // A staged table gets Firth's columns only when it commits,
+                                    // since the
+                                    // engine writes the columns that it asked for.
+                                    change ->
+                                        creation.staged()
+                                            ? completedFuture(loads.staged(Metadata.of(table)))
+                                            : create(name, change))));
+  }
+
+  CompletableFuture<ApiResponse> commit(TableName name, ApiRequest request) {
+    request.access().require(Access.Scope.ADMIN, name);
+    String json = new String(request.body(), UTF_8);
+    return context
+        .loop()
+        .compute(() -> new OutsideCommit(json))
+        .thenCompose(
+            commit -> commit.creates() ? createStaged(name, commit) : update(name, commit, json));
+  }
+
+  private CompletableFuture<Head> vacancy(TableName name) {
+    return namespaces.load(name.namespace()).thenCompose(_ -> lifecycle.vacancy(name));
+  }
+
+  private CompletableFuture<ApiResponse> createStaged(TableName name, OutsideCommit commit) {
+    return vacancy(name)
+        .thenCompose(
+            vacancy ->
+                context
+                    .loop()
+                    .compute(commit::create)
+                    .thenCompose(
+                        table ->
+                            lifecycle
+                                .creation(name, vacancy, table)
+                                .thenCompose(
+                                    change ->
+                                        checkLists(UUID.fromString(table.uuid()), commit)
+                                            .thenCompose(_ -> create(name, change)))));
+  }
+
+  private CompletableFuture<ApiResponse> create(TableName name, Change.Create change) {
+    return commits
+        .submitHere(name, change)
+        .thenCompose(
+            head -> namespaces.ensure(name.namespace()).thenCompose(_ -> respond(name, head)));
+  }
+
+  private CompletableFuture<ApiResponse> update(TableName name, OutsideCommit commit, String json) {
+    return context
+        .heads()
+        .read(name)
+        .thenCompose(
+            stored -> {
+              UUID uuid = visible(name, stored.head()).uuid();
+              Change.Once once =
+                  new Change.Once(context.loop().nonce(), stored.head().applied().count());
+              return checkLists(uuid, commit)
+                  .thenCompose(_ -> commits.submit(name, new Change.Outside(once, uuid, json)));
+            })
+        .thenCompose(head -> respond(name, head));
+  }
+
+  /** Every later commit builds on a snapshot's manifest list, so a bad one would stop the table. */
+  private CompletableFuture<Void> checkLists(UUID table, OutsideCommit commit) {
+    return Waves.each(
+        commit.addedSnapshots(),
+        Waves.FILES,
+        snapshot -> checkList(table, snapshot.manifestListLocation()));
+  }
+
+  private CompletableFuture<Void> checkList(UUID table, @Nullable String uri) {
+    String prefix = context.storage().uri(Keys.table(table));
+    if (uri == null || !Keys.isUnder(prefix, uri) || Keys.isMeta(uri)) {
+      throw invalid(
+          "A snapshot's manifest list must lie under " + prefix + "metadata/, not at " + uri);
+    }
+    return context
+        .storage()
+        .get(context.storage().key(uri).orElseThrow())
+        .thenApply(
+            blob -> blob.orElseThrow(() -> invalid("The manifest list " + uri + " does not exist")))
+        .thenCompose(blob -> context.loop().compute(() -> parseList(uri, blob)))
+        .thenAccept(
+            manifests -> {
+              for (Manifest manifest : manifests) {
+                if (!Keys.isUnder(prefix, manifest.uri())) {
+                  throw invalid("The manifest " + manifest.uri() + " must lie under " + prefix);
+                }
+              }
+            });
+  }
+
+  private static List<Manifest> parseList(String uri, Blob blob) {
+    try {
+      return ManifestList.read(blob.bytes());
+    } catch (RuntimeException e) {
+      throw new FirthException(
+          ErrorCode.INVALID, uri + " is not a manifest list of format 2: " + e.getMessage(), e);
+    }
+  }
+
+  private CompletableFuture<ApiResponse> respond(TableName name, Head head) {
+    return loads.respond(name, visible(name, head), false);
+  }
+
+  private static Head.Table visible(TableName name, Head head) {
+    return head.visible().orElseThrow(() -> Refusals.noSuchTable(name));
+  }
+
+  private static FirthException invalid(String message) {
+    return new FirthException(ErrorCode.INVALID, message);
+  }
+}

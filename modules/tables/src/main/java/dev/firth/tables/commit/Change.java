@@ -1,0 +1,58 @@
+package dev.firth.tables.commit;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.firth.tables.ImportTables;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** Something that waits its turn to change a head. It can be sent as JSON, and applied twice. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
+public sealed interface Change {
+  /**
+   * Tells a change that has been made from one that has not.
+   *
+   * @param since the head's count of such changes at some time before this one was first offered
+   */
+  record Once(String id, long since) {}
+
+  /** Adds each flush that continues the head's offsets. */
+  record Flushes(UUID table, List<PackedFlush> flushes) implements Change {}
+
+  /** Creates a table, if the name is free and has had so many tables. */
+  record Create(String metadata, long generation) implements Change {}
+
+  /** Leaves a tombstone in a table's place. */
+  record Drop(UUID table, boolean purge) implements Change {}
+
+  /** An Iceberg engine's commit, as the REST catalog received it. */
+  record Outside(Once once, UUID table, String request) implements Change {}
+
+  /** A version in which some files have been replaced or dropped. */
+  record Rewrite(
+      Once once,
+      UUID table,
+      Replacement manifests,
+      long addedBytes,
+      long removedBytes,
+      long oldestCopied)
+      implements Change {}
+
+  /** Moves the counter past the deadline of all work that is under way. */
+  record Fence(UUID table) implements Change {}
+
+  /** Expires snapshots without waiting for a commit to do so. */
+  record Expire(UUID table) implements Change {}
+
+  /** Marks an import open, and with {@code create} reserves the name for it. */
+  record OpenImport(String id, long cleared, @Nullable Create create) implements Change {}
+
+  /** Closes an open import by adding its manifests. */
+  record CommitImport(String id, List<ImportTables.Part> parts) implements Change {}
+
+  /** Closes an open import without a version. */
+  record AbortImport(String id) implements Change {}
+
+  /** Removes a closed import's mark. */
+  record ClearImport(String id) implements Change {}
+}

@@ -1,0 +1,241 @@
+package dev.firth.tables.commit;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import dev.firth.runtime.Json;
+import dev.firth.tables.Definition;
+import dev.firth.tables.ImportTables;
+import dev.firth.tables.ImportTables.Mark;
+import dev.firth.tables.ImportTables.State;
+import dev.firth.tables.head.Contents;
+import dev.firth.tables.head.Head;
+import dev.firth.tables.head.Keys;
+import dev.firth.tables.head.Metadata;
+import dev.firth.tables.head.Purge;
+import dev.firth.tables.manifest.Manifest;
+import dev.firth.tables.rules.OutsideCommit;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import dev.firth.wire.TableName;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The next head, while a batch of changes is applied to it in memory and off the loop. A change
+ * that is refused throws a {@link FirthException} and leaves the draft as it was.
+ */
+final class Draft {
+  private final TableName name;
+  private final Uploads uploads;
+  private final long nowMs;
+  private final Map<String, Mark> imports;
+  private final List<PackedFlush> flushes = new ArrayList<>();
+  private @Nullable TableDraft table;
+  private Head.@Nullable Dropped dropped;
+  private Head.Applied applied;
+  private long generation;
+  private long cleared;
+  private boolean fenced;
+  private boolean changed;
+
+  /** The next head, and as much as is known of what it points at. */
+  record Next(
+      Head head,
+      byte[] bytes,
+      Map<String, byte[]> uploads,
+      @Nullable Definition definition,
+      @Nullable Metadata checkpoint,
+      @Nullable List<Manifest> manifests) {}
+
+  Draft(TableName name, Head head, @Nullable Contents contents, Uploads uploads, long nowMs) {
+    this.name = name;
+    this.uploads = uploads;
+    this.nowMs = nowMs;
+    Head.Table stored = head.table();
+    table =
+        stored == null ? null : new TableDraft(uploads, nowMs, stored, requireNonNull(contents));
+    imports = new TreeMap<>(head.imports());
+    dropped = head.dropped();
+    applied = head.applied();
+    generation = head.generation();
+    cleared = head.cleared();
+  }
+
+  void apply(Change change) {
+    changed |=
+        switch (change) {
+          case Change.Flushes offer -> gather(offer);
+          case Change.Create create -> create(create, false);
+          case Change.Drop drop -> find(drop.table()).isPresent() && drop(drop.purge());
+          case Change.Outside outside ->
+              once(
+                  outside.once(),
+                  outside.table(),
+                  found -> found.commitOutside(new OutsideCommit(outside.request())));
+          case Change.Rewrite rewrite ->
+              once(rewrite.once(), rewrite.table(), found -> found.rewrite(rewrite));
+          case Change.Fence fence -> fence(fence.table());
+          case Change.Expire expire -> find(expire.table()).map(TableDraft::expire).orElse(false);
+          case Change.OpenImport open -> openImport(open);
+          case Change.CommitImport commit -> commitImport(commit);
+          case Change.AbortImport abort -> abortImport(abort.id());
+          case Change.ClearImport clear -> clearImport(clear.id());
+        };
+  }
+
+  /** Adds the flushes, as one version, and gives the next head if anything has changed. */
+  Optional<Next> finish(@Nullable Replacement merge, boolean publish) {
+    if (table != null && !flushes.isEmpty()) {
+      changed |= table.addFlushes(flushes, merge);
+    }
+    if (!changed) {
+      return Optional.empty();
+    }
+    Head head =
+        new Head(
+            Head.FORMAT,
+            uploads.counter() + (fenced ? Keys.LEASE : 0),
+            uploads.nonce(),
+            generation,
+            table == null ? null : table.finish(publish),
+            dropped,
+            imports,
+            cleared,
+            applied);
+    byte[] bytes = Json.write(head);
+    return Optional.of(
+        table == null
+            ? new Next(head, bytes, uploads.objects(), null, null, null)
+            : new Next(
+                head,
+                bytes,
+                uploads.objects(),
+                table.definition(),
+                table.checkpoint(),
+                table.manifests()));
+  }
+
+  private Optional<TableDraft> find(UUID uuid) {
+    return Optional.ofNullable(table).filter(t -> !t.reserved() && t.uuid().equals(uuid));
+  }
+
+  private boolean gather(Change.Flushes offer) {
+    if (find(offer.table()).isPresent()) {
+      flushes.addAll(offer.flushes());
+    }
+    return false;
+  }
+
+  private boolean fence(UUID uuid) {
+    fenced |= find(uuid).isPresent();
+    return fenced;
+  }
+
+  private boolean once(Change.Once once, UUID uuid, Consumer<TableDraft> change) {
+    if (applied.latest().contains(once.id())) {
+      return false;
+    }
+    if (!applied.reaches(once.since())) {
+      throw new FirthException(
+          ErrorCode.UNAVAILABLE, "The commit waited too long to tell whether it has been made");
+    }
+    change.accept(find(uuid).orElseThrow(this::noSuchTable));
+    applied = applied.with(once.id());
+    return true;
+  }
+
+  private boolean create(Change.Create create, boolean reserved) {
+    Metadata metadata = Metadata.parse(create.metadata().getBytes(UTF_8));
+    if (table != null && table.uuid().equals(metadata.uuid())) {
+      return false;
+    }
+    if (table != null || generation != create.generation()) {
+      throw Refusals.taken(name, table != null && table.reserved());
+    }
+    table = new TableDraft(uploads, nowMs, name, metadata, reserved);
+    dropped = null;
+    generation++;
+    return true;
+  }
+
+  private boolean drop(boolean purge) {
+    TableDraft gone = requireNonNull(table);
+    if (purge) {
+      uploads.add(
+          Keys.PURGES + uploads.nonce(),
+          Json.write(new Purge(Purge.FORMAT, gone.definition().ref(), uploads.counter(), null)));
+    }
+    imports.replaceAll(
+        (_, mark) -> mark.state() == State.OPEN ? new Mark(State.ABORTED, mark.table(), 0) : mark);
+    dropped = new Head.Dropped(gone.uuid(), gone.reserved() ? 0 : gone.buckets());
+    table = null;
+    flushes.clear();
+    return true;
+  }
+
+  private boolean openImport(Change.OpenImport open) {
+    if (imports.containsKey(open.id()) || cleared != open.cleared()) {
+      return false;
+    }
+    if (imports.size() >= ImportTables.MAX_MARKS) {
+      throw new FirthException(
+          ErrorCode.OVERLOADED, name + " already has " + imports.size() + " imports under way");
+    }
+    if (open.create() != null) {
+      create(open.create(), true);
+    } else if (table == null || table.reserved()) {
+      throw noSuchTable();
+    }
+    imports.put(open.id(), new Mark(State.OPEN, requireNonNull(table).uuid(), 0));
+    return true;
+  }
+
+  private boolean commitImport(Change.CommitImport commit) {
+    if (!isOpen(commit.id())) {
+      return false;
+    }
+    TableDraft target = requireNonNull(table);
+    for (ImportTables.Part part : commit.parts()) {
+      if (!target.definition().specs().containsKey(part.manifest().specId())) {
+        throw new FirthException(
+            ErrorCode.CONFLICT, "The import's partition spec has been removed from " + name);
+      }
+    }
+    long version = target.addImport(commit.parts());
+    imports.put(commit.id(), new Mark(State.COMMITTED, target.uuid(), version));
+    return true;
+  }
+
+  private boolean abortImport(String id) {
+    if (!isOpen(id)) {
+      return false;
+    }
+    TableDraft target = requireNonNull(table);
+    imports.put(id, new Mark(State.ABORTED, target.uuid(), 0));
+    return !target.reserved() || drop(true);
+  }
+
+  private boolean clearImport(String id) {
+    if (isOpen(id) || imports.remove(id) == null) {
+      return false;
+    }
+    cleared++;
+    return true;
+  }
+
+  private boolean isOpen(String id) {
+    Mark mark = imports.get(id);
+    return mark != null && mark.state() == State.OPEN;
+  }
+
+  private FirthException noSuchTable() {
+    return Refusals.noSuchTable(name);
+  }
+}

@@ -1,0 +1,251 @@
+package dev.firth.tables.commit;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.firth.runtime.Futures;
+import dev.firth.runtime.Json;
+import dev.firth.tables.TableFiles;
+import dev.firth.tables.head.Head;
+import dev.firth.tables.head.Heads;
+import dev.firth.tables.head.Keys;
+import dev.firth.tables.head.Released;
+import dev.firth.tables.head.Waves;
+import dev.firth.tables.manifest.EntryFormat;
+import dev.firth.tables.manifest.Manifest;
+import dev.firth.wire.FirthException;
+import dev.firth.wire.TableName;
+import dev.firth.wire.TableRef;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.iceberg.DataFile;
+
+/** Tables as compaction and retention see them. */
+public final class Rewrites implements TableFiles {
+  /** A rewrite starts again when a merge takes one of its manifests first. */
+  private static final int ATTEMPTS = 8;
+
+  private final Context context;
+  private final Heads heads;
+  private final Commits commits;
+
+  public Rewrites(Context context, Commits commits) {
+    this.context = context;
+    this.heads = context.heads();
+    this.commits = commits;
+  }
+
+  @Override
+  public CompletableFuture<Optional<Version>> current(TableName name) {
+    return heads
+        .read(name)
+        .thenCompose(
+            stored ->
+                stored
+                    .head()
+                    .visible()
+                    .map(table -> version(name, table).thenApply(Optional::of))
+                    .orElseGet(() -> completedFuture(Optional.empty())));
+  }
+
+  @Override
+  public CompletableFuture<List<LiveFile>> read(Version version, Manifest manifest) {
+    return heads
+        .bytes(manifest.uri())
+        .thenCompose(bytes -> context.loop().background(() -> liveFiles(version, manifest, bytes)));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> rewrite(
+      TableRef table, List<LiveFile> removed, List<DataFile> added, String writer) {
+    return new Rewrite(table, removed, added, writer)
+        .attempt(ATTEMPTS)
+        .thenCompose(
+            done ->
+                done || added.isEmpty()
+                    ? completedFuture(done)
+                    : release(table, added.stream().map(DataFile::location).toList())
+                        .thenApply(_ -> false));
+  }
+
+  @Override
+  public CompletableFuture<Void> discard(TableRef table, List<String> keys) {
+    return release(table, keys.stream().map(context.storage()::uri).toList());
+  }
+
+  /** The note's deadline is past that of every rewrite under way, and the fence brings it on. */
+  private CompletableFuture<Void> release(TableRef table, List<String> uris) {
+    return heads
+        .read(table.name())
+        .thenCompose(
+            stored -> {
+              if (stored.head().visible(table.uuid()).isEmpty()) {
+                return Futures.done();
+              }
+              long deadline = stored.head().counter() + Keys.LEASE;
+              String key = Keys.meta(table.uuid(), deadline, context.loop().nonce(), Keys.RELEASED);
+              return context
+                  .storage()
+                  .put(key, Json.write(Released.files(uris)))
+                  .thenCompose(_ -> commits.submit(table.name(), new Change.Fence(table.uuid())))
+                  .thenAccept(_ -> {});
+            });
+  }
+
+  private CompletableFuture<Version> version(TableName name, Head.Table table) {
+    return heads
+        .contents(name, table)
+        .thenApply(
+            contents ->
+                new Version(
+                    contents.definition(),
+                    contents.checkpoint().append(table.history().tail()).sequence(),
+                    table.progress().offsets(),
+                    contents.manifests().stream().filter(m -> !m.deletes()).toList(),
+                    Manifest.lastDeleteSequence(contents.manifests())));
+  }
+
+  private static List<LiveFile> liveFiles(Version version, Manifest manifest, byte[] bytes) {
+    List<LiveFile> files = new ArrayList<>();
+    EntryFormat.read(
+        bytes,
+        manifest,
+        version.table().spec(manifest.specId()),
+        entry -> {
+          long sequence = requireNonNull(entry.sequence());
+          files.add(new LiveFile(entry.file(), sequence, version.lastDeleteSequence() >= sequence));
+        });
+    return files;
+  }
+
+  /** One rewrite. Its manifests are written here, so that its turn at the committer is short. */
+  private final class Rewrite {
+    private final TableRef table;
+    private final List<LiveFile> removed;
+    private final Set<String> removedUris;
+    private final List<DataFile> added;
+    private final String writer;
+
+    /** The sequence number of the oldest file whose rows were copied. */
+    private final long oldestCopied;
+
+    Rewrite(TableRef table, List<LiveFile> removed, List<DataFile> added, String writer) {
+      this.table = table;
+      this.removed = removed;
+      this.removedUris = removed.stream().map(f -> f.file().location()).collect(Collectors.toSet());
+      this.added = added;
+      this.writer = writer;
+      this.oldestCopied =
+          added.isEmpty()
+              ? Long.MAX_VALUE
+              : removed.stream().mapToLong(LiveFile::sequence).min().orElseThrow();
+    }
+
+    /**
+     * The writer is checked after the head is read. So if it is frozen later, whoever then discards
+     * its files sets a deadline past this attempt's.
+     */
+    CompletableFuture<Boolean> attempt(int left) {
+      if (left == 0) {
+        return completedFuture(false);
+      }
+      return heads
+          .read(table.name())
+          .thenCompose(
+              stored -> {
+                Head head = stored.head();
+                Head.Table found = head.visible(table.uuid()).orElse(null);
+                if (found == null) {
+                  return completedFuture(false);
+                }
+                return context
+                    .owners()
+                    .frozen(writer)
+                    .thenCompose(
+                        frozen ->
+                            frozen
+                                ? completedFuture(Optional.<Replacement>empty())
+                                : version(table.name(), found).thenCompose(v -> prepare(v, head)))
+                    .thenCompose(
+                        prepared ->
+                            prepared.isEmpty()
+                                ? completedFuture(false)
+                                : commit(head, prepared.get(), left));
+              });
+    }
+
+    private CompletableFuture<Boolean> commit(Head head, Replacement replacement, int left) {
+      Change change =
+          new Change.Rewrite(
+              new Change.Once(context.loop().nonce(), head.applied().count()),
+              table.uuid(),
+              replacement,
+              added.stream().mapToLong(DataFile::fileSizeInBytes).sum(),
+              removed.stream().mapToLong(live -> live.file().fileSizeInBytes()).sum(),
+              oldestCopied);
+      return commits
+          .submit(table.name(), change)
+          .thenApply(_ -> true)
+          .exceptionallyCompose(
+              error ->
+                  Futures.cause(error) instanceof FirthException e && !e.code().retry()
+                      ? attempt(left - 1)
+                      : failedFuture(error));
+    }
+
+    private CompletableFuture<Optional<Replacement>> prepare(Version version, Head head) {
+      if (version.lastDeleteSequence() >= oldestCopied) {
+        return completedFuture(Optional.empty());
+      }
+      long deadline = head.counter() + Keys.LEASE;
+      ManifestCopier copier = new ManifestCopier(context, version.table(), deadline);
+      NavigableSet<Long> sequences =
+          removed.stream().map(LiveFile::sequence).collect(Collectors.toCollection(TreeSet::new));
+      List<Manifest> suspects =
+          version.manifests().reversed().stream()
+              .filter(m -> m.liveFiles() > 0 && spans(m, sequences))
+              .sorted(Comparator.comparingInt(Manifest::specId))
+              .toList();
+      Map<Integer, List<DataFile>> unplaced =
+          added.stream()
+              .collect(Collectors.groupingBy(DataFile::specId, TreeMap::new, Collectors.toList()));
+      Function<List<Manifest>, CompletableFuture<List<Manifest>>> copy =
+          run -> {
+            List<DataFile> files = unplaced.remove(run.getFirst().specId());
+            return copier
+                .copy(run, removedUris, files == null ? List.of() : files)
+                .thenApply(List::of);
+          };
+      return Waves.flatMap(ManifestCopier.split(suspects), 1, copy)
+          .thenCompose(
+              copies ->
+                  Futures.map(unplaced.values(), files -> copier.copy(List.of(), Set.of(), files))
+                      .thenApply(rest -> Stream.concat(copies.stream(), rest.stream()).toList()))
+          .thenApply(
+              manifests -> {
+                int found = manifests.stream().mapToInt(m -> m.deleted().files()).sum();
+                List<String> uris = suspects.stream().map(Manifest::uri).toList();
+                return found == removed.size()
+                    ? Optional.of(new Replacement(uris, manifests, deadline))
+                    : Optional.empty();
+              });
+    }
+  }
+
+  private static boolean spans(Manifest manifest, NavigableSet<Long> sequences) {
+    Long next = sequences.ceiling(manifest.minSequence());
+    return next != null && next <= manifest.sequence();
+  }
+}

@@ -1,0 +1,207 @@
+package dev.firth.tables.commit;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.firth.runtime.Futures;
+import dev.firth.runtime.Loop;
+import dev.firth.store.Blob;
+import dev.firth.store.Storage;
+import dev.firth.store.Swap;
+import dev.firth.tables.head.Contents;
+import dev.firth.tables.head.Head;
+import dev.firth.tables.head.Keys;
+import dev.firth.tables.head.StoredHead;
+import dev.firth.wire.Answer;
+import dev.firth.wire.FirthException;
+import dev.firth.wire.TableName;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Turns one batch of changes into one swap of a head, trying again until it wins. */
+final class Swapper {
+  private static final long BACKOFF_MS = 300;
+
+  /** How long a node goes on using the mailbox after it last lost twice in a row or found mail. */
+  private static final long CONTENDED_MS = 5_000;
+
+  private final Context context;
+  private final Loop loop;
+  private final TableName name;
+  private final Merger merger;
+  private long contendedUntilMs = Long.MIN_VALUE;
+  private long watchedUntilMs = Long.MIN_VALUE;
+
+  private record Drafted(Optional<Draft.Next> next, List<Answer.@Nullable Refusal> refusals) {
+    List<Outcome> outcomes(Head head) {
+      return refusals.stream().map(refusal -> new Outcome(head, refusal)).toList();
+    }
+  }
+
+  Swapper(Context context, TableName name) {
+    this.context = context;
+    this.loop = context.loop();
+    this.name = name;
+    this.merger = new Merger(context, name);
+  }
+
+  /** Until then, writes each version's metadata file with the version: somebody will load it. */
+  void watchUntil(long untilMs) {
+    watchedUntilMs = untilMs;
+  }
+
+  /** The outcomes, in the order of the changes. */
+  CompletableFuture<List<Outcome>> swap(List<Change> changes) {
+    return new Batch(changes).start();
+  }
+
+  private final class Batch {
+    private final List<Change> changes;
+    private final Mailbox mailbox;
+    private int losses;
+
+    Batch(List<Change> changes) {
+      this.changes = changes;
+      this.mailbox = new Mailbox(context, changes);
+    }
+
+    CompletableFuture<List<Outcome>> start() {
+      StoredHead cached = context.heads().cached(name);
+      CompletableFuture<List<Outcome>> outcomes;
+      if (contended()) {
+        outcomes = contend();
+      } else if (cached.blob() == null) {
+        outcomes = readAndAttempt();
+      } else {
+        outcomes = attempt(cached, false);
+      }
+      return outcomes.whenComplete((_, _) -> mailbox.withdraw());
+    }
+
+    private boolean contended() {
+      return loop.nowMs() < contendedUntilMs && mailbox.hasFlushes();
+    }
+
+    private CompletableFuture<List<Outcome>> contend() {
+      return mailbox
+          .post()
+          .thenCompose(_ -> backOff())
+          .thenCompose(_ -> mailbox.collect())
+          .thenCompose(
+              _ -> {
+                if (!mailbox.collected().isEmpty()) {
+                  contendedUntilMs = loop.nowMs() + CONTENDED_MS;
+                }
+                return readAndAttempt();
+              });
+    }
+
+    private CompletableFuture<Void> backOff() {
+      return loop.sleep(loop.random().nextLong(BACKOFF_MS));
+    }
+
+    private CompletableFuture<List<Outcome>> readAndAttempt() {
+      return context.heads().read(name).thenCompose(stored -> attempt(stored, true));
+    }
+
+    /**
+     * Tries the batch on one head.
+     *
+     * @param fresh whether the head was on the store after the batch was made. If not, only a swap
+     *     that wins proves anything: every other verdict is checked against a head that is.
+     */
+    private CompletableFuture<List<Outcome>> attempt(StoredHead stored, boolean fresh) {
+      return draft(stored.head())
+          .handle(
+              (drafted, error) -> {
+                if (error == null && drafted.next().isPresent()) {
+                  return swap(stored, drafted, drafted.next().get());
+                }
+                if (!fresh) {
+                  return readAndAttempt();
+                }
+                return error == null
+                    ? completedFuture(drafted.outcomes(stored.head()))
+                    : CompletableFuture.<List<Outcome>>failedFuture(error);
+              })
+          .thenCompose(Function.identity());
+    }
+
+    private CompletableFuture<Drafted> draft(Head head) {
+      Head.Table table = head.table();
+      return table == null
+          ? draft(head, null)
+          : context.heads().contents(name, table).thenCompose(contents -> draft(head, contents));
+    }
+
+    private CompletableFuture<Drafted> draft(Head head, @Nullable Contents contents) {
+      Uploads uploads = new Uploads(context.root(), head.counter() + 1, loop.random().nextLong());
+      long nowMs = loop.wallMs();
+      Replacement merge = merger.ready();
+      boolean publish = loop.nowMs() < watchedUntilMs;
+      // Others' flushes are worth a swap only while one of this node's own still needs it.
+      List<Change.Flushes> mail = mailbox.pending(head) ? mailbox.collected() : List.of();
+      return loop.compute(
+          () -> {
+            Draft draft = new Draft(name, head, contents, uploads, nowMs);
+            List<Answer.@Nullable Refusal> refusals = new ArrayList<>();
+            changes.forEach(change -> refusals.add(apply(draft, change)));
+            mail.forEach(draft::apply);
+            return new Drafted(draft.finish(merge, publish), refusals);
+          });
+    }
+
+    private CompletableFuture<List<Outcome>> swap(
+        StoredHead stored, Drafted drafted, Draft.Next next) {
+      Storage storage = context.storage();
+      return Futures.each(next.uploads().entrySet(), o -> storage.put(o.getKey(), o.getValue()))
+          .thenCompose(_ -> storage.swap(Keys.head(name), stored.etag(), next.bytes()))
+          .thenCompose(
+              swap ->
+                  switch (swap) {
+                    case Swap.Won(Blob written) -> {
+                      won(next, written);
+                      yield completedFuture(drafted.outcomes(next.head()));
+                    }
+                    case Swap.Lost(Optional<Blob> current) -> lost(current);
+                    case Swap.Unknown(Optional<Blob> current) -> lost(current);
+                  });
+    }
+
+    private void won(Draft.Next next, Blob written) {
+      context.counters().add(Counters.Event.COMMITS, 1);
+      StoredHead stored = new StoredHead(next.head(), written);
+      context.heads().wrote(name, stored, next.definition(), next.checkpoint(), next.manifests());
+      if (mailbox.hasFlushes() && next.definition() != null && next.manifests() != null) {
+        merger.consider(next.definition(), next.manifests(), next.head().counter());
+      }
+    }
+
+    /**
+     * Every change can be applied twice, so a swap that may have won is repeated like any other.
+     */
+    private CompletableFuture<List<Outcome>> lost(Optional<Blob> current) {
+      context.counters().add(Counters.Event.COMMIT_CONFLICTS, 1);
+      StoredHead stored = context.heads().seen(name, current);
+      if (++losses > 1) {
+        contendedUntilMs = loop.nowMs() + CONTENDED_MS;
+      }
+      if (contended()) {
+        return mailbox.pending(stored.head()) ? contend() : attempt(stored, true);
+      }
+      return losses == 1 ? attempt(stored, true) : backOff().thenCompose(_ -> readAndAttempt());
+    }
+  }
+
+  private static Answer.@Nullable Refusal apply(Draft draft, Change change) {
+    try {
+      draft.apply(change);
+      return null;
+    } catch (FirthException e) {
+      return new Answer.Refusal(e.code(), e.getMessage());
+    }
+  }
+}

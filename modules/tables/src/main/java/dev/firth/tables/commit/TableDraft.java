@@ -1,0 +1,300 @@
+package dev.firth.tables.commit;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.firth.runtime.Json;
+import dev.firth.tables.Definition;
+import dev.firth.tables.Flush;
+import dev.firth.tables.ImportTables;
+import dev.firth.tables.head.Contents;
+import dev.firth.tables.head.Head;
+import dev.firth.tables.head.Keys;
+import dev.firth.tables.head.Metadata;
+import dev.firth.tables.head.Progress;
+import dev.firth.tables.head.Released;
+import dev.firth.tables.head.Snap;
+import dev.firth.tables.manifest.Entries;
+import dev.firth.tables.manifest.Manifest;
+import dev.firth.tables.manifest.ManifestBuilder;
+import dev.firth.tables.manifest.ManifestList;
+import dev.firth.tables.rules.Expiry;
+import dev.firth.tables.rules.OutsideCommit;
+import dev.firth.tables.rules.StreamRules;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import dev.firth.wire.TableName;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.apache.iceberg.DataOperations;
+import org.jspecify.annotations.Nullable;
+
+/** A table while a batch of changes is applied to it, in memory and off the loop. */
+final class TableDraft {
+  /** A head whose tail grows past either limit moves it into a new checkpoint. */
+  private static final int TAIL_SNAPSHOTS = 32;
+
+  private static final int TAIL_BYTES = 64 << 10;
+  private static final int PREVIOUS_CHECKPOINTS = 8;
+
+  private final Uploads uploads;
+  private final long nowMs;
+  private final List<Snap> tail;
+
+  /** Null for a table that this batch creates. */
+  private final Head.@Nullable History stored;
+
+  private Definition definition;
+  private long definitionCounter;
+  private Metadata checkpoint;
+  private Progress progress;
+  private boolean reserved;
+  private boolean mustCheckpoint;
+
+  /** Null after an outside commit, which is why those are never batched with other changes. */
+  private @Nullable List<Manifest> manifests;
+
+  private final long storedCheckpointMs;
+
+  TableDraft(Uploads uploads, long nowMs, Head.Table table, Contents contents) {
+    this.uploads = uploads;
+    this.nowMs = nowMs;
+    stored = table.history();
+    tail = new ArrayList<>(table.history().tail());
+    definition = contents.definition();
+    definitionCounter = table.definition();
+    checkpoint = contents.checkpoint();
+    storedCheckpointMs = checkpoint.updatedMs();
+    manifests = contents.manifests();
+    progress = table.progress();
+    reserved = table.reserved();
+  }
+
+  /** A new table. */
+  TableDraft(Uploads uploads, long nowMs, TableName name, Metadata metadata, boolean reserved) {
+    this.uploads = uploads;
+    this.nowMs = nowMs;
+    this.reserved = reserved;
+    stored = null;
+    tail = new ArrayList<>();
+    definition = metadata.definition(name);
+    definitionCounter = uploads.counter();
+    storedCheckpointMs = nowMs;
+    checkpoint = metadata;
+    mustCheckpoint = true;
+    manifests = metadata.current().isEmpty() ? List.of() : null;
+    progress = Progress.start(StreamRules.buckets(definition.properties()), nowMs);
+  }
+
+  UUID uuid() {
+    return definition.ref().uuid();
+  }
+
+  Definition definition() {
+    return definition;
+  }
+
+  Metadata checkpoint() {
+    return checkpoint;
+  }
+
+  @Nullable List<Manifest> manifests() {
+    return manifests;
+  }
+
+  int buckets() {
+    return progress.buckets();
+  }
+
+  boolean reserved() {
+    return reserved;
+  }
+
+  /**
+   * Makes one version of all the flushes that continue the offsets, and tells whether any did.
+   *
+   * @param merge rides along, if it still applies
+   */
+  boolean addFlushes(List<PackedFlush> offered, @Nullable Replacement merge) {
+    List<Long> offsets = new ArrayList<>(progress.offsets());
+    List<Long> throughMs = new ArrayList<>(progress.throughMs());
+    Map<Integer, ManifestBuilder> bySpec = new TreeMap<>();
+    List<PackedFlush> waiting = new ArrayList<>(offered);
+    Predicate<PackedFlush> take =
+        flush -> {
+          if (!flush.continues(offsets)) {
+            return false;
+          }
+          for (Flush.Range range : flush.ranges()) {
+            offsets.set(range.bucket(), range.to());
+            throughMs.set(
+                range.bucket(), Math.max(throughMs.get(range.bucket()), flush.throughMs()));
+          }
+          for (Entries files : flush.files()) {
+            bySpec
+                .computeIfAbsent(files.specId(), id -> new ManifestBuilder(definition.spec(id)))
+                .add(files);
+          }
+          return true;
+        };
+    // One flush can make way for another that was offered before it.
+    while (waiting.removeIf(take)) {}
+    Progress before = progress;
+    progress = new Progress(offsets, throughMs);
+    if (!offsets.equals(before.offsets())) {
+      append(bySpec.values(), merge);
+    }
+    return !progress.equals(before);
+  }
+
+  /** Adds an import's manifests, shows a reserved table, and returns the version's number. */
+  long addImport(List<ImportTables.Part> parts) {
+    List<Manifest> added = parts.stream().map(ImportTables.Part::manifest).toList();
+    long bytes = parts.stream().mapToLong(ImportTables.Part::bytes).sum();
+    addSnapshot(new Summary(DataOperations.APPEND, added, List.of(), bytes, 0));
+    reserved = false;
+    return tail.getLast().sequence();
+  }
+
+  void rewrite(Change.Rewrite rewrite) {
+    List<Manifest> current = requireNonNull(manifests);
+    Replacement replacement = rewrite.manifests();
+    if (!replacement.appliesTo(current, uploads.counter())
+        || Manifest.lastDeleteSequence(current) >= rewrite.oldestCopied()) {
+      throw new FirthException(ErrorCode.CONFLICT, "The table changed during the rewrite");
+    }
+    String operation = rewrite.addedBytes() > 0 ? DataOperations.REPLACE : DataOperations.DELETE;
+    addSnapshot(
+        new Summary(
+            operation,
+            replacement.added(),
+            replacement.removed(),
+            rewrite.addedBytes(),
+            rewrite.removedBytes()));
+  }
+
+  void commitOutside(OutsideCommit commit) {
+    TableName name = definition.ref().name();
+    Metadata before = checkpoint.append(tail);
+    Metadata after = commit.apply(name, uploads.root(), before, progress, nowMs);
+    definition = after.definition(name);
+    definitionCounter = uploads.counter();
+    if (progress.buckets() == 0) {
+      progress = Progress.start(StreamRules.buckets(definition.properties()), nowMs);
+    }
+    manifests = null;
+    replaceMetadata(before, after);
+  }
+
+  /** Expires what is due, and tells whether anything was. */
+  boolean expire() {
+    Metadata before = checkpoint.append(tail);
+    Metadata after = Expiry.apply(before, definition.properties(), nowMs);
+    boolean expired = after.snapshots().size() < before.snapshots().size();
+    if (expired || mustCheckpoint) {
+      replaceMetadata(before, after);
+    }
+    return expired;
+  }
+
+  /**
+   * The table for the next head.
+   *
+   * @param publish whether to write a new version's metadata file now, not when it is first loaded
+   */
+  Head.Table finish(boolean publish) {
+    mustCheckpoint |=
+        tail.size() > Math.min(TAIL_SNAPSHOTS, Expiry.recent(definition.properties()))
+            || tail.stream().mapToInt(snap -> snap.json().length()).sum() > TAIL_BYTES;
+    Head.History history;
+    if (mustCheckpoint) {
+      history = writeCheckpoint();
+    } else if (tail.size() == requireNonNull(stored).tail().size()) {
+      history = stored;
+    } else {
+      String key = uploads.name(uuid(), Keys.METADATA);
+      if (publish) {
+        uploads.add(key, checkpoint.append(tail).toJson());
+      }
+      String list = tail.getLast().manifestList();
+      history = new Head.History(stored.checkpoint(), List.copyOf(tail), list, key, publish);
+    }
+    return new Head.Table(uuid(), reserved, definitionCounter, progress, history);
+  }
+
+  private Head.History writeCheckpoint() {
+    expire();
+    List<Metadata.Previous> previous = new ArrayList<>(checkpoint.previous());
+    if (stored != null) {
+      previous.add(new Metadata.Previous(storedCheckpointMs, uploads.root() + stored.checkpoint()));
+    }
+    int skipped = Math.max(0, previous.size() - PREVIOUS_CHECKPOINTS);
+    checkpoint =
+        checkpoint.withLogs(
+            checkpoint.updatedMs(), checkpoint.log(), previous.stream().skip(skipped).toList());
+    String key = uploads.name(uuid(), Keys.METADATA);
+    uploads.add(key, checkpoint.toJson());
+    String list = checkpoint.current().map(Snap::manifestList).orElse(null);
+    return new Head.History(key, List.of(), list, key, true);
+  }
+
+  private void replaceMetadata(Metadata before, Metadata after) {
+    Released.between(before, after)
+        .ifPresent(note -> uploads.add(uploads.name(uuid(), Keys.RELEASED), Json.write(note)));
+    checkpoint = after;
+    tail.clear();
+    mustCheckpoint = true;
+  }
+
+  private void append(Collection<ManifestBuilder> builders, @Nullable Replacement merge) {
+    List<Manifest> added = new ArrayList<>();
+    long bytes = 0;
+    for (ManifestBuilder builder : builders) {
+      String key = uploads.name(uuid(), Keys.MANIFEST);
+      ManifestBuilder.Built built = builder.build(uploads.root() + key);
+      uploads.add(key, built.file());
+      added.add(built.manifest());
+      bytes += builder.addedBytes();
+    }
+    List<String> removed = List.of();
+    if (merge != null && merge.appliesTo(requireNonNull(manifests), uploads.counter())) {
+      added.addAll(merge.added());
+      removed = merge.removed();
+    }
+    addSnapshot(new Summary(DataOperations.APPEND, added, removed, bytes, 0));
+  }
+
+  private void addSnapshot(Summary change) {
+    Optional<Snap> parent = tail.isEmpty() ? checkpoint.current() : Optional.of(tail.getLast());
+    long sequence = 1 + (tail.isEmpty() ? checkpoint.sequence() : tail.getLast().sequence());
+    long lastMs = tail.isEmpty() ? checkpoint.updatedMs() : tail.getLast().timestampMs();
+    long id = uploads.snapshotId();
+    List<Manifest> before = requireNonNull(manifests);
+    Set<String> removed = Set.copyOf(change.removed());
+    List<Manifest> kept =
+        before.stream().filter(m -> m.liveFiles() > 0 && !removed.contains(m.uri())).toList();
+    List<Manifest> after =
+        Stream.concat(change.added().stream().map(m -> m.addedBy(id, sequence)), kept.stream())
+            .toList();
+    String key = uploads.name(uuid(), Keys.MANIFEST_LIST);
+    uploads.add(key, ManifestList.write(uploads.root() + key, id, sequence, after));
+
+    ObjectNode summary = change.toJson(parent, after, before.size() - kept.size());
+    progress.summary().forEach(summary::put);
+    ObjectNode snapshot = Json.MAPPER.createObjectNode();
+    snapshot.put("sequence-number", sequence).put("snapshot-id", id);
+    parent.ifPresent(snap -> snapshot.put("parent-snapshot-id", snap.id()));
+    snapshot.put("timestamp-ms", Math.max(nowMs, lastMs)).set("summary", summary);
+    snapshot.put("manifest-list", uploads.root() + key).put("schema-id", definition.schemaId());
+    tail.add(Snap.of(snapshot));
+    manifests = after;
+  }
+}

@@ -1,0 +1,137 @@
+package dev.firth.tables.garbage;
+
+import dev.firth.runtime.Futures;
+import dev.firth.runtime.Loop;
+import dev.firth.store.Listed;
+import dev.firth.store.Storage;
+import dev.firth.tables.commit.Change;
+import dev.firth.tables.commit.Commits;
+import dev.firth.tables.commit.Context;
+import dev.firth.tables.head.Head;
+import dev.firth.tables.head.Keys;
+import dev.firth.tables.head.Metadata;
+import dev.firth.tables.head.Waves;
+import dev.firth.tables.rules.Expiry;
+import dev.firth.wire.TableName;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.util.PropertyUtil;
+
+/** Sweeps the tables that this node tends, a few times in each grace period. */
+public final class Collector {
+  private static final int PASSES_PER_GRACE = 4;
+  private static final long MIN_PERIOD_MS = 1_000;
+  private static final int TABLES_AT_ONCE = 4;
+
+  private final Context context;
+  private final Commits commits;
+  private final Purger purger;
+  private final long graceMs;
+  private final long periodMs;
+  private final Map<TableName, Swept> swept = new HashMap<>();
+  private Loop.Timer timer = () -> {};
+  private boolean running;
+
+  /** The counter of the head at a table's last pass, and what the pass left. */
+  private record Swept(long counter, Sweep.Left left) {}
+
+  public Collector(Context context, Commits commits, long graceMs) {
+    this.context = context;
+    this.commits = commits;
+    this.purger = new Purger(context, graceMs);
+    this.graceMs = graceMs;
+    this.periodMs = Math.max(MIN_PERIOD_MS, graceMs / PASSES_PER_GRACE);
+  }
+
+  public void start() {
+    running = true;
+    schedule(context.loop().random().nextLong(periodMs));
+  }
+
+  public void stop() {
+    running = false;
+    timer.cancel();
+  }
+
+  private void schedule(long delayMs) {
+    timer.cancel();
+    if (running) {
+      timer = context.loop().schedule(delayMs, this::pass);
+    }
+  }
+
+  private void pass() {
+    Futures.logFailure(
+        context
+            .heads()
+            .names(Keys.HEADS)
+            .thenCompose(
+                names -> {
+                  List<TableName> tended =
+                      names.stream()
+                          .filter(name -> context.owners().tends(name.toString()))
+                          .toList();
+                  swept.keySet().retainAll(Set.copyOf(tended));
+                  return Waves.each(tended, TABLES_AT_ONCE, this::tendOrLog);
+                })
+            .thenCompose(_ -> purger.run())
+            .whenComplete((_, _) -> schedule(periodMs)),
+        "Collecting garbage");
+  }
+
+  /** One table's trouble does not keep the others from their turn. */
+  private CompletableFuture<Void> tendOrLog(TableName name) {
+    if (!running) {
+      return Futures.done();
+    }
+    CompletableFuture<Void> done =
+        context.heads().read(name).thenCompose(stored -> tend(name, stored.head()));
+    Futures.logFailure(done, "Collecting the garbage of " + name);
+    return done.handle((_, _) -> null);
+  }
+
+  private CompletableFuture<Void> tend(TableName name, Head head) {
+    Head.Table table = head.visible().orElse(null);
+    if (table == null) {
+      return Futures.done();
+    }
+    return context
+        .heads()
+        .contents(name, table)
+        .thenCompose(
+            contents -> {
+              Map<String, String> properties = contents.definition().properties();
+              if (!PropertyUtil.propertyAsBoolean(properties, TableProperties.GC_ENABLED, true)) {
+                return Futures.done();
+              }
+              Metadata metadata = contents.checkpoint().append(table.history().tail());
+              Swept last = swept.get(name);
+              if (last == null || last.counter() != head.counter()) {
+                return sweep(name, head, table, metadata);
+              }
+              // What commits would bring about, an idle table has to be asked for.
+              Metadata retained = Expiry.apply(metadata, properties, context.loop().wallMs());
+              if (retained.snapshots().size() < metadata.snapshots().size()) {
+                return commits.submit(name, new Change.Expire(table.uuid())).thenAccept(_ -> {});
+              }
+              if (last.left().unfenced()) {
+                return commits.submit(name, new Change.Fence(table.uuid())).thenAccept(_ -> {});
+              }
+              return last.left().waiting() ? sweep(name, head, table, metadata) : Futures.done();
+            });
+  }
+
+  private CompletableFuture<Void> sweep(
+      TableName name, Head head, Head.Table table, Metadata metadata) {
+    Storage storage = context.storage();
+    return Reach.of(context, table.history(), metadata)
+        .thenCompose(reach -> new Sweep(context, table, head.counter(), reach, graceMs).run())
+        .thenAccept(left -> swept.put(name, new Swept(head.counter(), left)))
+        .thenCompose(_ -> storage.list(Keys.mail(table.uuid())))
+        .thenCompose(mail -> storage.delete(mail.stream().map(Listed::key).toList()));
+  }
+}

@@ -1,0 +1,98 @@
+package dev.firth.tables.garbage;
+
+import dev.firth.runtime.Futures;
+import dev.firth.tables.commit.Context;
+import dev.firth.tables.head.Head;
+import dev.firth.tables.head.Metadata;
+import dev.firth.tables.head.Snap;
+import dev.firth.tables.head.Waves;
+import dev.firth.tables.manifest.EntryFormat;
+import dev.firth.tables.manifest.Manifest;
+import dev.firth.tables.manifest.ManifestList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * What one head's retained versions reach, by URI. An object that cannot be read fails the search,
+ * so nothing is ever judged unreachable for want of an answer.
+ */
+final class Reach {
+  private final Context context;
+  private final Set<String> metadata = new HashSet<>();
+  private final Set<String> statistics;
+
+  /** Enough manifests to hold every live file of every version, the newest first. */
+  private final Set<String> holders = new LinkedHashSet<>();
+
+  private Reach(Context context, Metadata table) {
+    this.context = context;
+    this.statistics = Set.copyOf(table.statistics());
+  }
+
+  static CompletableFuture<Reach> of(Context context, Head.History history, Metadata table) {
+    Reach reach = new Reach(context, table);
+    reach.metadata.add(context.storage().uri(history.checkpoint()));
+    reach.metadata.add(context.storage().uri(history.metadata()));
+    table.previous().forEach(previous -> reach.metadata.add(previous.uri()));
+    Map<Long, Snap.Keeps> kept = table.keptByChildren();
+    return Waves.each(
+            table.snapshots().reversed(),
+            Waves.RECORDS,
+            snap -> reach.add(snap, kept.getOrDefault(snap.id(), Snap.Keeps.UNKNOWN)))
+        .thenApply(_ -> reach);
+  }
+
+  /** Whether a metadata file, a manifest list or a manifest is reached. */
+  boolean reaches(String uri) {
+    return metadata.contains(uri);
+  }
+
+  /** Those of some files that are not reached. Manifests are read only until all are found. */
+  CompletableFuture<List<String>> unreached(Collection<String> files) {
+    Set<String> left = new TreeSet<>(files);
+    left.removeAll(statistics);
+    left.removeAll(metadata);
+    return Waves.each(
+            holders,
+            Waves.FILES,
+            manifest ->
+                left.isEmpty()
+                    ? Futures.done()
+                    : read(manifest, EntryFormat::liveUris)
+                        .thenAccept(live -> live.forEach(left::remove)))
+        .thenApply(_ -> List.copyOf(left));
+  }
+
+  /** What a retained child keeps need not be looked for in its parent. */
+  private CompletableFuture<Void> add(Snap snap, Snap.Keeps keptByChild) {
+    String list = snap.manifestList();
+    metadata.add(list);
+    if (keptByChild == Snap.Keeps.MANIFESTS) {
+      return Futures.done();
+    }
+    return read(list, ManifestList::read)
+        .thenAccept(
+            manifests -> {
+              for (Manifest manifest : manifests) {
+                metadata.add(manifest.uri());
+                if (keptByChild == Snap.Keeps.UNKNOWN && manifest.liveFiles() > 0) {
+                  holders.add(manifest.uri());
+                }
+              }
+            });
+  }
+
+  private <T> CompletableFuture<T> read(String uri, Function<byte[], T> parser) {
+    return context
+        .heads()
+        .bytes(uri)
+        .thenCompose(bytes -> context.loop().background(() -> parser.apply(bytes)));
+  }
+}

@@ -1,0 +1,225 @@
+package dev.firth.tables.garbage;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.firth.runtime.Futures;
+import dev.firth.runtime.Json;
+import dev.firth.store.Listed;
+import dev.firth.store.Storage;
+import dev.firth.tables.commit.Context;
+import dev.firth.tables.commit.Counters;
+import dev.firth.tables.head.Head;
+import dev.firth.tables.head.Keys;
+import dev.firth.tables.head.Released;
+import dev.firth.tables.head.Waves;
+import dev.firth.tables.manifest.EntryFormat;
+import dev.firth.tables.manifest.Manifest;
+import dev.firth.tables.manifest.ManifestList;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * One pass over one table: it puts what has become unreachable in the trash, and deletes the trash
+ * whose grace period is over. Anyone can repeat any step.
+ *
+ * <p>Firth's own metadata is found by listing, and is garbage once the head has passed its deadline
+ * without reaching it. Everything else is found through the {@link Released} notes. The head is
+ * read before the listing, so the listing holds the note of every snapshot that the head lacks.
+ */
+final class Sweep {
+  /** The most notes that one pass takes up. While others wait, no listed object is trashed. */
+  private static final int MAX_NOTES = 512;
+
+  private final Context context;
+  private final Storage storage;
+  private final Head.Table table;
+  private final long counter;
+  private final long graceMs;
+  private final Reach reach;
+  private final String prefix;
+  private final Map<String, Trash> trash = new TreeMap<>();
+  private final Set<String> metadata = new TreeSet<>();
+  private final Set<String> files = new TreeSet<>();
+  private final Set<String> searched = new HashSet<>();
+
+  /**
+   * What a pass leaves.
+   *
+   * @param waiting whether there is trash, or notes that it did not get to
+   * @param unfenced whether an object that nothing reaches has a deadline still to come
+   */
+  record Left(boolean waiting, boolean unfenced) {}
+
+  Sweep(Context context, Head.Table table, long counter, Reach reach, long graceMs) {
+    this.context = context;
+    this.storage = context.storage();
+    this.table = table;
+    this.counter = counter;
+    this.reach = reach;
+    this.graceMs = graceMs;
+    this.prefix = storage.uri(Keys.table(table.uuid()));
+  }
+
+  CompletableFuture<Left> run() {
+    return storage
+        .list(Keys.meta(table.uuid()))
+        .thenCompose(listed -> run(listed.stream().map(Listed::key).filter(Keys::isMeta).toList()));
+  }
+
+  private CompletableFuture<Left> run(List<String> keys) {
+    List<String> trashKeys = new ArrayList<>();
+    List<String> notes = new ArrayList<>();
+    List<String> unreached = new ArrayList<>();
+    boolean unfenced = false;
+    for (String key : keys) {
+      if (key.endsWith(Keys.TRASH)) {
+        trashKeys.add(key);
+      } else if (!reach.reaches(storage.uri(key))) {
+        if (Keys.deadline(key) > counter) {
+          unfenced = true;
+        } else if (key.endsWith(Keys.RELEASED)) {
+          notes.add(key);
+        } else {
+          unreached.add(storage.uri(key));
+        }
+      }
+    }
+    List<String> taken = notes.stream().limit(MAX_NOTES).toList();
+    if (taken.size() == notes.size()) {
+      metadata.addAll(unreached);
+    }
+    boolean fenceNeeded = unfenced;
+    return Waves.each(trashKeys, Waves.FILES, this::readTrash)
+        .thenCompose(_ -> Waves.each(taken, 1, this::readNote))
+        .thenCompose(_ -> writeTrash())
+        .thenCompose(_ -> storage.delete(taken))
+        .thenCompose(_ -> Waves.each(List.copyOf(trash.keySet()), 1, this::emptyIfDue))
+        .thenApply(_ -> new Left(!trash.isEmpty() || taken.size() < notes.size(), fenceNeeded));
+  }
+
+  private CompletableFuture<Void> readTrash(String key) {
+    return readIfThere(storage.uri(key), bytes -> List.of(Json.read(bytes, Trash.class)))
+        .thenAccept(found -> found.forEach(record -> trash.put(key, record)));
+  }
+
+  private CompletableFuture<Void> readNote(String key) {
+    return readIfThere(storage.uri(key), bytes -> List.of(Json.read(bytes, Released.class)))
+        .thenCompose(found -> Futures.each(found, this::follow));
+  }
+
+  private CompletableFuture<Void> follow(Released note) {
+    files.addAll(note.files());
+    return Waves.each(note.merged(), Waves.FILES, list -> followList(list, false))
+        .thenCompose(_ -> Waves.each(note.changed(), 1, list -> followList(list, true)));
+  }
+
+  private CompletableFuture<Void> followList(String list, boolean toFiles) {
+    if (reach.reaches(list)) {
+      return Futures.done();
+    }
+    suspect(list);
+    return readIfThere(list, ManifestList::read)
+        .thenCompose(
+            manifests ->
+                Waves.each(manifests, Waves.FILES, manifest -> followManifest(manifest, toFiles)));
+  }
+
+  private CompletableFuture<Void> followManifest(Manifest manifest, boolean toFiles) {
+    if (reach.reaches(manifest.uri())) {
+      return Futures.done();
+    }
+    suspect(manifest.uri());
+    return toFiles && manifest.liveFiles() > 0 && searched.add(manifest.uri())
+        ? readIfThere(manifest.uri(), EntryFormat::liveUris).thenAccept(files::addAll)
+        : Futures.done();
+  }
+
+  /** Firth's own metadata is left to the listing, so that it outlives every note that names it. */
+  private void suspect(String uri) {
+    if (!Keys.isMeta(uri)) {
+      metadata.add(uri);
+    }
+  }
+
+  private CompletableFuture<Void> writeTrash() {
+    for (Trash earlier : trash.values()) {
+      earlier.metadata().forEach(key -> metadata.remove(prefix + key));
+    }
+    files.removeIf(uri -> !Keys.isUnder(prefix, uri) || Keys.isMeta(uri));
+    return reach
+        .unreached(files)
+        .thenCompose(
+            garbage -> {
+              if (metadata.isEmpty() && garbage.isEmpty()) {
+                return Futures.done();
+              }
+              long dueMs = context.loop().wallMs() + graceMs;
+              Trash record =
+                  new Trash(
+                      Trash.FORMAT,
+                      dueMs,
+                      table.definition(),
+                      relative(metadata),
+                      relative(garbage));
+              String key = Keys.meta(table.uuid(), counter, context.loop().nonce(), Keys.TRASH);
+              trash.put(key, record);
+              return storage.put(key, Json.write(record));
+            });
+  }
+
+  private CompletableFuture<Void> emptyIfDue(String key) {
+    Trash record = requireNonNull(trash.get(key));
+    // Trash from a later head than this pass's is for a later pass to judge.
+    if (record.dueMs() > context.loop().wallMs() || Keys.deadline(key) > counter) {
+      return Futures.done();
+    }
+    List<String> suspects = record.files().stream().map(file -> prefix + file).toList();
+    return (record.definition() == table.definition()
+            ? completedFuture(suspects)
+            : reach.unreached(suspects))
+        .thenCompose(
+            garbage -> {
+              List<String> keys =
+                  Stream.concat(
+                          garbage.stream(), record.metadata().stream().map(file -> prefix + file))
+                      .filter(uri -> !reach.reaches(uri))
+                      .map(uri -> storage.key(uri).orElseThrow())
+                      .toList();
+              context.counters().add(Counters.Event.GARBAGE_DELETED, keys.size());
+              return storage.delete(keys);
+            })
+        .thenCompose(_ -> storage.delete(List.of(key)))
+        .thenRun(() -> trash.remove(key));
+  }
+
+  private List<String> relative(Collection<String> uris) {
+    return uris.stream()
+        .filter(uri -> Keys.isUnder(prefix, uri))
+        .map(uri -> uri.substring(prefix.length()))
+        .toList();
+  }
+
+  /** What another pass has deleted holds nothing more to find. */
+  private <T> CompletableFuture<List<T>> readIfThere(String uri, Function<byte[], List<T>> parser) {
+    if (!Keys.isUnder(prefix, uri)) {
+      return completedFuture(List.of());
+    }
+    return storage
+        .get(storage.key(uri).orElseThrow())
+        .thenCompose(
+            blob ->
+                blob.isEmpty()
+                    ? completedFuture(List.of())
+                    : context.loop().background(() -> parser.apply(blob.get().bytes())));
+  }
+}

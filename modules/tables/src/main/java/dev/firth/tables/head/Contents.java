@@ -1,0 +1,13 @@
+package dev.firth.tables.head;
+
+import dev.firth.tables.Definition;
+import dev.firth.tables.manifest.Manifest;
+import java.util.List;
+
+/**
+ * What a head's table points at. Immutable.
+ *
+ * @param checkpoint the metadata without the head's tail
+ * @param manifests those of the current snapshot
+ */
+public record Contents(Definition definition, Metadata checkpoint, List<Manifest> manifests) {}

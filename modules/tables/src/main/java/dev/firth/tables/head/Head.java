@@ -1,0 +1,94 @@
+package dev.firth.tables.head;
+
+import dev.firth.tables.ImportTables.Mark;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The one object whose swap changes a table. It belongs to a name, outlives the tables that have
+ * that name, and is never deleted.
+ *
+ * @param counter rises with every swap
+ * @param generation how many tables have had this name
+ * @param table null while the name is free
+ * @param dropped the last table to have been dropped, while the name is free
+ * @param cleared how many import marks have been removed
+ */
+public record Head(
+    int format,
+    long counter,
+    String nonce,
+    long generation,
+    @Nullable Table table,
+    @Nullable Dropped dropped,
+    Map<String, Mark> imports,
+    long cleared,
+    Applied applied) {
+  public static final int FORMAT = 1;
+
+  /** What a name that was never used stands for. */
+  public static final Head ABSENT =
+      new Head(FORMAT, 0, "", 0, null, null, Map.of(), 0, new Applied(0, List.of()));
+
+  public Head {
+    if (format != FORMAT) {
+      throw new IllegalArgumentException("This Firth cannot read a head of format " + format);
+    }
+  }
+
+  /**
+   * A table.
+   *
+   * @param reserved whether it waits for its import, unseen by readers
+   * @param definition the counter of the last head that may have changed schemas or properties
+   */
+  public record Table(
+      UUID uuid, boolean reserved, long definition, Progress progress, History history) {}
+
+  /**
+   * A table's versions: those of a metadata file, and Firth's own snapshots since.
+   *
+   * @param checkpoint the key of that file
+   * @param manifestList the URI of the current snapshot's
+   * @param metadata the key of a file that holds the checkpoint with the tail
+   * @param published whether that file is known to exist. If not, whoever names it writes it first.
+   */
+  public record History(
+      String checkpoint,
+      List<Snap> tail,
+      @Nullable String manifestList,
+      String metadata,
+      boolean published) {}
+
+  /** What is needed to close a dropped table's buckets. */
+  public record Dropped(UUID uuid, int buckets) {}
+
+  /** How many changes that must not be repeated have been made, and the IDs of the latest. */
+  public record Applied(long count, List<String> latest) {
+    private static final int REMEMBERED = 32;
+
+    public Applied with(String id) {
+      Stream<String> kept = latest.stream().skip(latest.size() < REMEMBERED ? 0 : 1);
+      return new Applied(count + 1, Stream.concat(kept, Stream.of(id)).toList());
+    }
+
+    /** Whether every change since the count was {@code since} is still remembered. */
+    public boolean reaches(long since) {
+      return count - since <= latest.size();
+    }
+  }
+
+  /** The table that readers see under this name. */
+  public Optional<Table> visible() {
+    return Optional.ofNullable(table).filter(t -> !t.reserved());
+  }
+
+  /** The visible table, if it is this very one. */
+  public Optional<Table> visible(UUID uuid) {
+    return visible().filter(t -> t.uuid().equals(uuid));
+  }
+}

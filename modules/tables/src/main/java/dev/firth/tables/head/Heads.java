@@ -1,0 +1,212 @@
+package dev.firth.tables.head;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.firth.runtime.Json;
+import dev.firth.runtime.Loop;
+import dev.firth.store.Blob;
+import dev.firth.store.Storage;
+import dev.firth.tables.Definition;
+import dev.firth.tables.manifest.Manifest;
+import dev.firth.tables.manifest.ManifestList;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import dev.firth.wire.TableName;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Reads heads and what they point at, and keeps the latest of each for the tables in use. */
+public final class Heads {
+  /** Reads of one head start at least this far apart, and callers in between share the next. */
+  private static final long READ_GAP_MS = 20;
+
+  private static final long IDLE_MS = 120_000;
+
+  private final Loop loop;
+  private final Storage storage;
+  private final Map<TableName, Known> known = new HashMap<>();
+
+  private static final class Known {
+    StoredHead stored = StoredHead.ABSENT;
+    final Latest<Metadata> checkpoint = new Latest<>();
+    final Latest<Definition> definition = new Latest<>();
+    final Latest<List<Manifest>> manifests = new Latest<>();
+    @Nullable CompletableFuture<StoredHead> nextRead;
+    long nextReadMs = Long.MIN_VALUE;
+    long usedMs;
+  }
+
+  public Heads(Loop loop, Storage storage) {
+    this.loop = loop;
+    this.storage = storage;
+  }
+
+  /** A head that was on the store at some moment after this call. */
+  public CompletableFuture<StoredHead> read(TableName name) {
+    if (!Keys.isTable(name)) {
+      return completedFuture(StoredHead.ABSENT);
+    }
+    Known table = known(name);
+    if (table.nextRead != null) {
+      return table.nextRead;
+    }
+    if (loop.nowMs() >= table.nextReadMs) {
+      return fetch(name, table);
+    }
+    CompletableFuture<StoredHead> shared =
+        loop.sleep(table.nextReadMs - loop.nowMs()).thenCompose(_ -> fetch(name, table));
+    table.nextRead = shared;
+    return shared;
+  }
+
+  /** The latest head that this node has seen, which may be out of date. */
+  public StoredHead cached(TableName name) {
+    Known table = known.get(name);
+    return table == null ? StoredHead.ABSENT : table.stored;
+  }
+
+  /** Takes in what the store held for a head, and answers with that head or a later one. */
+  public StoredHead seen(TableName name, Optional<Blob> blob) {
+    StoredHead before = cached(name);
+    if (blob.isEmpty() || blob.get().etag().equals(before.etag())) {
+      return before;
+    }
+    return keep(name, new StoredHead(Json.read(blob.get().bytes(), Head.class), blob.get()));
+  }
+
+  /** Takes in a head that this node wrote, with as much of its contents as the writer knows. */
+  public void wrote(
+      TableName name,
+      StoredHead stored,
+      @Nullable Definition definition,
+      @Nullable Metadata checkpoint,
+      @Nullable List<Manifest> manifests) {
+    keep(name, stored);
+    Head.Table table = stored.head().table();
+    if (table != null) {
+      known(name).definition.offer(table.definition(), definition);
+      known(name).checkpoint.offer(table.history().checkpoint(), checkpoint);
+      known(name).manifests.offer(table.history().manifestList(), manifests);
+    }
+  }
+
+  public CompletableFuture<Metadata> checkpoint(TableName name, Head.Table table) {
+    String key = table.history().checkpoint();
+    return known(name).checkpoint.get(key, () -> readObject(key, Metadata::parse));
+  }
+
+  /** The table's whole metadata. */
+  public CompletableFuture<Metadata> metadata(TableName name, Head.Table table) {
+    return checkpoint(name, table).thenApply(base -> base.append(table.history().tail()));
+  }
+
+  public CompletableFuture<Definition> definition(TableName name, Head.Table table) {
+    return known(name)
+        .definition
+        .get(
+            table.definition(),
+            () ->
+                checkpoint(name, table)
+                    .thenCompose(base -> loop.compute(() -> base.definition(name))));
+  }
+
+  /** The manifests of the table's current snapshot. */
+  public CompletableFuture<List<Manifest>> manifests(TableName name, Head.Table table) {
+    String uri = table.history().manifestList();
+    return uri == null
+        ? completedFuture(List.of())
+        : known(name).manifests.get(uri, () -> readObject(key(uri), ManifestList::read));
+  }
+
+  public CompletableFuture<Contents> contents(TableName name, Head.Table table) {
+    CompletableFuture<Definition> definition = definition(name, table);
+    CompletableFuture<Metadata> checkpoint = checkpoint(name, table);
+    CompletableFuture<List<Manifest>> manifests = manifests(name, table);
+    return CompletableFuture.allOf(definition, checkpoint, manifests)
+        .thenApply(_ -> new Contents(definition.join(), checkpoint.join(), manifests.join()));
+  }
+
+  /** The names that have a head under a prefix of {@link Keys}, whether or not a table is in it. */
+  public CompletableFuture<List<TableName>> names(String prefix) {
+    return storage
+        .list(prefix)
+        .thenApply(listed -> listed.stream().map(head -> Keys.tableOf(head.key())).toList());
+  }
+
+  /** The names under a prefix whose heads pass a test. */
+  public CompletableFuture<List<TableName>> names(String prefix, Predicate<Head> test) {
+    return names(prefix)
+        .thenCompose(
+            names ->
+                Waves.flatMap(
+                    names,
+                    Waves.RECORDS,
+                    name ->
+                        read(name)
+                            .thenApply(s -> test.test(s.head()) ? List.of(name) : List.of())));
+  }
+
+  /** The bytes of a file that a retained version reaches. */
+  public CompletableFuture<byte[]> bytes(String uri) {
+    return bytesAt(key(uri));
+  }
+
+  public void forgetIdle() {
+    known.values().removeIf(table -> loop.nowMs() - table.usedMs > IDLE_MS);
+  }
+
+  private String key(String uri) {
+    return storage
+        .key(uri)
+        .orElseThrow(
+            () -> new FirthException(ErrorCode.INVALID, uri + " lies outside the cluster's store"));
+  }
+
+  private CompletableFuture<byte[]> bytesAt(String key) {
+    return storage.get(key).thenApply(blob -> blob.orElseThrow(() -> gone(key)).bytes());
+  }
+
+  /** Whoever was paused for longer than the grace period meets this, and starts again. */
+  private static FirthException gone(String key) {
+    return new FirthException(ErrorCode.UNAVAILABLE, key + " is no longer on the store");
+  }
+
+  private <T> CompletableFuture<T> readObject(String key, Function<byte[], T> parser) {
+    return bytesAt(key).thenCompose(bytes -> loop.compute(() -> parser.apply(bytes)));
+  }
+
+  private CompletableFuture<StoredHead> fetch(TableName name, Known table) {
+    table.nextRead = null;
+    table.nextReadMs = loop.nowMs() + READ_GAP_MS;
+    Blob blob = table.stored.blob();
+    String key = Keys.head(name);
+    return (blob == null ? storage.get(key) : storage.refresh(key, blob))
+        .thenApply(
+            found -> {
+              if (found.isEmpty() && table.stored.blob() == null) {
+                known.remove(name, table);
+              }
+              return seen(name, found);
+            });
+  }
+
+  private StoredHead keep(TableName name, StoredHead stored) {
+    Known table = known(name);
+    if (stored.head().counter() > table.stored.head().counter()) {
+      table.stored = stored;
+    }
+    return table.stored;
+  }
+
+  private Known known(TableName name) {
+    Known table = known.computeIfAbsent(name, _ -> new Known());
+    table.usedMs = loop.nowMs();
+    return table;
+  }
+}

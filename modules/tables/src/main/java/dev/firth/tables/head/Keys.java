@@ -1,0 +1,127 @@
+package dev.firth.tables.head;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.firth.wire.TableName;
+import java.net.URLDecoder;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.UUID;
+import java.util.regex.Pattern;
+
+/** Where the catalog's objects lie on the store. */
+public final class Keys {
+  public static final String NAMESPACES = "catalog/namespaces/";
+  public static final String HEADS = "catalog/tables/";
+  public static final String PURGES = "catalog/purges/";
+
+  public static final String METADATA = ".metadata.json";
+  public static final String MANIFEST = ".manifest.avro";
+  public static final String MANIFEST_LIST = ".list.avro";
+  public static final String RELEASED = ".released";
+  public static final String TRASH = ".trash";
+
+  /** How far ahead of the head's counter work done off the commit path sets its deadline. */
+  public static final long LEASE = 256;
+
+  /** The longest path segment that stores built on file systems take. */
+  private static final int NAME_BYTES = 255;
+
+  private static final int DEADLINE_DIGITS = 12;
+  private static final Pattern OWN = Pattern.compile("/meta/\\d{12}-[^/]+$");
+  private static final char ESCAPE = '~';
+
+  private Keys() {}
+
+  public static String namespace(String namespace) {
+    return NAMESPACES + escape(namespace);
+  }
+
+  public static String heads(String namespace) {
+    return HEADS + escape(namespace) + "/";
+  }
+
+  public static String head(TableName name) {
+    return heads(name.namespace()) + escape(name.name());
+  }
+
+  public static String namespaceOf(String key) {
+    return unescape(key.substring(NAMESPACES.length()));
+  }
+
+  public static TableName tableOf(String headKey) {
+    int slash = headKey.lastIndexOf('/');
+    return new TableName(
+        unescape(headKey.substring(HEADS.length(), slash)), unescape(headKey.substring(slash + 1)));
+  }
+
+  public static String table(UUID table) {
+    return "tables/" + table + "/";
+  }
+
+  public static String mail(UUID table) {
+    return table(table) + "mail/";
+  }
+
+  /** The prefix of the metadata that Firth itself writes. */
+  public static String meta(UUID table) {
+    return table(table) + "meta/";
+  }
+
+  /**
+   * Names a metadata object. The name holds its deadline: the highest counter of a head that may be
+   * the first to reach it. So once a head with that counter does not reach it, none ever will.
+   */
+  public static String meta(UUID table, long deadline, String nonce, String kind) {
+    String digits = Long.toString(deadline);
+    return meta(table)
+        + "0".repeat(DEADLINE_DIGITS - digits.length())
+        + digits
+        + "-"
+        + nonce
+        + kind;
+  }
+
+  /** Whether a key or URI is one that {@link #meta(UUID, long, String, String)} made. */
+  public static boolean isMeta(String key) {
+    return OWN.matcher(key).find();
+  }
+
+  /** Whether a URI that a user supplied lies under a prefix, however its path is resolved. */
+  public static boolean isUnder(String prefix, String uri) {
+    return uri.startsWith(prefix) && !(uri + "/").contains("/../");
+  }
+
+  public static long deadline(String metaKey) {
+    int start = metaKey.lastIndexOf('/') + 1;
+    return Long.parseLong(metaKey, start, start + DEADLINE_DIGITS, 10);
+  }
+
+  /** Whether the text can name a namespace: levels that are not empty, joined by dots. */
+  public static boolean isNamespace(String text) {
+    return Arrays.stream(text.split("\\.", -1)).noneMatch(String::isEmpty)
+        && text.chars().noneMatch(Character::isISOControl)
+        && UTF_8.newEncoder().canEncode(text)
+        && escape(text).length() <= NAME_BYTES;
+  }
+
+  public static boolean isTable(TableName name) {
+    return isNamespace(name.namespace()) && isNamespace(name.name()) && !name.name().contains(".");
+  }
+
+  private static String escape(String name) {
+    StringBuilder escaped = new StringBuilder(name.length());
+    for (byte b : name.getBytes(UTF_8)) {
+      if (b > 0 && (Character.isLetterOrDigit(b) || b == '_' || b == '-' || b == '.')) {
+        escaped.append((char) b);
+      } else {
+        escaped.append(ESCAPE).append(HexFormat.of().toHexDigits(b));
+      }
+    }
+    return escaped.toString();
+  }
+
+  private static String unescape(String escaped) {
+    return URLDecoder.decode(escaped.replace(ESCAPE, '%'), UTF_8);
+  }
+}

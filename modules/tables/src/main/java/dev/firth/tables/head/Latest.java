@@ -1,0 +1,30 @@
+package dev.firth.tables.head;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** A cache of one value, which callers share even while it is being loaded. */
+public final class Latest<T> {
+  private @Nullable Object key;
+  private @Nullable CompletableFuture<T> value;
+
+  public CompletableFuture<T> get(Object wanted, Supplier<CompletableFuture<T>> load) {
+    CompletableFuture<T> result = value;
+    if (result == null || !wanted.equals(key) || result.isCompletedExceptionally()) {
+      result = load.get();
+      key = wanted;
+      value = result;
+    }
+    return result;
+  }
+
+  void offer(@Nullable Object newKey, @Nullable T newValue) {
+    if (newKey != null && newValue != null) {
+      key = newKey;
+      value = completedFuture(newValue);
+    }
+  }
+}

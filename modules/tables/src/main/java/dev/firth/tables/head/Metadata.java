@@ -1,0 +1,225 @@
+package dev.firth.tables.head;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.firth.runtime.Json;
+import dev.firth.tables.Definition;
+import dev.firth.wire.TableName;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import org.apache.iceberg.SnapshotRef;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
+
+/**
+ * An Iceberg metadata file, in a form that is cheap to extend and to write. Nothing in it is ever
+ * changed, so it is safe for any thread.
+ *
+ * @param rest the fields that Firth's own commits leave alone
+ * @param snapshots in order of their sequence numbers
+ * @param log when each retained snapshot became the current one
+ * @param previous the latest checkpoints before this file
+ */
+public record Metadata(
+    ObjectNode rest,
+    long sequence,
+    long updatedMs,
+    ObjectNode refs,
+    List<Snap> snapshots,
+    List<Became> log,
+    List<Previous> previous) {
+  private static final List<String> STATISTICS = List.of("statistics", "partition-statistics");
+  private static final String SNAPSHOT_ID = "snapshot-id";
+  private static final String TIMESTAMP = "timestamp-ms";
+
+  /** An entry of the snapshot log. */
+  public record Became(long timestampMs, long snapshotId) {}
+
+  /** An entry of the metadata log. */
+  public record Previous(long timestampMs, String uri) {}
+
+  public static Metadata parse(byte[] file) {
+    ObjectNode rest = Json.read(file, ObjectNode.class);
+    rest.remove("current-snapshot-id");
+    return new Metadata(
+        rest,
+        rest.remove("last-sequence-number").asLong(),
+        rest.remove("last-updated-ms").asLong(),
+        (ObjectNode) rest.remove("refs"),
+        rest.remove("snapshots").valueStream().map(Snap::of).toList(),
+        rest.remove("snapshot-log")
+            .valueStream()
+            .map(e -> new Became(e.get(TIMESTAMP).asLong(), e.get(SNAPSHOT_ID).asLong()))
+            .toList(),
+        rest.remove("metadata-log")
+            .valueStream()
+            .map(e -> new Previous(e.get(TIMESTAMP).asLong(), e.get("metadata-file").asText()))
+            .toList());
+  }
+
+  public static Metadata of(TableMetadata iceberg) {
+    return parse(TableMetadataParser.toJson(iceberg).getBytes(UTF_8));
+  }
+
+  /** As Iceberg's own type, but without the logs, which it would check against the system clock. */
+  public TableMetadata toIceberg() {
+    return TableMetadataParser.fromJson(
+        new String(withLogs(updatedMs, List.of(), List.of()).toJson(), UTF_8));
+  }
+
+  public Definition definition(TableName name) {
+    ObjectNode none = Json.MAPPER.createObjectNode();
+    return Definition.of(
+        name, new Metadata(rest, 0, 0, none, List.of(), List.of(), List.of()).toIceberg());
+  }
+
+  public UUID uuid() {
+    return UUID.fromString(rest.required("table-uuid").asText());
+  }
+
+  public Optional<Snap> current() {
+    JsonNode id = refs.path(SnapshotRef.MAIN_BRANCH).path(SNAPSHOT_ID);
+    return id.isMissingNode()
+        ? Optional.empty()
+        : snapshots.reversed().stream().filter(s -> s.id() == id.asLong()).findFirst();
+  }
+
+  /** The snapshots that branches and tags name. */
+  public Set<Long> referenced() {
+    return refs.valueStream().map(r -> r.get(SNAPSHOT_ID).asLong()).collect(Collectors.toSet());
+  }
+
+  /** The IDs of the current snapshot and its ancestors, up to the first that is missing here. */
+  public Set<Long> lineage() {
+    Set<Long> lineage = new HashSet<>();
+    current().ifPresent(current -> lineage.add(current.id()));
+    for (Snap snap : snapshots.reversed()) {
+      if (lineage.contains(snap.id()) && snap.parent() != null) {
+        lineage.add(snap.parent());
+      }
+    }
+    return lineage;
+  }
+
+  /** For each snapshot that has children here, the most that one of them keeps of it. */
+  public Map<Long, Snap.Keeps> keptByChildren() {
+    Map<Long, Snap.Keeps> kept = new HashMap<>();
+    for (Snap snap : snapshots) {
+      if (snap.parent() != null) {
+        kept.merge(snap.parent(), snap.keeps(), (a, b) -> a.compareTo(b) > 0 ? a : b);
+      }
+    }
+    return kept;
+  }
+
+  /** The URIs of the statistics files. */
+  public List<String> statistics() {
+    return STATISTICS.stream()
+        .flatMap(field -> rest.path(field).valueStream())
+        .map(file -> file.path("statistics-path").asText())
+        .toList();
+  }
+
+  /** With more snapshots on the main branch. */
+  public Metadata append(List<Snap> tail) {
+    if (tail.isEmpty()) {
+      return this;
+    }
+    Snap last = tail.getLast();
+    ObjectNode newRefs = refs.deepCopy();
+    newRefs
+        .withObjectProperty(SnapshotRef.MAIN_BRANCH)
+        .put(SNAPSHOT_ID, last.id())
+        .put("type", "branch");
+    List<Snap> newSnapshots = new ArrayList<>(snapshots);
+    newSnapshots.addAll(tail);
+    List<Became> newLog = new ArrayList<>(log);
+    tail.forEach(snap -> newLog.add(new Became(snap.timestampMs(), snap.id())));
+    return new Metadata(
+        rest, last.sequence(), last.timestampMs(), newRefs, newSnapshots, newLog, previous);
+  }
+
+  /** With only these snapshots, and only the log entries and statistics that concern them. */
+  public Metadata retain(Set<Long> ids) {
+    ObjectNode newRest = Json.MAPPER.createObjectNode().setAll(rest);
+    for (String field : STATISTICS) {
+      rest.path(field)
+          .valueStream()
+          .filter(file -> ids.contains(file.path(SNAPSHOT_ID).asLong()))
+          .forEach(newRest.putArray(field)::add);
+    }
+    return new Metadata(
+        newRest,
+        sequence,
+        updatedMs,
+        refs,
+        snapshots.stream().filter(snap -> ids.contains(snap.id())).toList(),
+        log.stream().filter(entry -> ids.contains(entry.snapshotId())).toList(),
+        previous);
+  }
+
+  public Metadata withSnapshots(List<Snap> newSnapshots) {
+    return new Metadata(rest, sequence, updatedMs, refs, newSnapshots, log, previous);
+  }
+
+  public Metadata withLogs(long nowMs, List<Became> newLog, List<Previous> newPrevious) {
+    return new Metadata(rest, sequence, nowMs, refs, snapshots, newLog, newPrevious);
+  }
+
+  public byte[] toJson() {
+    int guess = 4096 + snapshots.stream().mapToInt(snap -> snap.json().length() + 80).sum();
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream(guess);
+    try (JsonGenerator out = Json.MAPPER.createGenerator(bytes)) {
+      write(out);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return bytes.toByteArray();
+  }
+
+  private void write(JsonGenerator out) throws IOException {
+    out.writeStartObject();
+    for (Map.Entry<String, JsonNode> field : rest.properties()) {
+      out.writeObjectField(field.getKey(), field.getValue());
+    }
+    out.writeNumberField("last-sequence-number", sequence);
+    out.writeNumberField("last-updated-ms", updatedMs);
+    out.writeNumberField("current-snapshot-id", current().map(Snap::id).orElse(-1L));
+    out.writeObjectField("refs", refs);
+    out.writeArrayFieldStart("snapshots");
+    for (Snap snap : snapshots) {
+      out.writeRawValue(snap.json());
+    }
+    out.writeEndArray();
+    out.writeArrayFieldStart("snapshot-log");
+    for (Became entry : log) {
+      out.writeStartObject();
+      out.writeNumberField(TIMESTAMP, entry.timestampMs());
+      out.writeNumberField(SNAPSHOT_ID, entry.snapshotId());
+      out.writeEndObject();
+    }
+    out.writeEndArray();
+    out.writeArrayFieldStart("metadata-log");
+    for (Previous entry : previous) {
+      out.writeStartObject();
+      out.writeNumberField(TIMESTAMP, entry.timestampMs());
+      out.writeStringField("metadata-file", entry.uri());
+      out.writeEndObject();
+    }
+    out.writeEndArray();
+    out.writeEndObject();
+  }
+}

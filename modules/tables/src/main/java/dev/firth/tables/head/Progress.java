@@ -1,0 +1,36 @@
+package dev.firth.tables.head;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/**
+ * How far each bucket's stream is in the table. Both lists are empty if it takes no streams.
+ *
+ * @param offsets for each bucket, the first offset that the table does not hold
+ * @param throughMs for each bucket, a wall time before which all that was acknowledged is held
+ */
+public record Progress(List<Long> offsets, List<Long> throughMs) {
+  public static final String OFFSETS = "firth.offsets";
+  public static final String COMPLETE_THROUGH = "firth.complete-through-ms";
+
+  public static Progress start(int buckets, long nowMs) {
+    return new Progress(Collections.nCopies(buckets, 0L), Collections.nCopies(buckets, nowMs));
+  }
+
+  public int buckets() {
+    return offsets.size();
+  }
+
+  /** What a snapshot's summary says of this progress. */
+  public Map<String, String> summary() {
+    Map<String, String> summary = new TreeMap<>();
+    if (!offsets.isEmpty()) {
+      summary.put(OFFSETS, offsets.stream().map(String::valueOf).collect(Collectors.joining(",")));
+      summary.put(COMPLETE_THROUGH, Collections.min(throughMs).toString());
+    }
+    return summary;
+  }
+}

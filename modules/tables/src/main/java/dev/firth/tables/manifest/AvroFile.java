@@ -1,0 +1,127 @@
+package dev.firth.tables.manifest;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.zip.Deflater;
+import java.util.zip.DeflaterOutputStream;
+import org.apache.avro.file.DataFileConstants;
+import org.apache.avro.file.DataFileStream;
+import org.apache.avro.io.Encoder;
+import org.apache.avro.io.EncoderFactory;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.StructLike;
+import org.apache.iceberg.avro.InternalReader;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Avro container files around records that are already encoded. Avro's own writer prints the schema
+ * for every file and draws its sync marker from the system's randomness.
+ */
+final class AvroFile {
+  /** Below this size a file costs its request, not its bytes. */
+  private static final int COMPRESS_FROM_BYTES = 32 << 10;
+
+  private AvroFile() {}
+
+  /** Writes values to an encoder. */
+  interface Content {
+    void writeTo(Encoder out) throws IOException;
+  }
+
+  static byte[] encode(Content content) {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream(1024);
+    try {
+      Encoder out = EncoderFactory.get().binaryEncoder(bytes, null);
+      content.writeTo(out);
+      out.flush();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return bytes.toByteArray();
+  }
+
+  /** A file of one block. Its sync marker is a hash of its name. */
+  static byte[] write(
+      String uri, String schema, Map<String, String> properties, int count, byte[] records) {
+    boolean compress = records.length >= COMPRESS_FROM_BYTES;
+    Map<String, String> header = new TreeMap<>(properties);
+    header.put(DataFileConstants.SCHEMA, schema);
+    header.put(
+        DataFileConstants.CODEC,
+        compress ? DataFileConstants.DEFLATE_CODEC : DataFileConstants.NULL_CODEC);
+    UUID hash = UUID.nameUUIDFromBytes(uri.getBytes(UTF_8));
+    byte[] sync =
+        ByteBuffer.allocate(DataFileConstants.SYNC_SIZE)
+            .putLong(hash.getMostSignificantBits())
+            .putLong(hash.getLeastSignificantBits())
+            .array();
+    return encode(
+        out -> {
+          out.writeFixed(DataFileConstants.MAGIC);
+          out.writeMapStart();
+          out.setItemCount(header.size());
+          for (Map.Entry<String, String> property : header.entrySet()) {
+            out.startItem();
+            out.writeString(property.getKey());
+            out.writeString(property.getValue());
+          }
+          out.writeMapEnd();
+          out.writeFixed(sync);
+          if (count > 0) {
+            out.writeLong(count);
+            out.writeBytes(compress ? deflate(records) : records);
+            out.writeFixed(sync);
+          }
+        });
+  }
+
+  /** Reads the fields of a projection, matched by their Iceberg IDs. */
+  static void read(byte[] file, Schema projection, Consumer<StructLike> action) {
+    try (DataFileStream<StructLike> records =
+        new DataFileStream<>(new ByteArrayInputStream(file), InternalReader.create(projection))) {
+      records.forEach(action);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  static StructLike struct(@Nullable Object... values) {
+    return new Values(values);
+  }
+
+  private static byte[] deflate(byte[] records) throws IOException {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream(records.length / 4);
+    try (Deflater deflater = new Deflater(Deflater.BEST_SPEED, true);
+        OutputStream out = new DeflaterOutputStream(bytes, deflater, 16 << 10)) {
+      out.write(records);
+    }
+    return bytes.toByteArray();
+  }
+
+  private record Values(@Nullable Object[] values) implements StructLike {
+    @Override
+    public int size() {
+      return values.length;
+    }
+
+    @Override
+    public <T> @Nullable T get(int position, Class<T> type) {
+      return type.cast(values[position]);
+    }
+
+    @Override
+    public <T> void set(int position, T value) {
+      values[position] = value;
+    }
+  }
+}

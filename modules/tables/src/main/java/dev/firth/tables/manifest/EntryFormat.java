@@ -1,0 +1,155 @@
+package dev.firth.tables.manifest;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import dev.firth.tables.manifest.Entry.Status;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.Metrics;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.StructLike;
+import org.apache.iceberg.types.Types;
+import org.apache.iceberg.types.Types.NestedField;
+import org.apache.iceberg.types.Types.StructType;
+
+/** The records of a manifest in Iceberg's format 2. */
+public final class EntryFormat {
+  private static final NestedField STATUS =
+      NestedField.required(0, "status", Types.IntegerType.get());
+  private static final Schema PATHS =
+      new Schema(STATUS, NestedField.required(2, "data_file", StructType.of(DataFile.FILE_PATH)));
+  private static final LoadingCache<StructType, RecordFormat> BY_PARTITION_TYPE =
+      Caffeine.newBuilder().maximumSize(1000).executor(Runnable::run).build(EntryFormat::create);
+
+  private EntryFormat() {}
+
+  /** Passes on the live files of a data manifest, as entries that another manifest can hold. */
+  public static void read(
+      byte[] file, Manifest manifest, PartitionSpec spec, Consumer<Entry> action) {
+    AvroFile.read(
+        file,
+        of(spec).schema(),
+        r -> {
+          if (isLive(r)) {
+            action.accept(
+                new Entry(
+                    Status.EXISTING,
+                    requireNonNullElse(r.get(1, Long.class), manifest.snapshotId()),
+                    requireNonNullElse(r.get(2, Long.class), manifest.sequence()),
+                    requireNonNullElse(r.get(3, Long.class), manifest.sequence()),
+                    dataFile(r.get(4, StructLike.class), spec)));
+          }
+        });
+  }
+
+  /** The URIs of the live files of any manifest, of data or of deletes. */
+  public static List<String> liveUris(byte[] file) {
+    List<String> uris = new ArrayList<>();
+    AvroFile.read(
+        file,
+        PATHS,
+        r -> {
+          if (isLive(r)) {
+            uris.add(r.get(1, StructLike.class).get(0, String.class));
+          }
+        });
+    return uris;
+  }
+
+  static RecordFormat of(PartitionSpec spec) {
+    return BY_PARTITION_TYPE.get(spec.partitionType());
+  }
+
+  static StructLike toRecord(Entry entry) {
+    DataFile file = entry.file();
+    return AvroFile.struct(
+        entry.status().id,
+        entry.snapshotId(),
+        entry.sequence(),
+        entry.fileSequence(),
+        AvroFile.struct(
+            file.content().id(),
+            file.location(),
+            file.format().name(),
+            file.partition(),
+            file.recordCount(),
+            file.fileSizeInBytes(),
+            file.columnSizes(),
+            file.valueCounts(),
+            file.nullValueCounts(),
+            file.nanValueCounts(),
+            file.lowerBounds(),
+            file.upperBounds(),
+            file.keyMetadata(),
+            file.splitOffsets(),
+            file.equalityFieldIds(),
+            file.sortOrderId()));
+  }
+
+  private static boolean isLive(StructLike entry) {
+    return entry.get(0, Integer.class) != Status.DELETED.id;
+  }
+
+  @SuppressWarnings("unchecked") // The reader's schema fixes the types of the maps and lists.
+  private static DataFile dataFile(StructLike r, PartitionSpec spec) {
+    Metrics metrics =
+        new Metrics(
+            r.get(4, Long.class),
+            r.get(6, Map.class),
+            r.get(7, Map.class),
+            r.get(8, Map.class),
+            r.get(9, Map.class),
+            r.get(10, Map.class),
+            r.get(11, Map.class));
+    DataFiles.Builder file =
+        DataFiles.builder(spec)
+            .withPath(r.get(1, String.class))
+            .withFormat(r.get(2, String.class))
+            .withFileSizeInBytes(r.get(5, Long.class))
+            .withMetrics(metrics)
+            .withEncryptionKeyMetadata(r.get(12, ByteBuffer.class))
+            .withSplitOffsets(r.get(13, List.class));
+    Integer sortOrderId = r.get(15, Integer.class);
+    if (sortOrderId != null) {
+      file.withSortOrderId(sortOrderId);
+    }
+    return (spec.isPartitioned() ? file.withPartition(r.get(3, StructLike.class)) : file).build();
+  }
+
+  private static RecordFormat create(StructType partition) {
+    StructType file =
+        StructType.of(
+            DataFile.CONTENT.asRequired(),
+            DataFile.FILE_PATH,
+            DataFile.FILE_FORMAT,
+            NestedField.required(DataFile.PARTITION_ID, DataFile.PARTITION_NAME, partition),
+            DataFile.RECORD_COUNT,
+            DataFile.FILE_SIZE,
+            DataFile.COLUMN_SIZES,
+            DataFile.VALUE_COUNTS,
+            DataFile.NULL_VALUE_COUNTS,
+            DataFile.NAN_VALUE_COUNTS,
+            DataFile.LOWER_BOUNDS,
+            DataFile.UPPER_BOUNDS,
+            DataFile.KEY_METADATA,
+            DataFile.SPLIT_OFFSETS,
+            DataFile.EQUALITY_IDS,
+            DataFile.SORT_ORDER_ID);
+    return RecordFormat.of(
+        new Schema(
+            STATUS,
+            NestedField.optional(1, "snapshot_id", Types.LongType.get()),
+            NestedField.optional(3, "sequence_number", Types.LongType.get()),
+            NestedField.optional(4, "file_sequence_number", Types.LongType.get()),
+            NestedField.required(2, "data_file", file)),
+        "manifest_entry");
+  }
+}

@@ -1,0 +1,120 @@
+package dev.firth.tables.rules;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.firth.tables.head.Metadata;
+import dev.firth.tables.head.Progress;
+import dev.firth.tables.head.Snap;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.TableName;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.apache.iceberg.MetadataUpdate;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.UpdateRequirement;
+import org.apache.iceberg.exceptions.CommitFailedException;
+import org.apache.iceberg.rest.requests.UpdateTableRequest;
+import org.apache.iceberg.rest.requests.UpdateTableRequestParser;
+
+/** A commit by an Iceberg engine: requirements on the table, and updates to its metadata. */
+public final class OutsideCommit {
+  private final UpdateTableRequest request;
+
+  public OutsideCommit(String json) {
+    request = TableRules.judge(() -> UpdateTableRequestParser.fromJson(json));
+  }
+
+  /** Whether it creates a table that was staged. */
+  public boolean creates() {
+    return request.requirements().stream()
+        .anyMatch(UpdateRequirement.AssertTableDoesNotExist.class::isInstance);
+  }
+
+  public List<Snapshot> addedSnapshots() {
+    return request.updates().stream()
+        .filter(MetadataUpdate.AddSnapshot.class::isInstance)
+        .map(update -> ((MetadataUpdate.AddSnapshot) update).snapshot())
+        .toList();
+  }
+
+  /** The metadata of the table that it creates, before {@link TableRules#admit}. */
+  public TableMetadata create() {
+    return TableRules.judge(() -> update(TableMetadata.buildFromEmpty()));
+  }
+
+  /**
+   * The metadata that follows. Fails with {@link ErrorCode#CONFLICT} if the engine should load the
+   * table and try again.
+   */
+  public Metadata apply(
+      TableName name, String root, Metadata before, Progress progress, long nowMs) {
+    TableMetadata base = before.toIceberg();
+    TableMetadata updated =
+        TableRules.judge(
+            () -> {
+              request.requirements().forEach(requirement -> requirement.validate(base));
+              checkSnapshots(base);
+              return update(TableMetadata.buildFrom(base));
+            });
+    Metadata after = Metadata.of(TableRules.admit(name, root, base, updated));
+    Optional<Long> oldTip = before.current().map(Snap::id);
+    Set<Long> lineage = after.lineage();
+    if (progress.buckets() > 0 && oldTip.isPresent() && !lineage.contains(oldTip.get())) {
+      throw StreamRules.refused("be rolled back or replaced: acknowledged rows would be lost");
+    }
+    List<Snap> snapshots =
+        after.snapshots().stream()
+            .map(
+                snap ->
+                    snap.sequence() > before.sequence() && lineage.contains(snap.id())
+                        ? withProgress(snap, progress)
+                        : snap)
+            .toList();
+    return withLogs(before, after.withSnapshots(snapshots), nowMs);
+  }
+
+  private static Snap withProgress(Snap snap, Progress progress) {
+    return progress.buckets() == 0 ? snap : snap.withSummary(progress.summary());
+  }
+
+  private static Metadata withLogs(Metadata before, Metadata after, long nowMs) {
+    long timestampMs = Math.max(nowMs, before.updatedMs());
+    List<Metadata.Became> log = new ArrayList<>(before.log());
+    Optional<Snap> tip = after.current();
+    if (tip.isPresent() && !tip.map(Snap::id).equals(before.current().map(Snap::id))) {
+      // Engines travel in time by a new snapshot's own timestamp, so the log repeats it.
+      long madeMs =
+          tip.get().sequence() > before.sequence() ? tip.get().timestampMs() : timestampMs;
+      long earliestMs = log.isEmpty() ? 0 : log.getLast().timestampMs();
+      long becameMs = Math.max(madeMs, earliestMs);
+      log.add(new Metadata.Became(becameMs, tip.get().id()));
+      timestampMs = Math.max(timestampMs, becameMs);
+    }
+    return after.withLogs(timestampMs, log, before.previous());
+  }
+
+  /** A snapshot whose parent has expired may reach files that are about to be deleted. */
+  private void checkSnapshots(TableMetadata base) {
+    Set<Long> added = new HashSet<>();
+    long sequence = base.lastSequenceNumber();
+    for (Snapshot snapshot : addedSnapshots()) {
+      Long parent = snapshot.parentId();
+      if (snapshot.sequenceNumber() <= sequence
+          || (parent != null && base.snapshot(parent) == null && !added.contains(parent))) {
+        throw new CommitFailedException(
+            "Snapshot %d was built on an older version of the table", snapshot.snapshotId());
+      }
+      sequence = snapshot.sequenceNumber();
+      added.add(snapshot.snapshotId());
+    }
+  }
+
+  private TableMetadata update(TableMetadata.Builder builder) {
+    request.updates().forEach(update -> update.applyTo(builder));
+    return requireNonNull(builder.build(), "The commit holds no updates");
+  }
+}

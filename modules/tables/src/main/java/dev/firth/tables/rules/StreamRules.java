@@ -1,0 +1,198 @@
+package dev.firth.tables.rules;
+
+import static dev.firth.rows.StreamLayout.BUCKETS_PROPERTY;
+import static dev.firth.rows.StreamLayout.BUCKET_COLUMN;
+import static dev.firth.rows.StreamLayout.KEY_PROPERTY;
+import static dev.firth.rows.StreamLayout.OFFSET_COLUMN;
+
+import dev.firth.rows.RowSchema;
+import dev.firth.rows.StreamLayout;
+import dev.firth.tables.Definition;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import dev.firth.wire.Limits;
+import dev.firth.wire.TableName;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.apache.iceberg.PartitionField;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.TypeUtil;
+import org.apache.iceberg.types.Types;
+import org.apache.iceberg.types.Types.NestedField;
+
+/** What a table that takes streams must look like, and how it may change. */
+public final class StreamRules {
+  private static final int DEFAULT_BUCKETS = 4;
+
+  /** Under serializable isolation, every row that arrives during a statement would fail it. */
+  private static final List<String> ISOLATION_LEVELS =
+      List.of(
+          TableProperties.DELETE_ISOLATION_LEVEL,
+          TableProperties.UPDATE_ISOLATION_LEVEL,
+          TableProperties.MERGE_ISOLATION_LEVEL);
+
+  private StreamRules() {}
+
+  /** The table's number of buckets, which is 0 if it takes no streams. */
+  public static int buckets(Map<String, String> properties) {
+    return properties.containsKey(KEY_PROPERTY)
+        ? (int) Settings.number(properties, BUCKETS_PROPERTY, DEFAULT_BUCKETS, Limits.BUCKETS)
+        : 0;
+  }
+
+  public static StreamLayout layout(Definition table) {
+    String key = table.properties().get(KEY_PROPERTY);
+    if (key == null) {
+      throw invalid("%s takes no streams: it lacks the property %s", table.ref(), KEY_PROPERTY);
+    }
+    NestedField field = table.schema().asStruct().field(key);
+    if (field == null || key.equals(BUCKET_COLUMN) || key.equals(OFFSET_COLUMN)) {
+      throw invalid(
+          "%s must name one of the table's own top-level columns, not '%s'", KEY_PROPERTY, key);
+    }
+    return new StreamLayout(
+        table.schemas(),
+        table.schemaId(),
+        table.spec(),
+        field.fieldId(),
+        buckets(table.properties()));
+  }
+
+  /** Gives a table that is about to take streams its two columns and its properties. */
+  static TableMetadata start(TableName name, TableMetadata table, boolean hadRows) {
+    List<NestedField> columns = new ArrayList<>(table.schema().columns());
+    int lastId = table.lastColumnId();
+    for (NestedField wanted :
+        List.of(
+            NestedField.optional(++lastId, BUCKET_COLUMN, Types.IntegerType.get()),
+            NestedField.optional(++lastId, OFFSET_COLUMN, Types.LongType.get()))) {
+      NestedField found = table.schema().asStruct().caseInsensitiveField(wanted.name());
+      if (found == null) {
+        columns.add(wanted);
+      } else if (hadRows || !alike(found, wanted)) {
+        throw invalid(
+            "The column name '%s' is reserved in a table that takes streams", found.name());
+      }
+    }
+    Map<String, String> properties = new TreeMap<>(table.properties());
+    properties.put(BUCKETS_PROPERTY, Integer.toString(buckets(properties)));
+    ISOLATION_LEVELS.forEach(level -> properties.putIfAbsent(level, "snapshot"));
+    TableMetadata started =
+        TableMetadata.buildFrom(table)
+            .setCurrentSchema(new Schema(columns, table.schema().identifierFieldIds()), lastId)
+            .setProperties(properties)
+            .build();
+    checkRows(name, started);
+    return started;
+  }
+
+  /** Checks a change to a table that takes streams, and follows a rename of its key column. */
+  static TableMetadata evolve(TableName name, TableMetadata before, TableMetadata after) {
+    int keyId = layout(Definition.of(name, before)).keyFieldId();
+    String key = after.properties().get(KEY_PROPERTY);
+    String keyNow = after.schema().findColumnName(keyId);
+    if (keyNow == null
+        || !(keyNow.equals(key) || before.properties().get(KEY_PROPERTY).equals(key))
+        || buckets(after.properties()) != buckets(before.properties())) {
+      throw refused("change its bucket key or its number of buckets");
+    }
+    if (!after.schemasById().keySet().containsAll(before.schemasById().keySet())
+        || !after.specsById().keySet().containsAll(before.specsById().keySet())) {
+      throw refused("forget a schema or a partition spec, which logged rows may still use");
+    }
+    checkColumns(before, after.schema());
+    checkPartitions(before, after);
+    TableMetadata evolved =
+        TableMetadata.buildFrom(after).setProperties(Map.of(KEY_PROPERTY, keyNow)).build();
+    checkRows(name, evolved);
+    return evolved;
+  }
+
+  static FirthException refused(String what, Object... arguments) {
+    return invalid("A table that takes streams cannot " + what, arguments);
+  }
+
+  private static void checkRows(TableName name, TableMetadata table) {
+    var _ = RowSchema.of(layout(Definition.of(name, table)), table.currentSchemaId());
+  }
+
+  private static void checkColumns(TableMetadata before, Schema schema) {
+    Schema old = before.schema();
+    for (String name : List.of(BUCKET_COLUMN, OFFSET_COLUMN)) {
+      NestedField was = old.findField(name);
+      NestedField is = schema.findField(was.fieldId());
+      if (is == null || !alike(was, is)) {
+        throw refused("change or drop the column '%s'", name);
+      }
+    }
+    Map<Integer, Integer> oldParents = TypeUtil.indexParents(old.asStruct());
+    Map<Integer, Integer> parents = TypeUtil.indexParents(schema.asStruct());
+    for (NestedField field : new TreeMap<>(TypeUtil.indexById(schema.asStruct())).values()) {
+      int id = field.fieldId();
+      String name = schema.findColumnName(id);
+      NestedField was = old.findField(id);
+      Integer parent = parents.get(id);
+      if (was == null) {
+        if (id <= before.lastColumnId()) {
+          throw refused("give the new column '%s' the ID of an earlier one", name);
+        }
+        if (field.isRequired() && (parent == null || old.findField(parent) != null)) {
+          throw refused("add the required column '%s', which logged rows lack", name);
+        }
+      } else if (was.isOptional() && field.isRequired()) {
+        throw refused("make '%s' required, since logged rows may lack it", name);
+      } else if (!widens(was.type(), field.type()) || !Objects.equals(parent, oldParents.get(id))) {
+        throw refused("change '%s' from %s to %s", name, was.type(), field.type());
+      }
+    }
+  }
+
+  private static void checkPartitions(TableMetadata before, TableMetadata after) {
+    for (PartitionSpec spec : after.specs()) {
+      PartitionSpec old = before.spec(spec.specId());
+      for (PartitionField field : spec.fields()) {
+        Type source = after.schema().findType(field.sourceId());
+        if (source == null) {
+          throw refused("drop the column behind the partition field '%s'", field.name());
+        }
+        if (old != null) {
+          Type was = old.partitionType().field(field.fieldId()).type();
+          if (!was.equals(field.transform().getResultType(source))) {
+            throw refused("change the type of the partition field '%s'", field.name());
+          }
+        }
+      }
+    }
+    for (PartitionField field : after.spec().fields()) {
+      if (field.transform().toString().startsWith("truncate")
+          && after.schema().findType(field.sourceId()).typeId() == Type.TypeID.DECIMAL
+          && !before.spec().fields().contains(field)) {
+        throw refused(
+            "start to truncate a decimal for '%s': logged rows may overflow", field.name());
+      }
+    }
+  }
+
+  private static boolean widens(Type from, Type to) {
+    return to.isPrimitiveType()
+        ? TypeUtil.isPromotionAllowed(from, to.asPrimitiveType())
+        : from.typeId() == to.typeId();
+  }
+
+  private static boolean alike(NestedField a, NestedField b) {
+    return a.name().equals(b.name())
+        && a.type().equals(b.type())
+        && a.isOptional() == b.isOptional();
+  }
+
+  private static FirthException invalid(String message, Object... arguments) {
+    return new FirthException(ErrorCode.INVALID, message.formatted(arguments));
+  }
+}

@@ -1,0 +1,117 @@
+package dev.firth.tables.rules;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.firth.rows.StreamLayout;
+import dev.firth.tables.ImportTables;
+import dev.firth.tables.head.Keys;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import dev.firth.wire.TableName;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.Supplier;
+import org.apache.iceberg.RetryableValidationException;
+import org.apache.iceberg.SortOrder;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.exceptions.CommitFailedException;
+import org.jspecify.annotations.Nullable;
+
+/** What every table must look like, whoever creates or changes it. */
+public final class TableRules {
+  private static final int FORMAT_VERSION = 2;
+  private static final List<String> PATH_PROPERTIES =
+      List.of(TableProperties.WRITE_DATA_LOCATION, TableProperties.WRITE_METADATA_LOCATION);
+
+  private TableRules() {}
+
+  /**
+   * A UUID for the next table under a name. Half of it is a hash of the other half, the name and
+   * the generation. An engine that staged a table sends the UUID back with its commit, and so
+   * cannot make one that shares the files and buckets of another.
+   */
+  public static UUID uuid(TableName name, long generation, long random) {
+    long high = (random & ~0xf000L) | 0x4000L;
+    String text = name + "/" + generation + "/" + high;
+    return new UUID(high, UUID.nameUUIDFromBytes(text.getBytes(UTF_8)).getLeastSignificantBits());
+  }
+
+  public static String location(String root, UUID uuid) {
+    String prefix = root + Keys.table(uuid);
+    return prefix.substring(0, prefix.length() - 1);
+  }
+
+  /** The metadata of an empty table, before {@link #admit}. */
+  public static TableMetadata empty(
+      String root, UUID uuid, ImportTables.NewTable table, SortOrder order) {
+    return judge(
+        () ->
+            TableMetadata.buildFrom(
+                    TableMetadata.newTableMetadata(
+                        table.schema(),
+                        table.spec(),
+                        order,
+                        location(root, uuid),
+                        table.properties()))
+                .assignUUID(uuid.toString())
+                .build());
+  }
+
+  /**
+   * Checks a table's next metadata, and adds what Firth keeps in every table.
+   *
+   * @param before null for a new table
+   */
+  public static TableMetadata admit(
+      TableName name, String root, @Nullable TableMetadata before, TableMetadata after) {
+    if (after.formatVersion() != FORMAT_VERSION) {
+      throw invalid("Firth's tables have Iceberg format 2, not " + after.formatVersion());
+    }
+    if (before != null && !before.uuid().equals(after.uuid())) {
+      throw invalid("A table's UUID cannot be changed");
+    }
+    String location = location(root, UUID.fromString(after.uuid()));
+    if (!location.equals(after.location())) {
+      throw invalid("The table's location must be " + location + ", not " + after.location());
+    }
+    for (String property : PATH_PROPERTIES) {
+      if (after.properties().containsKey(property)) {
+        throw invalid("The property " + property + " cannot be set: files stay under " + location);
+      }
+    }
+    Expiry.check(after.properties());
+    return judge(() -> NameMappings.update(withStreams(name, before, after)));
+  }
+
+  /** Runs Iceberg's own checks, and turns what they throw into refusals. */
+  public static <T> T judge(Supplier<T> work) {
+    try {
+      return work.get();
+    } catch (CommitFailedException | RetryableValidationException e) {
+      throw new FirthException(ErrorCode.CONFLICT, String.valueOf(e.getMessage()), e);
+    } catch (FirthException e) {
+      throw e;
+    } catch (RuntimeException e) {
+      throw new FirthException(ErrorCode.INVALID, String.valueOf(e.getMessage()), e);
+    }
+  }
+
+  private static TableMetadata withStreams(
+      TableName name, @Nullable TableMetadata before, TableMetadata after) {
+    if (before != null && StreamRules.buckets(before.properties()) > 0) {
+      return StreamRules.evolve(name, before, after);
+    }
+    if (StreamRules.buckets(after.properties()) > 0) {
+      return StreamRules.start(name, after, !after.snapshots().isEmpty());
+    }
+    if (after.properties().containsKey(StreamLayout.BUCKETS_PROPERTY)) {
+      throw invalid(StreamLayout.BUCKETS_PROPERTY + " needs " + StreamLayout.KEY_PROPERTY + " too");
+    }
+    return after;
+  }
+
+  private static FirthException invalid(String message) {
+    return new FirthException(ErrorCode.INVALID, message);
+  }
+}
