@@ -67,7 +67,7 @@ public final class Api {
     long deadlineMs = Node.nowMs() + giveUpAfter.toMillis();
     Duration timeout = firstTimeout;
     for (int tries = 1; ; tries++) {
-      Node node = nodes.pick();
+      Node node = nodes.pick(null);
       FirthException failure;
       try {
         HttpResponse<String> response = send(node, method, path, body, timeout);

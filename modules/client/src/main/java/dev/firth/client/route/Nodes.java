@@ -39,10 +39,10 @@ public final class Nodes {
     candidates = Stream.concat(seeds.stream(), members).distinct().toList();
   }
 
-  /** Any node, and if possible one that is not shunned. */
-  public Node pick() {
+  /** Any node, and if possible one that is neither shunned nor the one to avoid. */
+  public Node pick(@Nullable Node avoid) {
     List<Node> all = candidates;
-    List<Node> trusted = all.stream().filter(node -> !node.isShunned()).toList();
+    List<Node> trusted = all.stream().filter(node -> node != avoid && !node.isShunned()).toList();
     List<Node> choice = trusted.isEmpty() ? all : trusted;
     return choice.get(ThreadLocalRandom.current().nextInt(choice.size()));
   }

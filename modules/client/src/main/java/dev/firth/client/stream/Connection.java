@@ -40,6 +40,7 @@ final class Connection implements FrameSocket.Listener {
   private int lastTag;
   private boolean everOpened;
   private long progressAtMs = Node.nowMs();
+  private boolean overdueAsOwner;
   private long servedAtMs;
   private long servedAsOwnerAtMs;
 
@@ -55,6 +56,11 @@ final class Connection implements FrameSocket.Listener {
 
   boolean everOpened() {
     return everOpened;
+  }
+
+  /** Whether the last delay was the node's own, and not perhaps that of an owner behind it. */
+  boolean isToBlame() {
+    return !everOpened || overdueAsOwner;
   }
 
   boolean isIdle() {
@@ -95,6 +101,7 @@ final class Connection implements FrameSocket.Listener {
   boolean isOverdue(Part part, long nowMs, long patienceMs) {
     long waitedMs = nowMs - Math.max(part.waitingSinceMs, progressAtMs);
     long silentMs = nowMs - (part.direct ? servedAsOwnerAtMs : servedAtMs);
+    overdueAsOwner = part.direct;
     return Math.min(waitedMs, silentMs) > patienceMs || waitedMs > STUCK_MS + patienceMs;
   }
 

@@ -31,6 +31,7 @@ final class Connections {
   private final List<Connection> inUse = new ArrayList<>(1);
 
   private @Nullable Connection home;
+  private @Nullable Node silent;
   private int failures;
   private long dialAtMs;
   private long reviewedAtMs;
@@ -61,14 +62,26 @@ final class Connections {
       return direct;
     }
     if (home == null && nowMs >= dialAtMs) {
-      Node guess = owner == null || owner.isShunned() ? nodes.pick() : owner;
-      home = connectionTo(traffic.bestHome(guess));
+      Node best = traffic.bestHome(owner == null || owner.isShunned() ? nodes.pick(silent) : owner);
+      home = connectionTo(best == silent ? nodes.pick(silent) : best);
     }
     return home;
   }
 
   void served() {
     failures = 0;
+    silent = null;
+  }
+
+  /**
+   * Keeps away from a node that has not answered. The whole group does so only if the fault is
+   * surely its own: a node that forwards is also silent while it waits out a handoff elsewhere.
+   */
+  void avoid(Connection connection) {
+    silent = connection.node;
+    if (connection.isToBlame()) {
+      silent.shun();
+    }
   }
 
   void drop(Connection connection, long nowMs) {

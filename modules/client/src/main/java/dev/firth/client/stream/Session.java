@@ -122,7 +122,7 @@ public final class Session {
     } else {
       dialPatienceMs = Math.min(2 * dialPatienceMs, MOST_PATIENCE_MS);
     }
-    connection.node.shun();
+    connections.avoid(connection);
     drop(connection, nowMs);
   }
 
