@@ -1,0 +1,121 @@
+import contextlib
+import os
+from collections.abc import Callable, Mapping, Sequence
+from pathlib import Path
+from types import TracebackType
+from typing import Self
+
+import pyarrow as pa
+
+from firth._cluster import Cluster, segment
+from firth._errors import FirthError, invalid
+from firth._imports import BulkImport
+from firth._schemas import to_iceberg
+from firth._table import Table
+from firth._writer import Writer
+
+_NAMESPACES = "/iceberg/v1/namespaces"
+
+
+class Client:
+    """A client of one cluster. Safe for any thread, but not across a fork.
+
+    Args:
+        urls: any of its nodes, or else $FIRTH_URL. An https URL means TLS.
+        token: a bearer token or a function that gives the current one, or else $FIRTH_TOKEN.
+        tls_ca: a PEM file to trust in place of the system's certificates, or else $FIRTH_TLS_CA.
+        give_up_after_s: how long a write or a request is retried.
+    """
+
+    def __init__(
+        self,
+        urls: str | Sequence[str] | None = None,
+        *,
+        token: str | Callable[[], str] | None = None,
+        tls_ca: str | os.PathLike[str] | None = None,
+        give_up_after_s: float = 120,
+    ) -> None:
+        urls = urls or os.environ.get("FIRTH_URL") or "http://127.0.0.1:8471"
+        tls_ca = tls_ca or os.environ.get("FIRTH_TLS_CA")
+        given = token or os.environ.get("FIRTH_TOKEN")
+        self._cluster = Cluster(
+            [urls] if isinstance(urls, str) else urls,
+            lambda: given() if callable(given) else given,
+            Path(tls_ca) if tls_ca else None,
+            give_up_after_s,
+        )
+        self._writers = contextlib.ExitStack()
+
+    def create_table(
+        self,
+        name: str,
+        schema: pa.Schema,
+        *,
+        key: str,
+        buckets: int = 4,
+        properties: Mapping[str, str] | None = None,
+        exist_ok: bool = False,
+    ) -> None:
+        """Creates a table that takes streams, and its namespace. `key` decides a row's bucket."""
+        levels, table = _split(name)
+        for depth in range(1, len(levels) + 1):
+            # A token for one table may not make namespaces. The next call tells if that matters.
+            self._create(_NAMESPACES, {"namespace": levels[:depth]}, ("conflict", "forbidden"))
+        streaming = {"firth.bucket-key": key, "firth.buckets": str(buckets)}
+        body = {
+            "name": table,
+            "schema": to_iceberg(schema),
+            "properties": {**(properties or {}), **streaming},
+        }
+        self._create(_tables_path(levels), body, ("conflict",) if exist_ok else ())
+
+    def drop_table(self, name: str) -> None:
+        """Drops a table and its rows."""
+        levels, table = _split(name)
+        self._cluster.call("DELETE", f"{_tables_path(levels)}/{segment(table)}?purgeRequested=true")
+
+    def writer(
+        self, table: str, *, name: str = "python", max_in_flight_bytes: int = 64 << 20
+    ) -> Writer:
+        """A new writer, which is closed with the client.
+
+        Its write IDs start with `name`. A token that is bound to a key needs that key there.
+        """
+        writer = Writer(Table(self._cluster, table), name, max_in_flight_bytes)
+        return self._writers.enter_context(writer)
+
+    def bulk_import(self, import_id: str) -> BulkImport:
+        return BulkImport(self._cluster, import_id)
+
+    def close(self) -> None:
+        """Closes every writer, and raises if one of their writes failed."""
+        self._writers.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(
+        self,
+        kind: type[BaseException] | None,
+        error: BaseException | None,
+        traceback: TracebackType | None,
+    ) -> None:
+        self.close()
+
+    def _create(self, path: str, body: object, tolerated: tuple[str, ...]) -> None:
+        try:
+            self._cluster.call("POST", path, body)
+        except FirthError as error:
+            if error.code not in tolerated:
+                raise
+
+
+def _split(name: str) -> tuple[list[str], str]:
+    *levels, table = name.split(".")
+    if not (levels and all(levels) and table):
+        raise invalid(f"A table is named as namespace.table, not as '{name}'")
+    return levels, table
+
+
+def _tables_path(levels: list[str]) -> str:
+    return f"{_NAMESPACES}/{segment(chr(0x1F).join(levels))}/tables"

@@ -1,0 +1,181 @@
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from dataclasses import dataclass
+from typing import Any, Literal
+
+import pyarrow as pa
+import pyarrow.fs
+import pyarrow.parquet as pq
+
+from firth._cluster import Cluster, segment
+from firth._errors import invalid
+from firth._rows import ArrowStream, as_arrow
+from firth._schemas import to_arrow, to_iceberg
+
+_TIMEOUT_S = 10
+# A report waits its turn behind the other workers' while the node reads their footers.
+_REPORT_TIMEOUT_S = 60
+_ROW_GROUP_BYTES = 64 << 20
+_FILE_BYTES = 512 << 20
+
+
+@dataclass(frozen=True, slots=True)
+class ImportStatus:
+    """`missing` lists the parts that no attempt has won. `rows` counts the others' rows."""
+
+    state: Literal["open", "committed", "aborted"]
+    missing: list[int]
+    rows: int
+    version: int | None
+
+
+@dataclass(frozen=True, slots=True)
+class Attempt:
+    """One try at a part. It alone writes into `location`. `input` is what the plan pinned."""
+
+    part: int
+    id: str
+    location: str
+    input: Any
+
+
+class BulkImport:
+    """One import, for its planner or a worker. Any call may be repeated, from any process."""
+
+    def __init__(self, cluster: Cluster, import_id: str) -> None:
+        self._cluster = cluster
+        self._path = f"/api/imports/{segment(import_id)}"
+
+    def plan(
+        self,
+        table: str,
+        parts: int | Sequence[Any],
+        schema: pa.Schema | None = None,
+        *,
+        properties: Mapping[str, str] | None = None,
+        expected_rows: int | None = None,
+    ) -> ImportStatus:
+        """Opens the import, or resumes it. With a schema, its commit creates the table.
+
+        `parts` is their number, or a JSON value for each, such as a file name, to pin in the plan.
+        """
+        body = {
+            "table": table,
+            "parts": parts if isinstance(parts, int) else len(parts),
+            "inputs": None if isinstance(parts, int) else list(parts),
+            "schema": None if schema is None else to_iceberg(schema),
+            "properties": None if properties is None else dict(properties),
+            "expected_rows": expected_rows,
+        }
+        return _status(self._call("PUT", "", {k: v for k, v in body.items() if v is not None}))
+
+    def status(self) -> ImportStatus:
+        return _status(self._call("GET", ""))
+
+    def attempt(self, part: int) -> Attempt:
+        answer = self._call("POST", f"/parts/{part}/attempts")
+        return Attempt(part, answer["attempt"], answer["location"], answer.get("input"))
+
+    def write(
+        self,
+        attempt: Attempt | int,
+        data: ArrowStream | Iterable[ArrowStream],
+        filesystem: pyarrow.fs.FileSystem | None = None,
+    ) -> bool:
+        """Writes all of a part's rows to the store as Parquet, and does what `report` does.
+
+        `data` is a table or frame, or an iterable of them that need not fit in memory. Without a
+        filesystem, the store is reached with the standard AWS credential chain.
+        """
+        attempt = self.attempt(attempt) if isinstance(attempt, int) else attempt
+        schema = to_arrow(self._call("GET", "")["schema"])
+        groups = _row_groups(_fit(table, schema) for table in _tables(data))
+        return self.report(attempt, _upload(groups, attempt.location, filesystem or self._store()))
+
+    def report(self, attempt: Attempt, files: Sequence[str]) -> bool:
+        """Reports the Parquet files that hold the part. False means that another attempt won."""
+        body = {"attempt": attempt.id, "files": list(files)}
+        path = f"{self._path}/parts/{attempt.part}"
+        return bool(self._cluster.call("PUT", path, body, _REPORT_TIMEOUT_S)["accepted"])
+
+    def commit(self) -> ImportStatus:
+        """Adds every part in one version. Raises a `conflict` while one is missing."""
+        return _status(self._call("POST", "/commit"))
+
+    def abort(self) -> ImportStatus:
+        return _status(self._call("POST", "/abort"))
+
+    def _call(self, method: str, below: str, body: object = None) -> Any:
+        return self._cluster.call(method, self._path + below, body, _TIMEOUT_S)
+
+    def _store(self) -> pyarrow.fs.FileSystem:
+        config = self._cluster.call("GET", "/iceberg/v1/config")
+        settings = {**config["defaults"], **config["overrides"]}
+        return pyarrow.fs.S3FileSystem(
+            endpoint_override=settings.get("s3.endpoint"), region=settings.get("client.region")
+        )
+
+
+def _status(answer: Any) -> ImportStatus:
+    return ImportStatus(answer["state"], answer["missing"], answer["rows"], answer.get("version"))
+
+
+def _tables(data: Any) -> Iterator[pa.Table]:
+    whole = None if isinstance(data, pa.RecordBatchReader) else as_arrow(data)
+    for piece in data if whole is None else [whole]:
+        table = as_arrow(piece)
+        if table is None:
+            raise invalid(f"Expected an Arrow table or a frame, not {type(piece).__name__}")
+        yield table
+
+
+def _fit(table: pa.Table, schema: pa.Schema) -> pa.Table:
+    """The rows in the table's own types. A cast that would lose something is refused."""
+    _refuse_unknown(pa.struct(table.schema), pa.struct(schema), "")
+    columns = []
+    for field in schema:
+        given = field.name in table.column_names
+        try:
+            columns.append((table[field.name] if given else pa.nulls(len(table))).cast(field.type))
+        except pa.ArrowException as error:
+            raise invalid(f"Column '{field.name}': {error}") from error
+        if columns[-1].null_count and not field.nullable:
+            raise invalid(f"Column '{field.name}': a value is required")
+    return pa.Table.from_arrays(columns, schema=schema)
+
+
+def _refuse_unknown(given: pa.DataType, wanted: pa.DataType, path: str) -> None:
+    """A cast would silently drop the fields that the table lacks."""
+    by_name = pa.types.is_struct(given) and pa.types.is_struct(wanted)
+    for index in range(given.num_fields if wanted.num_fields else 0):
+        field = given.field(index)
+        match = wanted.get_field_index(field.name) if by_name else 0
+        if match < 0:
+            raise invalid(f"Column '{path}{field.name}': there is no such column")
+        _refuse_unknown(field.type, wanted.field(match).type, f"{path}{field.name}.")
+
+
+def _row_groups(tables: Iterable[pa.Table]) -> Iterator[pa.Table]:
+    batches, size = [], 0
+    for table in tables:
+        for batch in table.to_batches(max(1, len(table) * _ROW_GROUP_BYTES // (table.nbytes + 1))):
+            batches.append(batch)
+            size += batch.nbytes
+            if size >= _ROW_GROUP_BYTES // 2:
+                yield pa.Table.from_batches(batches)
+                batches, size = [], 0
+    if any(len(batch) for batch in batches):
+        yield pa.Table.from_batches(batches)
+
+
+def _upload(groups: Iterator[pa.Table], folder: str, store: pyarrow.fs.FileSystem) -> list[str]:
+    files: list[str] = []
+    for first in groups:
+        files.append(f"{folder}/{len(files):05d}.parquet")
+        with (
+            store.open_output_stream(files[-1].split("://", 1)[1]) as sink,
+            pq.ParquetWriter(sink, first.schema, compression="zstd") as parquet,
+        ):
+            parquet.write_table(first)
+            while sink.tell() < _FILE_BYTES and (group := next(groups, None)) is not None:
+                parquet.write_table(group)
+    return files

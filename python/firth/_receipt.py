@@ -1,0 +1,20 @@
+from dataclasses import dataclass
+
+
+@dataclass(frozen=True, slots=True)
+class Part:
+    """A write's rows in one bucket. A duplicate of an old write has no offset."""
+
+    bucket: int
+    epoch: int
+    offset: int | None
+    rows: int
+    duplicate: bool
+
+
+@dataclass(frozen=True, slots=True)
+class Receipt:
+    """A write that is durable."""
+
+    id: str
+    parts: tuple[Part, ...]

@@ -1,0 +1,196 @@
+"""Turns what users hold into Arrow batches."""
+
+import datetime
+import decimal
+import math
+import numbers
+import sys
+import uuid
+from collections.abc import Callable, Iterable, Mapping
+from typing import Any, Protocol, TypeAlias
+
+import pyarrow as pa
+
+from firth._errors import invalid
+
+
+class ArrowStream(Protocol):
+    """An Arrow table or batch, or a pandas or Polars frame."""
+
+    def __arrow_c_stream__(self, requested_schema: Any = None) -> object: ...
+
+
+Rows: TypeAlias = ArrowStream | Mapping[str, Any] | Iterable[Mapping[str, Any]]
+
+_FLOAT32_LIMIT = 3.4028235e38
+
+_Cleaner: TypeAlias = Callable[[Any], Any]
+
+
+class _MisfitError(Exception):
+    def __init__(self, problem: str, path: str = "") -> None:
+        self.problem = problem
+        self.path = path
+
+
+def as_arrow(rows: object) -> pa.Table | None:
+    """The rows with the types that they already have, or None if they are plain Python."""
+    pandas = sys.modules.get("pandas")
+    if pandas and isinstance(rows, pandas.DataFrame):
+        # An index that has a name is data, as after set_index. Any other only numbers the rows.
+        named = [name for name in rows.index.names if name and name not in rows.columns]
+        try:
+            return pa.Table.from_pandas(
+                rows.reset_index(named) if named else rows, preserve_index=False
+            )
+        except (pa.ArrowException, ValueError) as error:
+            raise invalid(f"The frame has no Arrow form: {error}") from error
+    if isinstance(rows, pa.Table):
+        return rows
+    if isinstance(rows, pa.RecordBatch):
+        return pa.Table.from_batches([rows])
+    return pa.table(rows) if hasattr(rows, "__arrow_c_stream__") else None
+
+
+def listed(rows: Any) -> list[Any]:
+    return [rows] if isinstance(rows, Mapping) else list(rows)
+
+
+class DictConverter:
+    """Converts dicts for one schema.
+
+    pyarrow alone would drop unknown keys, cut 1.5 to 1 and take a local time for UTC.
+    """
+
+    def __init__(self, schema: pa.Schema) -> None:
+        self.schema = schema
+        self._clean = _struct(list(schema))
+
+    def convert(self, rows: list[Any]) -> pa.Table:
+        cleaned = []
+        for number, row in enumerate(rows, 1):
+            try:
+                cleaned.append(self._clean(row))
+            except _MisfitError as misfit:
+                column = f", column '{misfit.path}'" if misfit.path else ""
+                raise invalid(f"Row {number}{column}: {misfit.problem}") from None
+        columns = [_column(field, [row[field.name] for row in cleaned]) for field in self.schema]
+        return pa.Table.from_arrays(columns, schema=self.schema)
+
+
+def _column(field: pa.Field, values: list[Any]) -> pa.Array:
+    failures = (pa.ArrowException, OverflowError, UnicodeError)
+    try:
+        return pa.array(values, field.type)
+    except failures:
+        for number, value in enumerate(values, 1):
+            try:
+                pa.array([value], field.type)
+            except failures as error:
+                raise invalid(f"Row {number}, column '{field.name}': {error}") from error
+        raise
+
+
+def _field(field: pa.Field, name: str) -> _Cleaner:
+    clean, nullable = _cleaner(field.type), field.nullable
+
+    def clean_field(value: Any) -> Any:
+        if value is None:
+            if nullable:
+                return None
+            raise _MisfitError("a value is required", name)
+        try:
+            return clean(value)
+        except _MisfitError as misfit:
+            misfit.path = f"{name}.{misfit.path}" if misfit.path else name
+            raise
+
+    return clean_field
+
+
+def _struct(fields: list[pa.Field]) -> _Cleaner:
+    cleaners = {field.name: _field(field, field.name) for field in fields}
+
+    def clean(value: Any) -> Any:
+        if not _require(value, Mapping, "a dict").keys() <= cleaners.keys():
+            unknown = next(name for name in value if name not in cleaners)
+            raise _MisfitError("there is no such column", str(unknown))
+        return {name: cleaner(value.get(name)) for name, cleaner in cleaners.items()}
+
+    return clean
+
+
+def _cleaner(kind: pa.DataType) -> _Cleaner:
+    if pa.types.is_struct(kind):
+        return _struct(list(kind))
+    if pa.types.is_map(kind):
+        key, item = _field(kind.key_field, "key"), _field(kind.item_field, "value")
+        return lambda value: [(key(k), item(v)) for k, v in _entries(value)]
+    if pa.types.is_list(kind):
+        element = _field(kind.value_field, "element")
+        return lambda value: [element(item) for item in _items(value)]
+    if pa.types.is_timestamp(kind):
+        return lambda value: _timestamp(value, zoned=kind.tz is not None)
+    if pa.types.is_float32(kind):
+        return _single
+    if kind == pa.uuid():
+        return lambda value: _require(value, uuid.UUID, "a UUID").bytes
+    for matches, accepted, refused, expected in _SCALARS:
+        if matches(kind):
+            return _scalar(accepted, refused, expected)
+    return lambda value: value
+
+
+_SCALARS: list[tuple[Callable[[pa.DataType], bool], Any, Any, str]] = [
+    (pa.types.is_integer, (int, numbers.Integral), bool, "an int"),
+    (pa.types.is_floating, (float, numbers.Real), bool, "a float"),
+    (pa.types.is_decimal, (decimal.Decimal, int), bool, "a Decimal"),
+    (pa.types.is_string, str, (), "a str"),
+    (pa.types.is_binary, (bytes, bytearray, memoryview), (), "bytes"),
+    (pa.types.is_date, datetime.date, datetime.datetime, "a date"),
+    (pa.types.is_time, datetime.time, (), "a time"),
+]
+
+
+def _scalar(accepted: Any, refused: Any, expected: str) -> _Cleaner:
+    def clean(value: Any) -> Any:
+        if isinstance(value, accepted) and not isinstance(value, refused):
+            return value
+        raise _wrong_type(value, expected)
+
+    return clean
+
+
+def _single(value: Any) -> Any:
+    if _FLOAT32_LIMIT < abs(_require(value, (float, numbers.Real), "a float")) < math.inf:
+        raise _MisfitError(f"{value} does not fit a float")
+    return value
+
+
+def _timestamp(value: Any, zoned: bool) -> Any:
+    if (_require(value, datetime.datetime, "a datetime").tzinfo is not None) != zoned:
+        raise _MisfitError(f"expected a datetime {'with' if zoned else 'without'} a time zone")
+    return value
+
+
+def _items(value: object) -> Iterable[Any]:
+    if isinstance(value, str | bytes | Mapping) or not isinstance(value, Iterable):
+        raise _wrong_type(value, "a list")
+    return value
+
+
+def _entries(value: Any) -> Iterable[Any]:
+    """A map is a dict, or the list of pairs that pyarrow gives."""
+    if isinstance(value, list) and all(isinstance(e, tuple) and len(e) == 2 for e in value):
+        return value
+    return list(_require(value, Mapping, "a dict").items())
+
+
+def _require(value: Any, accepted: Any, expected: str) -> Any:
+    if not isinstance(value, accepted):
+        raise _wrong_type(value, expected)
+    return value
+
+
+def _wrong_type(value: Any, expected: str) -> _MisfitError:
+    return _MisfitError(f"expected {expected}, not {type(value).__name__}")

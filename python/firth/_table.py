@@ -1,0 +1,69 @@
+from collections import Counter
+from typing import Any
+
+from firth._cluster import Cluster, segment
+from firth._errors import FirthError, unavailable
+from firth._rows import DictConverter
+from firth._schemas import to_arrow
+
+_LOOKUP_TIMEOUT_S = 2.0
+
+
+class Table:
+    """What a writer knows of one table, never of a later one with its name."""
+
+    def __init__(self, cluster: Cluster, name: str) -> None:
+        self.cluster = cluster
+        self.name = name
+        self.path = f"/api/tables/{segment(name)}"
+        description = cluster.call("GET", self.path)
+        self._uuid = description["uuid"]
+        self._take(description)
+
+    def reload(self) -> None:
+        self._take(self.cluster.call("GET", self.path))
+
+    def committed(self) -> dict[int, int]:
+        """Each bucket's first offset that readers do not see yet."""
+        answer = self._same(self.cluster.call("GET", f"{self.path}/buckets"))
+        return {bucket["bucket"]: bucket["committed"] for bucket in answer["buckets"]}
+
+    def best_node(self, rows_by_bucket: Counter[int], ask: bool) -> tuple[str, str]:
+        """The HTTP and Flight URLs of the owner of most of these rows, or failing that any node.
+
+        Flight names a table only by name, so this also makes sure that it is still the same one.
+        """
+        if ask:
+            self._take(self._look_up(self.path))
+        weights: Counter[str] = Counter()
+        for bucket in self._same(self._look_up(f"{self.path}/buckets"))["buckets"]:
+            if bucket["url"] in self._flight_urls and not self.cluster.is_shunned(bucket["url"]):
+                weights[bucket["url"]] += rows_by_bucket[bucket["bucket"]] if rows_by_bucket else 1
+        if not self._flight_urls:
+            raise unavailable("The cluster names no node that this client may use")
+        owners = [url for url, _ in (+weights).most_common(1)]
+        url = self.cluster.pick(owners or list(self._flight_urls))
+        return url, self._flight_urls[url]
+
+    def _look_up(self, path: str) -> Any:
+        try:
+            return self.cluster.call_once("GET", path, None, _LOOKUP_TIMEOUT_S)
+        except FirthError as error:
+            raise self._gone() if error.code == "not_found" else error from None
+
+    def _take(self, description: Any) -> None:
+        self.converter = DictConverter(to_arrow(self._same(description)["schema"]))
+        self.cluster.learn([node["url"] for node in description["nodes"]])
+        self._flight_urls: dict[str, str] = {
+            node["url"]: node["flight_url"]
+            for node in description["nodes"]
+            if node["flight_url"].startswith("grpc+tls:") == self.cluster.tls
+        }
+
+    def _same(self, answer: Any) -> Any:
+        if answer["uuid"] != self._uuid:
+            raise self._gone()
+        return answer
+
+    def _gone(self) -> FirthError:
+        return FirthError("stale_table", f"The table {self.name} has been dropped")

@@ -1,0 +1,180 @@
+import atexit
+import itertools
+import secrets
+import threading
+import time
+from collections.abc import Sequence
+from concurrent.futures import Future, wait
+from types import TracebackType
+from typing import Any, Self
+
+import pyarrow as pa
+
+from firth._errors import FirthError, invalid, unavailable
+from firth._pipeline import Pipeline, Write
+from firth._receipt import Receipt
+from firth._rows import Rows, as_arrow, listed
+from firth._table import Table
+
+_WRITE_BYTES = 32 << 20
+_ID_BYTES = 256
+_OVERHEAD_BYTES = 2048
+_IDS_PER_REQUEST = 1000
+_POLL_S = 0.2
+
+
+class Writer:
+    """Writes to one table, in the order of the calls. Safe for any thread.
+
+    A write is retried, with the same ID and rows, until it is durable, refused for good, or the
+    client gives up. If the table is dropped, writes fail, even when a new one has its name.
+    """
+
+    def __init__(self, table: Table, name: str, max_in_flight_bytes: int) -> None:
+        self._table = table
+        # A restarted robot can trust neither its clock nor its disk, so the run's name is random.
+        self._id_prefix = f"{name}/{secrets.token_urlsafe(12)}:"
+        self._numbers = itertools.count(1)
+        self._max_bytes = max_in_flight_bytes
+        self._room = threading.Condition()
+        self._bytes = 0
+        self._last: Future[Receipt] | None = None
+        self._failures = 0
+        self._first_failure: FirthError | None = None
+        self._closed = False
+        self._pipeline = Pipeline(table)
+        atexit.register(self.close)
+
+    @property
+    def schema(self) -> pa.Schema:
+        """The table's columns, as last seen."""
+        return self._table.converter.schema
+
+    def next_id(self) -> str:
+        """A write ID that has never been used."""
+        with self._room:
+            return f"{self._id_prefix}{next(self._numbers)}"
+
+    def write(self, rows: Rows, id: str | None = None) -> Future[Receipt]:
+        """Sends a dict, dicts, an Arrow table or batch, or a pandas or Polars frame as one write.
+
+        Blocks while too much is in flight. Arrow data is not copied, and must not change until the
+        future is done. Callbacks on the future must not block.
+        """
+        write_id = self.next_id() if id is None else id
+        if not 0 < len(write_id.encode()) <= _ID_BYTES:
+            raise invalid(f"A write ID takes 1 to {_ID_BYTES} bytes")
+        table = self._to_arrow(rows)
+        result: Future[Receipt] = Future()
+        result.set_running_or_notify_cancel()
+        if table.num_rows == 0:
+            result.set_result(Receipt(write_id, ()))
+        else:
+            self._submit(write_id, table, result)
+        return result
+
+    def written(self, key: Any, ids: Sequence[str]) -> list[bool]:
+        """Which of these IDs, all of writes that hold this key, are durable; in the order given."""
+        spelled = key.isoformat() if hasattr(key, "isoformat") else str(key)
+        answers: list[bool] = []
+        for start in range(0, len(ids), _IDS_PER_REQUEST):
+            body = {"key": spelled, "ids": list(ids[start : start + _IDS_PER_REQUEST])}
+            answer = self._table.cluster.call("POST", f"{self._table.path}/written", body)
+            answers += answer["written"]
+        return answers
+
+    def wait_visible(self, write: Receipt | Future[Receipt], timeout_s: float = 30) -> None:
+        """Blocks until every reader that loads the table sees this write."""
+        deadline = time.monotonic() + timeout_s
+        receipt = write if isinstance(write, Receipt) else write.result(timeout_s)
+        while True:
+            committed = self._table.committed()
+            # A share is committed whole, and an owner forgets an offset only once it is committed.
+            if all(
+                p.offset is None or p.offset < committed.get(p.bucket, 0) for p in receipt.parts
+            ):
+                return
+            if time.monotonic() >= deadline:
+                raise unavailable(f"Write {receipt.id} is durable but not yet visible")
+            time.sleep(_POLL_S)
+
+    def flush(self) -> None:
+        """Waits for every earlier write to end, and raises if any failed since the last flush."""
+        if self._pipeline.is_current_thread():
+            raise RuntimeError("A callback cannot wait for the writes of its own thread")
+        if last := self._last:
+            wait([last])
+        with self._room:
+            first, count = self._first_failure, self._failures
+            self._first_failure, self._failures = None, 0
+        if first:
+            lead = "A write failed" if count == 1 else f"{count} writes failed. The first"
+            raise FirthError(first.code, f"{lead}: {first}", first.retry) from first
+
+    def close(self) -> None:
+        """Refuses new writes, does what `flush` does, and disconnects. Exiting does it too."""
+        with self._room:
+            was_closed, self._closed = self._closed, True
+            self._room.notify_all()
+        if not was_closed:
+            atexit.unregister(self.close)
+            try:
+                self.flush()
+            finally:
+                self._pipeline.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(
+        self,
+        kind: type[BaseException] | None,
+        error: BaseException | None,
+        traceback: TracebackType | None,
+    ) -> None:
+        self.close()
+
+    def _to_arrow(self, rows: Rows) -> pa.Table:
+        table = as_arrow(rows)
+        if table is not None:
+            return table
+        dicts = listed(rows)
+        try:
+            return self._table.converter.convert(dicts)
+        except FirthError:
+            self._table.reload()
+        return self._table.converter.convert(dicts)
+
+    def _submit(self, write_id: str, table: pa.Table, result: Future[Receipt]) -> None:
+        size = table.nbytes + _OVERHEAD_BYTES
+        if size > _WRITE_BYTES + _OVERHEAD_BYTES:
+            raise FirthError(
+                "too_large", f"A write may hold {_WRITE_BYTES} bytes. Split it, or use an import"
+            )
+        (batch,) = table.combine_chunks().to_batches()
+        write = Write(write_id, batch, lambda outcome: self._end(write_id, size, result, outcome))
+        with self._room:
+            while not self._closed and self._bytes and self._bytes + size > self._max_bytes:
+                if self._pipeline.is_current_thread():
+                    raise FirthError("overloaded", "A callback cannot wait for room", retry=True)
+                self._room.wait()
+            if self._closed:
+                raise RuntimeError("The writer is closed")
+            self._bytes += size
+            self._last = result
+            self._pipeline.submit(write)
+
+    def _end(
+        self, write_id: str, size: int, result: Future[Receipt], outcome: Receipt | FirthError
+    ) -> None:
+        with self._room:
+            self._bytes -= size
+            self._room.notify_all()
+            if isinstance(outcome, FirthError):
+                outcome = FirthError(outcome.code, f"Write {write_id}: {outcome}", outcome.retry)
+                self._failures += 1
+                self._first_failure = self._first_failure or outcome
+        if isinstance(outcome, FirthError):
+            result.set_exception(outcome)
+        else:
+            result.set_result(outcome)
