@@ -1,0 +1,20 @@
+import re
+from collections.abc import Iterator
+
+import pytest
+
+from dev_cluster import DevCluster, dev_cluster
+
+
+@pytest.fixture(scope="session")
+def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[DevCluster]:
+    """Three nodes that all tests share. A test that harms one starts its own cluster."""
+    with dev_cluster(tmp_path_factory.mktemp("cluster"), nodes=3) as started:
+        started.catalog().create_namespace("test")
+        yield started
+
+
+@pytest.fixture
+def table(request: pytest.FixtureRequest) -> str:
+    """A table name that no other test uses."""
+    return "test." + re.sub(r"\W+", "_", request.node.name.removeprefix("test_"))[:100]

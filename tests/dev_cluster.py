@@ -1,0 +1,145 @@
+"""A cluster of real processes, started as a user would start it."""
+
+import contextlib
+import json
+import os
+import signal
+import subprocess
+import time
+import urllib.error
+import urllib.request
+from collections.abc import Callable, Iterator, Mapping
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, TypeVar
+
+import pyarrow as pa
+from pyarrow.fs import S3FileSystem
+from pyiceberg.catalog.rest import RestCatalog
+
+ROOT = Path(__file__).resolve().parent.parent
+FIRTH = str(ROOT / "bin" / "firth")
+
+T = TypeVar("T")
+
+
+@dataclass(frozen=True)
+class Node:
+    name: str
+    http: str
+    flight: str
+    pid: int
+
+    @contextlib.contextmanager
+    def paused(self) -> Iterator[None]:
+        os.kill(self.pid, signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            os.kill(self.pid, signal.SIGCONT)
+
+
+class DevCluster:
+    def __init__(self, directory: Path) -> None:
+        info = json.loads((directory / "cluster.json").read_text())
+        self.directory = directory
+        self.store: dict[str, Any] = info["store"]
+        self.nodes = [Node(n["name"], n["http"], n["flight"], n["pid"]) for n in info["nodes"]]
+        self.url = self.nodes[0].http
+
+    def environment(self) -> dict[str, str]:
+        """What a user's shell holds once it has been pointed at this cluster."""
+        return {
+            "FIRTH_URL": self.url,
+            "AWS_ACCESS_KEY_ID": self.store["access_key"],
+            "AWS_SECRET_ACCESS_KEY": self.store["secret_key"],
+            "AWS_REGION": self.store["region"],
+            "AWS_EC2_METADATA_DISABLED": "true",
+        }
+
+    def firth(self, *arguments: str, check: bool = True) -> subprocess.CompletedProcess[str]:
+        environment = {**clean_environment(), **self.environment()}
+        done = subprocess.run(
+            [FIRTH, *arguments], env=environment, capture_output=True, text=True, timeout=120
+        )
+        assert not check or done.returncode == 0, done.stderr
+        return done
+
+    def request(self, method: str, path: str, body: object = None) -> tuple[int, Any]:
+        """The status and the JSON of the first node's answer."""
+        data = None if body is None else json.dumps(body).encode()
+        headers = {"Content-Type": "application/json"}
+        try:
+            answer = urllib.request.urlopen(
+                urllib.request.Request(self.url + path, data, headers, method=method), timeout=60
+            )
+        except urllib.error.HTTPError as refusal:
+            answer = refusal
+        with answer:
+            return answer.status, json.loads(answer.read() or "null")
+
+    def catalog(self) -> RestCatalog:
+        keys = {
+            "s3.access-key-id": self.store["access_key"],
+            "s3.secret-access-key": self.store["secret_key"],
+            "s3.endpoint": self.store["endpoint"],
+            "s3.region": self.store["region"],
+        }
+        return RestCatalog("firth", uri=f"{self.url}/iceberg", **keys)
+
+    def filesystem(self) -> Any:
+        return S3FileSystem(
+            access_key=self.store["access_key"],
+            secret_key=self.store["secret_key"],
+            region=self.store["region"],
+            endpoint_override=self.store["endpoint"],
+        )
+
+    def read(self, table: str, rows: int) -> pa.Table:
+        """The table as PyIceberg sees it, once it has at least this many rows."""
+
+        def scan() -> pa.Table | None:
+            found = self.catalog().load_table(table).scan().to_arrow()
+            return found if found.num_rows >= rows else None
+
+        return eventually(scan, f"{rows} rows in {table}")
+
+
+def eventually(probe: Callable[[], T | None], what: str, limit_s: float = 60) -> T:
+    deadline = time.monotonic() + limit_s
+    while (found := probe()) is None:
+        assert time.monotonic() < deadline, f"Waited {limit_s} s for {what}"
+        time.sleep(0.2)
+    return found
+
+
+def clean_environment() -> dict[str, str]:
+    """This environment, with nothing that could lead a test to a real cluster or store."""
+    kept = {k: v for k, v in os.environ.items() if not k.startswith(("FIRTH_", "AWS_"))}
+    return {**kept, "AWS_EC2_METADATA_DISABLED": "true"}
+
+
+@contextlib.contextmanager
+def dev_cluster(
+    directory: Path, nodes: int, environment: Mapping[str, str] | None = None
+) -> Iterator[DevCluster]:
+    """Runs `firth dev` on free ports, building the project first if need be."""
+    log = directory / "dev.log"
+    options = ["--nodes", str(nodes), "--dir", str(directory), "--port", "0", "--latency", "5-20"]
+    with log.open("w") as output:
+        process = subprocess.Popen(
+            [FIRTH, "dev", *options],
+            env={**clean_environment(), **(environment or {})},
+            stdout=output,
+            stderr=subprocess.STDOUT,
+        )
+
+    def ready() -> DevCluster | None:
+        assert process.poll() is None, log.read_text()
+        return DevCluster(directory) if (directory / "cluster.json").exists() else None
+
+    try:
+        yield eventually(ready, "the cluster to start", limit_s=600)
+    finally:
+        process.terminate()
+        process.wait(60)
