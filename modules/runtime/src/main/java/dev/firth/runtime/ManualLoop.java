@@ -17,10 +17,16 @@ public final class ManualLoop implements Loop {
   private final TreeSet<Task> tasks =
       new TreeSet<>(Comparator.comparingLong(Task::dueMs).thenComparingLong(Task::order));
   private final RandomGenerator random;
+  private final long startWallMs;
   private long nowMs;
   private long scheduled;
 
   public ManualLoop(long seed) {
+    this(seed, START_WALL_MS);
+  }
+
+  public ManualLoop(long seed, long startWallMs) {
+    this.startWallMs = startWallMs;
     random = new SplittableRandom(seed);
   }
 
@@ -74,7 +80,7 @@ public final class ManualLoop implements Loop {
 
   @Override
   public long wallMs() {
-    return START_WALL_MS + nowMs;
+    return startWallMs + nowMs;
   }
 
   @Override

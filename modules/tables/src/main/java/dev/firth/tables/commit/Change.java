@@ -1,5 +1,6 @@
 package dev.firth.tables.commit;
 
+import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.firth.tables.ImportTables;
 import java.util.List;
@@ -8,6 +9,19 @@ import org.jspecify.annotations.Nullable;
 
 /** Something that waits its turn to change a head. It can be sent as JSON, and applied twice. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
+@JsonSubTypes({
+  @JsonSubTypes.Type(Change.Flushes.class),
+  @JsonSubTypes.Type(Change.Create.class),
+  @JsonSubTypes.Type(Change.Drop.class),
+  @JsonSubTypes.Type(Change.Outside.class),
+  @JsonSubTypes.Type(Change.Rewrite.class),
+  @JsonSubTypes.Type(Change.Fence.class),
+  @JsonSubTypes.Type(Change.Expire.class),
+  @JsonSubTypes.Type(Change.OpenImport.class),
+  @JsonSubTypes.Type(Change.CommitImport.class),
+  @JsonSubTypes.Type(Change.AbortImport.class),
+  @JsonSubTypes.Type(Change.ClearImport.class)
+})
 public sealed interface Change {
   /**
    * Tells a change that has been made from one that has not.

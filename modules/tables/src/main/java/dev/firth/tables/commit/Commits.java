@@ -19,6 +19,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Takes each change to its table's committer, then to the deputy, and at last to this node's own
@@ -31,6 +33,7 @@ public final class Commits {
   /** How often a node that serves loads of a table tells its committer so. */
   public static final long WATCH_EVERY_MS = 15_000;
 
+  private static final Logger LOG = LoggerFactory.getLogger(Commits.class);
   private static final String OFFER = "tables.offer";
   private static final String WATCH = "tables.watch";
   private static final long REPLY_MS = 700;
@@ -132,7 +135,12 @@ public final class Commits {
     long limitMs = loop.nowMs() + Committer.MAX_HELD_MS + PATIENCE_MS;
     return ask(url, Json.write(offer), loop.nowMs() + PATIENCE_MS, limitMs)
         .exceptionallyCompose(
-            _ -> {
+            error -> {
+              LOG.warn(
+                  "A commit to {} passes over {}: {}",
+                  offer.table(),
+                  url,
+                  Futures.cause(error).toString());
               shunnedUntilMs.put(url, loop.nowMs() + SHUN_MS);
               context.counters().add(Counters.Event.COMMIT_FAILOVERS, 1);
               return route(urls, offer);

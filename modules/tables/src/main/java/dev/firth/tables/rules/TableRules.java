@@ -9,6 +9,7 @@ import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.TableName;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Supplier;
 import org.apache.iceberg.RetryableValidationException;
@@ -93,7 +94,9 @@ public final class TableRules {
     } catch (FirthException e) {
       throw e;
     } catch (RuntimeException e) {
-      throw new FirthException(ErrorCode.INVALID, String.valueOf(e.getMessage()), e);
+
+      throw new FirthException(
+          ErrorCode.INVALID, Objects.requireNonNullElse(e.getMessage(), e.toString()), e);
     }
   }
 
