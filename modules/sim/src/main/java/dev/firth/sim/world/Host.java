@@ -1,0 +1,155 @@
+package dev.firth.sim.world;
+
+import dev.firth.node.Environment;
+import dev.firth.node.Node;
+import dev.firth.node.NodeSettings;
+import dev.firth.runtime.Futures;
+import dev.firth.runtime.Loop;
+import java.util.List;
+
+/** One process that runs a production {@link Node}. A restart is a new host with the same name. */
+public final class Host {
+  private final World world;
+  private final String name;
+  private final Gate main;
+  private final Gate pulse;
+
+  /** What the process sends waits here while it is paused, even if a task has already sent it. */
+  private final Gate outbox;
+
+  private final Loop loop;
+  private final SimPeers peers;
+  private final CountingAllocator allocator = new CountingAllocator();
+  private final Node node;
+  private final long monotonicOriginMs;
+  private long wallErrorMs;
+  private long slowestComputeMs = 10;
+  private boolean alive = true;
+  private boolean started;
+  private boolean draining;
+
+  public Host(World world, SimStore store, Network network, NodeSettings settings) {
+    this.world = world;
+    this.name = settings.name();
+    this.main = new Gate(world, name);
+    this.pulse = new Gate(world, name);
+    this.outbox = new Gate(world, name);
+    this.monotonicOriginMs = world.between(-1L << 40, 1L << 40) - world.wallMs();
+    this.loop = new SimLoop(world, this, main);
+    this.peers = new SimPeers(world, network, this);
+    StoreClient client = new StoreClient(store, this);
+    this.node =
+        new Node(
+            new Environment(
+                loop, client, new SimLoop(world, this, pulse), client, peers, allocator),
+            settings);
+    network.attach(this);
+    loop.execute(
+        () ->
+            Futures.on(
+                node.start(),
+                _ -> started = true,
+                error -> world.fail("progress", name + " could not start: " + error)));
+  }
+
+  public void crash() {
+    world.trace(() -> name + " ends");
+    alive = false;
+    gates().forEach(Gate::close);
+  }
+
+  /** Drains the node, and then ends the process. */
+  public void drain() {
+    world.trace(() -> name + " drains");
+    draining = true;
+    loop.execute(() -> Futures.on(node.drain(), _ -> crash(), _ -> crash()));
+  }
+
+  public void pause() {
+    world.trace(() -> name + " pauses");
+    gates().forEach(Gate::pause);
+  }
+
+  public void resume() {
+    world.trace(() -> name + " resumes");
+    gates().forEach(Gate::resume);
+  }
+
+  public Gate mainLoop() {
+    return main;
+  }
+
+  public Gate pulseLoop() {
+    return pulse;
+  }
+
+  public void setWallError(long ms) {
+    wallErrorMs = ms;
+  }
+
+  public void setSlowestCompute(long ms) {
+    slowestComputeMs = ms;
+  }
+
+  public String name() {
+    return name;
+  }
+
+  public Node node() {
+    return node;
+  }
+
+  public Loop loop() {
+    return loop;
+  }
+
+  public boolean alive() {
+    return alive;
+  }
+
+  public boolean started() {
+    return started;
+  }
+
+  public boolean draining() {
+    return draining;
+  }
+
+  public boolean paused() {
+    return main.paused() || pulse.paused();
+  }
+
+  /** The bytes of buffers that the node has allocated and not released. */
+  public long bufferBytes() {
+    return allocator.liveBytes();
+  }
+
+  @Override
+  public String toString() {
+    return name;
+  }
+
+  SimPeers peers() {
+    return peers;
+  }
+
+  void send(Runnable transmission) {
+    outbox.add(transmission);
+  }
+
+  long monotonicMs() {
+    return world.wallMs() + monotonicOriginMs;
+  }
+
+  long wallMs() {
+    return world.wallMs() + wallErrorMs;
+  }
+
+  long computeMs() {
+    return world.between(0, slowestComputeMs);
+  }
+
+  private List<Gate> gates() {
+    return List.of(outbox, main, pulse);
+  }
+}

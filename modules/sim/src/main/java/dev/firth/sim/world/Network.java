@@ -1,0 +1,159 @@
+package dev.firth.sim.world;
+
+import dev.firth.runtime.Futures;
+import dev.firth.wire.Answer;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import dev.firth.wire.Share;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** Messages between clients and nodes, and between nodes. A node's URL is its name. */
+public final class Network {
+  public static final String CLIENTS = "clients";
+
+  private record Path(String from, String to) {}
+
+  private final World world;
+  private final Map<String, Host> hosts = new TreeMap<>();
+  private final Map<Path, Long> lastArrivalMs = new HashMap<>();
+  private final List<Path> cuts = new ArrayList<>();
+  private double repeats;
+
+  public Network(World world) {
+    this.world = world;
+  }
+
+  /** The latest process of each name, dead or alive. */
+  public List<Host> hosts() {
+    return List.copyOf(hosts.values());
+  }
+
+  /** Loses what goes one way, until the returned action is run. */
+  public Runnable cut(String from, String to) {
+    Path path = new Path(from, to);
+    cuts.add(path);
+    return () -> cuts.remove(path);
+  }
+
+  /** Holds what goes one way, and delivers it all late. */
+  public void stall(String from, String to, long ms) {
+    lastArrivalMs.merge(new Path(from, to), world.nowMs() + ms, Math::max);
+  }
+
+  /** Sets the share of calls that are delivered again, up to several seconds later. */
+  public void setRepeats(double repeats) {
+    this.repeats = repeats;
+  }
+
+  /** Runs a request on a node's loop. Fails as unavailable when no answer comes in time. */
+  public <T> CompletableFuture<T> call(
+      String from, String to, long timeoutMs, Function<Host, CompletableFuture<T>> request) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    var timer = world.after(timeoutMs, () -> result.completeExceptionally(unavailable(to)));
+    Consumer<Host> serve =
+        host ->
+            Futures.on(
+                Futures.done().thenCompose(_ -> request.apply(host)),
+                value -> reply(host, from, timer::cancel, () -> result.complete(value)),
+                error -> {
+                  if (!(error instanceof FirthException)) {
+                    world.fail("no bug", to + " answered with " + SimLogging.stackTrace(error));
+                  }
+                  reply(host, from, timer::cancel, () -> result.completeExceptionally(error));
+                });
+    send(from, to, serve, () -> result.completeExceptionally(unavailable(to)));
+    return result;
+  }
+
+  /** As {@link #call}, for a request that may also be delivered a second time. */
+  <T> CompletableFuture<T> callLoosely(
+      String from, String to, long timeoutMs, Function<Host, CompletableFuture<T>> request) {
+    if (world.chance(repeats)) {
+      world.after(
+          world.between(0, 6_000),
+          () -> {
+            world.mark("a peer's call is delivered twice");
+            var _ = call(from, to, timeoutMs, request);
+          });
+    }
+    return call(from, to, timeoutMs, request);
+  }
+
+  /**
+   * Sends a share as the stream server would pass it on: once the node knows its table and schema.
+   */
+  public CompletableFuture<Answer> submit(
+      String from, String to, long timeoutMs, Share share, BiConsumer<Host, Consumer<Answer>> go) {
+    return call(
+            from,
+            to,
+            timeoutMs,
+            host ->
+                Admission.check(host.node().writes(), share)
+                    .thenCompose(
+                        _ -> {
+                          CompletableFuture<Answer> answer = new CompletableFuture<>();
+                          go.accept(host, given -> once(answer, given, share));
+                          return answer;
+                        }))
+        .exceptionally(
+            error ->
+                new Answer.Refusal(
+                    Futures.cause(error) instanceof FirthException e
+                        ? e.code()
+                        : ErrorCode.INTERNAL,
+                    String.valueOf(error.getMessage())));
+  }
+
+  void attach(Host host) {
+    hosts.put(host.name(), host);
+  }
+
+  private void once(CompletableFuture<Answer> answer, Answer given, Share share) {
+    if (!answer.complete(given)) {
+      world.fail("no bug", share.id() + " got " + given + " after " + answer.join());
+    }
+  }
+
+  private void reply(Host host, String to, Runnable stopWaiting, Runnable answer) {
+    host.send(
+        () ->
+            carry(
+                new Path(host.name(), to),
+                () -> {
+                  stopWaiting.run();
+                  answer.run();
+                }));
+  }
+
+  private void send(String from, String to, Consumer<Host> serve, Runnable refused) {
+    carry(
+        new Path(from, to),
+        () -> {
+          if (hosts.get(to) instanceof Host host && host.alive()) {
+            host.loop().execute(() -> serve.accept(host));
+          } else {
+            refused.run();
+          }
+        });
+  }
+
+  private void carry(Path path, Runnable arrive) {
+    if (!cuts.contains(path)) {
+      long atMs = lastArrivalMs.merge(path, world.nowMs() + world.between(0, 3), Math::max);
+      world.after(atMs - world.nowMs(), arrive);
+    }
+  }
+
+  private static FirthException unavailable(String node) {
+    return new FirthException(ErrorCode.UNAVAILABLE, node + " did not answer");
+  }
+}
