@@ -9,6 +9,8 @@ import java.util.List;
 
 /** One process that runs a production {@link Node}. A restart is a new host with the same name. */
 public final class Host {
+  public static final long USUAL_COMPUTE_MS = 10;
+
   private final World world;
   private final String name;
   private final Gate main;
@@ -23,7 +25,7 @@ public final class Host {
   private final Node node;
   private final long monotonicOriginMs;
   private long wallErrorMs;
-  private long slowestComputeMs = 10;
+  private long slowestComputeMs = USUAL_COMPUTE_MS;
   private boolean alive = true;
   private boolean started;
   private boolean draining;

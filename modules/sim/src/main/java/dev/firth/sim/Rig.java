@@ -1,0 +1,102 @@
+package dev.firth.sim;
+
+import dev.firth.node.NodeSettings;
+import dev.firth.sim.check.Checks;
+import dev.firth.sim.check.Ledger;
+import dev.firth.sim.faults.Faults;
+import dev.firth.sim.load.Api;
+import dev.firth.sim.load.Clients;
+import dev.firth.sim.world.Host;
+import dev.firth.sim.world.Network;
+import dev.firth.sim.world.SimStore;
+import dev.firth.sim.world.World;
+import java.util.List;
+import java.util.Map;
+
+/** A simulated cluster with every check attached. Seeds and scripted stories both start from it. */
+public final class Rig {
+  /** What every node is configured with. */
+  public record Budgets(long bufferBytes, long idBytes, long graceMs) {}
+
+  private final World world;
+  private final Budgets budgets;
+  private final SimStore store;
+  private final Network network;
+  private final Checks checks;
+  private final Clients clients;
+  private final Faults faults;
+
+  public Rig(World world, Budgets budgets) {
+    this.world = world;
+    this.budgets = budgets;
+    this.store = new SimStore(world);
+    this.network = new Network(world);
+    this.checks = new Checks(world, store, budgets.graceMs());
+    this.clients = new Clients(world, network, store, checks.ledger(), new Api(world, network));
+    this.faults = new Faults(this);
+  }
+
+  public Host start(String name) {
+    world.trace(() -> name + " starts");
+    return new Host(
+        world,
+        store,
+        network,
+        new NodeSettings(
+            name, name, name, budgets.bufferBytes(), budgets.idBytes(), Map.of(), budgets.graceMs()));
+  }
+
+  public void restartIfDead(String name) {
+    if (running().stream().noneMatch(host -> host.name().equals(name))) {
+      start(name);
+    }
+  }
+
+  public void restartOnceDead(Host host) {
+    if (host.alive()) {
+      world.after(100, () -> restartOnceDead(host));
+    } else {
+      restartIfDead(host.name());
+    }
+  }
+
+  /** The processes that have not ended, paused ones included. */
+  public List<Host> running() {
+    return network.hosts().stream().filter(Host::alive).toList();
+  }
+
+  /** Heals every fault. Everything sent must then become visible, and the cluster tidy. */
+  public void healAndSettle(long recoveryMs) {
+    faults.heal();
+    ledger().deadlines().enforceAfter(recoveryMs);
+    checks.awaitRest(network);
+  }
+
+  public World world() {
+    return world;
+  }
+
+  public SimStore store() {
+    return store;
+  }
+
+  public Network network() {
+    return network;
+  }
+
+  public Checks checks() {
+    return checks;
+  }
+
+  public Ledger ledger() {
+    return checks.ledger();
+  }
+
+  public Clients clients() {
+    return clients;
+  }
+
+  public Faults faults() {
+    return faults;
+  }
+}

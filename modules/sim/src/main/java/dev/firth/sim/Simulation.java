@@ -1,0 +1,184 @@
+package dev.firth.sim;
+
+import dev.firth.sim.faults.Faults;
+import dev.firth.sim.faults.Nemesis;
+import dev.firth.sim.faults.Nemesis.Trouble;
+import dev.firth.sim.load.Admin;
+import dev.firth.sim.load.Planner;
+import dev.firth.sim.load.Reader;
+import dev.firth.sim.load.Robot;
+import dev.firth.sim.world.Host;
+import dev.firth.sim.world.World;
+import dev.firth.wire.TableName;
+import java.io.PrintStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One run, in which the seed picks the cluster, the load and the faults. */
+public final class Simulation {
+  /** What a storm's leftovers, such as backoffs and half-made takeovers, may add to the bounds. */
+  private static final long RECOVERY_MS = 8_000;
+
+  /** The pause after a fault that leaves the next one a cluster that has recovered. */
+  private static final long CALM_MS = 8_000;
+
+  /** How hard a run is, and so when its time bounds apply. */
+  public enum Weather {
+    /** Faults come one at a time, and the bounds hold throughout. */
+    ONE_FAULT,
+    /** A node dies, and its heir fails in the middle of the takeover. P1 may take 15 s. */
+    SECOND_FAULT,
+    /** Anything, at any time. The bounds hold again soon after the healing. */
+    STORM
+  }
+
+  /** A run that passed. Two runs of one seed give equal results. */
+  public record Result(
+      Weather weather,
+      long fingerprint,
+      long slowestVisibleMs,
+      long slowestAcknowledgedMs,
+      Map<String, Long> marks) {}
+
+  private final World world;
+  private final Weather weather;
+  private final Rig rig;
+  private final Nemesis nemesis;
+  private final Admin admin;
+  private final List<TableName> tables = new ArrayList<>();
+  private final List<Robot> robots = new ArrayList<>();
+  private final List<Reader> readers = new ArrayList<>();
+  private final List<Planner> planners = new ArrayList<>();
+
+  private Simulation(long seed, @Nullable PrintStream trace) {
+    world = new World(seed, trace);
+    weather = world.chance(0.7) ? Weather.STORM : world.oneOf(Weather.ONE_FAULT, Weather.ONE_FAULT, Weather.SECOND_FAULT);
+    boolean storm = weather == Weather.STORM;
+    Rig.Budgets budgets =
+        new Rig.Budgets(
+            storm && world.chance(0.15) ? world.between(8_000, 40_000) : 64 << 20,
+            world.oneOf(2_000, 20_000, 1 << 20),
+            world.oneOf(0, 0, 3_000, 3_600_000));
+    world.trace(() -> weather + " " + budgets);
+    rig = new Rig(world, budgets);
+    nemesis = new Nemesis(rig);
+    admin = new Admin(rig.clients());
+  }
+
+  /** Runs a seed, or throws the {@link dev.firth.sim.world.Violation} that it finds. */
+  public static Result run(long seed, @Nullable PrintStream trace) {
+    Simulation run = new Simulation(seed, trace);
+    run.boot();
+    run.startLoad();
+    switch (run.weather) {
+      case ONE_FAULT -> run.oneFaultAtATime();
+      case SECOND_FAULT -> run.secondFault();
+      case STORM -> run.storm();
+    }
+    return run.finish();
+  }
+
+  private void boot() {
+    int nodes = weather == Weather.STORM ? world.oneOf(1, 2, 2, 3, 3, 3, 4, 7) : world.oneOf(3, 3, 4, 6);
+    if (weather == Weather.STORM && world.chance(0.3)) {
+      rig.store().setLatency(0, world.oneOf(30, 500));
+    }
+    for (int i = 0; i < nodes; i++) {
+      rig.start("node-" + i);
+    }
+    for (int i = world.oneOf(1, 1, 2, 3); i > 0; i--) {
+      tables.add(Admin.name("t" + i));
+      admin.create(tables.getLast(), buckets(), world.chance(0.15));
+    }
+    if (weather != Weather.STORM || world.chance(0.8)) {
+      boolean up =
+          world.runUntil(
+              () -> admin.idle() && rig.running().stream().allMatch(Host::started), 30_000);
+      world.require(up, "progress", () -> "the cluster did not start");
+    }
+  }
+
+  private int buckets() {
+    return world.oneOf(1, 2, 2, 4, 4, 16);
+  }
+
+  /** A busy robot brings enough load for the balancer to move buckets. */
+  private void startLoad() {
+    long meanGapMs = world.chance(0.08) ? 15 : world.oneOf(150, 500, 2_500);
+    for (TableName table : tables) {
+      for (int i = meanGapMs < 100 ? 2 : world.oneOf(1, 2, 3); i > 0; i--) {
+        robots.add(new Robot(rig.clients(), "robot-" + robots.size(), table, meanGapMs));
+      }
+    }
+    readers.add(new Reader(rig.clients(), world.pick(tables)));
+    rig.network().setRepeats(world.oneOf(0.0, 0.3));
+    for (int i = world.oneOf(0, 0, 1, 3); i > 0; i--) {
+      world.after(world.between(0, 12_000), this::startImport);
+    }
+    for (int i = world.oneOf(0, 0, 1, 3); i > 0; i--) {
+      world.after(world.between(0, 15_000), () -> admin.changeSchema(world.pick(tables)));
+    }
+    for (int i = world.oneOf(0, 0, 0, 1, 2); i > 0; i--) {
+      world.after(world.between(0, 15_000), () -> admin.dropAndCreate(world.pick(tables), buckets()));
+    }
+  }
+
+  private void startImport() {
+    boolean creates = world.chance(0.5);
+    TableName table = creates ? Admin.name("new") : world.pick(tables);
+    planners.add(new Planner(rig.clients(), table, creates));
+    if (creates && readers.size() == 1) {
+      readers.add(new Reader(rig.clients(), table));
+    }
+  }
+
+  private void oneFaultAtATime() {
+    rig.ledger().deadlines().enforceAfter(0);
+    rig.faults().noise(world.oneOf(0.0, 0.01), 1_000, Faults.UNTIL_HEALED);
+    world.run(world.between(2_000, 6_000));
+    for (int i = 0; i < 2; i++) {
+      long ms = world.between(500, 12_000);
+      nemesis.cause(world.pick(Nemesis.BOUNDED), ms);
+      world.run(ms + (i == 0 ? CALM_MS : 0));
+    }
+  }
+
+  private void secondFault() {
+    rig.ledger().deadlines().allowSecondFault();
+    rig.ledger().deadlines().enforceAfter(0);
+    world.run(world.between(2_000, 6_000));
+    nemesis.failInRecovery();
+    world.run(15_000);
+  }
+
+  private void storm() {
+    List<Trouble> kinds = nemesis.drawKinds();
+    long meanGapMs = world.oneOf(1_500, 4_000, 8_000);
+    rig.faults().noise(world.oneOf(0.0, 0.0, 0.02, 0.1), 2_000, Faults.UNTIL_HEALED);
+    for (long endMs = world.nowMs() + world.between(15_000, 30_000); world.nowMs() < endMs; ) {
+      world.run(world.between(0, 2 * meanGapMs));
+      nemesis.cause(world.pick(kinds), world.between(300, world.oneOf(4_000, 15_000)));
+    }
+    world.run(world.between(0, 8_000));
+  }
+
+  private Result finish() {
+    rig.faults().heal();
+    rig.ledger().deadlines().enforceAfter(RECOVERY_MS);
+    world.run(3_000);
+    robots.forEach(Robot::stop);
+    readers.forEach(Reader::stop);
+    boolean done =
+        world.runUntil(() -> admin.idle() && planners.stream().allMatch(Planner::over), 120_000);
+    world.require(done, "progress", () -> "an import or a change to a table never ended");
+    rig.healAndSettle(RECOVERY_MS);
+    return new Result(
+        weather,
+        world.fingerprint(),
+        rig.ledger().deadlines().slowestVisibleMs(),
+        rig.ledger().deadlines().slowestAcknowledgedMs(),
+        world.marks());
+  }
+}

@@ -1,0 +1,29 @@
+package dev.firth.sim.check;
+
+/** One bulk import, and what has become of it. */
+public final class Bulk {
+  static final int MAX_ROWS = 1_000;
+
+  final int number;
+  final int rowCount;
+  boolean visible;
+  boolean toldAborted;
+
+  Bulk(int number, int rowCount) {
+    this.number = number;
+    this.rowCount = rowCount;
+  }
+
+  public String id() {
+    return "import-" + number;
+  }
+
+  public boolean visible() {
+    return visible;
+  }
+
+  /** What the column {@code value} holds in one of its rows; negative, unlike a streamed row's. */
+  public long value(int row) {
+    return -1 - ((long) number * MAX_ROWS + row);
+  }
+}

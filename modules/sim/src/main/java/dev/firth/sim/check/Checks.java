@@ -1,0 +1,124 @@
+package dev.firth.sim.check;
+
+import dev.firth.cluster.Member;
+import dev.firth.cluster.NodeStatus;
+import dev.firth.cluster.membership.NodeRecord;
+import dev.firth.sim.world.Host;
+import dev.firth.sim.world.Network;
+import dev.firth.sim.world.Request;
+import dev.firth.sim.world.SimStore;
+import dev.firth.sim.world.World;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Passes every change of the store to the checker of its key, and judges the cluster at rest. */
+public final class Checks {
+  private static final long PATIENCE_MS = 90_000;
+
+  private final World world;
+  private final Ledger ledger;
+  private final LogChecker logs;
+  private final RecordChecker records;
+  private final TableChecker tables;
+
+  public Checks(World world, SimStore store, long graceMs) {
+    this.world = world;
+    this.ledger = new Ledger(world);
+    this.logs = new LogChecker(world, ledger);
+    this.records = new RecordChecker(world, store, ledger, logs);
+    this.tables = new TableChecker(world, store, ledger, graceMs);
+    store.observe(this::changed);
+  }
+
+  public Ledger ledger() {
+    return ledger;
+  }
+
+  /** The grace period is measured on wall clocks, so it is no longer checked. */
+  public void wallClocksAreWrong() {
+    tables.ignoreGrace();
+  }
+
+  /** Runs until all writes are visible and nothing is left half done, or fails. */
+  public void awaitRest(Network network) {
+    long endMs = world.nowMs() + PATIENCE_MS;
+    for (Optional<String> unrest; (unrest = unrest(network)).isPresent(); world.run(500)) {
+      world.require(world.nowMs() < endMs, "progress", unrest::get);
+    }
+  }
+
+  private Optional<String> unrest(Network network) {
+    if (!ledger.deadlines().settled()) {
+      return Optional.of("writes are still waiting");
+    }
+    List<Host> hosts = network.hosts();
+    Set<String> live =
+        hosts.stream().map(h -> h.node().status().self().id()).collect(Collectors.toSet());
+    for (Host host : hosts) {
+      NodeStatus status = host.node().status();
+      if (!host.alive() || !status.ready()) {
+        return Optional.of(host + " is not ready");
+      }
+      if (!status.members().stream().map(Member::id).collect(Collectors.toSet()).equals(live)) {
+        return Optional.of(host + " takes the members to be " + status.members());
+      }
+      if (host.bufferBytes() != 0 || status.bufferedBytes() != 0) {
+        return Optional.of(
+            "%s leaks: %d bytes are allocated and %d charged"
+                .formatted(host, host.bufferBytes(), status.bufferedBytes()));
+      }
+    }
+    return records.nodes().values().stream()
+        .filter(record -> record.state() != NodeRecord.State.RETIRED)
+        .map(record -> record.member().id())
+        .filter(id -> !live.contains(id) && logs.end(id) > 0)
+        .findFirst()
+        .map(id -> id + " has a log, and was never retired");
+  }
+
+  private void changed(Request cause, String key, byte @Nullable [] old, byte @Nullable [] now) {
+    if (old != null && now != null && cause.verb() == Request.Verb.PUT && !Arrays.equals(old, now)) {
+      world.fail("names are used once", key + " was written again with other bytes");
+    }
+    try {
+      dispatch(cause, key, now);
+    } catch (RuntimeException e) {
+      StringWriter stack = new StringWriter();
+      e.printStackTrace(new PrintWriter(stack));
+      world.fail("readable", key + " cannot be checked: " + stack);
+    }
+  }
+
+  private void dispatch(Request cause, String key, byte @Nullable [] bytes) {
+    String[] path = key.split("/", -1);
+    if (path[0].equals("logs")) {
+      logs.changed(path[1], Long.parseLong(path[2], 16), bytes);
+    } else if (bytes == null) {
+      deleted(path, key);
+    } else if (path[0].equals("nodes")) {
+      records.nodeChanged(cause, path[1], bytes);
+    } else if (path[0].equals("buckets")) {
+      records.bucketChanged(UUID.fromString(path[1]), Integer.parseInt(path[2]), bytes);
+    } else if (HeadView.isHead(key)) {
+      tables.headChanged(key, bytes);
+    }
+  }
+
+  private void deleted(String[] path, String key) {
+    boolean importRecord = path[0].equals("imports") && !path[1].equals("pending");
+    if (path[0].equals("nodes") || path[0].equals("buckets") || HeadView.isHead(key) || importRecord) {
+      world.fail("fences stay", key + " was deleted");
+    } else if (path[0].equals("ids")) {
+      records.idsDeleted();
+    } else if (path[0].equals("tables")) {
+      tables.deleted(UUID.fromString(path[1]), key);
+    }
+  }
+}

@@ -1,0 +1,133 @@
+package dev.firth.sim.check;
+
+import dev.firth.cluster.membership.NodeRecord;
+import dev.firth.cluster.ownership.BucketRecord;
+import dev.firth.cluster.ownership.Holdings;
+import dev.firth.ids.IdSnapshot;
+import dev.firth.runtime.Json;
+import dev.firth.sim.world.Request;
+import dev.firth.sim.world.SimStore;
+import dev.firth.sim.world.World;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+
+/** Checks each move of a node's record or a bucket's, and that what they name is on the store. */
+final class RecordChecker {
+  private final World world;
+  private final SimStore store;
+  private final Ledger ledger;
+  private final LogChecker logs;
+  private final Map<String, NodeRecord> nodes = new TreeMap<>();
+
+  /** The write IDs that each bucket record names. */
+  private final Map<History, IdSnapshot> recorded = new LinkedHashMap<>();
+
+  /** Those that its present owner has published since. */
+  private final Map<History, IdSnapshot> checkpointed = new LinkedHashMap<>();
+
+  RecordChecker(World world, SimStore store, Ledger ledger, LogChecker logs) {
+    this.world = world;
+    this.store = store;
+    this.ledger = ledger;
+    this.logs = logs;
+  }
+
+  Map<String, NodeRecord> nodes() {
+    return nodes;
+  }
+
+  void nodeChanged(Request cause, String id, byte[] bytes) {
+    NodeRecord next = Json.read(bytes, NodeRecord.class);
+    NodeRecord last = nodes.put(id, next);
+    if (last == null) {
+      return;
+    }
+    if (next.counter() != last.counter() + 1 || next.state().compareTo(last.state()) < 0) {
+      world.fail("fences stay", last + " became " + next);
+    } else if (next.state() == NodeRecord.State.RETIRED) {
+      retired(id);
+    } else if (next.progress().position() > logs.end(id)) {
+      world.fail("durable prefix", next + " claims more than the log's " + logs.end(id));
+    } else if (next.progress().holdings() instanceof String key
+        && !key.equals(last.progress().holdings())) {
+      holdingsPublished(key);
+    }
+    if (next.state() == NodeRecord.State.FROZEN
+        && cause.from() != null
+        && !cause.from().name().equals(next.member().name())) {
+      world.mark("an heir freezes a record");
+    }
+  }
+
+  void bucketChanged(UUID table, int bucket, byte[] bytes) {
+    BucketRecord next = Json.read(bytes, BucketRecord.class);
+    History history = ledger.history(table, bucket);
+    if (next.epoch() != history.epoch + 1) {
+      world.fail("P6 one owner", history + " went from epoch " + history.epoch + " to " + next);
+    } else if (next.closed() && !ledger.dropped(table)) {
+      world.fail("P2 not lost", history + " was closed, though its table lives");
+    } else if (!ledger.dropped(table)
+        && (next.ids().through() != history.rows.size()
+            || history.committed != history.rows.size())) {
+      world.fail(
+          "handoff is whole",
+          "%s has %d rows and %d committed, and changed hands as %s"
+              .formatted(history, history.rows.size(), history.committed, next));
+    }
+    if (nodes.get(history.owner) instanceof NodeRecord old && !history.rows.isEmpty()) {
+      world.mark(old.state() == NodeRecord.State.LIVE ? "a planned move" : "a bucket is taken over");
+    }
+    history.epoch = next.epoch();
+    history.owner = next.owner() == null ? "" : next.owner().id();
+    checkpointed.remove(history);
+    recorded.put(history, next.ids());
+    requirePresent(history, next.ids());
+  }
+
+  void idsDeleted() {
+    world.mark("write IDs are collected");
+    recorded.forEach(this::requirePresent);
+    checkpointed.forEach(this::requirePresent);
+  }
+
+  private void retired(String id) {
+    for (History history : recorded.keySet()) {
+      IdSnapshot ids = recorded.get(history);
+      if (history.owner.equals(id)) {
+        checkpointed.remove(history);
+        if (!ledger.dropped(history.table) && ids.through() != history.rows.size()) {
+          world.fail("handoff is whole", id + " was retired with writes in " + history);
+        }
+      }
+    }
+  }
+
+  private void holdingsPublished(String key) {
+    byte[] bytes = store.peek(key);
+    if (bytes == null) {
+      world.fail("nothing needed is deleted", key + " is named by a record, and missing");
+      return;
+    }
+    for (Holdings.Table table : Json.read(bytes, Holdings.class).tables()) {
+      for (Holdings.Bucket bucket : table.buckets()) {
+        History history = ledger.history(table.ref().uuid(), bucket.bucket());
+        if (bucket.ids().through() > history.rows.size() && !ledger.dropped(history.table)) {
+          world.fail("durable prefix", key + " has write IDs beyond the log's end in " + history);
+        } else if (bucket.epoch() == history.epoch) {
+          checkpointed.put(history, bucket.ids());
+          requirePresent(history, bucket.ids());
+        }
+      }
+    }
+  }
+
+  private void requirePresent(History history, IdSnapshot ids) {
+    for (IdSnapshot.Run run : ids.runs()) {
+      if (store.peek(run.key()) == null && !ledger.dropped(history.table)) {
+        world.fail("nothing needed is deleted", history + " needs " + run.key());
+      }
+    }
+  }
+}

@@ -1,0 +1,50 @@
+package dev.firth.sim.check;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+
+/** Reads a log segment's index as docs/storage-format.md describes it, with none of the node's code. */
+public final class SegmentView {
+  record Share(UUID table, int bucket, long epoch, long offset, int rowCount, String id) {}
+
+  private SegmentView() {}
+
+  public static boolean isSeal(byte[] segment) {
+    return ByteBuffer.wrap(segment).getShort(6) == 1;
+  }
+
+  static List<Share> shares(byte[] segment) {
+    ByteBuffer whole = ByteBuffer.wrap(segment);
+    ByteBuffer in = whole.slice(24, whole.getInt(16));
+    List<Share> shares = new ArrayList<>();
+    while (in.hasRemaining()) {
+      UUID table = new UUID(in.getLong(), in.getLong());
+      text(in);
+      skip(in, Long.BYTES + Integer.BYTES);
+      int entryBytes = in.getInt();
+      for (int end = in.position() + entryBytes; in.position() < end; ) {
+        int bucket = in.getShort();
+        long epoch = in.getLong();
+        long offset = in.getLong();
+        int rowCount = in.getInt();
+        skip(in, 3 * Integer.BYTES);
+        shares.add(new Share(table, bucket, epoch, offset, rowCount, text(in)));
+      }
+    }
+    return shares;
+  }
+
+  private static void skip(ByteBuffer in, int bytes) {
+    in.position(in.position() + bytes);
+  }
+
+  private static String text(ByteBuffer in) {
+    byte[] bytes = new byte[in.getShort()];
+    in.get(bytes);
+    return new String(bytes, UTF_8);
+  }
+}

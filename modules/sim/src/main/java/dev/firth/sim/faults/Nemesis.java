@@ -1,0 +1,193 @@
+package dev.firth.sim.faults;
+
+import dev.firth.sim.Rig;
+import dev.firth.sim.world.Host;
+import dev.firth.sim.world.Network;
+import dev.firth.sim.world.World;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+
+/** Draws faults. Each seed draws from a few kinds only, so that each kind gets to dominate some. */
+public final class Nemesis {
+  private static final long DAY_MS = 86_400_000;
+
+  /** The kinds of trouble. */
+  public enum Trouble {
+    CRASH,
+    PAUSE,
+    PAUSE_MAIN_LOOP,
+    PAUSE_PULSE_LOOP,
+    CUT_FROM_STORE,
+    CUT_FROM_PEERS,
+    CUT_FROM_CLIENTS,
+    DRAIN,
+    CRASH_MANY,
+    WALL_CLOCK_JUMP,
+    TRAP,
+    TRAP_IN_TAKEOVER,
+    TRAP_IN_DRAIN,
+    PAUSE_FOR_A_DAY,
+    CRASH_ALL,
+    PAUSE_ALL,
+    CHAIN_OF_TAKEOVERS,
+    STORE_OUTAGE,
+    STORE_NOISE,
+    STEP_FAILS,
+    STALL_PEERS,
+    SLOW_COMPUTE,
+    CORRUPT_SEGMENT
+  }
+
+  /** The troubles through which the time bounds must hold, when they come one at a time. */
+  public static final List<Trouble> BOUNDED =
+      List.of(Trouble.values()).subList(0, List.of(Trouble.values()).indexOf(Trouble.TRAP));
+
+  private static final List<Step> TAKEOVER_STEPS =
+      List.of(
+          Step.FREEZE,
+          Step.READ_LOG,
+          Step.SEAL,
+          Step.SEAL,
+          Step.READ_IDS,
+          Step.READ_BUCKET,
+          Step.HEAD,
+          Step.CLAIM,
+          Step.CLAIM,
+          Step.RETIRE,
+          Step.ROSTER);
+
+  private final Rig rig;
+  private final World world;
+  private final Faults faults;
+
+  public Nemesis(Rig rig) {
+    this.rig = rig;
+    this.world = rig.world();
+    this.faults = rig.faults();
+  }
+
+  public List<Trouble> drawKinds() {
+    List<Trouble> kinds = new ArrayList<>(Arrays.asList(Trouble.values()));
+    Collections.shuffle(kinds, world.random());
+    List<Trouble> drawn = new ArrayList<>(kinds.subList(0, (int) world.between(1, 6)));
+    drawn.add(world.oneOf(Trouble.TRAP, Trouble.TRAP_IN_TAKEOVER));
+    return drawn;
+  }
+
+  /** Causes one trouble, at a node that is running. Most end within {@code ms}. */
+  public void cause(Trouble trouble, long ms) {
+    List<Host> running = rig.running();
+    if (running.isEmpty()) {
+      return;
+    }
+    Host host = world.pick(running);
+    List<Host> others = running.stream().filter(other -> other != host).toList();
+    world.mark(trouble.name().toLowerCase(Locale.ROOT).replace('_', ' '));
+    world.trace(() -> "  at " + host + " for " + ms);
+    switch (trouble) {
+      case CRASH -> faults.crash(host, ms);
+      case PAUSE -> faults.pause(host, ms);
+      case PAUSE_MAIN_LOOP -> faults.pause(host.mainLoop(), ms);
+      case PAUSE_PULSE_LOOP -> faults.pause(host.pulseLoop(), ms);
+      case CUT_FROM_STORE -> faults.cutFromStore(r -> r.from() == host, world.chance(0.3), ms);
+      case CUT_FROM_PEERS -> others.forEach(other -> cutSomeWay(host.name(), other.name(), ms));
+      case CUT_FROM_CLIENTS -> cutSomeWay(host.name(), Network.CLIENTS, ms);
+      case DRAIN -> faults.drain(host, ms);
+      case CRASH_MANY -> others.stream().filter(_ -> world.chance(0.7)).forEach(h -> stop(h, ms));
+      case WALL_CLOCK_JUMP -> jumpClock(host);
+      case TRAP -> trap(world.oneOf(Step.values()), ms);
+      case TRAP_IN_TAKEOVER -> {
+        trap(world.pick(TAKEOVER_STEPS), ms);
+        stop(host, world.between(0, 15_000));
+      }
+      case TRAP_IN_DRAIN -> {
+        trap(world.oneOf(Step.IDS, Step.DATA, Step.HEAD, Step.CLAIM, Step.RETIRE), ms);
+        faults.drain(host, ms);
+      }
+      case PAUSE_FOR_A_DAY -> {
+        faults.pause(host, 20_000);
+        world.after(world.between(0, 12_000), () -> world.skip(DAY_MS));
+      }
+      case CRASH_ALL -> running.forEach(each -> faults.crash(each, world.between(0, 3_000)));
+      case PAUSE_ALL -> running.forEach(each -> faults.pause(each, world.between(ms / 2, ms)));
+      case CHAIN_OF_TAKEOVERS -> chain(host, others, ms);
+      case STORE_OUTAGE -> faults.cutFromStore(_ -> true, world.chance(0.2), 3 * ms);
+      case STORE_NOISE -> faults.noise(world.oneOf(0.05, 0.2, 0.5), 4_000, ms);
+      case STEP_FAILS -> failStep(host, world.oneOf(Step.values()), 3 * ms);
+      case STALL_PEERS -> others.forEach(o -> rig.network().stall(host.name(), o.name(), ms / 2));
+      case SLOW_COMPUTE -> faults.slowCompute(host, 3_000, ms);
+      case CORRUPT_SEGMENT -> corruptSegment(host, ms);
+    }
+  }
+
+  /** Stops a node, and then whichever other node first reaches some step of the takeover. */
+  public void failInRecovery() {
+    Host first = world.pick(rig.running());
+    Step step = world.oneOf(Step.FREEZE, Step.SEAL, Step.DATA, Step.HEAD, Step.CLAIM);
+    boolean[] frozen = {false};
+    stop(first, Faults.UNTIL_HEALED);
+    faults.trap(
+        request -> {
+          frozen[0] |= Step.of(request) == Step.FREEZE;
+          return frozen[0] && request.from() != first && Step.of(request) == step;
+        },
+        world.oneOf(Mishap.CRASH_BEFORE, Mishap.PAUSE_BEFORE, Mishap.PAUSE_AFTER),
+        Faults.UNTIL_HEALED);
+  }
+
+  private void stop(Host host, long ms) {
+    if (world.chance(0.5)) {
+      faults.crash(host, ms);
+    } else {
+      faults.pause(host, ms);
+    }
+  }
+
+  private void cutSomeWay(String one, String other, long ms) {
+    int ways = (int) world.between(1, 3);
+    if ((ways & 1) != 0) {
+      faults.cut(one, other, ms);
+    }
+    if ((ways & 2) != 0) {
+      faults.cut(other, one, ms);
+    }
+  }
+
+  private void jumpClock(Host host) {
+    long reachMs = world.oneOf(2_000L, 3_600_000L, 400 * DAY_MS);
+    rig.checks().wallClocksAreWrong();
+    host.setWallError(world.between(-reachMs, reachMs));
+  }
+
+  private void trap(Step step, long ms) {
+    long[] toSkip = {world.oneOf(0, 0, 1, 3)};
+    faults.trap(r -> Step.of(r) == step && toSkip[0]-- <= 0, world.oneOf(Mishap.values()), ms);
+  }
+
+  /** Each heir is stopped in its turn, at some step of its takeover. */
+  private void chain(Host first, List<Host> others, long ms) {
+    stop(first, ms);
+    for (Host heir : others) {
+      Step step = world.pick(TAKEOVER_STEPS);
+      faults.trap(
+          request -> request.from() == heir && Step.of(request) == step,
+          world.oneOf(Mishap.CRASH_AFTER, Mishap.CRASH_AND_LANDS_LATE, Mishap.PAUSE_BEFORE),
+          world.between(0, ms));
+    }
+  }
+
+  private void failStep(Host host, Step step, long ms) {
+    faults.cutFromStore(r -> r.from() == host && Step.of(r) == step, world.chance(0.3), ms);
+  }
+
+  private void corruptSegment(Host host, long ms) {
+    List<String> segments = rig.store().keysUnder("logs/" + host.node().status().self().id());
+    faults.crash(host, ms);
+    if (!segments.isEmpty()) {
+      faults.corrupt(world.chance(0.5) ? segments.getLast() : world.pick(segments), ms);
+    }
+  }
+}

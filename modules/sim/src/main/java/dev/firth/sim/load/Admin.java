@@ -1,0 +1,120 @@
+package dev.firth.sim.load;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.firth.sim.world.World;
+import dev.firth.wire.TableName;
+
+/** Creates, changes and drops tables through the catalog. */
+public final class Admin {
+  private static final String NAMESPACE = "fleet";
+
+  private final Api api;
+  private final World world;
+  private int running;
+
+  public Admin(Clients clients) {
+    this.api = clients.api();
+    this.world = clients.world();
+  }
+
+  public static TableName name(String table) {
+    return new TableName(NAMESPACE, table);
+  }
+
+  static String path(TableName name) {
+    return "namespaces/" + name.namespace() + "/tables/" + name.name();
+  }
+
+  public boolean idle() {
+    return running == 0;
+  }
+
+  public void create(TableName name, int buckets, boolean partitioned) {
+    running++;
+    String spec =
+        partitioned
+            ? "{\"source-id\": 2, \"field-id\": 1000, \"name\": \"half\", \"transform\": \"bucket[2]\"}"
+            : "";
+    String table =
+        """
+        {"name": "%s", "schema": %s, "partition-spec": {"spec-id": 0, "fields": [%s]},
+         "properties": {"firth.bucket-key": "key", "firth.buckets": "%d"}}"""
+            .formatted(name.name(), Rows.SCHEMA, spec, buckets);
+    api.catalog(
+        "POST",
+        "namespaces",
+        "{\"namespace\": [\"" + NAMESPACE + "\"]}",
+        _ ->
+            api.catalog(
+                "POST", "namespaces/" + NAMESPACE + "/tables", table, r -> done("create", r, 409)));
+  }
+
+  public void dropAndCreate(TableName name, int buckets) {
+    running++;
+    api.catalog(
+        "DELETE",
+        path(name) + "?purgeRequested=" + world.chance(0.7),
+        "",
+        reply -> {
+          create(name, buckets, false);
+          done("drop", reply, 404);
+        });
+  }
+
+  /** Adds a column, or widens one. */
+  public void changeSchema(TableName name) {
+    running++;
+    api.catalog(
+        "GET",
+        path(name) + "?snapshots=refs",
+        "",
+        loaded -> {
+          if (loaded.ok()) {
+            String change = schemaChange(loaded.body().path("metadata"));
+            api.catalog("POST", path(name), change, reply -> done("schema change", reply, 409));
+          } else {
+            done("load", loaded, 404);
+          }
+        });
+  }
+
+  private String schemaChange(JsonNode metadata) {
+    int current = metadata.path("current-schema-id").asInt();
+    int lastColumn = metadata.path("last-column-id").asInt();
+    ObjectNode schema =
+        metadata
+            .path("schemas")
+            .valueStream()
+            .filter(s -> s.path("schema-id").asInt() == current)
+            .findAny()
+            .orElseThrow()
+            .deepCopy();
+    ArrayNode fields = schema.withArray("fields");
+    if (fields.get(2).path("type").asText().equals("int") && world.chance(0.5)) {
+      ((ObjectNode) fields.get(2)).put("type", "long");
+    } else {
+      int id = lastColumn + 1;
+      fields.addObject().put("id", id).put("name", "c" + id).put("type", "long").put("required", false);
+    }
+    return """
+        {"requirements": [
+          {"type": "assert-table-uuid", "uuid": "%s"},
+          {"type": "assert-current-schema-id", "current-schema-id": %d},
+          {"type": "assert-last-assigned-field-id", "last-assigned-field-id": %d}],
+         "updates": [
+          {"action": "add-schema", "schema": %s}, {"action": "set-current-schema", "schema-id": -1}]}"""
+        .formatted(metadata.path("table-uuid").asText(), current, lastColumn, schema);
+  }
+
+  /** A repeated request may meet its own effect, and any may meet a drop. */
+  private void done(String what, Api.Reply reply, int tolerated) {
+    running--;
+    if (reply.ok()) {
+      world.mark("a " + what + " succeeds");
+    } else if (reply.status() != tolerated && reply.status() != 404) {
+      world.fail("no wrong refusal", "a " + what + " got " + reply);
+    }
+  }
+}

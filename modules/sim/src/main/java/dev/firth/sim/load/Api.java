@@ -1,0 +1,103 @@
+package dev.firth.sim.load;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.NullNode;
+import dev.firth.node.Node;
+import dev.firth.runtime.Futures;
+import dev.firth.runtime.Json;
+import dev.firth.runtime.api.Access;
+import dev.firth.runtime.api.ApiHandler;
+import dev.firth.runtime.api.ApiRequest;
+import dev.firth.runtime.api.ApiResponse;
+import dev.firth.sim.world.Host;
+import dev.firth.sim.world.Network;
+import dev.firth.sim.world.World;
+import dev.firth.wire.FirthException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** An HTTP client of the cluster, which tries one node after another until one gives an answer. */
+public final class Api {
+  private static final long TIMEOUT_MS = 5_000;
+
+  /** An answer that trying again would not change. */
+  public record Reply(int status, JsonNode body) {
+    public boolean ok() {
+      return status < 300;
+    }
+  }
+
+  private final World world;
+  private final Network network;
+
+  public Api(World world, Network network) {
+    this.world = world;
+    this.network = network;
+  }
+
+  /** Calls the Iceberg REST catalog, below {@code /v1}. */
+  public void catalog(String method, String path, String body, Consumer<Reply> then) {
+    call(Node::catalog, method, "v1/" + path, body, then);
+  }
+
+  public void imports(String method, String path, String body, Consumer<Reply> then) {
+    call(Node::imports, method, path, body, then);
+  }
+
+  /** Runs a request on any node's loop, once. */
+  <T> CompletableFuture<T> once(Function<Node, CompletableFuture<T>> request) {
+    return network.call(Network.CLIENTS, anyNode(), TIMEOUT_MS, h -> request.apply(h.node()));
+  }
+
+  /** A node whose process runs, if there is one. It may be paused or cut off. */
+  String anyNode() {
+    List<Host> running = network.hosts().stream().filter(Host::alive).toList();
+    return world.pick(running.isEmpty() ? network.hosts() : running).name();
+  }
+
+  private void call(
+      Function<Node, ApiHandler> api, String method, String path, String body, Consumer<Reply> then) {
+    String[] parts = path.split("[?=]", -1);
+    ApiRequest request =
+        new ApiRequest(
+            method,
+            List.of(parts[0].split("/", -1)),
+            parts.length == 3 ? Map.of(parts[1], parts[2]) : Map.of(),
+            Map.of(),
+            body.getBytes(UTF_8),
+            Access.OPEN);
+    world.trace(() -> "client " + method + " " + path);
+    Consumer<Reply> retryOrAnswer =
+        reply -> {
+          world.trace(() -> "client " + method + " " + path + " -> " + brief(reply));
+          if (reply.status() == 429 || reply.status() >= 500) {
+            world.after(world.between(50, 500), () -> call(api, method, path, body, then));
+          } else {
+            then.accept(reply);
+          }
+        };
+    Futures.on(
+        once(node -> api.apply(node).handle(request)),
+        response -> retryOrAnswer.accept(parse(response)),
+        error ->
+            retryOrAnswer.accept(
+                new Reply(
+                    error instanceof FirthException e ? e.code().httpStatus() : 500,
+                    Json.MAPPER.valueToTree(error.getMessage()))));
+  }
+
+  private static String brief(Reply reply) {
+    return reply.status() + (reply.ok() ? "" : " " + reply.body());
+  }
+
+  private static Reply parse(ApiResponse response) {
+    boolean empty = response.body().length == 0;
+    return new Reply(
+        response.status(), empty ? NullNode.instance : Json.read(response.body(), JsonNode.class));
+  }
+}

@@ -1,0 +1,69 @@
+package dev.firth.sim.load;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.firth.sim.check.Ledger;
+import dev.firth.sim.world.SimStore;
+import dev.firth.sim.world.World;
+import dev.firth.wire.TableName;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** Loads a table through any node, again and again. No load may be older than its own request. */
+public final class Reader {
+  private final Clients clients;
+  private final World world;
+  private final Ledger ledger;
+  private final TableName name;
+  private boolean stopped;
+
+  public Reader(Clients clients, TableName name) {
+    this.clients = clients;
+    this.world = clients.world();
+    this.ledger = clients.ledger();
+    this.name = name;
+    load();
+  }
+
+  public void stop() {
+    stopped = true;
+  }
+
+  private void load() {
+    if (stopped) {
+      return;
+    }
+    UUID before = ledger.tableNamed(name);
+    long least = before == null ? 0 : ledger.version(before);
+    String path = Admin.path(name) + (world.chance(0.8) ? "?snapshots=refs" : "");
+    clients
+        .api()
+        .catalog(
+            "GET",
+            path,
+            "",
+            reply -> {
+              if (reply.ok()) {
+                judge(reply.body(), before, least);
+              } else if (reply.status() != 404 || (before != null && !ledger.dropped(before))) {
+                world.fail("P5 forward", name + " exists, but a reader got " + reply);
+              }
+              world.after(world.between(0, 3_000), this::load);
+            });
+  }
+
+  private void judge(JsonNode loaded, @Nullable UUID before, long least) {
+    JsonNode metadata = loaded.path("metadata");
+    UUID table = UUID.fromString(metadata.path("table-uuid").asText());
+    long version = metadata.path("last-sequence-number").asLong();
+    String location = loaded.path("metadata-location").asText();
+    if (!ledger.published(table) || version > ledger.version(table)) {
+      world.fail("P5 whole", "a reader got version " + version + " of " + name + " too soon");
+    } else if (before != null && (table.equals(before) ? version < least : !ledger.dropped(before))) {
+      world.fail("P5 forward", "a reader got version " + version + " of " + name + " < " + least);
+    } else if (version == ledger.version(table)
+        && !ledger.dropped(table)
+        && clients.store().peek(location.substring(SimStore.ROOT.length())) == null) {
+      world.fail("P5 whole", "a reader was sent to " + location + ", which is missing");
+    }
+  }
+}

@@ -1,0 +1,97 @@
+package dev.firth.sim.load;
+
+import dev.firth.runtime.Futures;
+import dev.firth.sim.world.World;
+import dev.firth.tables.StreamTable;
+import dev.firth.wire.TableName;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Writes to one table name in bursts, repeats old writes, and follows the table as it changes. */
+public final class Robot {
+  private enum IdForm {
+    COUNTED,
+    SPARSE,
+    DESCENDING,
+    FREE
+  }
+
+  private final Clients clients;
+  private final World world;
+  private final String name;
+  private final TableName table;
+  private final long meanGapMs;
+  private final IdForm form;
+  private final List<Stream> streams = new ArrayList<>();
+  private long[] counters = {};
+  private @Nullable StreamTable known;
+  private boolean stopped;
+
+  public Robot(Clients clients, String name, TableName table, long meanGapMs) {
+    this.clients = clients;
+    this.world = clients.world();
+    this.name = name;
+    this.table = table;
+    this.meanGapMs = meanGapMs;
+    this.form = world.oneOf(IdForm.values());
+    follow();
+    world.after(0, this::act);
+  }
+
+  /** Starts no more writes, and repeats a few old ones. */
+  public void stop() {
+    stopped = true;
+    streams.forEach(Stream::repeatAny);
+  }
+
+  private void follow() {
+    if (!stopped) {
+      Futures.on(clients.api().once(node -> node.writes().reload(table)), this::learn, _ -> {});
+      world.after(known == null ? 500 : world.between(1_000, 8_000), this::follow);
+    }
+  }
+
+  private void learn(StreamTable found) {
+    if (known == null || !known.ref().equals(found.ref())) {
+      if (clients.ledger().dropped(found.ref().uuid())) {
+        return;
+      }
+      streams.clear();
+      counters = new long[found.layout().buckets()];
+      for (int bucket = 0; bucket < counters.length; bucket++) {
+        streams.add(new Stream(clients, found, bucket, world.chance(0.5)));
+      }
+    }
+    known = found;
+    streams.forEach(stream -> stream.describe(found));
+  }
+
+  private void act() {
+    if (stopped) {
+      return;
+    }
+    world.after((long) (meanGapMs * world.random().nextExponential()), this::act);
+    if (streams.isEmpty()) {
+      return;
+    }
+    int bucket = world.random().nextInt(streams.size());
+    Stream stream = streams.get(bucket);
+    if (world.chance(0.15)) {
+      stream.repeatAny();
+    }
+    for (long burst = world.oneOf(1, 1, 2, 4); burst > 0 && !stream.full(); burst--) {
+      stream.write(id(counters[bucket]++));
+    }
+  }
+
+  /** Every bucket sees the same IDs, as the shares of writes with many keys would have. */
+  private String id(long count) {
+    return switch (form) {
+      case COUNTED -> name + ":" + count;
+      case SPARSE -> name + ":" + count * 1_000_003;
+      case DESCENDING -> name + ":" + (1_000_000 - count);
+      case FREE -> count + "-" + name;
+    };
+  }
+}

@@ -1,0 +1,50 @@
+package dev.firth.sim.load;
+
+import dev.firth.rows.StreamLayout;
+import dev.firth.sim.check.Write;
+import dev.firth.wire.BucketHash;
+import dev.firth.wire.RowWriter;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.Types;
+
+/** The rows of every simulated table. {@code check} is the complement of {@code value}. */
+final class Rows {
+  static final String SCHEMA =
+      """
+      {"type": "struct", "fields": [
+        {"id": 1, "name": "key", "type": "long", "required": true},
+        {"id": 2, "name": "value", "type": "long", "required": true},
+        {"id": 3, "name": "check", "type": "int", "required": true}]}""";
+
+  private Rows() {}
+
+  static ByteBuffer encode(StreamLayout layout, int bucket, Write write) {
+    List<Types.NestedField> columns =
+        layout.schema().columns().stream().filter(c -> !c.name().startsWith("_")).toList();
+    long key = write.value(0);
+    while (BucketHash.bucket(BucketHash.ofLong(key), layout.buckets()) != bucket) {
+      key++;
+    }
+    RowWriter out = new RowWriter(32 * write.rowCount());
+    for (int row = 0; row < write.rowCount(); row++) {
+      int bitmap = out.putBitmap(columns.size());
+      for (int i = 0; i < columns.size(); i++) {
+        long cell =
+            switch (columns.get(i).name()) {
+              case "key" -> key;
+              case "check" -> ~write.value(row);
+              default -> write.value(row);
+            };
+        out.setPresent(bitmap, i);
+        if (columns.get(i).type().typeId() == Type.TypeID.INTEGER) {
+          out.putInt((int) cell);
+        } else {
+          out.putLong(cell);
+        }
+      }
+    }
+    return out.bytes();
+  }
+}

@@ -1,0 +1,185 @@
+package dev.firth.sim.load;
+
+import dev.firth.runtime.Futures;
+import dev.firth.sim.check.Write;
+import dev.firth.sim.world.Network;
+import dev.firth.sim.world.World;
+import dev.firth.tables.StreamTable;
+import dev.firth.wire.Answer;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.Share;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One client's pipeline to one bucket. After a refusal or a silence it sends everything that is
+ * unacknowledged again, in order, to any node, while the earlier copies may still be on their way.
+ */
+public final class Stream {
+  private static final long TIMEOUT_MS = 2_500;
+  private static final int WINDOW = 64;
+
+  private record Queued(Write write, Share share) {}
+
+  private final Clients clients;
+  private final World world;
+  private final int bucket;
+  private final boolean seeksOwner;
+  private final List<Queued> queue = new ArrayList<>();
+  private final List<Write> acknowledged = new ArrayList<>();
+  private StreamTable table;
+  private String node;
+  private @Nullable Write last;
+  private int sent;
+  private int connection;
+  private boolean backingOff;
+
+  public Stream(Clients clients, StreamTable table, int bucket, boolean seeksOwner) {
+    this.clients = clients;
+    this.world = clients.world();
+    this.table = table;
+    this.bucket = bucket;
+    this.seeksOwner = seeksOwner;
+    this.node = clients.api().anyNode();
+  }
+
+  public boolean full() {
+    return queue.size() >= WINDOW;
+  }
+
+  /** Encodes later writes in this description's schema. */
+  public void describe(StreamTable newer) {
+    table = newer;
+  }
+
+  /** Sends to this node, until it refuses or falls silent. */
+  public Stream via(String name) {
+    node = name;
+    return this;
+  }
+
+  public Write write(String id) {
+    int rows = (int) world.between(1, Write.MAX_ROWS);
+    Write write = clients.ledger().newWrite(table.ref().uuid(), bucket, id, rows, last);
+    last = write;
+    queue.add(new Queued(write, share(write)));
+    pump();
+    return write;
+  }
+
+  /** Sends an acknowledged write once more, in the newest schema, or asks whether it is written. */
+  public void repeatAny() {
+    if (!acknowledged.isEmpty() && world.chance(0.8)) {
+      repeat(world.chance(0.3) ? acknowledged.getLast() : world.pick(acknowledged), _ -> {});
+    } else if (last != null) {
+      ask(acknowledged.isEmpty() || world.chance(0.5) ? last : acknowledged.getLast());
+    }
+  }
+
+  public void repeat(Write write, Consumer<Answer> then) {
+    send(clients.api().anyNode(), write, share(write), then);
+  }
+
+  private void ask(Write write) {
+    boolean before = write.acknowledged();
+    Futures.on(
+        clients.api().once(n -> n.writes().written(table.ref(), bucket, List.of(write.id()))),
+        answers -> clients.ledger().toldWritten(write, before, answers.getFirst()),
+        _ -> {});
+  }
+
+  private Share share(Write write) {
+    return new Share(
+        table.ref(),
+        bucket,
+        write.id(),
+        null,
+        table.layout().schemaId(),
+        write.rowCount(),
+        Rows.encode(table.layout(), bucket, write));
+  }
+
+  private void pump() {
+    for (; !backingOff && sent < queue.size(); sent++) {
+      Queued next = queue.get(sent);
+      Share s = next.share();
+      String after = sent == 0 ? null : queue.get(sent - 1).write().id();
+      int sentOn = connection;
+      send(
+          node,
+          next.write(),
+          new Share(s.table(), bucket, s.id(), after, s.schemaId(), s.rowCount(), s.rows()),
+          answer -> answered(next, sentOn, answer));
+    }
+  }
+
+  private void send(String to, Write write, Share share, Consumer<Answer> then) {
+    clients.ledger().sending(write);
+    world.trace(() -> "client sends " + write + " after " + share.after() + " to " + to);
+    Futures.logFailure(
+        clients
+            .network()
+            .submit(
+                Network.CLIENTS,
+                to,
+                TIMEOUT_MS,
+                share,
+                (host, callback) -> host.node().writes().submit(share, callback))
+            .thenAccept(
+                answer -> {
+                  judge(write, answer);
+                  then.accept(answer);
+                }),
+        "A client's write");
+  }
+
+  private void judge(Write write, Answer answer) {
+    world.trace(() -> "client's " + write + " gets " + answer);
+    switch (answer) {
+      case Answer.Ack ack -> clients.ledger().acknowledged(write, ack);
+      case Answer.Refusal(ErrorCode code, String message) -> {
+        boolean gone = code == ErrorCode.NOT_FOUND || code == ErrorCode.STALE_TABLE;
+        if (gone ? !dropped() : !code.retry()) {
+          world.fail("no wrong refusal", write + " was refused: " + message);
+        }
+        if (code == ErrorCode.OVERLOADED) {
+          world.mark("a write is refused for overload");
+        }
+      }
+    }
+  }
+
+  private void answered(Queued queued, int sentOn, Answer answer) {
+    int place = queue.indexOf(queued);
+    if (answer instanceof Answer.Ack ack && place >= 0) {
+      queue.remove(place);
+      sent -= place < sent ? 1 : 0;
+      acknowledged.add(queued.write());
+      node = seeksOwner ? ack.owner() : node;
+    } else if (answer instanceof Answer.Refusal && sentOn == connection && !dropped()) {
+      reconnect();
+    }
+  }
+
+  private void reconnect() {
+    connection++;
+    sent = 0;
+    backingOff = true;
+    world.after(
+        world.between(0, 300),
+        () -> {
+          String failed = node;
+          for (int i = 0; i < 8 && node.equals(failed); i++) {
+            node = clients.api().anyNode();
+          }
+          backingOff = false;
+          pump();
+        });
+  }
+
+  private boolean dropped() {
+    return clients.ledger().dropped(table.ref().uuid());
+  }
+}
