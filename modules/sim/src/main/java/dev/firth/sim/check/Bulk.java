@@ -1,12 +1,15 @@
 package dev.firth.sim.check;
 
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
 /** One bulk import, and what has become of it. */
 public final class Bulk {
   static final int MAX_ROWS = 1_000;
 
   final int number;
   final int rowCount;
-  boolean visible;
+  @Nullable UUID table;
   boolean toldAborted;
 
   Bulk(int number, int rowCount) {
@@ -19,7 +22,12 @@ public final class Bulk {
   }
 
   public boolean visible() {
-    return visible;
+    return table != null;
+  }
+
+  @Override
+  public String toString() {
+    return "%s of %d rows (in table %s; aborted: %b)".formatted(id(), rowCount, table, toldAborted);
   }
 
   /** What the column {@code value} holds in one of its rows; negative, unlike a streamed row's. */

@@ -86,8 +86,8 @@ public final class Ledger {
 
   public void toldState(Bulk bulk, String state) {
     bulk.toldAborted |= state.equals("aborted");
-    if (!state.equals("open") && bulk.visible != state.equals("committed")) {
-      world.fail("P4 outcome", bulk.id() + " is called " + state + "; visible: " + bulk.visible);
+    if (!state.equals("open") && bulk.visible() != state.equals("committed")) {
+      world.fail("P4 outcome", bulk + " is called " + state);
     }
   }
 

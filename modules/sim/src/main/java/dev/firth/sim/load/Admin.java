@@ -9,6 +9,8 @@ import dev.firth.wire.TableName;
 /** Creates, changes and drops tables through the catalog. */
 public final class Admin {
   private static final String NAMESPACE = "fleet";
+  private static final String SHORTEST_RETENTION =
+      ", \"firth.recent-snapshots\": \"1\", \"history.expire.max-snapshot-age-ms\": \"1\"";
 
   private final Api api;
   private final World world;
@@ -37,11 +39,12 @@ public final class Admin {
         partitioned
             ? "{\"source-id\": 2, \"field-id\": 1000, \"name\": \"half\", \"transform\": \"bucket[2]\"}"
             : "";
+    String retention = world.chance(0.6) ? SHORTEST_RETENTION : "";
     String table =
         """
         {"name": "%s", "schema": %s, "partition-spec": {"spec-id": 0, "fields": [%s]},
-         "properties": {"firth.bucket-key": "key", "firth.buckets": "%d"}}"""
-            .formatted(name.name(), Rows.SCHEMA, spec, buckets);
+         "properties": {"firth.bucket-key": "key", "firth.buckets": "%d"%s}}"""
+            .formatted(name.name(), Rows.SCHEMA, spec, buckets, retention);
     api.catalog(
         "POST",
         "namespaces",

@@ -1,0 +1,42 @@
+package dev.firth.sim.check;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.firth.runtime.Json;
+import dev.firth.wire.TableName;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A table's head, read as docs/storage-format.md describes it.
+ *
+ * @param table null while the name is free, or only reserved
+ * @param checkpoint the key of a metadata file
+ * @param tail the snapshots since that file
+ */
+record HeadView(
+    TableName name,
+    long counter,
+    @Nullable UUID table,
+    List<Long> offsets,
+    String checkpoint,
+    List<JsonNode> tail) {
+  private static final String PREFIX = "catalog/tables/";
+
+  static boolean isHead(String key) {
+    return key.startsWith(PREFIX);
+  }
+
+  static HeadView parse(String key, byte[] bytes) {
+    JsonNode head = Json.read(bytes, JsonNode.class);
+    JsonNode table = head.path("table");
+    boolean visible = table.isObject() && !table.path("reserved").asBoolean();
+    return new HeadView(
+        TableName.parse(key.substring(PREFIX.length()).replace('/', '.')),
+        head.required("counter").asLong(),
+        visible ? UUID.fromString(table.required("uuid").asText()) : null,
+        table.path("progress").path("offsets").valueStream().map(JsonNode::asLong).toList(),
+        table.path("history").path("checkpoint").asText(),
+        table.path("history").path("tail").valueStream().toList());
+  }
+}

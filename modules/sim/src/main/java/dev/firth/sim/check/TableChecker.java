@@ -1,0 +1,170 @@
+package dev.firth.sim.check;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.firth.runtime.Json;
+import dev.firth.sim.world.SimStore;
+import dev.firth.sim.world.World;
+import dev.firth.wire.TableName;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.UUID;
+
+/**
+ * Reads every version in full at the moment that a head first names it, and then makes sure that
+ * none of it is deleted while it is retained, or within the grace period after.
+ */
+final class TableChecker {
+  private static final long RETAINED = Long.MAX_VALUE;
+
+  private static final class Table {
+    final Versions reader;
+    final Map<Long, Version> versions = new TreeMap<>();
+    final Set<Integer> imports = new TreeSet<>();
+    String checkpoint = "";
+    List<JsonNode> checkpointed = List.of();
+
+    Table(Versions reader) {
+      this.reader = reader;
+    }
+  }
+
+  private static final class Version {
+    final String manifestList;
+    final Set<String> keys;
+    long releasedMs = RETAINED;
+
+    Version(String manifestList, Set<String> keys) {
+      this.manifestList = manifestList;
+      this.keys = keys;
+    }
+  }
+
+  private final World world;
+  private final SimStore store;
+  private final Ledger ledger;
+  private final Map<TableName, HeadView> heads = new HashMap<>();
+  private final Map<UUID, Table> tables = new HashMap<>();
+  private long graceMs;
+
+  TableChecker(World world, SimStore store, Ledger ledger, long graceMs) {
+    this.world = world;
+    this.store = store;
+    this.ledger = ledger;
+    this.graceMs = graceMs;
+  }
+
+  void ignoreGrace() {
+    graceMs = 0;
+  }
+
+  void headChanged(String key, byte[] bytes) {
+    HeadView head = HeadView.parse(key, bytes);
+    HeadView last = heads.put(head.name(), head);
+    if (last != null && head.counter() <= last.counter()) {
+      world.fail("P5 forward", key + " went back to the counter " + head.counter());
+    }
+    if (last != null && last.table() instanceof UUID old && !old.equals(head.table())) {
+      ledger.drop(old);
+      release(table(old), Set.of());
+    }
+    if (head.table() instanceof UUID uuid) {
+      published(head, uuid, table(uuid));
+    }
+  }
+
+  void deleted(UUID uuid, String key) {
+    Table table = table(uuid);
+    world.mark(key.endsWith(".parquet") ? "a data file is collected" : "metadata is collected");
+    if (key.equals(table.checkpoint) && !ledger.dropped(uuid)) {
+      world.fail("nothing needed is deleted", key + " is the head's metadata");
+    }
+    table.versions.forEach(
+        (number, version) -> {
+          if (version.releasedMs > world.wallMs() - graceMs && version.keys.contains(key)) {
+            world.fail("nothing needed is deleted", key + " belongs to version " + number);
+          }
+        });
+  }
+
+  private Table table(UUID uuid) {
+    return tables.computeIfAbsent(uuid, _ -> new Table(new Versions(world, store, ledger, uuid)));
+  }
+
+  private void published(HeadView head, UUID uuid, Table table) {
+    if (!head.checkpoint().equals(table.checkpoint)) {
+      byte[] metadata = store.peek(head.checkpoint());
+      if (metadata == null) {
+        world.fail("P5 whole", "the head names " + head.checkpoint() + ", which is missing");
+        return;
+      }
+      table.checkpoint = head.checkpoint();
+      table.checkpointed =
+          Json.read(metadata, JsonNode.class).path("snapshots").valueStream().toList();
+    }
+    List<JsonNode> snapshots = new ArrayList<>(table.checkpointed);
+    snapshots.addAll(head.tail());
+    TreeSet<Long> retained = new TreeSet<>();
+    for (JsonNode snapshot : snapshots) {
+      long number = snapshot.required("sequence-number").asLong();
+      String manifestList = snapshot.required("manifest-list").asText();
+      retained.add(number);
+      Version known = table.versions.get(number);
+      if (known == null) {
+        Versions.Contents contents = table.reader.read(manifestList);
+        table.versions.put(number, new Version(manifestList, contents.keys()));
+        requireWhole(uuid, table, head.offsets().size(), contents.rows());
+      } else if (known.releasedMs != RETAINED || !known.manifestList.equals(manifestList)) {
+        world.fail("P5 forward", "version " + number + " of " + head.name() + " was made twice");
+      }
+    }
+    release(table, retained);
+    ledger.publish(head.name(), uuid, retained.isEmpty() ? 0 : retained.last());
+    for (int bucket = 0; bucket < head.offsets().size(); bucket++) {
+      History history = ledger.history(uuid, bucket);
+      if (head.offsets().get(bucket) != history.committed) {
+        world.fail(
+            "P2 not lost",
+            "the head has " + head.offsets() + ", but " + history.committed + " rows of " + history);
+      }
+    }
+  }
+
+  private void requireWhole(UUID uuid, Table table, int buckets, Map<Integer, BitSet> lanes) {
+    for (int bucket = 0; bucket < buckets; bucket++) {
+      History history = ledger.history(uuid, bucket);
+      BitSet rows = lanes.getOrDefault(bucket, new BitSet());
+      int end = rows.length();
+      boolean splitsAWrite = end < history.rows.size() && history.rows.get(end).offset != end;
+      if (rows.cardinality() != end || splitsAWrite) {
+        world.fail("P5 whole", "a version has the offsets " + rows + " of " + history);
+      } else if (end < history.committed) {
+        world.fail("P2 not lost", history + " fell from " + history.committed + " rows to " + end);
+      }
+      history.committed = end;
+    }
+    lanes.keySet().stream().filter(lane -> lane < 0).forEach(table.imports::add);
+    for (int lane : table.imports) {
+      Bulk bulk = ledger.bulk(-1 - lane);
+      int rows = lanes.getOrDefault(lane, new BitSet()).cardinality();
+      if (rows != bulk.rowCount || bulk.toldAborted || (bulk.table != null && !bulk.table.equals(uuid))) {
+        world.fail("P4 whole", "a version has " + rows + " rows of " + bulk);
+      }
+      bulk.table = uuid;
+    }
+  }
+
+  private void release(Table table, Set<Long> retained) {
+    table.versions.forEach(
+        (number, version) -> {
+          if (version.releasedMs == RETAINED && !retained.contains(number)) {
+            version.releasedMs = world.wallMs();
+          }
+        });
+  }
+}
