@@ -11,7 +11,8 @@ import picocli.CommandLine.Option;
     name = "simulate",
     mixinStandardHelpOptions = true,
     showDefaultValues = true,
-    description = "Runs simulated clusters, one for each seed, and exits 1 if any breaks a promise.")
+    description =
+        "Runs simulated clusters, one for each seed, and exits 1 if any breaks a promise.")
 public final class Main implements Callable<Integer> {
   @Option(names = "--seed", description = "The first seed.")
   long seed;

@@ -43,7 +43,13 @@ public final class Rig {
         store,
         network,
         new NodeSettings(
-            name, name, name, budgets.bufferBytes(), budgets.idBytes(), Map.of(), budgets.graceMs()));
+            name,
+            name,
+            name,
+            budgets.bufferBytes(),
+            budgets.idBytes(),
+            Map.of(),
+            budgets.graceMs()));
   }
 
   public void restartIfDead(String name) {

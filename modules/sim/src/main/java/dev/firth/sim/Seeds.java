@@ -61,8 +61,10 @@ public final class Seeds {
 
   public synchronized void print(PrintStream out) {
     seedsByMark.forEach((mark, seeds) -> out.printf("%8d  %s%n", seeds, mark));
-    visible.forEach((weather, worst) -> out.println("slowest to be visible, " + weather + ": " + worst));
-    acknowledged.forEach((weather, worst) -> out.println("slowest to be acknowledged, " + weather + ": " + worst));
+    visible.forEach(
+        (weather, worst) -> out.println("slowest to be visible, " + weather + ": " + worst));
+    acknowledged.forEach(
+        (weather, worst) -> out.println("slowest to be acknowledged, " + weather + ": " + worst));
     failures.forEach(
         (seed, failure) -> {
           String text = failure instanceof Violation ? failure.getMessage() : failure.toString();
@@ -83,7 +85,8 @@ public final class Seeds {
     passed++;
     result.marks().keySet().forEach(mark -> seedsByMark.merge(mark, 1L, Long::sum));
     visible.merge(result.weather(), new Worst(result.slowestVisibleMs(), seed), Worst::max);
-    acknowledged.merge(result.weather(), new Worst(result.slowestAcknowledgedMs(), seed), Worst::max);
+    acknowledged.merge(
+        result.weather(), new Worst(result.slowestAcknowledgedMs(), seed), Worst::max);
   }
 
   private synchronized void failed(long seed, Throwable failure) {

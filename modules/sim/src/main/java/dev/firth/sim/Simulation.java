@@ -54,7 +54,10 @@ public final class Simulation {
 
   private Simulation(long seed, @Nullable PrintStream trace) {
     world = new World(seed, trace);
-    weather = world.chance(0.7) ? Weather.STORM : world.oneOf(Weather.ONE_FAULT, Weather.ONE_FAULT, Weather.SECOND_FAULT);
+    weather =
+        world.chance(0.7)
+            ? Weather.STORM
+            : world.oneOf(Weather.ONE_FAULT, Weather.ONE_FAULT, Weather.SECOND_FAULT);
     boolean storm = weather == Weather.STORM;
     Rig.Budgets budgets =
         new Rig.Budgets(
@@ -81,7 +84,8 @@ public final class Simulation {
   }
 
   private void boot() {
-    int nodes = weather == Weather.STORM ? world.oneOf(1, 2, 2, 3, 3, 3, 4, 7) : world.oneOf(3, 3, 4, 6);
+    int nodes =
+        weather == Weather.STORM ? world.oneOf(1, 2, 2, 3, 3, 3, 4, 7) : world.oneOf(3, 3, 4, 6);
     if (weather == Weather.STORM && world.chance(0.3)) {
       rig.store().setLatency(0, world.oneOf(30, 500));
     }
@@ -121,7 +125,8 @@ public final class Simulation {
       world.after(world.between(0, 15_000), () -> admin.changeSchema(world.pick(tables)));
     }
     for (int i = world.oneOf(0, 0, 0, 1, 2); i > 0; i--) {
-      world.after(world.between(0, 15_000), () -> admin.dropAndCreate(world.pick(tables), buckets()));
+      world.after(
+          world.between(0, 15_000), () -> admin.dropAndCreate(world.pick(tables), buckets()));
     }
   }
 

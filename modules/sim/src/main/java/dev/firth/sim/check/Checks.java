@@ -84,7 +84,10 @@ public final class Checks {
   }
 
   private void changed(Request cause, String key, byte @Nullable [] old, byte @Nullable [] now) {
-    if (old != null && now != null && cause.verb() == Request.Verb.PUT && !Arrays.equals(old, now)) {
+    if (old != null
+        && now != null
+        && cause.verb() == Request.Verb.PUT
+        && !Arrays.equals(old, now)) {
       world.fail("names are used once", key + " was written again with other bytes");
     }
     try {
@@ -113,7 +116,10 @@ public final class Checks {
 
   private void deleted(String[] path, String key) {
     boolean importRecord = path[0].equals("imports") && !path[1].equals("pending");
-    if (path[0].equals("nodes") || path[0].equals("buckets") || HeadView.isHead(key) || importRecord) {
+    if (path[0].equals("nodes")
+        || path[0].equals("buckets")
+        || HeadView.isHead(key)
+        || importRecord) {
       world.fail("fences stay", key + " was deleted");
     } else if (path[0].equals("ids")) {
       records.idsDeleted();

@@ -59,7 +59,8 @@ public final class Ledger {
             && !(ack.duplicate() && ack.offset() == Answer.Ack.NO_OFFSET))) {
       world.fail("P3 offset", write + " lies at " + write.offset + ", but got " + ack);
     } else if (!ack.duplicate() && ack.epoch() != write.epoch) {
-      world.fail("P6 one owner", write + " was logged in epoch " + write.epoch + ", but got " + ack);
+      world.fail(
+          "P6 one owner", write + " was logged in epoch " + write.epoch + ", but got " + ack);
     } else if (write.sentAfterReplacement) {
       world.fail("P2 not lost", write + " was acknowledged after another table took the name");
     }

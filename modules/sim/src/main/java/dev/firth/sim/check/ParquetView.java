@@ -60,7 +60,8 @@ final class ParquetView {
   private ColumnDescriptor describe(String name, ColumnMetaData chunk) {
     boolean optional =
         footer.schema.stream()
-            .anyMatch(e -> e.name.equals(name) && e.repetition_type == FieldRepetitionType.OPTIONAL);
+            .anyMatch(
+                e -> e.name.equals(name) && e.repetition_type == FieldRepetitionType.OPTIONAL);
     var type = Types.optional(PrimitiveTypeName.valueOf(chunk.type.name())).named(name);
     return new ColumnDescriptor(new String[] {name}, type, 0, optional ? 1 : 0);
   }

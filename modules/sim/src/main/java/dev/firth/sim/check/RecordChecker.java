@@ -77,7 +77,8 @@ final class RecordChecker {
               .formatted(history, history.rows.size(), history.committed, next));
     }
     if (nodes.get(history.owner) instanceof NodeRecord old && !history.rows.isEmpty()) {
-      world.mark(old.state() == NodeRecord.State.LIVE ? "a planned move" : "a bucket is taken over");
+      world.mark(
+          old.state() == NodeRecord.State.LIVE ? "a planned move" : "a bucket is taken over");
     }
     history.epoch = next.epoch();
     history.owner = next.owner() == null ? "" : next.owner().id();

@@ -7,7 +7,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 
-/** Reads a log segment's index as docs/storage-format.md describes it, with none of the node's code. */
+/**
+ * Reads a log segment's index as docs/storage-format.md describes it, with none of the node's code.
+ */
 public final class SegmentView {
   record Share(UUID table, int bucket, long epoch, long offset, int rowCount, String id) {}
 

@@ -130,7 +130,12 @@ final class TableChecker {
       if (head.offsets().get(bucket) != history.committed) {
         world.fail(
             "P2 not lost",
-            "the head has " + head.offsets() + ", but " + history.committed + " rows of " + history);
+            "the head has "
+                + head.offsets()
+                + ", but "
+                + history.committed
+                + " rows of "
+                + history);
       }
     }
   }
@@ -152,7 +157,9 @@ final class TableChecker {
     for (int lane : table.imports) {
       Bulk bulk = ledger.bulk(-1 - lane);
       int rows = lanes.getOrDefault(lane, new BitSet()).cardinality();
-      if (rows != bulk.rowCount || bulk.toldAborted || (bulk.table != null && !bulk.table.equals(uuid))) {
+      if (rows != bulk.rowCount
+          || bulk.toldAborted
+          || (bulk.table != null && !bulk.table.equals(uuid))) {
         world.fail("P4 whole", "a version has " + rows + " rows of " + bulk);
       }
       bulk.table = uuid;

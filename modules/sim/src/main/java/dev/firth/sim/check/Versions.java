@@ -51,7 +51,8 @@ final class Versions {
     Contents contents = new Contents();
     try {
       byte[] list = fetch(manifestList, contents);
-      for (GenericRecord entry : list.length == 0 ? List.<GenericRecord>of() : AvroView.records(list)) {
+      for (GenericRecord entry :
+          list.length == 0 ? List.<GenericRecord>of() : AvroView.records(list)) {
         for (String file : manifest(entry.get("manifest_path").toString(), contents)) {
           add(file, contents);
         }
@@ -102,7 +103,8 @@ final class Versions {
     Map<Integer, BitSet> lanes = new TreeMap<>();
     for (int i = 0; i < values.size(); i++) {
       long value = requireNonNull(values.get(i));
-      int lane = (int) (value < 0 ? -1 - (-1 - value) / Bulk.MAX_ROWS : requireNonNull(buckets.get(i)));
+      int lane =
+          (int) (value < 0 ? -1 - (-1 - value) / Bulk.MAX_ROWS : requireNonNull(buckets.get(i)));
       int row = (int) (value < 0 ? (-1 - value) % Bulk.MAX_ROWS : requireNonNull(offsets.get(i)));
       if (!Long.valueOf(~value).equals(checks.get(i)) || (lane >= 0 && !logged(lane, row, value))) {
         world.fail(

@@ -99,7 +99,12 @@ public final class Admin {
       ((ObjectNode) fields.get(2)).put("type", "long");
     } else {
       int id = lastColumn + 1;
-      fields.addObject().put("id", id).put("name", "c" + id).put("type", "long").put("required", false);
+      fields
+          .addObject()
+          .put("id", id)
+          .put("name", "c" + id)
+          .put("type", "long")
+          .put("required", false);
     }
     return """
         {"requirements": [

@@ -61,7 +61,11 @@ public final class Api {
   }
 
   private void call(
-      Function<Node, ApiHandler> api, String method, String path, String body, Consumer<Reply> then) {
+      Function<Node, ApiHandler> api,
+      String method,
+      String path,
+      String body,
+      Consumer<Reply> then) {
     String[] parts = path.split("[?=]", -1);
     ApiRequest request =
         new ApiRequest(

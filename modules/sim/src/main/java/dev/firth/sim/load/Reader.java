@@ -58,7 +58,8 @@ public final class Reader {
     String location = loaded.path("metadata-location").asText();
     if (!ledger.published(table) || version > ledger.version(table)) {
       world.fail("P5 whole", "a reader got version " + version + " of " + name + " too soon");
-    } else if (before != null && (table.equals(before) ? version < least : !ledger.dropped(before))) {
+    } else if (before != null
+        && (table.equals(before) ? version < least : !ledger.dropped(before))) {
       world.fail("P5 forward", "a reader got version " + version + " of " + name + " < " + least);
     } else if (version == ledger.version(table)
         && !ledger.dropped(table)

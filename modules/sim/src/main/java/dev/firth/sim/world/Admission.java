@@ -24,7 +24,8 @@ final class Admission {
         .thenAccept(
             fresh -> {
               if (!fits(fresh, share)) {
-                throw new FirthException(ErrorCode.STALE_TABLE, share.table() + " is another table");
+                throw new FirthException(
+                    ErrorCode.STALE_TABLE, share.table() + " is another table");
               }
             });
   }

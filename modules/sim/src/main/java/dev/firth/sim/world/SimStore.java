@@ -90,7 +90,9 @@ public final class SimStore {
   List<Listed> list(String prefix, String after) {
     List<Listed> page = new ArrayList<>();
     for (String key : keysUnder(prefix)) {
-      if (key.compareTo(after) > 0 && page.size() < Store.PAGE && items.get(key) instanceof Item i) {
+      if (key.compareTo(after) > 0
+          && page.size() < Store.PAGE
+          && items.get(key) instanceof Item i) {
         page.add(new Listed(key, i.blob().objectSize(), i.modifiedMs()));
       }
     }
