@@ -27,12 +27,14 @@ import picocli.CommandLine.ScopeType;
     scope = ScopeType.INHERIT,
     footer = "%nEvery option can also be set in the environment: --some-name as FIRTH_SOME_NAME.",
     subcommands = {
+      DemoCommand.class,
       DevCommand.class,
       ServeCommand.class,
       StatusCommand.class,
       DrainCommand.class,
       TokenCommand.class,
       StoreCommand.class,
+      BenchCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class Main {

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import javax.net.ssl.HttpsURLConnection;
@@ -33,14 +34,17 @@ public final class LocalCluster implements AutoCloseable {
   private static final int PROBE_TIMEOUT_MS = 1_000;
 
   private final ClusterPlan plan;
+  private final IntFunction<Map<String, String>> settingsOfNode;
   private final int firstPort;
   private final String secret;
   private final @Nullable SSLContext tls;
   private final Map<Integer, FirthProcess> stores = new ConcurrentHashMap<>();
   private final Map<Integer, FirthProcess> nodes = new ConcurrentHashMap<>();
 
-  private LocalCluster(ClusterPlan plan) throws IOException {
+  private LocalCluster(ClusterPlan plan, IntFunction<Map<String, String>> settingsOfNode)
+      throws IOException {
     this.plan = plan;
+    this.settingsOfNode = settingsOfNode;
     firstPort = Ports.claim(plan.port(), plan.storeProcesses() + 2 * plan.nodes());
     secret = secretIn(plan.dir());
     String trusted = plan.nodeEnvironment().get("FIRTH_TLS_CA");
@@ -49,7 +53,14 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Starts every process, waits until all are ready, and writes {@code cluster.json}. */
   public static LocalCluster start(ClusterPlan plan) throws IOException, InterruptedException {
-    LocalCluster cluster = new LocalCluster(plan);
+    return start(plan, _ -> Map.of());
+  }
+
+  /** As the other, with more of the environment for each node, by its index. */
+  public static LocalCluster start(
+      ClusterPlan plan, IntFunction<Map<String, String>> settingsOfNode)
+      throws IOException, InterruptedException {
+    LocalCluster cluster = new LocalCluster(plan, settingsOfNode);
     try {
       cluster.startAll();
       return cluster;
@@ -150,6 +161,7 @@ public final class LocalCluster implements AutoCloseable {
     Map<String, String> environment = new HashMap<>(plan.nodeEnvironment());
     environment.put("AWS_ACCESS_KEY_ID", name);
     environment.put("AWS_SECRET_ACCESS_KEY", secret);
+    environment.putAll(settingsOfNode.apply(index));
     List<String> flags = List.of("-XX:MaxRAM=" + plan.nodeMemory());
     nodes.put(index, FirthProcess.start(arguments, flags, environment, logOf(name)));
   }

@@ -1,0 +1,68 @@
+package dev.firth.bench;
+
+import dev.firth.client.ClientSettings;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import javax.net.ssl.SSLContext;
+import org.apache.iceberg.aws.s3.S3FileIO;
+import org.apache.iceberg.io.FileIO;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How a process reaches the nodes and the store.
+ *
+ * @param storeProperties those of Iceberg's S3FileIO
+ */
+public record ClusterAccess(ClientSettings client, Map<String, String> storeProperties) {
+  private static final int STORE_CONNECTIONS = 512;
+
+  /** The same, through these nodes. */
+  public ClusterAccess through(List<String> urls) {
+    return new ClusterAccess(
+        ClientSettings.of(urls).withTokens(client.token()).withTls(client.tls()), storeProperties);
+  }
+
+  public List<URI> nodes() {
+    return client.urls().stream().map(URI::create).toList();
+  }
+
+  public HttpClient httpClient() {
+    HttpClient.Builder http =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .proxy(HttpClient.Builder.NO_PROXY);
+    SSLContext tls = client.tls();
+    return (tls == null ? http : http.sslContext(tls)).build();
+  }
+
+  /** A request that carries the token, if there is one. */
+  public HttpRequest.Builder request() {
+    HttpRequest.Builder request = HttpRequest.newBuilder();
+    String token = client.token().get();
+    return token == null ? request : request.header("Authorization", "Bearer " + token);
+  }
+
+  /** Iceberg's own S3 client, so that no fault of Firth's can hide another. */
+  public FileIO fileIo() {
+    Map<String, String> properties = new HashMap<>(storeProperties);
+    properties.put("http-client.apache.max-connections", String.valueOf(STORE_CONNECTIONS));
+    S3FileIO io = new S3FileIO();
+    io.initialize(properties);
+    return io;
+  }
+
+  /** The properties for a store. Without keys, they come from the standard AWS chain. */
+  public static Map<String, String> storeProperties(@Nullable URI endpoint, String region) {
+    Map<String, String> properties = new HashMap<>();
+    properties.put("client.region", region);
+    if (endpoint != null) {
+      properties.put("s3.endpoint", endpoint.toString());
+      properties.put("s3.path-style-access", "true");
+    }
+    return properties;
+  }
+}

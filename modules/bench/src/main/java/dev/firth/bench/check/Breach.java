@@ -1,0 +1,29 @@
+package dev.firth.bench.check;
+
+/** The ways in which a promise can break. */
+public enum Breach {
+  LATE("P1"),
+  LOST("P2"),
+  DOUBLED("P2"),
+  ALTERED("P2"),
+  UNEXPECTED("P2"),
+  WRONG_OFFSET("P3"),
+  REORDERED("P3"),
+  SPLIT_IMPORT("P4"),
+  FAILED_IMPORT("P4"),
+  PARTIAL_VERSION("P5"),
+  BACKWARD_VERSION("P5"),
+  UNREADABLE_VERSION("P5"),
+  TWO_OWNERS("P6"),
+  REFUSED("P6");
+
+  private final String promise;
+
+  Breach(String promise) {
+    this.promise = promise;
+  }
+
+  public String promise() {
+    return promise;
+  }
+}

@@ -1,0 +1,104 @@
+package dev.firth.bench.check;
+
+import dev.firth.bench.model.Scenario;
+import java.util.TreeMap;
+
+/**
+ * The measurements of some tables, which add up. Throughput counts the writes acknowledged in the
+ * timed part of the run, and the waits are of those due in it.
+ */
+public final class Figures {
+  public final Waits ack = new Waits();
+  public final Waits visible = new Waits();
+
+  /** How long after they were due the generator sent writes. */
+  public final Waits sendLag = new Waits();
+
+  /** By second of the run's clock, warm-up included. */
+  public final TreeMap<Integer, Second> timeline = new TreeMap<>();
+
+  public long ackedBytes;
+  public long ackedWrites;
+  public long unackedWrites;
+  public long longestRefusalMicros;
+
+  /** The longest wait to become visible, warm-up included and outages left out. */
+  public long longestInvisibleMicros;
+
+  public long versions;
+  public long liveFiles;
+  public long liveRows;
+  public long liveBytes;
+  public long liveUserBytes;
+
+  /** The writes that were acknowledged in one second. */
+  public static final class Second {
+    public long bytes;
+    public long longestAckMicros;
+    public long longestVisibleMicros;
+
+    private void add(long moreBytes, long ackMicros, long visibleMicros) {
+      bytes += moreBytes;
+      longestAckMicros = Math.max(longestAckMicros, ackMicros);
+      longestVisibleMicros = Math.max(longestVisibleMicros, visibleMicros);
+    }
+  }
+
+  void noteWrite(Scenario scenario, long due, Outcome write, long seen, long invisible) {
+    long acked = write.answered();
+    if (scenario.timed(due)) {
+      ack.add(acked - due);
+      visible.add(seen - acked);
+      sendLag.add(write.sent() - due);
+    }
+    if (scenario.timed(acked)) {
+      ackedBytes += write.userBytes();
+      ackedWrites++;
+    }
+    longestInvisibleMicros = Math.max(longestInvisibleMicros, invisible);
+    second((int) Math.floorDiv(acked, 1_000_000)).add(write.userBytes(), acked - due, seen - acked);
+  }
+
+  void noteUnacked() {
+    unackedWrites++;
+  }
+
+  void noteRefusal(long micros) {
+    longestRefusalMicros = Math.max(longestRefusalMicros, micros);
+  }
+
+  void noteVersions(long count) {
+    versions += count;
+  }
+
+  void noteLiveFile(DataFileRef file, long userBytes) {
+    liveFiles++;
+    liveRows += file.rows();
+    liveBytes += file.bytes();
+    liveUserBytes += userBytes;
+  }
+
+  /** Adds another's measurements to these, and returns these. */
+  public Figures add(Figures other) {
+    ack.add(other.ack);
+    visible.add(other.visible);
+    sendLag.add(other.sendLag);
+    other.timeline.forEach(
+        (at, s) -> second(at).add(s.bytes, s.longestAckMicros, s.longestVisibleMicros));
+    ackedBytes += other.ackedBytes;
+    ackedWrites += other.ackedWrites;
+    unackedWrites += other.unackedWrites;
+    noteRefusal(other.longestRefusalMicros);
+    longestInvisibleMicros = Math.max(longestInvisibleMicros, other.longestInvisibleMicros);
+    versions += other.versions;
+    liveFiles += other.liveFiles;
+    liveRows += other.liveRows;
+    liveBytes += other.liveBytes;
+    liveUserBytes += other.liveUserBytes;
+    return this;
+  }
+
+  private Second second(int at) {
+    return timeline.computeIfAbsent(at, unused -> new Second());
+  }
+}

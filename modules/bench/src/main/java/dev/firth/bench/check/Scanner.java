@@ -1,0 +1,49 @@
+package dev.firth.bench.check;
+
+import dev.firth.bench.Parallel;
+import dev.firth.bench.model.Scenario;
+import dev.firth.bench.model.TableModel;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.SchemaParser;
+import org.apache.iceberg.io.FileIO;
+
+/** Reads many data files at once, within a share of the heap. */
+public final class Scanner {
+  /** The reader holds a row group both packed and unpacked, and Iceberg's are up to this size. */
+  private static final int ROW_GROUP_MB = 128;
+
+  private final Scenario scenario;
+  private final FileIO io;
+  private final Violations violations;
+  private final int budgetMb = (int) Math.min(2048, Runtime.getRuntime().maxMemory() >> 22);
+  private final Semaphore memoryMb = new Semaphore(budgetMb, true);
+
+  public Scanner(Scenario scenario, FileIO io, Violations violations) {
+    this.scenario = scenario;
+    this.io = io;
+    this.violations = violations;
+  }
+
+  public List<FileFindings> scan(List<ScanTask> tasks) {
+    return Parallel.map(tasks, this::scan).stream().flatMap(List::stream).toList();
+  }
+
+  private List<FileFindings> scan(ScanTask task) {
+    TableModel table = scenario.tables().get(task.table());
+    Schema schema = SchemaParser.fromJson(task.schema());
+    return Parallel.map(
+        task.files(),
+        file -> {
+          long needMb = 8 + 2 * Math.min(file.bytes() >> 20, ROW_GROUP_MB);
+          int permits = (int) Math.min(needMb, budgetMb);
+          memoryMb.acquire(permits);
+          try {
+            return new FileScan(scenario, table, schema, file, violations).run(io);
+          } finally {
+            memoryMb.release(permits);
+          }
+        });
+  }
+}

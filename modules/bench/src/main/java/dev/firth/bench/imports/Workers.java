@@ -1,0 +1,136 @@
+package dev.firth.bench.imports;
+
+import static java.util.stream.Collectors.groupingBy;
+
+import dev.firth.bench.Meeting;
+import dev.firth.bench.Parallel;
+import dev.firth.bench.RunClock;
+import dev.firth.bench.Slice;
+import dev.firth.bench.check.Breach;
+import dev.firth.bench.check.Violations;
+import dev.firth.bench.model.ImportModel;
+import dev.firth.client.BulkImport;
+import dev.firth.client.FirthClient;
+import dev.firth.wire.FirthException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.SchemaParser;
+import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.io.PositionOutputStream;
+import software.amazon.awssdk.core.exception.SdkException;
+
+/** One process's share of the import workers. */
+public final class Workers {
+  private static final int UPLOAD_TRIES = 60;
+
+  private final Supplier<FirthClient> newClient;
+  private final FileIO io;
+  private final Violations violations;
+
+  /** Workers take turns at the CPU, which they share with the stream's generators. */
+  private final Semaphore encoding = new Semaphore(1);
+
+  private final Semaphore filesInMemory = new Semaphore(8);
+
+  private record Written(BulkImport.Attempt attempt, List<String> files) {}
+
+  public Workers(Supplier<FirthClient> newClient, FileIO io, Violations violations) {
+    this.newClient = newClient;
+    this.io = io;
+    this.violations = violations;
+  }
+
+  /** Runs the workers of a slice of an import's parts, each when the planner says so. */
+  public void run(ImportModel load, Slice parts, Meeting meeting, RunClock clock)
+      throws InterruptedException {
+    clock.sleepUntil(RunClock.micros(load.spec().atS()));
+    Parallel.forEach(
+        IntStream.range(0, load.spec().workers())
+            .filter(parts::has)
+            .boxed()
+            .collect(groupingBy(part -> Planner.signalFor(load, part)))
+            .entrySet(),
+        wave -> {
+          String schema = meeting.await(wave.getKey(), Planner.Go.class).schema();
+          if (!schema.isEmpty()) {
+            Schema own = withoutStreamColumns(SchemaParser.fromJson(schema));
+            Parallel.forEach(wave.getValue(), part -> work(load, own, part));
+          }
+        });
+  }
+
+  private static Schema withoutStreamColumns(Schema schema) {
+    return new Schema(
+        schema.columns().stream().filter(c -> !c.name().matches("_bucket|_offset")).toList());
+  }
+
+  private void work(ImportModel load, Schema schema, int part) {
+    BulkImport calls = newClient.get().bulkImport(load.id());
+    int files = load.spec().filesPerWorker();
+    try {
+      // A retry cuts its files at other rows, so that a mix of the two attempts cannot pass.
+      List<Written> attempts =
+          Parallel.map(
+              load.retried(part) ? List.of(files, files + 1) : List.of(files),
+              count -> write(load, schema, calls.attempt(part), count));
+      List<Boolean> accepted = Parallel.map(attempts, a -> calls.report(a.attempt, a.files));
+      if (Collections.frequency(accepted, true) != 1) {
+        violations.add(
+            Breach.SPLIT_IMPORT, load.table(), "part " + part + " was accepted " + accepted);
+      }
+    } catch (FirthException e) {
+      violations.add(Breach.FAILED_IMPORT, load.table(), "part " + part + ": " + e.getMessage());
+    }
+  }
+
+  private Written write(ImportModel load, Schema schema, BulkImport.Attempt attempt, int files)
+      throws IOException, InterruptedException {
+
+    long first = load.firstRow(attempt.part());
+    long rows = load.firstRow(attempt.part() + 1) - first;
+    List<String> paths = new ArrayList<>();
+    for (int file = 0; file < files; file++) {
+      paths.add(attempt.location() + "/" + file + ".parquet");
+      filesInMemory.acquire();
+      try {
+        long from = first + rows * file / files;
+        upload(paths.getLast(), encode(load, schema, from, first + rows * (file + 1) / files));
+      } finally {
+        filesInMemory.release();
+      }
+    }
+    return new Written(attempt, paths);
+  }
+
+  private byte[] encode(ImportModel load, Schema schema, long first, long end)
+      throws IOException, InterruptedException {
+    encoding.acquire();
+    try {
+      return PartFiles.encode(load, schema, first, end);
+    } finally {
+      encoding.release();
+    }
+  }
+
+  /** Outlasts a restart of the store. */
+  private void upload(String path, byte[] bytes) throws IOException, InterruptedException {
+    for (int tries = 1; ; tries++) {
+      try (PositionOutputStream out = io.newOutputFile(path).createOrOverwrite()) {
+        out.write(bytes);
+        return;
+      } catch (SdkException | UncheckedIOException e) {
+        if (tries == UPLOAD_TRIES) {
+          throw new IOException("Could not upload " + path + ": " + e, e);
+        }
+        Thread.sleep(1000);
+      }
+    }
+  }
+}

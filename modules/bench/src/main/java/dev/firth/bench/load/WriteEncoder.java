@@ -1,0 +1,99 @@
+package dev.firth.bench.load;
+
+import dev.firth.bench.model.ColumnModel;
+import dev.firth.bench.model.Shape;
+import dev.firth.bench.model.TableModel;
+import dev.firth.bench.model.WriteLayout;
+import dev.firth.client.Rows;
+import dev.firth.wire.RowWriter;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** Encodes one table's writes in the row format, for one thread. */
+final class WriteEncoder {
+  private final TableModel table;
+  private final List<ColumnModel> columns;
+  private final WriteLayout layout;
+  private final RowWriter out;
+  private final byte[] scratch;
+  private int userBytes;
+
+  /** The buffers may be shared with the thread's other encoders. */
+  WriteEncoder(TableModel table, RowWriter out, byte[] scratch) {
+    this.table = table;
+    this.columns = table.shape().columns();
+    this.layout = new WriteLayout(table);
+    this.out = out;
+    this.scratch = scratch;
+  }
+
+  /** The rows of a write, split by bucket. */
+  List<Rows.Part> encode(long write) {
+    layout.of(write);
+    userBytes = 0;
+    List<Rows.Part> parts = new ArrayList<>(1);
+    for (int row = 0; row < layout.rows(); row++) {
+      if (layout.placeInShare(row) == 0) {
+        parts.add(encodeShare(write, row));
+      }
+    }
+    return parts;
+  }
+
+  /** The size of the write last encoded, as throughput counts it. */
+  int userBytes() {
+    return userBytes;
+  }
+
+  private Rows.Part encodeShare(long write, int firstRow) {
+    int bucket = layout.bucket(firstRow);
+    out.truncate(0);
+    for (int row = firstRow; row < layout.rows(); row++) {
+      if (layout.bucket(row) == bucket) {
+        putRow(layout.robot(row), table.ts(write, row));
+      }
+    }
+    byte[] bytes = Arrays.copyOf(out.bytes().array(), out.size());
+    return new Rows.Part(bucket, layout.shareRows(bucket), ByteBuffer.wrap(bytes));
+  }
+
+  private void putRow(int robot, long ts) {
+    int bitmap = out.putBitmap(Shape.FIRST_COLUMN + columns.size());
+    out.setPresent(bitmap, 0);
+    out.putString(table.shape().fleet().name(robot));
+    out.setPresent(bitmap, 1);
+    out.putLong(ts);
+    userBytes += Shape.KEY_BYTES;
+    long hash = table.rowHash(ts);
+    for (int i = 0; i < columns.size(); i++) {
+      ColumnModel column = columns.get(i);
+      if (!column.isNull(hash)) {
+        long cell = column.cell(hash);
+        out.setPresent(bitmap, Shape.FIRST_COLUMN + i);
+        putValue(column, cell);
+        userBytes += column.userBytes(cell);
+      }
+    }
+  }
+
+  private void putValue(ColumnModel column, long cell) {
+    switch (column.type()) {
+      case BOOLEAN -> out.putBoolean(ColumnModel.asBoolean(cell));
+      case INT -> out.putInt(ColumnModel.asInt(cell));
+      case LONG -> out.putLong(cell);
+      case FLOAT -> out.putFloat(ColumnModel.asFloat(cell));
+      case DOUBLE -> out.putDouble(ColumnModel.asDouble(cell));
+      case TIMESTAMP -> out.putLong(ColumnModel.asMicros(cell));
+      case STRING, BINARY -> out.putBinary(scratch, 0, column.fill(cell, scratch));
+      case FLOAT_LIST -> {
+        int length = column.listLength(cell);
+        out.putCount(length);
+        for (int i = 0; i < length; i++) {
+          out.putFloat(ColumnModel.element(cell, i));
+        }
+      }
+    }
+  }
+}

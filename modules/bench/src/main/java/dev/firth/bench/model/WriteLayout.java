@@ -1,0 +1,66 @@
+package dev.firth.bench.model;
+
+import java.util.Arrays;
+
+/** How the rows of one write at a time fall into buckets. Reused, and so not thread-safe. */
+public final class WriteLayout {
+  private final TableModel table;
+  private final int[] robots;
+  private final int[] placeInShare;
+  private final int[] shareRows;
+  private long write = -1;
+  private int rows;
+
+  public WriteLayout(TableModel table) {
+    this.table = table;
+    int mostRows = (int) table.group().rowsPerWrite().max();
+    robots = new int[mostRows];
+    placeInShare = new int[mostRows];
+    shareRows = new int[table.group().buckets()];
+  }
+
+  /** Turns to a write. */
+  public WriteLayout of(long next) {
+    if (next != write) {
+      write = next;
+      rows = table.rows(write);
+      Arrays.fill(shareRows, 0);
+      int keys = table.keys(write);
+      for (int row = 0; row < rows; row++) {
+        robots[row] = row < keys ? table.robot(write, row) : robots[row - keys];
+        placeInShare[row] = shareRows[bucket(row)]++;
+      }
+    }
+    return this;
+  }
+
+  public int rows() {
+    return rows;
+  }
+
+  public int robot(int row) {
+    return robots[row];
+  }
+
+  public int bucket(int row) {
+    return table.shape().fleet().bucket(robots[row]);
+  }
+
+  /** How many of the write's earlier rows are in this row's bucket. */
+  public int placeInShare(int row) {
+    return placeInShare[row];
+  }
+
+  public int shareRows(int bucket) {
+    return shareRows[bucket];
+  }
+
+  /** The number of buckets that the write has rows in. */
+  public int shares() {
+    int shares = 0;
+    for (int row = 0; row < rows; row++) {
+      shares += placeInShare[row] == 0 ? 1 : 0;
+    }
+    return shares;
+  }
+}

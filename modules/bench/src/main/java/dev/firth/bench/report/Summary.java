@@ -1,0 +1,122 @@
+package dev.firth.bench.report;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Collectors;
+
+/** A report's main figures as text. */
+final class Summary {
+  private static final int VIOLATIONS_SHOWN = 20;
+  private static final int THREADS_SHOWN = 7;
+  private static final int FAULTS_SHOWN = 12;
+
+  private final List<String> lines = new ArrayList<>();
+
+  private Summary() {}
+
+  static String of(JsonNode report) {
+    Summary summary = new Summary();
+    summary.figures(report);
+    if (!report.path("node_cores").isNull()) {
+      summary.costs(report);
+    }
+    summary.events(report);
+    summary.verdict(report);
+    return String.join("\n", summary.lines);
+  }
+
+  private void figures(JsonNode report) {
+    add("Acknowledged", "%.1f MB/s, %,.0f writes/s", report, "mb_per_s", "writes_per_s");
+    waits("Ack", "ack", report);
+    waits("Ack to visible", "visible", report);
+    if (report.path("groups").size() > 1) {
+      report.path("groups").forEachEntry((name, group) -> waits("  " + name, "visible", group));
+    }
+    add("Longest refusal", "%.2f s", report, "longest_refusal_s");
+    add(
+        "Checked",
+        "%,.0f rows and %,.0f versions in %.0f s; %.3f stored bytes per byte",
+        report,
+        "rows_checked",
+        "versions_checked",
+        "check_s",
+        "stored_bytes_per_byte");
+  }
+
+  private void waits(String label, String key, JsonNode figures) {
+    String format = "p50 %.2f s, p99 %.2f s, max %.2f s";
+    add(label, format, figures, key + "_p50_s", key + "_p99_s", key + "_max_s");
+  }
+
+  private void costs(JsonNode report) {
+    add(
+        "Nodes",
+        "%.2f cores, %.1f MB/s per core; the largest held %,.0f MB",
+        report,
+        "node_cores",
+        "mb_per_core_s",
+        "node_peak_mb");
+    String threads =
+        report
+            .path("node_cores_by_thread")
+            .propertyStream()
+            .limit(THREADS_SHOWN)
+            .map(t -> String.format(Locale.ROOT, "%s %.2f", t.getKey(), t.getValue().asDouble()))
+            .collect(Collectors.joining(", "));
+    line("  by thread", threads);
+    add(
+        "Other cores",
+        "clients %.2f, store %.2f; the whole machine %.1f",
+        report,
+        "client_cores",
+        "store_cores",
+        "machine_cores");
+    add(
+        "Store requests",
+        "%,.0f puts/s, %,.0f gets/s; %,.0f commit conflicts",
+        report,
+        "store_puts_per_s",
+        "store_gets_per_s",
+        "commit_conflicts");
+  }
+
+  private void events(JsonNode report) {
+    for (JsonNode load : report.path("imports")) {
+      String format = "version %.0f after %.1f s; the commit took %.1f s";
+      add("Import", format, load, "version", "seconds", "commit_s");
+    }
+    JsonNode faults = report.path("faults");
+    if (faults.size() > FAULTS_SHOWN) {
+      line("Faults", faults.size() + ", each with its figures in the report");
+      return;
+    }
+    for (JsonNode fault : faults) {
+      String format = fault.path("do").asText() + " at %.0f s: ack max %.2f s, visible max %.2f s";
+      add("Fault", format, fault, "at_s", "ack_max_s", "visible_max_s");
+    }
+  }
+
+  private void verdict(JsonNode report) {
+    lines.add("");
+    for (JsonNode doubt : report.path("could_not_keep_up")) {
+      lines.add("These figures do not count: " + doubt.asText() + ".");
+    }
+    JsonNode violations = report.path("violations");
+    violations.valueStream().limit(VIOLATIONS_SHOWN).forEach(each -> lines.add(each.asText()));
+    lines.add(
+        violations.isEmpty()
+            ? "Every promise held (P1 to P6)."
+            : "PROMISES BROKEN: " + violations.size() + " violations, counted by kind and table.");
+  }
+
+  private void add(String label, String format, JsonNode figures, String... keys) {
+    Object[] values = List.of(keys).stream().map(key -> figures.path(key).asDouble()).toArray();
+    line(label, String.format(Locale.ROOT, format, values));
+  }
+
+  private void line(String label, String text) {
+    lines.add(String.format(Locale.ROOT, "%-16s %s", label, text));
+  }
+}

@@ -1,0 +1,52 @@
+package dev.firth.bench.run;
+
+import dev.firth.bench.load.Load;
+import dev.firth.bench.model.Scenario;
+import java.util.List;
+
+/** The processes and memory that a run on one machine gets unless it is told otherwise. */
+record Sizing(Scenario scenario) {
+  /** Leaves a shard descriptors to spare under a limit of 20,000. */
+  private static final int CONNECTIONS_PER_SHARD = 10_000;
+
+  private static final int THREADS_PER_SHARD = 2;
+  private static final double STORE_BYTES_PER_S = 500e6;
+
+  /** A node gets 2 GB for each core that its share of the load should take. */
+  private static final double NODE_BYTES_PER_S_PER_CORE = 125e6;
+
+  /** A shard can hold this many seconds of its writes unanswered, in half of its heap. */
+  private static final int SHARD_BACKLOG_S = 10;
+
+  /** Logs live beside the tables for a while, and compaction copies small files. */
+  private static final double STORED_PER_BYTE = 1.25;
+
+  int shards() {
+    return Math.max(
+        Math.ceilDiv(scenario.workload().connections(), CONNECTIONS_PER_SHARD),
+        Math.ceilDiv(Load.threadsNeeded(scenario), THREADS_PER_SHARD));
+  }
+
+  int storeProcesses() {
+    return (int) Math.ceil(scenario.bytesPerS() / STORE_BYTES_PER_S);
+  }
+
+  String nodeMemory() {
+    double cores = scenario.bytesPerS() / scenario.workload().nodes() / NODE_BYTES_PER_S_PER_CORE;
+    return Math.max(2, Math.round(2 * cores)) + "g";
+  }
+
+  double storeBytes() {
+    return STORED_PER_BYTE * scenario.totalBytes();
+  }
+
+  List<String> shardFlags(int shards) {
+    double backlog = SHARD_BACKLOG_S * (scenario.bytesPerS() + 600 * scenario.writesPerS());
+    double records =
+        300 * scenario.writesPerS() * (scenario.workload().seconds() + scenario.warmUpS());
+    long heapMb = 1024 + (long) (Math.max(2 * backlog, records) / shards / 1e6);
+    int gcThreads = Math.clamp(Runtime.getRuntime().availableProcessors() / shards, 1, 8);
+    return List.of(
+        "-Xmx" + heapMb + "m", "-Xms" + heapMb / 2 + "m", "-XX:ParallelGCThreads=" + gcThreads);
+  }
+}

@@ -1,0 +1,52 @@
+package dev.firth.bench.workload;
+
+import static java.util.Objects.requireNonNullElse;
+
+import java.util.List;
+
+/** A workload file. docs/benchmarking.md describes each field. */
+public record Workload(
+    String name,
+    String description,
+    long seed,
+    double seconds,
+    int robots,
+    int connections,
+    Integer nodes,
+    Range storeLatencyMs,
+    List<Group> streams,
+    List<Burst> bursts,
+    List<Import> imports,
+    List<Fault> faults) {
+
+  private static final int MAX_ROBOTS = 10_000_000;
+
+  public Workload {
+    name = requireNonNullElse(name, "workload");
+    description = requireNonNullElse(description, "");
+    Rules.positive(seconds, "seconds");
+    Rules.require(1 <= robots && robots <= MAX_ROBOTS, "robots must be from 1 to " + MAX_ROBOTS);
+    Rules.require(
+        1 <= connections && connections <= robots, "connections must be from 1 to robots");
+    nodes = requireNonNullElse(nodes, 3);
+    Rules.positive(nodes, "nodes");
+    storeLatencyMs = requireNonNullElse(storeLatencyMs, new Range(50, 200));
+    streams = List.copyOf(Rules.given(streams, "streams"));
+    bursts = List.copyOf(requireNonNullElse(bursts, List.of()));
+    imports = List.copyOf(requireNonNullElse(imports, List.of()));
+    faults = List.copyOf(requireNonNullElse(faults, List.of()));
+
+    List<String> groups = streams.stream().map(Group::name).toList();
+    Rules.require(!groups.isEmpty(), "streams is empty");
+    Rules.distinct(groups, "streams");
+    for (Import load : imports) {
+      Rules.require(
+          groups.contains(load.like()),
+          "an import is like " + load.like() + ", which is no stream");
+      Rules.require(load.atS() <= seconds, "an import starts after the load has ended");
+    }
+    for (Fault fault : faults) {
+      Rules.require(fault.atS() <= seconds, "a fault starts after the load has ended");
+    }
+  }
+}

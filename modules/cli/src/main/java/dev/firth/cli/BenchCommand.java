@@ -1,0 +1,146 @@
+package dev.firth.cli;
+
+import dev.firth.bench.ClusterAccess;
+import dev.firth.bench.Mailbox;
+import dev.firth.bench.Meeting;
+import dev.firth.bench.Slice;
+import dev.firth.bench.report.Report;
+import dev.firth.bench.run.Bench;
+import dev.firth.bench.run.Shard;
+import dev.firth.bench.workload.WorkloadFile;
+import dev.firth.runtime.Json;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.apache.iceberg.io.FileIO;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code firth bench}. */
+@Command(
+    name = "bench",
+    description = {
+      "Runs a workload and checks every promise. Exits 0 only if all of them held.",
+      "It starts a cluster of its own unless --url is on the command line."
+    },
+    footer = {"", "Example:", "  firth bench workloads/fleet-tenth.json --report report.json"})
+final class BenchCommand implements Callable<Integer> {
+  @Parameters(arity = "0..1", paramLabel = "WORKLOAD", description = "A workload's JSON file.")
+  @Nullable Path workload;
+
+  @Option(names = "--report", paramLabel = "FILE", description = "Write the report as JSON.")
+  @Nullable Path reportFile;
+
+  @Option(
+      names = "--warm-up",
+      paramLabel = "SECONDS",
+      description = "Load that is checked but not timed (${DEFAULT-VALUE}).")
+  double warmUpS = 30;
+
+  @Option(names = "--logs", paramLabel = "DIR", description = "Keep the processes' logs here.")
+  @Nullable Path logs;
+
+  @Option(names = "--dir", paramLabel = "DIR", description = "Make the temporary folder here.")
+  @Nullable Path dir;
+
+  @Option(names = "--node-memory", paramLabel = "SIZE", description = "For each node, such as 4g.")
+  @Nullable String nodeMemory;
+
+  @Option(names = "--node-jvm-flag", paramLabel = "FLAG", description = "For each node's JVM.")
+  List<String> nodeJvmFlags = new ArrayList<>();
+
+  @Option(names = "--store-processes", paramLabel = "N", description = "Of the stand-in store.")
+  @Nullable Integer storeProcesses;
+
+  @Option(names = "--shards", paramLabel = "N", description = "Load processes on this machine.")
+  @Nullable Integer shards;
+
+  @Option(
+      names = "--shard",
+      paramLabel = "I/N",
+      description = "Be one of N machines, from 0. Shard 0 leads, and only it needs the workload.")
+  @Nullable String shard;
+
+  @Option(
+      names = "--meet",
+      paramLabel = "PLACE",
+      description = "Where shards meet: an unused s3://BUCKET/PREFIX, or a shared folder.")
+  @Nullable String meet;
+
+  @Mixin NodeOptions node = new NodeOptions();
+  @Mixin StoreOptions store = new StoreOptions();
+  @Mixin Output output = new Output();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (shard == null && meet == null) {
+      // FIRTH_URL alone is not enough: nobody should load a live cluster by accident.
+      boolean running = output.command.commandLine().getParseResult().hasMatchedOption("--url");
+      return finish(
+          running ? bench().onRunningCluster(access(), childSettings()) : bench().onNewCluster());
+    }
+    if (shard == null || meet == null) {
+      throw new IllegalArgumentException("--shard and --meet go together");
+    }
+    Slice self = Slice.parse(shard);
+    try (FileIO io = access().fileIo()) {
+      Meeting meeting =
+          new Meeting(
+              meet.startsWith("s3://")
+                  ? new Mailbox.Prefix(io, meet.replaceAll("/+$", ""))
+                  : new Mailbox.Folder(Files.createDirectories(Path.of(meet))));
+      if (self.index() == 0 && workload != null) {
+        return finish(bench().asFirstShard(access(), self.count(), meeting));
+      }
+      return Shard.join(self, meeting, access()) ? 0 : 1;
+    }
+  }
+
+  private Bench bench() throws IOException {
+    if (workload == null) {
+      throw new IllegalArgumentException("Name a workload, such as workloads/fleet-tenth.json");
+    }
+    if (reportFile != null && !Files.isDirectory(reportFile.toAbsolutePath().resolveSibling(""))) {
+      throw new IllegalArgumentException("There is no folder for the report " + reportFile);
+    }
+    return new Bench(
+        WorkloadFile.read(workload),
+        new Bench.Options(warmUpS, shards, storeProcesses, nodeMemory, nodeJvmFlags, dir, logs),
+        output.command.commandLine().getErr()::println);
+  }
+
+  private ClusterAccess access() throws IOException {
+    return new ClusterAccess(
+        node.settings(), ClusterAccess.storeProperties(store.endpoint, store.region));
+  }
+
+  /** The environment that gives a child process this one's access. */
+  private Map<String, String> childSettings() {
+    Map<String, String> settings = new HashMap<>(System.getenv());
+    settings.keySet().removeIf(name -> !name.startsWith("AWS_"));
+    Map<String, @Nullable Object> options = new HashMap<>();
+    options.put("FIRTH_URL", node.url);
+    options.put("FIRTH_TOKEN", node.token);
+    options.put("FIRTH_TLS_CA", node.tlsCa);
+    options.put("FIRTH_ENDPOINT", store.endpoint);
+    options.put("FIRTH_REGION", store.region);
+    options.forEach((name, value) -> settings.put(name, value == null ? "" : value.toString()));
+    return settings;
+  }
+
+  private int finish(Report report) throws IOException {
+    output.print(report.json(), () -> "\n" + report.text());
+    if (reportFile != null) {
+      Json.MAPPER.writerWithDefaultPrettyPrinter().writeValue(reportFile.toFile(), report.json());
+    }
+    return report.promisesHeld() ? 0 : 1;
+  }
+}
