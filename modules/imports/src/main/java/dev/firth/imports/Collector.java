@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.imports.Records.Pending;
 import dev.firth.runtime.Futures;
+import dev.firth.runtime.Gate;
 import dev.firth.runtime.Loop;
 import dev.firth.store.Listed;
 import dev.firth.store.Storage;
@@ -38,8 +39,8 @@ final class Collector {
   private final Lifecycle lifecycle;
   private final Owners owners;
   private final long graceMs;
-  private final Lanes imports = new Lanes(1);
-  private final Lanes parts = new Lanes(PARTS_AT_ONCE);
+  private final Gate imports = new Gate(1);
+  private final Gate parts = new Gate(PARTS_AT_ONCE);
 
   /** The imports that have had their first look, and when their last one is due. */
   private final Map<Pending, Long> lastLookMs = new HashMap<>();
@@ -87,7 +88,7 @@ final class Collector {
             .thenCompose(
                 all -> {
                   lastLookMs.keySet().retainAll(Set.copyOf(all));
-                  return Futures.each(all, one -> imports.run(() -> visit(one)));
+                  return Futures.each(all, one -> imports.run(1, () -> visit(one)));
                 })
             .whenComplete((_, _) -> scheduleSweep()),
         "Collecting imports");
@@ -135,6 +136,7 @@ final class Collector {
                     progress.parts().entrySet(),
                     part ->
                         parts.run(
+                            1,
                             () -> collectPart(closed.partFolder(part.getKey()), part.getValue()))));
   }
 
@@ -149,7 +151,7 @@ final class Collector {
         .get(listKey)
         .thenApply(
             blob ->
-                blob.map(found -> Stored.parse(found, PartRecord.FileList.class).names())
+                blob.map(found -> Versioned.parse(found, PartRecord.FileList.class).names())
                     .map(names -> names.stream().map(won::concat).collect(Collectors.toSet()))
                     .<Predicate<String>>map(keys -> keys::contains)
                     .orElse(key -> key.startsWith(won)))

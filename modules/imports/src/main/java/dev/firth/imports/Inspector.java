@@ -7,6 +7,7 @@ import dev.firth.imports.footer.FileCheck;
 import dev.firth.imports.footer.Footers;
 import dev.firth.imports.footer.Misfit;
 import dev.firth.runtime.Futures;
+import dev.firth.runtime.Gate;
 import dev.firth.runtime.Loop;
 import dev.firth.store.Blob;
 import dev.firth.store.Storage;
@@ -33,8 +34,8 @@ final class Inspector {
 
   private final Loop loop;
   private final Storage storage;
-  private final Lanes reads = new Lanes(SMALL_READS);
-  private final Lanes largeReads = new Lanes(LARGE_READS);
+  private final Gate reads = new Gate(SMALL_READS);
+  private final Gate largeReads = new Gate(LARGE_READS);
   private int waitingFiles;
 
   Inspector(Loop loop, Storage storage) {
@@ -56,6 +57,7 @@ final class Inspector {
         file ->
             reads
                 .run(
+                    1,
                     () ->
                         result.isDone()
                             ? failedFuture(result.exceptionNow())
@@ -89,6 +91,7 @@ final class Inspector {
               int needed = Footers.tailBytes(first.bytes(), first.objectSize());
               if (needed > SMALL_BYTES) {
                 return largeReads.run(
+                    1,
                     () ->
                         reread(key, needed, first)
                             .thenCompose(tail -> loop.background(() -> check.apply(tail))));

@@ -49,7 +49,7 @@ final class Lifecycle {
   CompletableFuture<Standing> open(
       String id, PlanRequest request, PinnedInputs.@Nullable Encoded inputs) {
     PinnedInputs pinned = inputs == null ? null : inputs.pinned();
-    Plan wanted = new Plan(Stored.FORMAT, id, loop.nonce(), loop.wallMs(), request, pinned);
+    Plan wanted = new Plan(Versioned.FORMAT, id, loop.nonce(), loop.wallMs(), request, pinned);
     // The head is read first: a table that this very import has made then comes with its plan.
     return tables
         .read(request.tableName())
@@ -96,7 +96,8 @@ final class Lifecycle {
     }
     Plan plan = closed.plan();
     return records
-        .createOutcome(plan, new Outcome(Stored.FORMAT, loop.nonce(), loop.wallMs(), closed.mark()))
+        .createOutcome(
+            plan, new Outcome(Versioned.FORMAT, loop.nonce(), loop.wallMs(), closed.mark()))
         .thenCompose(
             outcome -> tables.clear(plan.request().tableName(), plan.id()).thenApply(_ -> outcome));
   }

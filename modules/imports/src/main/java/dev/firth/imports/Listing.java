@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.firth.imports.Records.Pending;
 import dev.firth.runtime.Futures;
+import dev.firth.runtime.Gate;
 import dev.firth.runtime.Json;
 import dev.firth.runtime.api.Access;
 import dev.firth.tables.ImportTables.State;
@@ -20,7 +21,7 @@ final class Listing {
 
   private final Records records;
   private final Lifecycle lifecycle;
-  private final Lanes reads = new Lanes(READS);
+  private final Gate reads = new Gate(READS);
 
   Listing(Records records, Lifecycle lifecycle) {
     this.records = records;
@@ -32,7 +33,7 @@ final class Listing {
         .pending()
         .thenCompose(
             all ->
-                Futures.map(newest(all, limit), id -> reads.run(() -> entry(id, access)))
+                Futures.map(newest(all, limit), id -> reads.run(1, () -> entry(id, access)))
                     .thenApply(
                         entries -> {
                           ObjectNode answer = Json.MAPPER.createObjectNode();

@@ -20,10 +20,10 @@ record PartRecord(
     int files,
     long rows,
     @Nullable Part manifest)
-    implements Stored {
+    implements Versioned {
 
   /** The names of a part's files within their attempt's folder, for the collector. */
-  record FileList(int format, List<String> names) implements Stored {}
+  record FileList(int format, List<String> names) implements Versioned {}
 
   long bytes() {
     return manifest == null ? 0 : manifest.bytes();

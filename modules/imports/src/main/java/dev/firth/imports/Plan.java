@@ -18,7 +18,7 @@ record Plan(
     long createdMs,
     PlanRequest request,
     @Nullable PinnedInputs inputs)
-    implements Stored {
+    implements Versioned {
 
   /** The key prefix of everything that the import writes into a table's folder. */
   String folder(UUID table) {

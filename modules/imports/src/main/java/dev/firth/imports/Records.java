@@ -3,6 +3,7 @@ package dev.firth.imports;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.runtime.Futures;
+import dev.firth.runtime.Gate;
 import dev.firth.runtime.Json;
 import dev.firth.store.Blob;
 import dev.firth.store.Listed;
@@ -35,11 +36,11 @@ final class Records {
   /** An import that the collector has not finished with, and when it was last written to. */
   record Pending(String id, long touchedMs) {}
 
-  private record Remembered(Stored record, long bytes) {}
+  private record Remembered(Versioned record, long bytes) {}
 
   private final Storage storage;
   private final SequencedMap<String, Remembered> remembered = new LinkedHashMap<>(16, 0.75f, true);
-  private final Lanes partReads = new Lanes(PART_READS);
+  private final Gate partReads = new Gate(PART_READS);
   private long rememberedBytes;
 
   Records(Storage storage) {
@@ -94,7 +95,7 @@ final class Records {
                     numbers,
                     number ->
                         partReads
-                            .run(() -> part(plan, number))
+                            .run(1, () -> part(plan, number))
                             .thenAccept(record -> parts.put(number, record.orElseThrow()))))
         .thenApply(_ -> new Progress(plan, parts));
   }
@@ -109,7 +110,7 @@ final class Records {
 
   /** Tells the collector that the import has, or is about to have, files to look at. */
   CompletableFuture<Void> markPending(Plan plan) {
-    return storage.put(PENDING + plan.id(), Json.write(Map.of("format", Stored.FORMAT)));
+    return storage.put(PENDING + plan.id(), Json.write(Map.of("format", Versioned.FORMAT)));
   }
 
   CompletableFuture<List<Pending>> pending() {
@@ -131,28 +132,22 @@ final class Records {
     return object.key().substring(prefix.length());
   }
 
-  private <T extends Stored> CompletableFuture<Optional<T>> read(String key, Class<T> type) {
+  private <T extends Versioned> CompletableFuture<Optional<T>> read(String key, Class<T> type) {
     Remembered known = remembered.get(key);
     return known != null
         ? completedFuture(Optional.of(type.cast(known.record())))
         : storage.get(key).thenApply(found -> found.map(blob -> remember(key, blob, type)));
   }
 
-  private <T extends Stored> CompletableFuture<T> create(String key, T record, Class<T> type) {
+  private <T extends Versioned> CompletableFuture<T> create(String key, T record, Class<T> type) {
     return storage
         .swap(key, null, Json.write(record))
-        .thenApply(
-            swap ->
-                switch (swap) {
-                  case Swap.Won won -> Optional.of(won.written());
-                  case Swap.Lost lost -> lost.current();
-                  case Swap.Unknown unknown -> unknown.current();
-                })
+        .thenApply(Swap::current)
         .thenApply(first -> remember(key, first.orElseThrow(), type));
   }
 
-  private <T extends Stored> T remember(String key, Blob blob, Class<T> type) {
-    T record = Stored.parse(blob, type);
+  private <T extends Versioned> T remember(String key, Blob blob, Class<T> type) {
+    T record = Versioned.parse(blob, type);
     if (remembered.putIfAbsent(key, new Remembered(record, blob.objectSize())) == null) {
       rememberedBytes += blob.objectSize();
     }

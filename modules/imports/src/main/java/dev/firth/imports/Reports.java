@@ -98,7 +98,7 @@ final class Reports {
     CompletableFuture<Void> list =
         storage.put(
             PartRecord.fileListKey(folder, nonce),
-            Json.write(new PartRecord.FileList(Stored.FORMAT, names)));
+            Json.write(new PartRecord.FileList(Versioned.FORMAT, names)));
     CompletableFuture<? extends @Nullable Part> manifest =
         files.isEmpty()
             ? completedFuture(null)
@@ -108,7 +108,7 @@ final class Reports {
         list,
         (written, _) ->
             new PartRecord(
-                Stored.FORMAT,
+                Versioned.FORMAT,
                 nonce,
                 report.attempt(),
                 report.digest(),

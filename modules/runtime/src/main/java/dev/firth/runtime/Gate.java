@@ -11,6 +11,7 @@ public final class Gate {
   private final long limit;
   private final ArrayDeque<Waiter> waiting = new ArrayDeque<>();
   private long used;
+  private boolean admitting;
 
   public Gate(long limit) {
     this.limit = limit;
@@ -29,11 +30,17 @@ public final class Gate {
             });
   }
 
+  /** Work that ends at once comes back here, and a long queue must not become a deep stack. */
   private void admit() {
+    if (admitting) {
+      return;
+    }
+    admitting = true;
     while (!waiting.isEmpty() && (used == 0 || used + waiting.getFirst().weight() <= limit)) {
       Waiter next = waiting.removeFirst();
       used += next.weight();
       next.turn().complete(null);
     }
+    admitting = false;
   }
 }

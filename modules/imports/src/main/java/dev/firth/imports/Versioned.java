@@ -6,12 +6,12 @@ import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 
 /** A JSON record on the store. */
-interface Stored {
+interface Versioned {
   int FORMAT = 1;
 
   int format();
 
-  static <T extends Stored> T parse(Blob blob, Class<T> type) {
+  static <T extends Versioned> T parse(Blob blob, Class<T> type) {
     T record = Json.read(blob.bytes(), type);
     if (record.format() != FORMAT) {
       throw new FirthException(
