@@ -10,7 +10,7 @@ public final class Watch {
   private final Member member;
   private @Nullable Stored<NodeRecord> record;
   private long changedMs;
-  private long confirmedMs;
+  private long confirmedMs = Long.MIN_VALUE / 2;
   boolean reading;
 
   Watch(Member member) {

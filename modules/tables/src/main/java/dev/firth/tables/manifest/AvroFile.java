@@ -7,6 +7,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.lang.invoke.MethodHandles;
 import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.TreeMap;
@@ -20,6 +21,7 @@ import org.apache.avro.io.Encoder;
 import org.apache.avro.io.EncoderFactory;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.StructLike;
+import org.apache.iceberg.avro.Avro;
 import org.apache.iceberg.avro.InternalReader;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +32,15 @@ import org.jspecify.annotations.Nullable;
 final class AvroFile {
   /** Below this size a file costs its request, not its bytes. */
   private static final int COMPRESS_FROM_BYTES = 32 << 10;
+
+  static {
+    // Loading this class is what teaches Avro's schema parser Iceberg's maps.
+    try {
+      MethodHandles.lookup().ensureInitialized(Avro.class);
+    } catch (IllegalAccessException e) {
+      throw new LinkageError("Iceberg's Avro class is not public", e);
+    }
+  }
 
   private AvroFile() {}
 
