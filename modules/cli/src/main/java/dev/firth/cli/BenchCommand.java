@@ -7,7 +7,9 @@ import dev.firth.bench.Slice;
 import dev.firth.bench.report.Report;
 import dev.firth.bench.run.Bench;
 import dev.firth.bench.run.Shard;
+import dev.firth.bench.workload.Workload;
 import dev.firth.bench.workload.WorkloadFile;
+import dev.firth.local.ClusterInfo;
 import dev.firth.runtime.Json;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -44,6 +46,15 @@ final class BenchCommand implements Callable<Integer> {
       paramLabel = "SECONDS",
       description = "Load that is checked but not timed (${DEFAULT-VALUE}).")
   double warmUpS = 30;
+
+  @Option(names = "--seed", description = "In place of the workload's.")
+  @Nullable Long seed;
+
+  @Option(
+      names = "--on-store",
+      paramLabel = "s3://BUCKET/PREFIX",
+      description = "Start the nodes on this store, at --endpoint, in place of the stand-in.")
+  @Nullable String onStore;
 
   @Option(names = "--logs", paramLabel = "DIR", description = "Keep the processes' logs here.")
   @Nullable Path logs;
@@ -85,7 +96,9 @@ final class BenchCommand implements Callable<Integer> {
       // FIRTH_URL alone is not enough: nobody should load a live cluster by accident.
       boolean running = output.command.commandLine().getParseResult().hasMatchedOption("--url");
       return finish(
-          running ? bench().onRunningCluster(access(), childSettings()) : bench().onNewCluster());
+          running
+              ? bench().onRunningCluster(access(), childSettings())
+              : bench().onNewCluster(outsideStore()));
     }
     if (shard == null || meet == null) {
       throw new IllegalArgumentException("--shard and --meet go together");
@@ -111,10 +124,26 @@ final class BenchCommand implements Callable<Integer> {
     if (reportFile != null && !Files.isDirectory(reportFile.toAbsolutePath().resolveSibling(""))) {
       throw new IllegalArgumentException("There is no folder for the report " + reportFile);
     }
+    Workload read = WorkloadFile.read(workload);
     return new Bench(
-        WorkloadFile.read(workload),
+        seed == null ? read : read.withSeed(seed),
         new Bench.Options(warmUpS, shards, storeProcesses, nodeMemory, nodeJvmFlags, dir, logs),
         output.command.commandLine().getErr()::println);
+  }
+
+  private ClusterInfo.@Nullable Store outsideStore() {
+    if (onStore == null) {
+      return null;
+    }
+    String key = System.getenv("AWS_ACCESS_KEY_ID");
+    String secret = System.getenv("AWS_SECRET_ACCESS_KEY");
+    if (!onStore.startsWith("s3://") || store.endpoint == null || key == null || secret == null) {
+      throw new IllegalArgumentException(
+          "--on-store takes s3://BUCKET/PREFIX, and needs --endpoint, AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY");
+    }
+    String bucket = onStore.replaceAll("^s3://|/+$", "");
+    return new ClusterInfo.Store(
+        store.endpoint.toString(), bucket, store.region, key, secret, List.of());
   }
 
   private ClusterAccess access() throws IOException {

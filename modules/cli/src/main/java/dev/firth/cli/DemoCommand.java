@@ -28,7 +28,7 @@ final class DemoCommand implements Callable<Integer> {
     PrintWriter progress = output.command.commandLine().getErr();
     Workload workload = WorkloadFile.demo();
     progress.println(workload.description());
-    Report report = new Bench(workload, SMALL, progress::println).onNewCluster();
+    Report report = new Bench(workload, SMALL, progress::println).onNewCluster(null);
     output.print(report.json(), () -> "\n" + report.text());
     return report.promisesHeld() ? 0 : 1;
   }

@@ -2,6 +2,7 @@ package dev.firth.local;
 
 import java.nio.file.Path;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The cluster to start on this machine.
@@ -13,6 +14,7 @@ import java.util.Map;
  * @param nodeMemory for each node, such as {@code 2g}
  * @param nodeEnvironment more {@code FIRTH_} settings for the nodes. For TLS, set {@code
  *     FIRTH_TLS_CA} along with the certificate and its key.
+ * @param outsideStore one to use in place of the stand-in. Its bucket may end in a prefix.
  */
 public record ClusterPlan(
     Path dir,
@@ -21,12 +23,31 @@ public record ClusterPlan(
     int port,
     String latency,
     String nodeMemory,
-    Map<String, String> nodeEnvironment) {
+    Map<String, String> nodeEnvironment,
+    ClusterInfo.@Nullable Store outsideStore) {
+
+  /** A cluster on a stand-in store of its own. */
+  public ClusterPlan(
+      Path dir,
+      int nodes,
+      int storeProcesses,
+      int port,
+      String latency,
+      String nodeMemory,
+      Map<String, String> nodeEnvironment) {
+    this(dir, nodes, storeProcesses, port, latency, nodeMemory, nodeEnvironment, null);
+  }
 
   public ClusterPlan {
-    if (nodes < 1 || storeProcesses < 1) {
+
+    if (nodes < 1 || (outsideStore == null && storeProcesses < 1)) {
       throw new IllegalArgumentException("A cluster needs at least one node and one store process");
     }
+  }
+
+  /** The same nodes on another store. */
+  public ClusterPlan on(ClusterInfo.Store store) {
+    return new ClusterPlan(dir, nodes, 0, port, latency, nodeMemory, nodeEnvironment, store);
   }
 
   /** A small cluster on free ports. */

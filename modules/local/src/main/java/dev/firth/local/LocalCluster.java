@@ -1,6 +1,7 @@
 package dev.firth.local;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.firth.client.Trust;
 import dev.firth.runtime.Json;
@@ -71,10 +72,7 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   public ClusterInfo info() {
-    List<Long> pids = indexes(plan.storeProcesses()).map(i -> store(i).pid()).toList();
-    return new ClusterInfo(
-        new ClusterInfo.Store(storeUrl(0), BUCKET, REGION, USER_KEY, secret, pids),
-        indexes(plan.nodes()).map(this::nodeInfo).toList());
+    return new ClusterInfo(storeInfo(), indexes(plan.nodes()).map(this::nodeInfo).toList());
   }
 
   /** The address of every store process. */
@@ -149,18 +147,21 @@ public final class LocalCluster implements AutoCloseable {
 
   private void startNode(int index) throws IOException {
     String name = nodeName(index);
+    ClusterInfo.Store store = storeInfo();
+    boolean standIn = plan.outsideStore() == null;
     List<String> arguments =
         List.of(
             "serve",
             "--name=" + name,
             "--port=" + httpPort(index),
-            "--store=s3://" + BUCKET,
-            "--endpoint=" + storeUrl(index % plan.storeProcesses()),
-            "--region=" + REGION,
+            "--store=s3://" + store.bucket(),
+            "--region=" + store.region(),
             "--memory=" + plan.nodeMemory());
     Map<String, String> environment = new HashMap<>(plan.nodeEnvironment());
-    environment.put("AWS_ACCESS_KEY_ID", name);
-    environment.put("AWS_SECRET_ACCESS_KEY", secret);
+    environment.put(
+        "FIRTH_ENDPOINT", standIn ? storeUrl(index % plan.storeProcesses()) : store.endpoint());
+    environment.put("AWS_ACCESS_KEY_ID", standIn ? name : store.accessKey());
+    environment.put("AWS_SECRET_ACCESS_KEY", store.secretKey());
     environment.putAll(settingsOfNode.apply(index));
     List<String> flags = List.of("-XX:MaxRAM=" + plan.nodeMemory());
     nodes.put(index, FirthProcess.start(arguments, flags, environment, logOf(name)));
@@ -204,6 +205,13 @@ public final class LocalCluster implements AutoCloseable {
     Path draft = Files.createTempFile(plan.dir(), "cluster", ".tmp");
     Json.MAPPER.writerWithDefaultPrettyPrinter().writeValue(draft.toFile(), info());
     Files.move(draft, infoFile(), StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  private ClusterInfo.Store storeInfo() {
+    List<Long> pids = indexes(plan.storeProcesses()).map(i -> store(i).pid()).toList();
+    return requireNonNullElse(
+        plan.outsideStore(),
+        new ClusterInfo.Store(storeUrl(0), BUCKET, REGION, USER_KEY, secret, pids));
   }
 
   private ClusterInfo.Node nodeInfo(int index) {

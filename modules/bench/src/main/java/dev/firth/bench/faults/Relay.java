@@ -8,6 +8,7 @@ import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
@@ -15,8 +16,9 @@ import java.util.concurrent.Executors;
 import java.util.regex.Pattern;
 
 /**
- * A TCP relay in front of a node's port. A cut holds bytes in both directions and closes nothing,
- * as a network that drops packets does; when it heals, what was held arrives late.
+ * A TCP relay in front of a node, or between a node and the store. A cut holds bytes in both
+ * directions and closes nothing, as a network that drops packets does; when it heals, what was held
+ * arrives late.
  */
 final class Relay implements AutoCloseable {
   private static final int BUFFER_BYTES = 16 << 10;
@@ -43,14 +45,14 @@ final class Relay implements AutoCloseable {
     return "127.0.0.1:" + listener.getLocalPort();
   }
 
-  /** Starts passing connections to a port on this machine. */
-  void forwardTo(int port) {
+  /** Starts passing connections to a server. */
+  void forwardTo(URI server) {
     var _ =
         threads.submit(
             () -> {
               while (true) {
                 Socket caller = listener.accept();
-                var _ = threads.submit(() -> serve(caller, port));
+                var _ = threads.submit(() -> serve(caller, server));
               }
             });
   }
@@ -70,9 +72,9 @@ final class Relay implements AutoCloseable {
     }
   }
 
-  private Void serve(Socket caller, int port) throws IOException, InterruptedException {
+  private Void serve(Socket caller, URI server) throws IOException, InterruptedException {
     try (caller;
-        Socket node = new Socket(InetAddress.getLoopbackAddress(), port)) {
+        Socket node = new Socket(server.getHost(), server.getPort())) {
       byte[] first = new byte[BUFFER_BYTES];
       int length = Math.max(0, caller.getInputStream().read(first));
       boolean peer = PEER_REQUEST.matcher(new String(first, 0, length, ISO_8859_1)).find();

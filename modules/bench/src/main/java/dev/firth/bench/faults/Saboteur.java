@@ -27,7 +27,6 @@ public final class Saboteur {
   private final List<String> names;
   private final Health health;
   private final Victims victims;
-  private final StoreFaults storeFaults;
 
   /** Two faults on one process take turns: a dead one cannot be paused. */
   private final List<? extends Lock> processLocks;
@@ -45,7 +44,7 @@ public final class Saboteur {
     names = cluster.info().nodes().stream().map(ClusterInfo.Node::name).toList();
     health = new Health(names.size(), clock);
     victims = new Victims(names, scenario.busiestTable(), api, health);
-    storeFaults = new StoreFaults(testbed.admin());
+
     processLocks = names.stream().map(name -> new ReentrantLock()).toList();
   }
 
@@ -121,17 +120,17 @@ public final class Saboteur {
   }
 
   private void cutStore(int node, Fault fault) throws InterruptedException {
-    storeFaults.add(StoreFaults.cut(names.get(node)));
+    testbed.cutFromStore(node);
     last(fault);
-    storeFaults.remove(StoreFaults.cut(names.get(node)));
+    testbed.joinToStore(node);
   }
 
   private void storeErrors(List<String> nodes, Fault fault) throws InterruptedException {
     var errors =
         nodes.stream().flatMap(n -> StoreFaults.errors(n, fault.fraction()).stream()).toList();
-    storeFaults.add(errors);
+    testbed.storeFaults().add(errors);
     last(fault);
-    storeFaults.remove(errors);
+    testbed.storeFaults().remove(errors);
   }
 
   private void cutNetwork(int node, Fault fault) throws InterruptedException {

@@ -7,35 +7,78 @@ import dev.firth.client.ClientSettings;
 import dev.firth.local.ClusterInfo;
 import dev.firth.local.ClusterPlan;
 import dev.firth.local.LocalCluster;
+import dev.firth.standin.admin.Latency;
 import dev.firth.standin.admin.StandInAdmin;
 import java.io.IOException;
 import java.net.URI;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
-/** A local cluster that a run has started, with the means to measure it and to harm it. */
+/**
+ * A local cluster that a run has started, with the means to measure it and to harm it. Relays cost
+ * CPU and time, so they are there only if a fault needs them.
+ */
 public final class Testbed implements AutoCloseable {
-  private final List<Relay> relays = new ArrayList<>();
+  private final List<Relay> nodeRelays = new ArrayList<>();
+
+  /** One for each node, to an outside store. The stand-in can cut a node off by itself. */
+  private final List<Relay> storeRelays = new ArrayList<>();
+
   private final LocalCluster cluster;
-  private final StandInAdmin admin;
+  private final @Nullable StandInAdmin admin;
+  private final @Nullable StoreFaults storeFaults;
   private final Meters meters;
 
-  /** Starts the cluster, behind relays if any of these faults needs them. */
+  /** Starts a cluster that can be given these faults. */
   public Testbed(ClusterPlan plan, List<Fault> faults) throws IOException, InterruptedException {
-    boolean cuts = faults.stream().anyMatch(fault -> fault.kind().cutsNetwork());
-    for (int node = 0; cuts && node < plan.nodes(); node++) {
-      relays.add(new Relay());
+    List<Fault.Kind> kinds = faults.stream().map(Fault::kind).toList();
+    ClusterInfo.Store outside = plan.outsideStore();
+    if (outside != null) {
+      checkPossible(kinds, URI.create(outside.endpoint()));
     }
-    cluster =
-        LocalCluster.start(
-            plan, node -> cuts ? Map.of("FIRTH_ADVERTISE", relays.get(node).address()) : Map.of());
-    for (int node = 0; node < relays.size(); node++) {
-      relays.get(node).forwardTo(URI.create(cluster.info().nodes().get(node).http()).getPort());
+    for (int node = 0; node < plan.nodes(); node++) {
+      if (kinds.contains(Fault.Kind.CUT_PEERS) || kinds.contains(Fault.Kind.CUT_CLIENTS)) {
+        nodeRelays.add(new Relay());
+      }
+      if (outside != null && kinds.contains(Fault.Kind.CUT_STORE)) {
+        storeRelays.add(new Relay());
+        storeRelays.getLast().forwardTo(URI.create(outside.endpoint()));
+      }
     }
-    ClusterInfo.Store store = cluster.info().store();
-    admin = new StandInAdmin(URI.create(store.endpoint()), store.secretKey());
+    cluster = LocalCluster.start(plan, this::relaySettings);
+    ClusterInfo info = cluster.info();
+    for (int node = 0; node < nodeRelays.size(); node++) {
+      nodeRelays.get(node).forwardTo(URI.create(info.nodes().get(node).http()));
+    }
+    URI endpoint = URI.create(info.store().endpoint());
+    admin = outside == null ? new StandInAdmin(endpoint, info.store().secretKey()) : null;
+    storeFaults = admin == null ? null : new StoreFaults(admin);
     meters = new Meters(cluster, admin);
+  }
+
+  private static void checkPossible(List<Fault.Kind> kinds, URI store) {
+    if (kinds.contains(Fault.Kind.STORE_ERRORS) || kinds.contains(Fault.Kind.KILL_STORE)) {
+      throw new IllegalArgumentException("store-errors and kill-store need the stand-in store");
+    }
+    if (kinds.contains(Fault.Kind.CUT_STORE)
+        && (!"http".equals(store.getScheme()) || store.getPort() < 0)) {
+      throw new IllegalArgumentException("cut-store needs an endpoint like http://HOST:PORT");
+    }
+  }
+
+  private Map<String, String> relaySettings(int node) {
+    Map<String, String> settings = new HashMap<>();
+    if (!nodeRelays.isEmpty()) {
+      settings.put("FIRTH_ADVERTISE", nodeRelays.get(node).address());
+    }
+    if (!storeRelays.isEmpty()) {
+      settings.put("FIRTH_ENDPOINT", "http://" + storeRelays.get(node).address());
+    }
+    return settings;
   }
 
   public ClusterAccess access() {
@@ -46,9 +89,9 @@ public final class Testbed implements AutoCloseable {
     properties.put("s3.access-key-id", store.accessKey());
     properties.put("s3.secret-access-key", store.secretKey());
     List<String> urls =
-        relays.isEmpty()
+        nodeRelays.isEmpty()
             ? info.nodes().stream().map(ClusterInfo.Node::http).toList()
-            : relays.stream().map(relay -> "http://" + relay.address()).toList();
+            : nodeRelays.stream().map(relay -> "http://" + relay.address()).toList();
     return new ClusterAccess(ClientSettings.of(urls), properties);
   }
 
@@ -56,24 +99,51 @@ public final class Testbed implements AutoCloseable {
     return cluster;
   }
 
-  public StandInAdmin admin() {
-    return admin;
-  }
-
   public Meters meters() {
     return meters;
   }
 
+  /** Lets the stand-in answer at once, for when nothing is timed any more. */
+  public void removeLatency() {
+    if (admin != null) {
+      admin.setLatency(Latency.NONE);
+    }
+  }
+
   Relay relay(int node) {
-    return relays.get(node);
+    return nodeRelays.get(node);
+  }
+
+  StoreFaults storeFaults() {
+    return Objects.requireNonNull(storeFaults);
+  }
+
+  void cutFromStore(int node) {
+    if (storeFaults == null) {
+      storeRelays.get(node).cut(Relay.Source.CLIENT);
+    } else {
+      storeFaults.add(StoreFaults.cut(cluster.info().nodes().get(node).name()));
+    }
+  }
+
+  void joinToStore(int node) {
+    if (storeFaults == null) {
+      storeRelays.get(node).heal(Relay.Source.CLIENT);
+    } else {
+      storeFaults.remove(StoreFaults.cut(cluster.info().nodes().get(node).name()));
+    }
   }
 
   @Override
   public void close() throws IOException {
     cluster.close();
-    admin.close();
-    for (Relay relay : relays) {
-      relay.close();
+    if (admin != null) {
+      admin.close();
+    }
+    for (List<Relay> relays : List.of(nodeRelays, storeRelays)) {
+      for (Relay relay : relays) {
+        relay.close();
+      }
     }
   }
 }

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
 
 /** What a local cluster uses during the timed part of a run, measured from outside it. */
 public final class Meters {
@@ -20,7 +21,7 @@ public final class Meters {
   private static final long SAMPLE_MICROS = 1_000_000;
 
   private final LocalCluster cluster;
-  private final StandInAdmin admin;
+  private final @Nullable StandInAdmin admin;
   private final CpuMeter nodes;
   private final CpuMeter stores;
   private final Map<String, Long> lastCounts = new HashMap<>();
@@ -29,7 +30,7 @@ public final class Meters {
    * The readings.
    *
    * @param machineCores all that was busy, other programs included
-   * @param requests the nodes' requests to the store, by operation
+   * @param requests the nodes' requests to the store, by operation; empty unless it is the stand-in
    */
   public record Costs(
       CpuMeter.Usage nodeCores,
@@ -39,7 +40,7 @@ public final class Meters {
       Map<String, Long> requests,
       double seconds) {}
 
-  public Meters(LocalCluster cluster, StandInAdmin admin) {
+  public Meters(LocalCluster cluster, @Nullable StandInAdmin admin) {
     this.cluster = cluster;
     this.admin = admin;
     nodes = new CpuMeter(() -> cluster.info().nodes().stream().map(ClusterInfo.Node::pid).toList());
@@ -81,6 +82,9 @@ public final class Meters {
 
   /** Adds the requests since the last call. A store that has restarted counts from 0 again. */
   private void addRequests(Map<String, Long> total) {
+    if (admin == null) {
+      return;
+    }
     Counts counts;
     try {
       counts = admin.counts();

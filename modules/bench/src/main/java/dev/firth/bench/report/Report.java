@@ -135,12 +135,15 @@ public final class Report {
   private void putCosts(Meters.Costs costs) {
     put(json, "node_cores", costs.nodeCores().total());
     put(json, "mb_per_core_s", all.ackedBytes / 1e6 / seconds / costs.nodeCores().total());
-    put(json, "store_cores", costs.storeCores());
+
     put(json, "machine_cores", costs.machineCores());
-    put(json, "store_puts_per_s", count(costs, "put", "list", "multipart") / costs.seconds());
-    put(json, "store_gets_per_s", count(costs, "get", "head") / costs.seconds());
-    put(json, "store_deletes_per_s", count(costs, "delete") / costs.seconds());
-    json.put("commit_conflicts", count(costs, Meters.CONFLICTS));
+    if (!costs.requests().isEmpty()) {
+      put(json, "store_cores", costs.storeCores());
+      put(json, "store_puts_per_s", count(costs, "put", "list", "multipart") / costs.seconds());
+      put(json, "store_gets_per_s", count(costs, "get", "head") / costs.seconds());
+      put(json, "store_deletes_per_s", count(costs, "delete") / costs.seconds());
+      json.put("commit_conflicts", count(costs, Meters.CONFLICTS));
+    }
     put(json, "node_peak_mb", costs.nodePeakMb());
     put(json, "node_kernel_cores", costs.nodeCores().kernel());
     ObjectNode threads = json.putObject("node_cores_by_thread");

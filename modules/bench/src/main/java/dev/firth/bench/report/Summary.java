@@ -66,6 +66,9 @@ final class Summary {
             .map(t -> String.format(Locale.ROOT, "%s %.2f", t.getKey(), t.getValue().asDouble()))
             .collect(Collectors.joining(", "));
     line("  by thread", threads);
+    if (report.path("store_cores").isNull()) {
+      return;
+    }
     add(
         "Other cores",
         "clients %.2f, store %.2f; the whole machine %.1f",

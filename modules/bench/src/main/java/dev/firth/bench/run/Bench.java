@@ -72,14 +72,15 @@ public final class Bench {
     this.out = out;
   }
 
-  /** Starts a cluster on this machine, and runs on it. */
-  public Report onNewCluster() throws IOException, InterruptedException {
+  /** Starts a cluster on this machine, on a stand-in store unless another is given, and runs. */
+  public Report onNewCluster(ClusterInfo.@Nullable Store outsideStore)
+      throws IOException, InterruptedException {
     return withScratch(
-        sizing.storeBytes(),
+        outsideStore == null ? sizing.storeBytes() : 0,
         scratch -> {
           Workload workload = scenario.workload();
-          out.accept("Starting a store and " + workload.nodes() + " nodes in " + scratch.dir());
-          try (Testbed testbed = new Testbed(plan(scratch), workload.faults())) {
+          out.accept("Starting " + workload.nodes() + " nodes in " + scratch.dir());
+          try (Testbed testbed = new Testbed(plan(scratch, outsideStore), workload.faults())) {
             ClusterInfo.Store store = testbed.cluster().info().store();
             Map<String, String> settings =
                 Map.of(
@@ -120,21 +121,23 @@ public final class Bench {
     }
   }
 
-  private ClusterPlan plan(Scratch scratch) {
+  private ClusterPlan plan(Scratch scratch, ClusterInfo.@Nullable Store outsideStore) {
     Range latency = scenario.workload().storeLatencyMs();
     Map<String, String> environment = new HashMap<>();
     if (!options.nodeJvmFlags().isEmpty()) {
       // The JVM reads this after its command line, so these flags win.
       environment.put("_JAVA_OPTIONS", String.join(" ", options.nodeJvmFlags()));
     }
-    return new ClusterPlan(
-        scratch.dir(),
-        scenario.workload().nodes(),
-        requireNonNullElse(options.storeProcesses(), sizing.storeProcesses()),
-        0,
-        (int) latency.min() + "-" + (int) latency.max(),
-        requireNonNullElse(options.nodeMemory(), sizing.nodeMemory()),
-        environment);
+    ClusterPlan plan =
+        new ClusterPlan(
+            scratch.dir(),
+            scenario.workload().nodes(),
+            requireNonNullElse(options.storeProcesses(), sizing.storeProcesses()),
+            0,
+            (int) latency.min() + "-" + (int) latency.max(),
+            requireNonNullElse(options.nodeMemory(), sizing.nodeMemory()),
+            environment);
+    return outsideStore == null ? plan : plan.on(outsideStore);
   }
 
   private Report withScratch(double bytes, Run run) throws IOException, InterruptedException {

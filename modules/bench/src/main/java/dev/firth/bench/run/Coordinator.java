@@ -25,9 +25,7 @@ import dev.firth.bench.report.Results;
 import dev.firth.bench.workload.Group;
 import dev.firth.client.ClientGroup;
 import dev.firth.client.FirthClient;
-import dev.firth.local.LocalCluster;
 import dev.firth.runtime.Json;
-import dev.firth.standin.admin.Latency;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import java.io.IOException;
@@ -149,7 +147,7 @@ final class Coordinator {
     meeting.post(Messages.FACTS, new RunFacts(observed.outages, versions));
     meeting.gather(Messages.WATCHED, shards, Boolean.class);
     if (testbed != null) {
-      testbed.admin().setLatency(Latency.NONE);
+      testbed.removeLatency();
     }
     meeting.post(Messages.WATCHED, true);
     events.accept("checking every row of every version");
@@ -193,7 +191,8 @@ final class Coordinator {
     }
     long end = scenario.endMicros();
     try (FileIO io = access.fileIo()) {
-      Mailbox scratch = new Mailbox.Prefix(io, "s3://" + LocalCluster.BUCKET + "/bench");
+      Mailbox scratch =
+          new Mailbox.Prefix(io, "s3://" + local.cluster().info().store().bucket() + "/bench");
       Future<StorePace> pace = Parallel.start(() -> StorePace.measure(scratch, clock, end));
       Future<Meters.Costs> costs = Parallel.start(() -> local.meters().measure(clock, end));
       Saboteur saboteur = new Saboteur(local, scenario, clients.newClient().api(), clock, events);

@@ -1,5 +1,7 @@
 package dev.firth.bench.run;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.firth.bench.load.Load;
 import dev.firth.bench.model.Scenario;
 import java.util.List;
@@ -33,7 +35,8 @@ record Sizing(Scenario scenario) {
 
   String nodeMemory() {
     double cores = scenario.bytesPerS() / scenario.workload().nodes() / NODE_BYTES_PER_S_PER_CORE;
-    return Math.max(2, Math.round(2 * cores)) + "g";
+    return requireNonNullElse(
+        scenario.workload().nodeMemory(), Math.max(2, Math.round(2 * cores)) + "g");
   }
 
   double storeBytes() {

@@ -47,11 +47,6 @@ public record Fault(
       return this != RECONNECT && this != KILL_STORE;
     }
 
-    /** Whether the nodes must be behind relays. */
-    public boolean cutsNetwork() {
-      return this == CUT_PEERS || this == CUT_CLIENTS;
-    }
-
     /** The name that a workload file uses. */
     public String text() {
       return name().toLowerCase(Locale.ROOT).replace('_', '-');

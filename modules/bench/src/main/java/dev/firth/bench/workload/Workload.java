@@ -3,6 +3,7 @@ package dev.firth.bench.workload;
 import static java.util.Objects.requireNonNullElse;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A workload file. docs/benchmarking.md describes each field. */
 public record Workload(
@@ -13,6 +14,7 @@ public record Workload(
     int robots,
     int connections,
     Integer nodes,
+    @Nullable String nodeMemory,
     Range storeLatencyMs,
     List<Group> streams,
     List<Burst> bursts,
@@ -30,6 +32,9 @@ public record Workload(
         1 <= connections && connections <= robots, "connections must be from 1 to robots");
     nodes = requireNonNullElse(nodes, 3);
     Rules.positive(nodes, "nodes");
+    Rules.require(
+        nodeMemory == null || nodeMemory.matches("\\d+[mg]"),
+        "node_memory is a size such as 512m or 2g");
     storeLatencyMs = requireNonNullElse(storeLatencyMs, new Range(50, 200));
     streams = List.copyOf(Rules.given(streams, "streams"));
     bursts = List.copyOf(requireNonNullElse(bursts, List.of()));
@@ -48,5 +53,23 @@ public record Workload(
     for (Fault fault : faults) {
       Rules.require(fault.atS() <= seconds, "a fault starts after the load has ended");
     }
+  }
+
+  /** The same workload with other rows, victims and phases. */
+  public Workload withSeed(long other) {
+    return new Workload(
+        name,
+        description,
+        other,
+        seconds,
+        robots,
+        connections,
+        nodes,
+        nodeMemory,
+        storeLatencyMs,
+        streams,
+        bursts,
+        imports,
+        faults);
   }
 }
