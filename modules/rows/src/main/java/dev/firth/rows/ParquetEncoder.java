@@ -6,17 +6,13 @@ import dev.firth.rows.Partitioner.Partition;
 import dev.firth.rows.format.Field;
 import dev.firth.rows.format.RowBytes;
 import dev.firth.rows.parquet.ParquetFile;
-import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 
@@ -61,22 +57,6 @@ public final class ParquetEncoder {
     int id = schema.schemaId();
     StreamLayout layout = new StreamLayout(Map.of(id, schema.schema()), id, schema.spec(), -1, 1);
     return encode(layout, List.of(new LoggedRows(0, UNLOGGED, rowCount, id, rows)), allocator);
-  }
-
-  /** The fields that readers filter by however wide the table is. */
-  static Set<Integer> measuredFields(StreamLayout layout) {
-    Set<Integer> ids = new HashSet<>();
-    ids.add(layout.keyFieldId());
-    for (PartitionField field : layout.spec().fields()) {
-      ids.add(field.sourceId());
-    }
-    for (String name : List.of(StreamLayout.BUCKET_COLUMN, StreamLayout.OFFSET_COLUMN)) {
-      var column = layout.schema().asStruct().field(name);
-      if (column != null) {
-        ids.add(column.fieldId());
-      }
-    }
-    return ids;
   }
 
   /** Shares arrive with each bucket's in order, so grouping them leaves next to nothing to sort. */
@@ -148,15 +128,12 @@ public final class ParquetEncoder {
       rowCount += run.rowCount;
     }
     try (ParquetFile file = new ParquetFile(target, rowCount)) {
-      int bucketColumn = file.columnIndex(StreamLayout.BUCKET_COLUMN);
-      int offsetColumn = file.columnIndex(StreamLayout.OFFSET_COLUMN);
+      int bucketColumn = target.leavesBefore(StreamLayout.BUCKET_COLUMN);
+      int offsetColumn = target.leavesBefore(StreamLayout.OFFSET_COLUMN);
       for (Run run : runs) {
         add(run, file, bucketColumn, offsetColumn);
       }
-      file.endRowGroup();
-      var metrics = file.metrics(measuredFields(layout));
-      ByteBuf bytes = file.finish(allocator);
-      return new EncodedFile(bytes, layout.spec(), partition, metrics);
+      return EncodedFile.of(file.finish(), layout, partition, allocator);
     }
   }
 

@@ -159,10 +159,7 @@ public final class RowSchema {
   /** The columns that writers fill in. */
   static List<NestedField> writtenColumns(Schema schema) {
     List<NestedField> columns = new ArrayList<>(schema.columns());
-    columns.removeIf(
-        column ->
-            column.name().equals(StreamLayout.BUCKET_COLUMN)
-                || column.name().equals(StreamLayout.OFFSET_COLUMN));
+    columns.removeIf(StreamLayout::isPosition);
     return columns;
   }
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.Map;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.types.Types.NestedField;
 
 /**
  * What a streaming table's rows look like: its schemas, partition spec, bucket key and bucket
@@ -19,6 +20,11 @@ public record StreamLayout(
   public static final String BUCKETS_PROPERTY = "firth.buckets";
   public static final String BUCKET_COLUMN = "_bucket";
   public static final String OFFSET_COLUMN = "_offset";
+
+  /** Whether a top-level column is one of the two that Firth fills in. */
+  static boolean isPosition(NestedField column) {
+    return column.name().equals(BUCKET_COLUMN) || column.name().equals(OFFSET_COLUMN);
+  }
 
   /** The current schema. */
   public Schema schema() {

@@ -4,6 +4,7 @@ import static org.apache.iceberg.types.Types.NestedField.optional;
 import static org.apache.iceberg.types.Types.NestedField.required;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.firth.rows.parquet.StoredFile;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import java.nio.ByteBuffer;
@@ -21,6 +22,7 @@ import org.apache.iceberg.DataFile;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.StructLike;
 import org.apache.iceberg.data.GenericRecord;
 import org.apache.iceberg.data.Record;
 import org.apache.iceberg.expressions.Expression;
@@ -88,6 +90,49 @@ class ParquetEncoderTest {
       }
       assertSameRows(Reference.read(current, file), expected.get(partition));
     }
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void mergingKeepsEveryRowAndOrdersThemByKeyAndOffset(long seed) {
+    RandomTable table = new RandomTable(seed);
+    Log log = new Log(table, table.layout());
+    List<StoredFile> files = new ArrayList<>();
+    for (int i = 0; i < 5; i++) {
+      log.write(table.schema, seed % 25 == 1 && i == 0 ? 30_000 : table.pick(List.of(1, 9, 200)));
+      files.add(stored(log.flush().getFirst()));
+    }
+    Map<Integer, Schema> schemas = Map.of(0, table.schema, 1, table.evolved());
+    StreamLayout later =
+        new StreamLayout(
+            schemas, 1, PartitionSpec.unpartitioned(), RandomTable.KEY_ID, table.buckets);
+    StructLike none = GenericRecord.create(Types.StructType.of());
+    List<StoredFile> even = List.of(files.get(4), files.get(0), files.get(2));
+
+    StoredFile first = stored(ParquetMerger.merge(later, none, even, HEAP));
+    EncodedFile merged =
+        ParquetMerger.merge(later, none, List.of(files.get(3), first, files.get(1)), HEAP);
+
+    List<Record> expected = new ArrayList<>(log.expected());
+    expected.sort(keyOrder(table.schema.findType(RandomTable.KEY_ID)));
+    assertSameRows(Reference.read(table.schema, merged), expected);
+    for (NestedField column : table.schema.columns()) {
+      if (column.type().isPrimitiveType()) {
+        assertMetrics(table.schema, column, expected, merged);
+      }
+    }
+  }
+
+  private static StoredFile stored(EncodedFile file) {
+    return new StoredFile(ByteBufUtil.getBytes(file.bytes()));
+  }
+
+  private static Comparator<Record> keyOrder(Type type) {
+    return type.typeId() == Type.TypeID.UUID
+        ? Comparator.comparing(row -> row.getField("key").toString())
+        : Comparator.comparing(
+            row -> Reference.internal(row.getField("key")),
+            Comparators.forType(type.asPrimitiveType()));
   }
 
   @Test
@@ -247,7 +292,9 @@ class ParquetEncoderTest {
     }
 
     List<EncodedFile> flush() {
-      return ParquetEncoder.encode(layout, shares, HEAP);
+      List<EncodedFile> files = ParquetEncoder.encode(layout, shares, HEAP);
+      shares.clear();
+      return files;
     }
 
     List<Record> expected() {

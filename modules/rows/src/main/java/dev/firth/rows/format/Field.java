@@ -96,6 +96,16 @@ public final class Field {
     return -1;
   }
 
+  /** How many primitive fields come before the child with this name, or -1 if there is none. */
+  public int leavesBefore(String childName) {
+    int index = indexOf(childName);
+    int before = 0;
+    for (int i = 0; i < index; i++) {
+      before += children[i].leaves;
+    }
+    return index < 0 ? -1 : before;
+  }
+
   /** The dotted name that a child of this name has, or would have. */
   public String pathOf(String childName) {
     return path.isEmpty() ? childName : path + "." + childName;

@@ -14,8 +14,7 @@ final class Bounds {
   private final Leaf leaf;
   private final boolean numeric;
 
-  /** Flips the sign of a big-endian decimal, so that its bytes order as unsigned ones do. */
-  private final long signFlip;
+  private final boolean signed;
 
   private boolean empty = true;
   private long nans;
@@ -30,7 +29,12 @@ final class Bounds {
   Bounds(Leaf leaf) {
     this.leaf = leaf;
     this.numeric = leaf.physical().code < Leaf.Physical.BYTE_ARRAY.code;
-    this.signFlip = leaf.field().kind == Kind.DECIMAL ? 0 : Long.MIN_VALUE;
+    this.signed = leaf.field().kind == Kind.DECIMAL;
+  }
+
+  /** The first eight bytes of a value, as a long that orders as they do. A decimal is signed. */
+  static long head(Bytes values, int at, int length, boolean signed) {
+    return Long.reverseBytes(values.getPrefix(at, length)) ^ (signed ? 0 : Long.MIN_VALUE);
   }
 
   boolean isEmpty() {
@@ -128,7 +132,7 @@ final class Bounds {
   }
 
   private void addByteArray(Bytes values, int at, int length) {
-    long head = Long.reverseBytes(values.getPrefix(at, length)) ^ signFlip;
+    long head = head(values, at, length, signed);
     if (empty || head < least || (head == least && compare(values, at, length, leastBytes) < 0)) {
       least = head;
       leastBytes = Arrays.copyOfRange(values.array(), at, at + length);

@@ -16,13 +16,19 @@ final class Chunk {
   /** After a page of binary values has not shrunk, this many go by before the next is sampled. */
   private static final int UNSAMPLED_PAGES = 3;
 
-  /** Where a chunk lies in its file, and what it holds. */
+  /**
+   * A finished chunk.
+   *
+   * @param dictionaryBytes how many of the bytes come before the first data page
+   * @param rawBytes its size before compression
+   * @param plainBytes its size in memory, once decoded
+   */
   record Written(
       Leaf leaf,
-      int start,
-      int dataStart,
-      int storedBytes,
+      Parts bytes,
+      int dictionaryBytes,
       long rawBytes,
+      long plainBytes,
       boolean zstd,
       boolean hasPlainPages,
       long levels,
@@ -37,6 +43,7 @@ final class Chunk {
   private boolean plain;
   private long levels;
   private long present;
+  private long plainBytes;
   private int pagesUntilSample;
 
   Chunk(Leaf leaf, Workspace workspace) {
@@ -62,12 +69,12 @@ final class Chunk {
     }
     levels += count;
     present += values;
+    plainBytes += column.plainBytes();
     column.clear();
   }
 
-  Written writeTo(Parts file) {
-    boolean indexed = dictionary != null && dictionary.size() > 0;
-    if (dictionary != null && indexed) {
+  Written finish() {
+    if (dictionary != null && dictionary.size() > 0) {
       prependDictionary(dictionary);
     }
     boolean zstd = false;
@@ -76,24 +83,24 @@ final class Chunk {
       zstd |= page.isCompressed();
       hasPlainPages |= page.role() == Role.VALUES;
     }
-    int start = file.size();
-    int dataStart = start;
+    Parts bytes = new Parts();
+    int dictionaryBytes = 0;
     long rawBytes = 0;
     for (Page page : pages) {
-      rawBytes += page.writeTo(file, zstd);
-      dataStart = page.role() == Role.DICTIONARY ? file.size() : dataStart;
+      rawBytes += page.writeTo(bytes, zstd);
+      dictionaryBytes = page.role() == Role.DICTIONARY ? bytes.size() : dictionaryBytes;
     }
-    int stored = file.size() - start;
+    long nulls = levels - present;
     return new Written(
         leaf,
-        start,
-        dataStart,
-        stored,
+        bytes,
+        dictionaryBytes,
         rawBytes,
+        plainBytes,
         zstd,
         hasPlainPages,
         levels,
-        levels - present,
+        nulls,
         bounds);
   }
 

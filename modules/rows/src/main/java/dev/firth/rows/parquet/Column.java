@@ -77,6 +77,10 @@ final class Column {
     tailBytes += rest;
   }
 
+  long plainBytes() {
+    return (long) values.size() + tailBytes + defs.size() + reps.size();
+  }
+
   boolean pageIsFull() {
     return defs.size() >= PAGE_LEVELS
         || values.size() >= PAGE_COPIED_BYTES

@@ -31,11 +31,8 @@ final class FileMetrics {
 
   private FileMetrics() {}
 
-  static Metrics of(List<Footer.RowGroup> groups, Set<Integer> alwaysFieldIds) {
-    long rows = 0;
-    for (Footer.RowGroup group : groups) {
-      rows += group.rows();
-    }
+  static Metrics of(List<RowGroup> groups, Set<Integer> alwaysFieldIds) {
+    long rows = RowGroup.rows(groups);
     FileMetrics all = new FileMetrics();
     List<Chunk.Written> first = groups.getFirst().chunks();
     for (int column = 0; column < first.size(); column++) {
@@ -69,15 +66,15 @@ final class FileMetrics {
         BinaryUtil.truncateBinaryMax(ByteBuffer.wrap(greatest), BOUND_LENGTH));
   }
 
-  private void add(Leaf leaf, List<Footer.RowGroup> groups, int column, long rows) {
+  private void add(Leaf leaf, List<RowGroup> groups, int column, long rows) {
     Field field = leaf.field();
     Integer id = field.id;
     Bounds bounds = new Bounds(leaf);
     long size = 0;
     long nullCount = 0;
-    for (Footer.RowGroup group : groups) {
+    for (RowGroup group : groups) {
       Chunk.Written chunk = group.chunks().get(column);
-      size += chunk.storedBytes();
+      size += chunk.bytes().size();
       nullCount += chunk.nulls();
       bounds.add(chunk.bounds());
     }

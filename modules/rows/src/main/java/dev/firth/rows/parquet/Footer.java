@@ -15,11 +15,12 @@ final class Footer {
   /** The version changes when Firth's own reader could no longer read what is written. */
   static final String CREATED_BY = "firth version 1";
 
-  static final int ZSTD = 6;
+  /** The key of how much memory the file's columns take once decoded. */
+  static final String PLAIN_BYTES = "firth.plain-bytes";
+
+  private static final int ZSTD = 6;
 
   private static final int EXACT_BOUND_BYTES = 64;
-
-  record RowGroup(int rows, List<Chunk.Written> chunks) {}
 
   private Footer() {}
 
@@ -27,7 +28,7 @@ final class Footer {
     return "PAR1".getBytes(US_ASCII);
   }
 
-  /** Everything that follows the last row group. */
+  /** Everything that follows the row groups, which lie back to back after the opening magic. */
   static ByteBuffer write(Field row, List<RowGroup> rowGroups) {
     Bytes out = new Bytes(128 * row.leaves * rowGroups.size());
     Thrift thrift = new Thrift(out);
@@ -36,14 +37,15 @@ final class Footer {
     for (Field column : row.children) {
       element(column, thrift);
     }
-    long rows = 0;
+    thrift.i64(3, RowGroup.rows(rowGroups)).list(4, Thrift.STRUCT, rowGroups.size());
+    long start = magic().length;
+    long plainBytes = 0;
     for (RowGroup group : rowGroups) {
-      rows += group.rows;
+      start = rowGroup(group, start, thrift);
+      plainBytes += group.plainBytes();
     }
-    thrift.i64(3, rows).list(4, Thrift.STRUCT, rowGroups.size());
-    for (RowGroup group : rowGroups) {
-      rowGroup(group, thrift);
-    }
+    thrift.list(5, Thrift.STRUCT, 1).structItem();
+    thrift.text(1, PLAIN_BYTES).text(2, Long.toString(plainBytes)).end();
     thrift.text(6, CREATED_BY).list(7, Thrift.STRUCT, row.leaves);
     for (int i = 0; i < row.leaves; i++) {
       thrift.structItem().struct(1).end().end(); // bounds follow the order of the column's type
@@ -116,22 +118,23 @@ final class Footer {
     thrift.bool(1, utc).struct(2).struct(2).end().end().end().end();
   }
 
-  private static void rowGroup(RowGroup group, Thrift thrift) {
-    thrift.structItem().list(1, Thrift.STRUCT, group.chunks.size());
+  /** Returns where the next row group starts. */
+  private static long rowGroup(RowGroup group, long start, Thrift thrift) {
+    thrift.structItem().list(1, Thrift.STRUCT, group.chunks().size());
     long rawBytes = 0;
-    long storedBytes = 0;
-    for (Chunk.Written chunk : group.chunks) {
-      chunk(chunk, thrift);
+    long end = start;
+    for (Chunk.Written chunk : group.chunks()) {
+      chunk(chunk, end, thrift);
       rawBytes += chunk.rawBytes();
-      storedBytes += chunk.storedBytes();
+      end += chunk.bytes().size();
     }
-    thrift.i64(2, rawBytes).i64(3, group.rows);
-    thrift.i64(5, group.chunks.getFirst().start()).i64(6, storedBytes).end();
+    thrift.i64(2, rawBytes).i64(3, group.rows()).i64(5, start).i64(6, end - start).end();
+    return end;
   }
 
-  private static void chunk(Chunk.Written chunk, Thrift thrift) {
+  private static void chunk(Chunk.Written chunk, long start, Thrift thrift) {
     Leaf leaf = chunk.leaf();
-    boolean indexed = chunk.dataStart() > chunk.start();
+    boolean indexed = chunk.dictionaryBytes() > 0;
     thrift.structItem().i64(2, 0).struct(3).i32(1, leaf.physical().code);
     thrift.list(2, Thrift.I32, indexed && chunk.hasPlainPages() ? 3 : 2).item(Page.RLE);
     if (indexed) {
@@ -145,9 +148,10 @@ final class Footer {
       thrift.item(name);
     }
     thrift.i32(4, chunk.zstd() ? ZSTD : 0).i64(5, chunk.levels());
-    thrift.i64(6, chunk.rawBytes()).i64(7, chunk.storedBytes()).i64(9, chunk.dataStart());
+    thrift.i64(6, chunk.rawBytes()).i64(7, chunk.bytes().size());
+    thrift.i64(9, start + chunk.dictionaryBytes());
     if (indexed) {
-      thrift.i64(11, chunk.start());
+      thrift.i64(11, start);
     }
     statistics(chunk, thrift.struct(12));
     thrift.end().end().end();

@@ -1,10 +1,13 @@
 package dev.firth.rows.parquet;
 
 import dev.firth.rows.format.Bytes;
+import dev.firth.wire.Counts;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 
 /** Parquet's hybrid of run-length encoding and bit packing, for levels and dictionary indexes. */
 final class Hybrid {
-  private static final int GROUP = 8;
+  static final int GROUP = 8;
 
   private Hybrid() {}
 
@@ -31,6 +34,38 @@ final class Hybrid {
       }
     }
     pack(values, packedFrom, count, bitWidth, out);
+  }
+
+  /** Reads from the buffer's position. The array needs room for a whole last group. */
+  static void read(ByteBuffer in, int bitWidth, int count, int[] into) {
+    int done = 0;
+    while (done < count) {
+      int header = Counts.getInt(in);
+      int length = (header & 1) == 0 ? header >>> 1 : (header >>> 1) * GROUP;
+      if ((header & 1) == 0) {
+        int value = 0;
+        for (int shift = 0; shift < bitWidth; shift += 8) {
+          value |= (in.get() & 0xFF) << shift;
+        }
+        Arrays.fill(into, done, done + length, value);
+      } else {
+        unpack(in, bitWidth, into, done, done + length);
+      }
+      done += length;
+    }
+  }
+
+  private static void unpack(ByteBuffer in, int bitWidth, int[] into, int from, int to) {
+    long bits = 0;
+    int held = 0;
+    for (int i = from; i < to; i++) {
+      for (; held < bitWidth; held += 8) {
+        bits |= (in.get() & 0xFFL) << held;
+      }
+      into[i] = (int) bits & ((1 << bitWidth) - 1);
+      bits >>>= bitWidth;
+      held -= bitWidth;
+    }
   }
 
   static void writeRun(int value, int length, int bitWidth, Bytes out) {

@@ -22,8 +22,8 @@ record Page(Role role, int count, int rawBytes, Parts body) {
     return body.size() < rawBytes;
   }
 
-  /** Appends the page to the file, and returns what its size would be uncompressed. */
-  int writeTo(Parts file, boolean zstd) {
+  /** Appends the page to its chunk, and returns what its size would be uncompressed. */
+  int writeTo(Parts chunk, boolean zstd) {
     Parts stored = zstd && !isCompressed() ? body.asZstdFrame() : body;
     Bytes header = new Bytes(32);
     Thrift thrift = new Thrift(header);
@@ -35,8 +35,8 @@ record Page(Role role, int count, int rawBytes, Parts body) {
       thrift.struct(5).i32(1, count).i32(2, encoding).i32(3, RLE).i32(4, RLE);
     }
     thrift.end().end();
-    file.add(header.view());
-    file.add(stored);
+    chunk.add(header.view());
+    chunk.add(stored);
     return header.size() + rawBytes;
   }
 }

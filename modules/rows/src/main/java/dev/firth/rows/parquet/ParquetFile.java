@@ -1,17 +1,13 @@
 package dev.firth.rows.parquet;
 
 import dev.firth.rows.format.Field;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import org.apache.iceberg.Metrics;
 
-/** Writes one Parquet file in memory. The rows' buffers must not change until it is finished. */
+/** Writes rows as one row group. Their buffers must not change until the file has been copied. */
 public final class ParquetFile implements AutoCloseable {
   /** Columns are asked whether their page is full after this many bytes or levels. */
   private static final int STRIDE = 64 << 10;
@@ -23,10 +19,7 @@ public final class ParquetFile implements AutoCloseable {
   private final Column[] columns;
   private final Chunk[] chunks;
   private final Map<Field, Shredder> shredders = new IdentityHashMap<>(2);
-  private final List<Footer.RowGroup> rowGroups = new ArrayList<>();
-  private final Parts file = new Parts();
   private int rows;
-  private int rowsInEarlierGroups;
   private long sinceStride;
 
   public ParquetFile(Field row, int expectedRows) {
@@ -38,20 +31,6 @@ public final class ParquetFile implements AutoCloseable {
       columns[i] = new Column(leaves.get(i), expectedRows);
       chunks[i] = new Chunk(leaves.get(i), workspace);
     }
-    file.add(ByteBuffer.wrap(Footer.magic()));
-  }
-
-  /** The place among the file's columns of a top-level primitive one, or -1. */
-  public int columnIndex(String name) {
-    int index = row.indexOf(name);
-    if (index < 0) {
-      return -1;
-    }
-    int leaves = 0;
-    for (int i = 0; i < index; i++) {
-      leaves += row.children[i].leaves;
-    }
-    return leaves;
   }
 
   /** Gives the next row a value in an int or long column that its own bytes lack. */
@@ -84,31 +63,14 @@ public final class ParquetFile implements AutoCloseable {
     return end;
   }
 
-  /** Rows that follow go into a new row group. */
-  public void endRowGroup() {
-    if (rows == rowsInEarlierGroups) {
-      return;
-    }
+  /** The file must have a row. */
+  public FinishedFile finish() {
     cutPages(true);
     List<Chunk.Written> written = new ArrayList<>(chunks.length);
-    for (int i = 0; i < chunks.length; i++) {
-      written.add(chunks[i].writeTo(file));
-      chunks[i] = new Chunk(columns[i].leaf, workspace);
+    for (Chunk chunk : chunks) {
+      written.add(chunk.finish());
     }
-    rowGroups.add(new Footer.RowGroup(rows - rowsInEarlierGroups, written));
-    rowsInEarlierGroups = rows;
-  }
-
-  /** The file's bytes, for the caller to release. It must have a row. */
-  public ByteBuf finish(ByteBufAllocator allocator) {
-    endRowGroup();
-    file.add(Footer.write(row, rowGroups));
-    return file.toByteBuf(allocator);
-  }
-
-  /** A finished file's metrics. In a wide table, only early columns and the given ones have any. */
-  public Metrics metrics(Set<Integer> alwaysFieldIds) {
-    return FileMetrics.of(rowGroups, alwaysFieldIds);
+    return new FinishedFile(row, List.of(new RowGroup(rows, written)));
   }
 
   @Override

@@ -2,7 +2,9 @@ package dev.firth.rows.parquet;
 
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
+import com.github.luben.zstd.ZstdDecompressCtx;
 import dev.firth.rows.format.Bytes;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.concurrent.BlockingDeque;
 import java.util.concurrent.LinkedBlockingDeque;
@@ -29,6 +31,7 @@ final class Workspace implements AutoCloseable {
   }
 
   private final ZstdCompressCtx zstd = new ZstdCompressCtx().setLevel(1);
+  private final ZstdDecompressCtx unzstd = new ZstdDecompressCtx();
   private final Bytes page = new Bytes(1 << 16);
   private final Bytes flat = new Bytes(SAMPLE_BYTES);
   private final Bytes packed = new Bytes(1 << 16);
@@ -70,6 +73,16 @@ final class Workspace implements AutoCloseable {
     return compress(flatten(raw, raw.size()));
   }
 
+  /** The result is good until the next call on this workspace. */
+  ByteBuffer decompress(byte[] stored, int from, int length, int rawBytes) {
+    flat.truncate(0);
+    flat.extend(rawBytes);
+    if (unzstd.decompressByteArray(flat.array(), 0, rawBytes, stored, from, length) != rawBytes) {
+      throw new IllegalArgumentException("A page is shorter than its header says");
+    }
+    return flat.view();
+  }
+
   /** Whether the first bytes compress well. */
   boolean sampleShrinks(Parts raw) {
     Bytes sample = flatten(raw, SAMPLE_BYTES);
@@ -107,6 +120,7 @@ final class Workspace implements AutoCloseable {
     long held = (long) page.array().length + flat.array().length + 4L * ints.length;
     if (held > KEPT_BYTES || !IDLE.offerFirst(this)) {
       zstd.close();
+      unzstd.close();
     }
   }
 

@@ -1,0 +1,154 @@
+package dev.firth.rows.parquet;
+
+import dev.firth.rows.format.Bytes;
+import dev.firth.rows.format.RowBytes;
+import dev.firth.rows.parquet.Leaf.Physical;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.CompressionCodec;
+import org.apache.parquet.format.Encoding;
+import org.apache.parquet.format.PageHeader;
+import org.apache.parquet.format.Util;
+
+/**
+ * One column of several files, end to end, as a byte for each level and plain values. It reads only
+ * the encodings that {@link Chunk} writes.
+ */
+final class DecodedColumn {
+  final Leaf leaf;
+  final Bytes values;
+  final Bytes defs;
+  final Bytes reps;
+
+  private final Workspace workspace;
+  private final Bytes dictionary = new Bytes(0);
+  private int[] entryStarts = {};
+
+  /** The index is the column's place among the files' leaves. */
+  DecodedColumn(Leaf leaf, int index, List<StoredFile> files, Workspace workspace) {
+    List<ColumnMetaData> chunks = new ArrayList<>();
+    List<byte[]> holders = new ArrayList<>();
+    long levels = 0;
+    long valueBytes = 0;
+    for (StoredFile file : files) {
+      for (var group : file.footer.getRow_groups()) {
+        ColumnMetaData chunk = group.getColumns().get(index).getMeta_data();
+        chunks.add(chunk);
+        holders.add(file.bytes);
+        levels += chunk.getNum_values();
+        long present = chunk.getNum_values() - chunk.getStatistics().getNull_count();
+        valueBytes +=
+            leaf.width() > 0 ? present * leaf.width() : chunk.getTotal_uncompressed_size();
+      }
+    }
+    this.leaf = leaf;
+    this.workspace = workspace;
+    this.values = new Bytes(Math.toIntExact(valueBytes));
+    this.defs = new Bytes(Math.toIntExact(levels));
+    this.reps = new Bytes(leaf.maxRep() > 0 ? (int) levels : 0);
+    for (int i = 0; i < chunks.size(); i++) {
+      readChunk(holders.get(i), chunks.get(i));
+    }
+    if (defs.size() != levels) {
+      throw new IllegalArgumentException(
+          "The pages of " + leaf.path() + " do not match the footer");
+    }
+  }
+
+  /** The end of the value that starts at the given index. */
+  int endOfValue(int at) {
+    return at + (leaf.width() > 0 ? leaf.width() : Integer.BYTES + values.getInt(at));
+  }
+
+  private void readChunk(byte[] file, ColumnMetaData chunk) {
+    long start =
+        chunk.isSetDictionary_page_offset()
+            ? chunk.getDictionary_page_offset()
+            : chunk.getData_page_offset();
+    int end = Math.toIntExact(start + chunk.getTotal_compressed_size());
+    int at = (int) start;
+    while (at < end) {
+      ByteArrayInputStream in = new ByteArrayInputStream(file, at, end - at);
+      PageHeader header = header(in);
+      at = end - in.available();
+      int stored = header.getCompressed_page_size();
+      ByteBuffer page =
+          chunk.getCodec() == CompressionCodec.ZSTD
+              ? workspace.decompress(file, at, stored, header.getUncompressed_page_size())
+              : RowBytes.littleEndian(ByteBuffer.wrap(file, at, stored));
+      if (header.isSetDictionary_page_header()) {
+        readDictionary(page, header.getDictionary_page_header().getNum_values());
+      } else {
+        var data = header.getData_page_header();
+        readPage(page, data.getNum_values(), data.getEncoding() != Encoding.PLAIN);
+      }
+      at += stored;
+    }
+  }
+
+  private void readDictionary(ByteBuffer page, int entries) {
+    dictionary.truncate(0);
+    dictionary.put(page, page.position(), page.remaining());
+    entryStarts = new int[entries + 1];
+    for (int i = 0; i < entries; i++) {
+      int at = entryStarts[i];
+      entryStarts[i + 1] =
+          at + (leaf.width() > 0 ? leaf.width() : Integer.BYTES + dictionary.getInt(at));
+    }
+  }
+
+  private void readPage(ByteBuffer page, int levels, boolean indexed) {
+    if (leaf.maxRep() > 0) {
+      readLevels(page, levels, leaf.maxRep(), reps);
+    }
+    int present = levels;
+    if (leaf.maxDef() > 0) {
+      present = readLevels(page, levels, leaf.maxDef(), defs);
+    } else {
+      defs.putZeros(levels);
+    }
+    if (indexed) {
+      int[] indexes = workspace.ints(present + Hybrid.GROUP);
+      Hybrid.read(page, page.get(), present, indexes);
+      for (int i = 0; i < present; i++) {
+        int from = entryStarts[indexes[i]];
+        values.put(dictionary.array(), from, entryStarts[indexes[i] + 1] - from);
+      }
+    } else if (leaf.physical() == Physical.BOOLEAN) {
+      for (int i = 0; i < present; i++) {
+        values.putByte((page.get(page.position() + i / 8) >> (i % 8)) & 1);
+      }
+    } else {
+      values.put(page, page.position(), page.remaining());
+    }
+  }
+
+  /** Returns how many of the levels are the highest. */
+  private int readLevels(ByteBuffer page, int count, int highest, Bytes into) {
+    int end = page.getInt() + page.position();
+    int[] levels = workspace.ints(count + Hybrid.GROUP);
+    Hybrid.read(page, Hybrid.bitWidth(highest), count, levels);
+    page.position(end);
+    int at = into.extend(count);
+    byte[] bytes = into.array();
+    int highestCount = 0;
+    for (int i = 0; i < count; i++) {
+      bytes[at + i] = (byte) levels[i];
+      highestCount += (highest - 1 - levels[i]) >>> 31;
+    }
+    return highestCount;
+  }
+
+  private static PageHeader header(ByteArrayInputStream in) {
+    try {
+      return Util.readPageHeader(in);
+    } catch (IOException malformed) {
+      throw new UncheckedIOException(malformed);
+    }
+  }
+}

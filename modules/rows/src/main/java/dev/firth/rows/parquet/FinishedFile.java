@@ -1,0 +1,36 @@
+package dev.firth.rows.parquet;
+
+import dev.firth.rows.format.Field;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import java.util.List;
+import java.util.Set;
+import org.apache.iceberg.Metrics;
+
+/** A Parquet file whose pages are ready, though its long values still lie where they came from. */
+public final class FinishedFile {
+  private final Field row;
+  private final List<RowGroup> groups;
+
+  FinishedFile(Field row, List<RowGroup> groups) {
+    this.row = row;
+    this.groups = groups;
+  }
+
+  /** In a wide table, only the early columns and the given ones have metrics. */
+  public Metrics metrics(Set<Integer> alwaysFieldIds) {
+    return FileMetrics.of(groups, alwaysFieldIds);
+  }
+
+  /** The file's bytes, for the caller to release. */
+  public ByteBuf copy(ByteBufAllocator allocator) {
+    Parts file = Parts.of(Footer.magic());
+    for (RowGroup group : groups) {
+      for (Chunk.Written chunk : group.chunks()) {
+        file.add(chunk.bytes());
+      }
+    }
+    file.add(Footer.write(row, groups));
+    return file.toByteBuf(allocator);
+  }
+}
