@@ -51,6 +51,7 @@ class DevCluster:
         """What a user's shell holds once it has been pointed at this cluster."""
         return {
             "FIRTH_URL": self.url,
+            "FIRTH_ENDPOINT": self.store["endpoint"],
             "AWS_ACCESS_KEY_ID": self.store["access_key"],
             "AWS_SECRET_ACCESS_KEY": self.store["secret_key"],
             "AWS_REGION": self.store["region"],

@@ -30,6 +30,8 @@ import picocli.CommandLine.ScopeType;
       DemoCommand.class,
       DevCommand.class,
       ServeCommand.class,
+      WriteCommand.class,
+      ImportCommand.class,
       StatusCommand.class,
       DrainCommand.class,
       TokenCommand.class,

@@ -77,6 +77,19 @@ public final class Catalog {
     }
   }
 
+  /** A table's current schema, in Iceberg's JSON. */
+  public String schema(String name) {
+    TableName table = TableName.parse(name);
+    String path = tablesPath(table.namespace()) + "/" + Api.segment(table.name());
+    JsonNode metadata = api.get(path + "?snapshots=refs").path("metadata");
+    for (JsonNode schema : metadata.path("schemas")) {
+      if (schema.path("schema-id").equals(metadata.path("current-schema-id"))) {
+        return schema.toString();
+      }
+    }
+    throw new IllegalStateException("Table " + name + " has no current schema");
+  }
+
   private static String tablesPath(String namespace) {
     return NAMESPACES + "/" + Api.segment(namespace.replace('.', (char) 0x1f)) + "/tables";
   }

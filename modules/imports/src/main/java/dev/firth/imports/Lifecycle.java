@@ -105,20 +105,21 @@ final class Lifecycle {
   /** Refuses what could not be opened before it takes the ID, so that the planner can mend it. */
   private CompletableFuture<Plan> store(
       Plan plan, PinnedInputs.@Nullable Encoded inputs, Target head) {
-    boolean creates = !plan.request().schema().isNull();
-    if (creates && head.table() != null) {
+    ImportTables.NewTable create = plan.request().newTable();
+    if (create != null && head.table() != null) {
       throw new FirthException(
           ErrorCode.CONFLICT,
           head.reserved()
               ? "Another import is creating table %s: %s".formatted(head.name(), openOn(head))
               : "Table %s exists. Leave out the schema to import into it".formatted(head.name()));
     }
-    if (!creates && (head.table() == null || head.reserved())) {
+    if (create == null && (head.table() == null || head.reserved())) {
       throw new FirthException(
           ErrorCode.NOT_FOUND,
           "There is no table %s. Give a schema to create it".formatted(head.name()));
     }
-    return (inputs == null ? Futures.done() : records.putInputs(inputs))
+    return (create == null ? Futures.done() : tables.checkNew(head.name(), create))
+        .thenCompose(_ -> inputs == null ? Futures.done() : records.putInputs(inputs))
         .thenCompose(_ -> records.createPlan(plan));
   }
 

@@ -24,6 +24,9 @@ public interface ImportTables {
   /** Reads the head of a name from the store, after this call. */
   CompletableFuture<Target> read(TableName name);
 
+  /** Fails with INVALID if no table could be made so, whether or not the name is free. */
+  CompletableFuture<Void> checkNew(TableName name, NewTable table);
+
   /**
    * Marks an import open, unless it has a mark already or any mark has been cleared since {@code
    * seen} was read. In the last case the answer has no mark for it: read the plan, and call again.

@@ -40,6 +40,11 @@ public final class ImportHeads implements ImportTables {
   }
 
   @Override
+  public CompletableFuture<Void> checkNew(TableName name, NewTable table) {
+    return lifecycle.check(name, table);
+  }
+
+  @Override
   public CompletableFuture<Target> open(Target seen, String id, @Nullable NewTable create) {
     TableName name = seen.name();
     if (create == null) {

@@ -36,8 +36,10 @@ public final class RestCatalog implements ApiHandler {
 
   private final Map<Endpoint, Call> calls = new LinkedHashMap<>();
   private final Loads loads;
+  private final Map<String, String> readerConfig;
 
   public RestCatalog(Context context, Commits commits, Map<String, String> readerConfig) {
+    this.readerConfig = readerConfig;
     loads = new Loads(context, commits, readerConfig);
     Namespaces stored = new Namespaces(context);
     NamespaceCalls namespaces = new NamespaceCalls(stored);
@@ -70,7 +72,8 @@ public final class RestCatalog implements ApiHandler {
       List<String> endpoints = calls.keySet().stream().map(Endpoint::toString).toList();
       return completedFuture(
           ApiResponse.json(
-              200, Map.of("defaults", Map.of(), "overrides", Map.of(), "endpoints", endpoints)));
+              200,
+              Map.of("defaults", readerConfig, "overrides", Map.of(), "endpoints", endpoints)));
     }
     for (Map.Entry<Endpoint, Call> call : calls.entrySet()) {
       if (matches(call.getKey(), request)) {

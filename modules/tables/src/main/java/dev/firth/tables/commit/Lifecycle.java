@@ -54,6 +54,24 @@ public final class Lifecycle {
     return context.loop().compute(() -> TableRules.empty(context.root(), uuid, table, order));
   }
 
+  /** Fails as creating the table would, if its name were free. Nothing is read or stored. */
+  public CompletableFuture<Void> check(TableName name, ImportTables.NewTable table) {
+    if (!Keys.isTable(name)) {
+      return failedFuture(Refusals.badName(name.name()));
+    }
+    String root = context.root();
+    return context
+        .loop()
+        .compute(
+            () ->
+                TableRules.admit(
+                    name,
+                    root,
+                    null,
+                    TableRules.empty(root, new UUID(0, 0), table, SortOrder.unsorted())))
+        .thenAccept(_ -> {});
+  }
+
   /** The change that puts a staged table into a vacancy. */
   public CompletableFuture<Change.Create> creation(
       TableName name, Head vacancy, TableMetadata staged) {

@@ -1,0 +1,182 @@
+package dev.firth.cli;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.firth.client.BulkImport;
+import dev.firth.client.FirthClient;
+import dev.firth.client.ImportStatus;
+import dev.firth.importer.Job;
+import dev.firth.importer.Planner;
+import dev.firth.importer.input.ObjectStores;
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "import",
+    description = {
+      "Imports files into a table, all in one version or not at all. Run it again to resume.",
+      "Its subcommands are the same steps, for workers on many machines."
+    })
+final class ImportCommand implements Callable<Integer> {
+  private static final Pattern SHARE = Pattern.compile("(\\d{1,9})/(\\d{1,9})");
+  private static final int MISSING_SHOWN = 20;
+
+  @Mixin JobArguments job = new JobArguments();
+  @Mixin WorkOptions work = new WorkOptions();
+  @Mixin WorkerAccess access = new WorkerAccess();
+  @Mixin Output output = new Output();
+
+  @Override
+  public Integer call() throws IOException {
+    Job wanted = job.job();
+    try (FirthClient client = access.connect()) {
+      ObjectStores stores = access.stores(client);
+      ImportStatus planned = new Planner(client, stores, access::note).plan(wanted);
+      BulkImport bulk = client.bulkImport(planned.id());
+      try {
+        work.run(bulk, stores, _ -> true, access::note);
+        print(output, bulk.commit());
+      } catch (IOException | RuntimeException e) {
+        access.note(
+            "Import %1$s stopped. Run this again to resume it, or give it up: firth import abort %1$s"
+                .formatted(planned.id()));
+        throw e;
+      }
+    }
+    return 0;
+  }
+
+  @Command(description = "Pins the inputs, splits them into parts, and prints the import's ID.")
+  void plan(@Mixin JobArguments job, @Mixin WorkerAccess access, @Mixin Output output)
+      throws IOException {
+    Job wanted = job.job();
+    try (FirthClient client = access.connect()) {
+      ImportStatus status = new Planner(client, access.stores(client), access::note).plan(wanted);
+      access.note(describe(status));
+      output.print(status.json(), status::id);
+    }
+  }
+
+  @Command(description = "Does the parts that are missing, or some of them.")
+  void work(
+      @Parameters(paramLabel = "ID") String id,
+      @Option(names = "--part", paramLabel = "N", split = ",", description = "Only these parts.")
+          @Nullable List<Integer> parts,
+      @Option(
+              names = "--share",
+              paramLabel = "I/N",
+              description = "Only the parts of worker I, counted from 0, of N workers.")
+          @Nullable String share,
+      @Mixin WorkOptions work,
+      @Mixin WorkerAccess access)
+      throws IOException {
+    IntPredicate shared = share(Objects.requireNonNullElse(share, "0/1"));
+    try (FirthClient client = access.connect()) {
+      BulkImport bulk = client.bulkImport(id);
+      if (parts != null) {
+        int count = bulk.status().parts();
+        if (parts.stream().anyMatch(part -> part < 0 || part >= count)) {
+          throw new IllegalArgumentException("Import " + id + " has the parts 0 to " + (count - 1));
+        }
+      }
+      IntPredicate chosen = shared.and(part -> parts == null || parts.contains(part));
+      work.run(bulk, access.stores(client), chosen, access::note);
+    }
+  }
+
+  @Command(description = "Shows an import's state and its missing parts.")
+  void status(@Parameters(paramLabel = "ID") String id, @Mixin NodeOptions node, @Mixin Output out)
+      throws IOException {
+    ask(node, id, BulkImport::status, out);
+  }
+
+  @Command(description = "Adds all the parts to the table, in one version.")
+  void commit(@Parameters(paramLabel = "ID") String id, @Mixin NodeOptions node, @Mixin Output out)
+      throws IOException {
+    ask(node, id, BulkImport::commit, out);
+  }
+
+  @Command(description = "Gives an import up. Its files are deleted later.")
+  void abort(@Parameters(paramLabel = "ID") String id, @Mixin NodeOptions node, @Mixin Output out)
+      throws IOException {
+    ask(node, id, BulkImport::abort, out);
+  }
+
+  @Command(description = "Lists the imports that are open, or were closed within about a day.")
+  void list(@Mixin NodeOptions node, @Mixin Output out) throws IOException {
+    try (FirthClient client = FirthClient.connect(node.settings())) {
+      JsonNode listing = client.api().get("/api/imports?limit=9999");
+      JsonNode imports = listing.path("imports");
+      out.print(
+          listing,
+          () ->
+              imports.isEmpty()
+                  ? "No imports."
+                  : imports
+                      .valueStream()
+                      .map(one -> line(new ImportStatus(one)))
+                      .collect(Collectors.joining("\n")));
+    }
+  }
+
+  private static void ask(
+      NodeOptions node, String id, Function<BulkImport, ImportStatus> call, Output output)
+      throws IOException {
+    try (FirthClient client = FirthClient.connect(node.settings())) {
+      print(output, call.apply(client.bulkImport(id)));
+    }
+  }
+
+  private static IntPredicate share(String text) {
+    Matcher share = SHARE.matcher(text);
+    if (!share.matches() || Integer.parseInt(share.group(1)) >= Integer.parseInt(share.group(2))) {
+      throw new IllegalArgumentException("--share is I/N with I below N, such as 0/200");
+    }
+    return part -> part % Integer.parseInt(share.group(2)) == Integer.parseInt(share.group(1));
+  }
+
+  private static void print(Output output, ImportStatus status) {
+    output.print(status.json(), () -> describe(status));
+  }
+
+  private static String describe(ImportStatus status) {
+    String start = "Import %s into %s ".formatted(status.id(), status.table());
+    List<Integer> missing = status.missing();
+    return start
+        + switch (status.state()) {
+          case COMMITTED ->
+              "committed %d row(s) as version %d."
+                  .formatted(status.rows(), status.version().orElseThrow());
+          case ABORTED -> "is aborted.";
+          case OPEN ->
+              "is open, with %d row(s) in %d of %d parts.%s"
+                  .formatted(
+                      status.rows(),
+                      status.parts() - missing.size(),
+                      status.parts(),
+                      missing.isEmpty() || missing.size() > MISSING_SHOWN
+                          ? ""
+                          : " Missing: " + missing);
+        };
+  }
+
+  private static String line(ImportStatus status) {
+    return "%-9s  %11s parts  %s  %s"
+        .formatted(
+            status.json().path("state").asText(),
+            (status.parts() - status.missing().size()) + "/" + status.parts(),
+            status.id(),
+            status.table());
+  }
+}

@@ -1,0 +1,101 @@
+package dev.firth.cli;
+
+import dev.firth.importer.Job;
+import dev.firth.rows.StreamLayout;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** What is to be imported, and into what. */
+final class JobArguments {
+  // Optional to the parser, which would otherwise want them before a subcommand too.
+  @Parameters(
+      index = "0",
+      arity = "0..1",
+      paramLabel = "TABLE",
+      description = "As namespace.table.")
+  String table = "";
+
+  @Parameters(
+      index = "1..*",
+      paramLabel = "INPUT",
+      description = "Files, folders or s3:// URIs of Parquet, CSV or JSON Lines, perhaps in gzip.")
+  List<String> inputs = List.of();
+
+  @Option(names = "--id", description = "The import's ID (made from the table and the inputs).")
+  @Nullable String id;
+
+  @Option(
+      names = "--schema",
+      paramLabel = "COLUMNS",
+      description =
+          "Of a new table: 'id long not null, name string', Iceberg JSON, or @FILE (inferred).")
+  @Nullable String schema;
+
+  @Option(
+      names = "--partition-by",
+      paramLabel = "FIELDS",
+      description = "Of a new table: such as 'day(ts), bucket(8, id), region'.")
+  @Nullable String partitionBy;
+
+  @Option(
+      names = "--key",
+      paramLabel = "COLUMN",
+      description = "The bucket key of a new table that is to take streams afterwards.")
+  @Nullable String key;
+
+  @Option(names = "--buckets", paramLabel = "N", description = "Its number of buckets (4).")
+  @Nullable Integer buckets;
+
+  @Option(names = "--property", paramLabel = "NAME=VALUE", description = "Of a new table.")
+  Map<String, String> properties = new TreeMap<>();
+
+  @Option(names = "--parts", paramLabel = "N", description = "How many parts (by size, up to 200).")
+  @Nullable Integer parts;
+
+  @Option(
+      names = "--expect-rows",
+      paramLabel = "N",
+      description = "Refuse to commit any other number of rows.")
+  @Nullable Long expectedRows;
+
+  @Option(names = "--no-split", description = "Read each file in one piece.")
+  boolean noSplit;
+
+  @Mixin TextOptions text = new TextOptions();
+
+  Job job() throws IOException {
+    if (inputs.isEmpty()) {
+      throw new IllegalArgumentException("Give a table and at least one input. See --help");
+    }
+    Map<String, String> all = new TreeMap<>(properties);
+    if (key != null) {
+      all.put(StreamLayout.KEY_PROPERTY, key);
+    }
+    if (buckets != null) {
+      all.put(StreamLayout.BUCKETS_PROPERTY, buckets.toString());
+    }
+    String columns =
+        schema != null && schema.startsWith("@")
+            ? Files.readString(Path.of(schema.substring(1)))
+            : schema;
+    return new Job(
+        id,
+        table,
+        inputs,
+        columns,
+        partitionBy,
+        all,
+        parts,
+        expectedRows,
+        !noSplit,
+        text.settings());
+  }
+}

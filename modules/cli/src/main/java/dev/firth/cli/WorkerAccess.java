@@ -1,0 +1,38 @@
+package dev.firth.cli;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.firth.client.FirthClient;
+import dev.firth.importer.input.ObjectStores;
+import dev.firth.store.s3.S3Store;
+import java.io.IOException;
+import java.net.URI;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
+
+/** How a command reaches both a cluster and its store. */
+final class WorkerAccess {
+  @Spec CommandSpec command = CommandSpec.create();
+  @Mixin NodeOptions node = new NodeOptions();
+  @Mixin StoreOptions store = new StoreOptions();
+
+  FirthClient connect() throws IOException {
+    return FirthClient.connect(node.settings());
+  }
+
+  /** Without {@code --endpoint}, the store is where the catalog tells readers that it is. */
+  ObjectStores stores(FirthClient client) {
+    if (store.endpoint == null) {
+      JsonNode config = client.api().get("/iceberg/v1/config").path("defaults");
+      store.endpoint =
+          config.has("s3.endpoint") ? URI.create(config.get("s3.endpoint").asText()) : null;
+      store.region = config.path("s3.region").asText(store.region);
+    }
+    return new ObjectStores(bucket -> new S3Store(store.settings(URI.create("s3://" + bucket))));
+  }
+
+  /** Remarks go to standard error, which leaves standard output to the result. */
+  void note(String text) {
+    command.commandLine().getErr().println(text);
+  }
+}

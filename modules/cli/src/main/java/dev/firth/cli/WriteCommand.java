@@ -1,0 +1,55 @@
+package dev.firth.cli;
+
+import dev.firth.client.FirthClient;
+import dev.firth.importer.FileWrites;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "write",
+    description = "Streams rows from CSV, JSON or Parquet files, or from standard input.")
+final class WriteCommand implements Callable<Integer> {
+  @Parameters(index = "0", paramLabel = "TABLE", description = "As namespace.table.")
+  String table = "";
+
+  @Parameters(
+      index = "1..*",
+      paramLabel = "INPUT",
+      description = "Files, folders or s3:// URIs. None, or '-', reads standard input.")
+  List<String> inputs = List.of();
+
+  @Option(
+      names = "--writer",
+      paramLabel = "NAME",
+      description = "Names the writes NAME:0, NAME:1 and so on, so that a repeat adds nothing.")
+  @Nullable String writer;
+
+  @Mixin TextOptions text = new TextOptions();
+  @Mixin WorkerAccess access = new WorkerAccess();
+  @Mixin Output output = new Output();
+
+  @Override
+  public Integer call() throws IOException {
+    boolean piped = inputs.isEmpty() || inputs.equals(List.of("-"));
+    if (piped && writer != null) {
+      throw new IllegalArgumentException(
+          "--writer needs files, since a pipe's rows are not batched the same way twice");
+    }
+    try (FirthClient client = access.connect()) {
+      FileWrites writes = new FileWrites(client, table, writer);
+      long rows =
+          piped
+              ? writes.pipe(System.in, text.settings(), access::note)
+              : writes.files(inputs, access.stores(client), text.settings(), access::note);
+      output.print(Map.of("rows", rows), () -> "Wrote " + rows + " row(s) to " + table + ".");
+    }
+    return 0;
+  }
+}

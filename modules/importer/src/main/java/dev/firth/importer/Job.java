@@ -1,0 +1,27 @@
+package dev.firth.importer;
+
+import dev.firth.importer.text.ReadOptions;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a user wants imported. What is null is worked out.
+ *
+ * @param places files and folders, as paths or {@code s3://} URIs
+ * @param schema of a new table: columns as in SQL, or Iceberg's JSON
+ * @param partitionBy of a new table: such as {@code day(ts), bucket(8, id), region}
+ * @param properties of a new table
+ * @param split whether a large file may be shared among parts and cores
+ */
+public record Job(
+    @Nullable String id,
+    String table,
+    List<String> places,
+    @Nullable String schema,
+    @Nullable String partitionBy,
+    Map<String, String> properties,
+    @Nullable Integer parts,
+    @Nullable Long expectedRows,
+    boolean split,
+    ReadOptions read) {}

@@ -1,0 +1,39 @@
+package dev.firth.importer;
+
+import java.io.InterruptedIOException;
+import java.util.concurrent.Semaphore;
+
+/** The memory that a worker's pieces share. They wait for it in the order they came. */
+final class MemoryBudget {
+  private static final int UNIT_BYTES = 1 << 20;
+
+  /** What is held until it is closed. */
+  interface Reservation extends AutoCloseable {
+    @Override
+    void close();
+  }
+
+  private final int units;
+  private final Semaphore free;
+
+  MemoryBudget(long bytes) {
+    units = (int) Math.ceilDiv(bytes, UNIT_BYTES);
+    free = new Semaphore(units, true);
+  }
+
+  long bytes() {
+    return (long) units * UNIT_BYTES;
+  }
+
+  /** A piece that wants more than there is runs alone. */
+  Reservation reserve(long bytes) throws InterruptedIOException {
+    int wanted = Math.clamp(Math.ceilDiv(bytes, UNIT_BYTES), 1, units);
+    try {
+      free.acquire(wanted);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("Stopped while waiting for memory");
+    }
+    return () -> free.release(wanted);
+  }
+}

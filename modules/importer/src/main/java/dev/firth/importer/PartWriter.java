@@ -1,0 +1,132 @@
+package dev.firth.importer;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.firth.client.BulkImport.Attempt;
+import dev.firth.importer.input.ObjectStores;
+import dev.firth.importer.input.Range;
+import dev.firth.importer.input.RowFeed;
+import dev.firth.importer.parquet.ParquetRows;
+import dev.firth.importer.parquet.ParquetSlice;
+import dev.firth.rows.EncodedFile;
+import dev.firth.rows.RowSchema;
+import dev.firth.rows.TextRows;
+import dev.firth.runtime.Json;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.SingleValueParser;
+import org.apache.iceberg.types.Types.NestedField;
+
+/** Writes the files of one attempt. Its pieces may be written from many threads at once. */
+final class PartWriter {
+  /** Rows are held once as they gather, up to twice as the buffer grows, and once as Parquet. */
+  private static final int CONVERSION_COPIES = 3;
+
+  /** How much larger than its file a piece may be once decoded, for the memory budget. */
+  private static final int EXPANSION = 8;
+
+  /** A batch makes a file for each of its partitions. */
+  private static final int UPLOADS = 16;
+
+  private final Attempt attempt;
+  private final PartitionSpec spec;
+  private final Readers readers;
+  private final ObjectStores stores;
+  private final MemoryBudget memory;
+  private final AtomicInteger nextFile = new AtomicInteger();
+  private final Map<String, Map<String, JsonNode>> written = new ConcurrentSkipListMap<>();
+
+  PartWriter(
+      Attempt attempt,
+      PartitionSpec spec,
+      Readers readers,
+      ObjectStores stores,
+      MemoryBudget memory) {
+    this.attempt = attempt;
+    this.spec = spec;
+    this.readers = readers;
+    this.stores = stores;
+    this.memory = memory;
+  }
+
+  /** The files written, each with the partition values that must be stated for it. */
+  Map<String, Map<String, JsonNode>> written() {
+    return written;
+  }
+
+  /** A change to the input is looked for last, and outranks any failure that it may have caused. */
+  void write(Range piece) throws IOException {
+    try {
+      Optional<ParquetSlice> parquet = readers.parquet(piece);
+      if (parquet.isEmpty()) {
+        convert(piece.length(), 0, feed -> readers.readText(piece, feed));
+      } else if (!parquet.get().isEmpty()) {
+        write(parquet.get());
+      }
+    } finally {
+      readers.inputs().requireUnchanged(piece.file());
+    }
+  }
+
+  private void write(ParquetSlice slice) throws IOException {
+    if (!slice.fits(spec)) {
+      convert(slice.bytes(), 2 * slice.bytes(), feed -> ParquetRows.read(slice, feed));
+      return;
+    }
+    try (var _ = memory.reserve(slice.bytes())) {
+      ByteBuf copy = slice.copy(ByteBufAllocator.DEFAULT);
+      try {
+        upload(copy, Map.of());
+      } finally {
+        copy.release();
+      }
+    }
+  }
+
+  private interface Source {
+    void readInto(RowFeed feed) throws IOException;
+  }
+
+  private void convert(long inputBytes, long heldBytes, Source source) throws IOException {
+    int batchBytes = (int) Math.min(Parts.PIECE_BYTES, memory.bytes() / CONVERSION_COPIES);
+    long rowBytes = Math.min(batchBytes, EXPANSION * inputBytes);
+    try (var _ = memory.reserve(heldBytes + CONVERSION_COPIES * rowBytes)) {
+      RowFeed feed = new RowFeed(RowSchema.unkeyed(spec.schema(), spec), batchBytes, this::encode);
+      source.readInto(feed);
+      feed.flush();
+    }
+  }
+
+  private void encode(TextRows rows) throws IOException {
+    List<EncodedFile> files = rows.encode(ByteBufAllocator.DEFAULT);
+    try {
+      Parallel.each(files, UPLOADS, file -> upload(file.bytes(), partition(file)));
+    } finally {
+      files.forEach(file -> file.bytes().release());
+    }
+  }
+
+  private void upload(ByteBuf file, Map<String, JsonNode> partition) throws IOException {
+    String uri = "%s/%05d.parquet".formatted(attempt.location(), nextFile.getAndIncrement());
+    stores.put(uri, file);
+    written.put(uri, partition);
+  }
+
+  private Map<String, JsonNode> partition(EncodedFile file) throws IOException {
+    Map<String, JsonNode> values = new TreeMap<>();
+    List<NestedField> fields = spec.partitionType().fields();
+    for (int i = 0; i < fields.size(); i++) {
+      Object value = file.partition().get(i, Object.class);
+      String json = SingleValueParser.toJson(fields.get(i).type(), value);
+      values.put(fields.get(i).name(), Json.MAPPER.readTree(json));
+    }
+    return values;
+  }
+}

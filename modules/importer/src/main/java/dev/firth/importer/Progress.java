@@ -1,0 +1,35 @@
+package dev.firth.importer;
+
+import java.time.Duration;
+import java.util.Locale;
+
+/**
+ * How far a run has come. Bytes are those of the inputs, and cover only the parts that this run set
+ * out to do.
+ */
+public record Progress(int partsDone, int parts, long bytesDone, long bytes, Duration elapsed) {
+  /** One line, with the rate and the time left. */
+  public String describe() {
+    double perSecond = bytesDone * 1000.0 / Math.max(1, elapsed.toMillis());
+    String line =
+        String.format(
+            Locale.ROOT,
+            "%d of %d parts, %s of %s, %s/s",
+            partsDone,
+            parts,
+            size(bytesDone),
+            size(bytes),
+            size(perSecond));
+    if (bytesDone == 0 || partsDone == parts) {
+      return line;
+    }
+    long left = Math.round((bytes - bytesDone) / perSecond);
+    return line + ", %d:%02d:%02d left".formatted(left / 3600, left / 60 % 60, left % 60);
+  }
+
+  public static String size(double bytes) {
+    String[] units = {"kB", "MB", "GB", "TB"};
+    int unit = Math.clamp((long) (Math.log10(Math.max(1, bytes)) / 3) - 1, 0, units.length - 1);
+    return String.format(Locale.ROOT, "%.1f %s", bytes / Math.pow(1000, unit + 1), units[unit]);
+  }
+}

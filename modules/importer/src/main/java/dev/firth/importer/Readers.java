@@ -1,0 +1,106 @@
+package dev.firth.importer;
+
+import dev.firth.importer.input.InputFile;
+import dev.firth.importer.input.Inputs;
+import dev.firth.importer.input.Range;
+import dev.firth.importer.input.RowFeed;
+import dev.firth.importer.parquet.ParquetRows;
+import dev.firth.importer.parquet.ParquetSchema;
+import dev.firth.importer.parquet.ParquetSlice;
+import dev.firth.importer.schema.Widening;
+import dev.firth.importer.text.ReadOptions;
+import dev.firth.importer.text.TextFile;
+import dev.firth.rows.RowSchema;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.types.Type;
+
+/** Reads files of any format, which is told by their content and not by their names. */
+record Readers(Inputs inputs, ReadOptions options, Consumer<String> notes) {
+  private static final int MAGIC_BYTES = 4;
+  private static final int SAMPLED_FILES = 16;
+  private static final int TRIED_BYTES = 256 << 10;
+
+  /** The range's row groups, or nothing if the file is text. */
+  Optional<ParquetSlice> parquet(Range range) throws IOException {
+    return ParquetSlice.isParquet(inputs.read(range.file(), 0, MAGIC_BYTES))
+        ? Optional.of(new ParquetSlice(inputs, range))
+        : Optional.empty();
+  }
+
+  void readText(Range range, RowFeed feed) throws IOException {
+    new TextFile(inputs, range.file(), options).read(range, feed, notes);
+  }
+
+  /** Decodes a whole file, a piece at a time. */
+  void read(InputFile file, RowFeed feed) throws IOException {
+    if (parquet(file.whole()).isEmpty()) {
+      readText(file.whole(), feed);
+      return;
+    }
+    for (Range piece : file.whole().cut(Parts.PIECE_BYTES)) {
+      ParquetSlice slice = new ParquetSlice(inputs, piece);
+      if (!slice.isEmpty()) {
+        ParquetRows.read(slice, feed);
+      }
+    }
+  }
+
+  /** The schema that a sample of the files suggests. */
+  Schema infer(List<InputFile> files) throws IOException {
+    Type row = Widening.NOTHING;
+    for (InputFile file : sample(files)) {
+      boolean text = parquet(file.whole()).isEmpty();
+      Type found =
+          text
+              ? new TextFile(inputs, file, options).rowType()
+              : ParquetSchema.rowType(inputs, file);
+      row = Widening.merge(row, found, "", text);
+    }
+    if (!row.isStructType() || row.asStructType().fields().isEmpty()) {
+      throw new FirthException(
+          ErrorCode.INVALID,
+          "The inputs show no columns, from " + files.getFirst().uri() + " on. Give a --schema");
+    }
+    return Widening.finish(row);
+  }
+
+  /**
+   * Reads the first rows of some text files, so that most mistakes show before anything is done.
+   */
+  void tryOut(List<InputFile> files, Schema schema) throws IOException {
+    RowSchema rows = RowSchema.unkeyed(schema, PartitionSpec.unpartitioned());
+    for (InputFile file : sample(files)) {
+      try {
+        if (parquet(file.whole()).isEmpty()) {
+          readText(
+              file.whole(),
+              new RowFeed(
+                  rows,
+                  TRIED_BYTES,
+                  _ -> {
+                    throw new CancellationException();
+                  }));
+        }
+      } catch (CancellationException _) {
+        // That many rows fit.
+      }
+    }
+  }
+
+  /** A few files from across the list. */
+  private static List<InputFile> sample(List<InputFile> files) {
+    int count = Math.min(files.size(), SAMPLED_FILES);
+    return IntStream.range(0, count)
+        .mapToObj(i -> files.get((int) ((long) i * (files.size() - 1) / Math.max(1, count - 1))))
+        .toList();
+  }
+}

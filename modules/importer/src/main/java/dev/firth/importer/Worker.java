@@ -1,0 +1,102 @@
+package dev.firth.importer;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.firth.client.BulkImport;
+import dev.firth.client.BulkImport.Attempt;
+import dev.firth.client.ImportStatus;
+import dev.firth.importer.input.Inputs;
+import dev.firth.importer.input.ObjectStores;
+import dev.firth.importer.input.Range;
+import dev.firth.runtime.Json;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.function.LongConsumer;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.PartitionSpecParser;
+import org.apache.iceberg.SchemaParser;
+
+/** Does missing parts of an import that {@link Planner} planned. Any number may run, anywhere. */
+public final class Worker {
+  /** Most of a small piece's time goes in waiting for the store. Memory bounds the large ones. */
+  private static final int PIECES_AT_ONCE = 32;
+
+  private static final long MEMORY_PER_CORE = 768 << 20;
+  private static final Duration STRAGGLER_PATIENCE = Duration.ofSeconds(30);
+
+  private final BulkImport bulk;
+  private final ObjectStores stores;
+  private final Consumer<String> notes;
+  private final MemoryBudget memory;
+
+  public Worker(BulkImport bulk, ObjectStores stores, Consumer<String> notes) {
+    this.bulk = bulk;
+    this.stores = stores;
+    this.notes = notes;
+    Runtime machine = Runtime.getRuntime();
+    this.memory =
+        new MemoryBudget(
+            Math.min(machine.maxMemory() / 2, machine.availableProcessors() * MEMORY_PER_CORE));
+  }
+
+  /** Returns once each of the chosen parts is won, by this worker or by another. */
+  public void run(IntPredicate chosen, int partsAtOnce, Consumer<Progress> progress)
+      throws IOException {
+    ImportStatus status = bulk.status();
+    if (status.state() == ImportStatus.State.ABORTED) {
+      throw new FirthException(ErrorCode.CONFLICT, "Import " + status.id() + " has been aborted");
+    }
+    List<Integer> parts = status.missing().stream().filter(chosen::test).toList();
+    if (parts.isEmpty()) {
+      return;
+    }
+    JobOptions options = JobOptions.of(status);
+    PartitionSpec spec =
+        PartitionSpecParser.fromJson(
+            SchemaParser.fromJson(status.schema()), status.partitionSpec());
+    Readers readers = new Readers(new Inputs(stores), options.read(), notes);
+    new Scheduler(
+            new Scheduler.Settings(partsAtOnce, STRAGGLER_PATIENCE, progress, notes),
+            parts,
+            options.bytes() * parts.size() / status.parts(),
+            (part, bytesDone) -> attempt(part, spec, readers, options.split(), bytesDone))
+        .run();
+  }
+
+  private void attempt(
+      int part, PartitionSpec spec, Readers readers, boolean split, LongConsumer bytesDone)
+      throws IOException {
+    try {
+      Attempt attempt = bulk.attempt(part);
+      PartWriter writer = new PartWriter(attempt, spec, readers, stores, memory);
+      Parallel.each(
+          pieces(attempt.input(), split),
+          PIECES_AT_ONCE,
+          piece -> {
+            writer.write(piece);
+            bytesDone.accept(piece.length());
+          });
+      Map<String, Map<String, JsonNode>> files = writer.written();
+      bulk.report(
+          attempt, new ArrayList<>(files.keySet()), spec.fields().isEmpty() ? Map.of() : files);
+    } catch (FirthException e) {
+      // Others may have finished the whole import meanwhile, and its inputs may be gone.
+      if (e.code() != ErrorCode.CONFLICT || bulk.status().state() != ImportStatus.State.COMMITTED) {
+        throw e;
+      }
+    }
+  }
+
+  private static List<Range> pieces(JsonNode input, boolean split) {
+    return Arrays.stream(Json.MAPPER.convertValue(input, Range[].class))
+        .flatMap(range -> range.cut(split ? Parts.PIECE_BYTES : Long.MAX_VALUE).stream())
+        .toList();
+  }
+}

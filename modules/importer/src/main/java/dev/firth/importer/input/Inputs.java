@@ -1,0 +1,153 @@
+package dev.firth.importer.input;
+
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileVisitOption;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** Finds and reads input files, on a disk or on a store. Safe for any thread. */
+public final class Inputs {
+  /**
+   * What Spark, Hadoop and desktops leave beside data: {@code _SUCCESS}, {@code .crc} and so on.
+   */
+  private static final Pattern NOT_DATA = Pattern.compile("(^|/)[._]|/$");
+
+  /** A store's reads cost a round trip each. A disk's should stay in the processor's cache. */
+  private static final int STORE_READ_BYTES = 16 << 20;
+
+  private static final int DISK_READ_BYTES = 256 << 10;
+
+  private final ObjectStores stores;
+
+  public Inputs(ObjectStores stores) {
+    this.stores = stores;
+  }
+
+  /** The files at or under these paths and URIs, each once, in the order given. */
+  public List<InputFile> find(List<String> places) throws IOException {
+    Map<String, InputFile> files = new LinkedHashMap<>();
+    for (String place : places) {
+      List<InputFile> found = onStore(place) ? findOnStore(place) : findOnDisk(Path.of(place));
+      if (found.isEmpty()) {
+        throw new FirthException(ErrorCode.NOT_FOUND, "There are no files at " + place);
+      }
+      found.forEach(file -> files.put(file.uri(), file));
+    }
+    return List.copyOf(files.values());
+  }
+
+  /** The one spelling of a place, whatever the working directory. */
+  public static String absolute(String place) {
+    return onStore(place)
+        ? place.replaceFirst("/$", "")
+        : Path.of(place).toAbsolutePath().normalize().toString();
+  }
+
+  /** Throws unless the file is still the version that was planned. */
+  public void requireUnchanged(InputFile file) throws IOException {
+    Path path = Path.of(file.uri());
+    Optional<InputFile> now =
+        onStore(file.uri())
+            ? stores.find(file.uri())
+            : Files.exists(path) ? Optional.of(describe(path)) : Optional.empty();
+    if (!now.equals(Optional.of(file))) {
+      throw changed(file, now.isEmpty() ? "is gone" : "has changed");
+    }
+  }
+
+  public byte[] read(InputFile file, long offset, int length) throws IOException {
+    byte[] bytes = new byte[Math.clamp(file.size() - offset, 0, length)];
+    read(file, offset, ByteBuffer.wrap(bytes));
+    return bytes;
+  }
+
+  /** Fills the buffer. */
+  public void read(InputFile file, long offset, ByteBuffer target) throws IOException {
+    long origin = offset - target.position();
+    if (onStore(file.uri())) {
+      while (target.hasRemaining()) {
+        int length = Math.min(target.remaining(), STORE_READ_BYTES);
+        byte[] bytes = stores.read(file.uri(), origin + target.position(), length);
+        if (bytes.length != length) {
+          throw changed(file, "has become shorter");
+        }
+        target.put(bytes);
+      }
+      return;
+    }
+    try (FileChannel channel = FileChannel.open(Path.of(file.uri()))) {
+      while (target.hasRemaining()) {
+        if (channel.read(target, origin + target.position()) < 0) {
+          throw changed(file, "has become shorter");
+        }
+      }
+    }
+  }
+
+  /** The bytes of exactly this range. The stream holds nothing that needs closing. */
+  public InputStream open(Range range) {
+    return new RangeStream(
+        this, range, onStore(range.file().uri()) ? STORE_READ_BYTES : DISK_READ_BYTES);
+  }
+
+  private List<InputFile> findOnStore(String place) throws IOException {
+    Optional<InputFile> single = place.endsWith("/") ? Optional.empty() : stores.find(place);
+    if (single.isPresent()) {
+      return List.of(single.get());
+    }
+    String folder = absolute(place) + "/";
+    return stores.list(folder).stream()
+        .filter(file -> file.uri().length() > folder.length())
+        .filter(file -> !NOT_DATA.matcher(file.uri().substring(folder.length())).find())
+        .toList();
+  }
+
+  private static List<InputFile> findOnDisk(Path place) throws IOException {
+    if (!Files.exists(place)) {
+      throw new NoSuchFileException(place.toString());
+    }
+    List<InputFile> files = new ArrayList<>();
+    try (Stream<Path> tree = Files.walk(place, FileVisitOption.FOLLOW_LINKS)) {
+      for (Path path : tree.sorted().toList()) {
+        if (!Files.isDirectory(path)
+            && !NOT_DATA.matcher(place.relativize(path).toString()).find()) {
+          files.add(describe(path));
+        }
+      }
+    }
+    return files;
+  }
+
+  private static InputFile describe(Path path) throws IOException {
+    BasicFileAttributes file = Files.readAttributes(path, BasicFileAttributes.class);
+    if (!file.isRegularFile()) {
+      throw new FirthException(
+          ErrorCode.INVALID, path + " is not a regular file, so it cannot be read again");
+    }
+    return new InputFile(
+        absolute(path.toString()), file.size(), file.lastModifiedTime().toMillis());
+  }
+
+  private static boolean onStore(String place) {
+    return place.startsWith(ObjectStores.SCHEME);
+  }
+
+  private static FirthException changed(InputFile file, String how) {
+    return new FirthException(
+        ErrorCode.CONFLICT, "Input %s %s since the import was planned".formatted(file.uri(), how));
+  }
+}

@@ -1,0 +1,160 @@
+package dev.firth.importer.parquet;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.databind.util.TokenBuffer;
+import dev.firth.importer.input.RowFeed;
+import dev.firth.importer.schema.ColumnNames;
+import dev.firth.imports.footer.Misfit;
+import dev.firth.rows.format.BadValue;
+import dev.firth.rows.format.Field;
+import dev.firth.rows.format.Kind;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import java.io.IOException;
+import java.util.Locale;
+import org.apache.parquet.ParquetReadOptions;
+import org.apache.parquet.ParquetRuntimeException;
+import org.apache.parquet.column.page.PageReadStore;
+import org.apache.parquet.conf.PlainParquetConfiguration;
+import org.apache.parquet.example.data.Group;
+import org.apache.parquet.example.data.simple.convert.GroupRecordConverter;
+import org.apache.parquet.hadoop.ParquetFileReader;
+import org.apache.parquet.io.ColumnIOFactory;
+import org.apache.parquet.io.RecordReader;
+import org.apache.parquet.schema.GroupType;
+import org.apache.parquet.schema.LogicalTypeAnnotation.ListLogicalTypeAnnotation;
+import org.apache.parquet.schema.MessageType;
+import org.apache.parquet.schema.Type;
+
+/**
+ * Decodes Parquet that does not fit its table as it stands. Each record goes on as JSON tokens, so
+ * that its values are converted, and refused, by the same rules as everyone else's.
+ */
+public final class ParquetRows {
+  private ParquetRows() {}
+
+  public static void read(ParquetSlice slice, RowFeed feed) throws IOException {
+    ParquetReadOptions options =
+        ParquetReadOptions.builder(new PlainParquetConfiguration()).build();
+    ByteBuf file = slice.copy(ByteBufAllocator.DEFAULT);
+    long number = slice.rowsBefore();
+    try (ParquetFileReader reader = ParquetFileReader.open(new BufferFile(file), options)) {
+      MessageType schema = reader.getFileMetaData().getSchema();
+      for (PageReadStore pages; (pages = reader.readNextRowGroup()) != null; ) {
+        RecordReader<Group> records =
+            new ColumnIOFactory()
+                .getColumnIO(schema)
+                .getRecordReader(pages, new GroupRecordConverter(schema));
+        for (long i = 0; i < pages.getRowCount(); i++) {
+          number++;
+          add(records.read(), feed);
+        }
+      }
+    } catch (BadValue bad) {
+      throw bad.in(slice.file().uri() + ", row " + number);
+    } catch (ParquetRuntimeException e) {
+      throw new Misfit("it cannot be decoded (%s)", e.getMessage()).of(slice.file().uri());
+    } finally {
+      file.release();
+    }
+  }
+
+  /** Whether a list's repeated field is the standard wrapper, and not itself the element. */
+  static boolean wraps(String list, String repeated, int children) {
+    return children == 1 && !repeated.equals("array") && !repeated.equals(list + "_tuple");
+  }
+
+  private static void add(Group record, RowFeed feed) throws IOException {
+    TokenBuffer tokens = new TokenBuffer(null, false);
+    struct(feed.row(), record, tokens);
+    JsonParser json = tokens.asParser();
+    json.nextToken();
+    feed.add((parser, _) -> parser.object(json));
+  }
+
+  private static void struct(Field struct, Group group, JsonGenerator out) throws IOException {
+    out.writeStartObject();
+    for (int i = 0; i < group.getType().getFieldCount(); i++) {
+      String name = group.getType().getFieldName(i);
+      int at = ColumnNames.indexOf(struct, name);
+      if (at >= 0) {
+        out.writeFieldName(struct.children[at].name);
+        field(struct.children[at], group, i, out);
+      } else if (group.getFieldRepetitionCount(i) > 0) {
+        throw BadValue.unknownColumn(struct, name);
+      }
+    }
+    out.writeEndObject();
+  }
+
+  private static void field(Field target, Group parent, int field, JsonGenerator out)
+      throws IOException {
+    int count = parent.getFieldRepetitionCount(field);
+    if (parent.getType().getType(field).isRepetition(Type.Repetition.REPEATED)) {
+      out.writeStartArray();
+      for (int i = 0; i < count; i++) {
+        single(require(target, Kind.LIST).children[0], parent, field, i, out);
+      }
+      out.writeEndArray();
+    } else if (count == 0) {
+      out.writeNull();
+    } else {
+      single(target, parent, field, 0, out);
+    }
+  }
+
+  private static void single(Field target, Group parent, int field, int index, JsonGenerator out)
+      throws IOException {
+    Type type = parent.getType().getType(field);
+    if (type.isPrimitive()) {
+      switch (ParquetValues.read(target, parent, field, index)) {
+        case Boolean truth -> out.writeBoolean(truth);
+        case Long integer -> out.writeNumber(integer);
+        case Number number -> out.writeNumber(number.toString());
+        case Object text -> out.writeString(text.toString());
+      }
+    } else if (type.getLogicalTypeAnnotation() == null) {
+      struct(require(target, Kind.STRUCT), parent.getGroup(field, index), out);
+    } else if (type.getLogicalTypeAnnotation() instanceof ListLogicalTypeAnnotation) {
+      list(require(target, Kind.LIST), parent.getGroup(field, index), out);
+    } else {
+      map(require(target, Kind.MAP), parent.getGroup(field, index), out);
+    }
+  }
+
+  private static void list(Field target, Group list, JsonGenerator out) throws IOException {
+    if (!(list.getType().getType(0) instanceof GroupType entry)
+        || !wraps(list.getType().getName(), entry.getName(), entry.getFieldCount())) {
+      field(target, list, 0, out);
+      return;
+    }
+    out.writeStartArray();
+    for (int i = 0; i < list.getFieldRepetitionCount(0); i++) {
+      field(target.children[0], list.getGroup(0, i), 0, out);
+    }
+    out.writeEndArray();
+  }
+
+  private static void map(Field target, Group map, JsonGenerator out) throws IOException {
+    out.writeStartObject();
+    for (int i = 0; i < map.getFieldRepetitionCount(0); i++) {
+      Group entry = map.getGroup(0, i);
+      if (!entry.getType().getType(0).isPrimitive()) {
+        throw new BadValue(target, "a map whose keys are nested cannot be converted");
+      }
+      out.writeFieldName(ParquetValues.read(target.children[0], entry, 0, 0).toString());
+      field(target.children[1], entry, 1, out);
+    }
+    out.writeEndObject();
+  }
+
+  private static Field require(Field target, Kind found) {
+    if (target.kind != found) {
+      throw new BadValue(
+          target,
+          "expected " + target.type + ", but found a " + found.name().toLowerCase(Locale.ROOT));
+    }
+    return target;
+  }
+}

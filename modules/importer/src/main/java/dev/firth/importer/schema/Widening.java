@@ -1,0 +1,142 @@
+package dev.firth.importer.schema;
+
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.Type.TypeID;
+import org.apache.iceberg.types.TypeUtil;
+import org.apache.iceberg.types.Types;
+import org.apache.iceberg.types.Types.NestedField;
+
+/**
+ * Finds the narrowest type that holds the values seen so far. Every field is optional, since a
+ * sample cannot show that one is never null, and has ID 0 until {@link #finish}.
+ */
+public final class Widening {
+  /** The type of a column in which only nulls have been seen. */
+  public static final Type NOTHING = Types.UnknownType.get();
+
+  private static final Set<TypeID> NUMBERS =
+      EnumSet.of(TypeID.INTEGER, TypeID.LONG, TypeID.FLOAT, TypeID.DOUBLE, TypeID.DECIMAL);
+  private static final Set<TypeID> SPELLED =
+      EnumSet.of(TypeID.STRING, TypeID.DATE, TypeID.TIME, TypeID.TIMESTAMP);
+
+  private Widening() {}
+
+  public static NestedField field(String name, Type type) {
+    return NestedField.optional(0, name, type);
+  }
+
+  public static Type list(Type element) {
+    return Types.ListType.ofOptional(0, element);
+  }
+
+  public static Type map(Type key, Type value) {
+    return Types.MapType.ofOptional(0, 0, key, value);
+  }
+
+  /**
+   * A type for the values of both.
+   *
+   * @param text whether all values are text, as in CSV, so that a string holds any two
+   */
+  public static Type merge(Type a, Type b, String path, boolean text) {
+    if (a.equals(b) || b.equals(NOTHING)) {
+      return a;
+    } else if (a.equals(NOTHING)) {
+      return b;
+    } else if (a.isStructType() && b.isStructType()) {
+      return mergeStructs(a.asStructType(), b.asStructType(), path, text);
+    } else if (a.isListType() && b.isListType()) {
+      return list(merge(a.asListType().elementType(), b.asListType().elementType(), path, text));
+    } else if (a.isMapType() && b.isMapType()) {
+      return map(
+          merge(a.asMapType().keyType(), b.asMapType().keyType(), path, text),
+          merge(a.asMapType().valueType(), b.asMapType().valueType(), path, text));
+    }
+    Type wider = covers(a, b) ? a : b;
+    if (covers(wider, a) && covers(wider, b)) {
+      return wider;
+    } else if (NUMBERS.contains(a.typeId()) && NUMBERS.contains(b.typeId()) && !exact(a, b)) {
+      return Types.DoubleType.get();
+    } else if (text || (SPELLED.contains(a.typeId()) && SPELLED.contains(b.typeId()))) {
+      return Types.StringType.get();
+    }
+    throw new FirthException(
+        ErrorCode.INVALID,
+        "Column '%s' holds both %s and %s values. Give its type with --schema"
+            .formatted(path, name(a), name(b)));
+  }
+
+  /** A schema with IDs, in which what was always null is a string. */
+  public static Schema finish(Type row) {
+    AtomicInteger lastId = new AtomicInteger();
+    return new Schema(number(row, lastId).asStructType().fields());
+  }
+
+  private static Type number(Type type, AtomicInteger lastId) {
+    return switch (type) {
+      case Types.StructType struct when !struct.fields().isEmpty() ->
+          Types.StructType.of(
+              struct.fields().stream()
+                  .map(
+                      f ->
+                          NestedField.optional(
+                              lastId.incrementAndGet(), f.name(), number(f.type(), lastId)))
+                  .toList());
+      case Types.StructType _ -> number(map(NOTHING, NOTHING), lastId);
+      case Types.ListType list ->
+          Types.ListType.ofOptional(lastId.incrementAndGet(), number(list.elementType(), lastId));
+      case Types.MapType map ->
+          Types.MapType.ofOptional(
+              lastId.incrementAndGet(),
+              lastId.incrementAndGet(),
+              number(map.keyType(), lastId),
+              number(map.valueType(), lastId));
+      default -> type.equals(NOTHING) ? Types.StringType.get() : type;
+    };
+  }
+
+  /** Names that differ only in case are one column, spelled as it was first seen. */
+  private static Type mergeStructs(
+      Types.StructType a, Types.StructType b, String path, boolean text) {
+    List<NestedField> fields = new ArrayList<>(a.fields());
+    List<String> names = a.fields().stream().map(NestedField::name).toList();
+    for (NestedField field : b.fields()) {
+      int at = ColumnNames.indexOf(names, field.name());
+      if (at < 0) {
+        fields.add(field);
+      } else {
+        String inner = path.isEmpty() ? field.name() : path + "." + field.name();
+        fields.set(
+            at, field(names.get(at), merge(fields.get(at).type(), field.type(), inner, text)));
+      }
+    }
+    return Types.StructType.of(fields);
+  }
+
+  private static boolean covers(Type wide, Type narrow) {
+    return wide.isPrimitiveType()
+        && (TypeUtil.isPromotionAllowed(narrow, wide.asPrimitiveType())
+            || (wide.equals(Types.TimestampType.withoutZone()) && narrow.typeId() == TypeID.DATE)
+            || (wide instanceof Types.DecimalType decimal
+                && decimal.precision() - decimal.scale() >= 19
+                && TypeUtil.isPromotionAllowed(narrow, Types.LongType.get())));
+  }
+
+  /** A double would round a decimal. */
+  private static boolean exact(Type a, Type b) {
+    return a.typeId() == TypeID.DECIMAL || b.typeId() == TypeID.DECIMAL;
+  }
+
+  private static String name(Type type) {
+    return type.isPrimitiveType() ? type.toString() : type.typeId().name().toLowerCase(Locale.ROOT);
+  }
+}

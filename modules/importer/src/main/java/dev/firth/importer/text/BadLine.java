@@ -1,0 +1,35 @@
+package dev.firth.importer.text;
+
+import dev.firth.rows.format.BadValue;
+import dev.firth.wire.FirthException;
+import java.nio.charset.Charset;
+
+/** A problem at a line of some run of text, whose place in its file is not known yet. */
+final class BadLine extends RuntimeException {
+  private static final long serialVersionUID = 1L;
+
+  private final long line;
+  private final BadValue problem;
+
+  BadLine(long line, BadValue problem) {
+    super(problem);
+    this.line = line;
+    this.problem = problem;
+  }
+
+  BadLine(long line, String problem) {
+    this(line, new BadValue("", problem));
+  }
+
+  /** A decoder reads ahead, so it can only tell where the trouble starts at the earliest. */
+  static BadLine undecodable(long line, Charset charset) {
+    return new BadLine(
+        line,
+        "here or a little later, the text is not %s. Name its --encoding, such as windows-1252"
+            .formatted(charset));
+  }
+
+  FirthException in(String file, long linesBefore) {
+    return problem.in(file + ", line " + (linesBefore + line));
+  }
+}

@@ -1,0 +1,104 @@
+package dev.firth.importer.text;
+
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+
+import de.siegmar.fastcsv.reader.CsvParseException;
+import de.siegmar.fastcsv.reader.CsvReader;
+import de.siegmar.fastcsv.reader.CsvRecord;
+import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * How a CSV text separates its cells.
+ *
+ * @param padded whether a space follows each delimiter, and is no part of the next cell
+ */
+record CsvSyntax(char delimiter, boolean padded) {
+  private static final String DELIMITERS = ",;\t|";
+  private static final int JUDGED_RECORDS = 100;
+
+  /** Records from the start of a text, and whether a malformed one cut them short. */
+  record Sample(List<CsvRecord> records, boolean malformed) {}
+
+  /** How many records have the commonest number of cells, and that number. */
+  private record Fit(CsvSyntax syntax, long records, int width) {}
+
+  private static final Comparator<Fit> BETTER =
+      Comparator.comparingLong(Fit::records).thenComparingInt(Fit::width);
+
+  /** The delimiter that cuts the most records into the same number of cells. */
+  static CsvSyntax detect(TextHead head, ReadOptions options) {
+    String candidates = options.delimiter() == null ? DELIMITERS : options.delimiter().toString();
+    List<Fit> fits =
+        candidates.chars().mapToObj(c -> fit((char) c, head)).sorted(BETTER.reversed()).toList();
+    Fit best = fits.getFirst();
+    if (best.records() > 0 && fits.size() > 1 && BETTER.compare(best, fits.get(1)) == 0) {
+      throw new BadLine(
+          1,
+          "cells could be separated by '%s' or by '%s'. Say which with --delimiter"
+              .formatted(best.syntax().delimiter(), fits.get(1).syntax().delimiter()));
+    }
+    return best.syntax();
+  }
+
+  CsvReader.CsvReaderBuilder reader() {
+    return CsvReader.builder()
+        .fieldSeparator(delimiter)
+        .trimWhitespacesAroundQuotes(padded)
+        .allowUnclosedQuote(false)
+        .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
+        .missingFieldStrategy(FieldMismatchStrategy.IGNORE);
+  }
+
+  /** The first records that are not blank. Unless the text is whole, its last one is left out. */
+  Sample sample(String text, boolean whole, int limit) {
+    List<CsvRecord> records = new ArrayList<>();
+    Iterator<CsvRecord> reader = reader().allowUnclosedQuote(true).ofCsvRecord(text).iterator();
+    try {
+      while (records.size() < limit && reader.hasNext()) {
+        CsvRecord record = reader.next();
+        if (filled(record) > 0 && (whole || reader.hasNext())) {
+          records.add(record);
+        }
+      }
+    } catch (CsvParseException _) {
+      return new Sample(records, true);
+    }
+    return new Sample(records, false);
+  }
+
+  static long filled(CsvRecord record) {
+    return record.getFields().stream().filter(cell -> !cell.isBlank()).count();
+  }
+
+  private static Fit fit(char delimiter, TextHead head) {
+    List<CsvRecord> loosely =
+        new CsvSyntax(delimiter, true)
+            .sample(head.sample(), head.whole(), JUDGED_RECORDS)
+            .records();
+    CsvSyntax syntax = new CsvSyntax(delimiter, isPadded(delimiter, loosely, head));
+    Map<Integer, Long> widths =
+        loosely.stream().collect(groupingBy(CsvRecord::getFieldCount, counting()));
+    return widths.entrySet().stream()
+        .filter(width -> width.getKey() > 1)
+        .map(width -> new Fit(syntax, width.getValue(), width.getKey()))
+        .max(BETTER)
+        .orElse(new Fit(syntax, 0, 1));
+  }
+
+  /** Judged from the first of the widest records, which is the header where there is one. */
+  private static boolean isPadded(char delimiter, List<CsvRecord> records, TextHead head) {
+    return records.stream()
+        .max(Comparator.comparingInt(CsvRecord::getFieldCount))
+        .flatMap(
+            widest -> head.sample().lines().skip(widest.getStartingLineNumber() - 1).findFirst())
+        .filter(line -> line.indexOf(delimiter) >= 0)
+        .filter(line -> line.replace(delimiter + " ", "").indexOf(delimiter) < 0)
+        .isPresent();
+  }
+}

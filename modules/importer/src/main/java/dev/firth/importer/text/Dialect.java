@@ -1,0 +1,39 @@
+package dev.firth.importer.text;
+
+import dev.firth.importer.input.RowFeed;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Optional;
+import org.apache.iceberg.types.Type;
+
+/** The form of one text, as judged from its head. Its methods throw {@link BadLine}. */
+interface Dialect {
+  /** A run of whole records, without any byte-order mark. */
+  interface Body {
+    InputStream open() throws IOException;
+
+    /** Whether the run begins where the text does. */
+    boolean isFirst();
+
+    boolean canReopen();
+  }
+
+  static Dialect of(TextHead head, ReadOptions options) {
+    return head.isJson() ? new JsonDialect(head, options) : new CsvDialect(head, options);
+  }
+
+  /** The struct that the head's rows suggest. */
+  Type rowType() throws IOException;
+
+  /** Whether line ends are likely to be ends of records. */
+  boolean splitsAtLines();
+
+  /** Whether some text from the middle of the file looks as if it starts with a record. */
+  boolean startsRecord(String text);
+
+  /** Fails if the body ends within a record. Lines are counted from the body's start. */
+  void read(Body body, RowFeed feed) throws IOException;
+
+  /** What the user should be told was left out. */
+  Optional<String> note();
+}

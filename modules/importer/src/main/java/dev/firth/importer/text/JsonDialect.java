@@ -1,0 +1,194 @@
+package dev.firth.importer.text;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.json.JsonReadFeature;
+import dev.firth.importer.input.RowFeed;
+import dev.firth.importer.schema.Widening;
+import dev.firth.rows.format.BadValue;
+import dev.firth.rows.format.Field;
+import dev.firth.rows.text.RowParser;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.nio.charset.CharacterCodingException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.Types;
+
+/**
+ * JSON objects, one after another or in an array. They are first read as they stand, which is fast.
+ * From the first that is refused onward they are respelled, and only then is a refusal final.
+ */
+final class JsonDialect implements Dialect {
+  /** Python writes NaN and Infinity bare. */
+  private static final JsonFactory JSON =
+      RowParser.JSON.rebuild().enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS).build();
+
+  private interface RowAction {
+    void accept(JsonParser atRow) throws IOException;
+  }
+
+  private final TextHead head;
+  private final ReadOptions options;
+
+  JsonDialect(TextHead head, ReadOptions options) {
+    this.head = head;
+    this.options = options;
+  }
+
+  @Override
+  public Type rowType() throws IOException {
+    AtomicReference<Type> row = new AtomicReference<>(Widening.NOTHING);
+    eachSampled(json -> row.set(Widening.merge(row.get(), typeOf(json, ""), "", false)));
+    return row.get().equals(Widening.NOTHING) ? firstRowType() : row.get();
+  }
+
+  @Override
+  public boolean splitsAtLines() {
+    return head.sample()
+        .lines()
+        .limit(1)
+        .map(String::strip)
+        .allMatch(l -> l.startsWith("{") && l.endsWith("}"));
+  }
+
+  @Override
+  public boolean startsRecord(String text) {
+    return text.startsWith("{");
+  }
+
+  @Override
+  public void read(Body body, RowFeed feed) throws IOException {
+    long before = feed.count();
+    if (body.canReopen()) {
+      try {
+        eachRow(open(body), json -> feed.add((parser, _) -> parser.object(json)));
+        return;
+      } catch (BadLine _) {
+        // The pass below either mends the row or refuses it again.
+      }
+    }
+    JsonRespeller respeller = respeller(feed.row());
+    AtomicLong toSkip = new AtomicLong(feed.count() - before);
+    eachRow(
+        open(body),
+        json -> {
+          if (toSkip.getAndDecrement() > 0) {
+            json.skipChildren();
+          } else {
+            JsonParser respelled = respeller.respell(feed.row(), json);
+            feed.add((parser, _) -> parser.object(respelled));
+          }
+        });
+  }
+
+  @Override
+  public Optional<String> note() {
+    return Optional.empty();
+  }
+
+  /** No row was read whole. Unless the first is only too long for the sample, say why. */
+  private Type firstRowType() throws IOException {
+    if (head.whole()) {
+      eachRow(JSON.createParser(head.sample()), JsonParser::skipChildren);
+    }
+    return Widening.NOTHING;
+  }
+
+  private JsonRespeller respeller(Field row) throws IOException {
+    Spelling spelling = new Spelling(options);
+    AtomicBoolean commas = new AtomicBoolean();
+    JsonRespeller learner =
+        new JsonRespeller(
+            (field, text) -> {
+              spelling.learn(field.type, text);
+              commas.compareAndSet(false, Spelling.isNumber(field.type) && text.contains(","));
+              return text;
+            });
+    eachSampled(json -> learner.respell(row, json));
+    if (!commas.get()) {
+      spelling.assumePoint();
+    }
+    return new JsonRespeller((field, text) -> spelling.standard(field.type, field.path, text));
+  }
+
+  private JsonParser open(Body body) throws IOException {
+    return head.charset().equals(UTF_8)
+        ? JSON.createParser(body.open())
+        : JSON.createParser(new InputStreamReader(body.open(), head.charset().newDecoder()));
+  }
+
+  /** A sample may end within a row. A real fault is met again when the rows are read. */
+  private void eachSampled(RowAction action) throws IOException {
+    try {
+      eachRow(JSON.createParser(head.sample()), action);
+    } catch (BadLine _) {
+      // The rows before it are the sample.
+    }
+  }
+
+  private void eachRow(JsonParser json, RowAction action) throws IOException {
+    long line = 1;
+    try (json) {
+      try {
+        for (JsonToken token = json.nextToken(); token != null; token = json.nextToken()) {
+          boolean outerArray =
+              token == JsonToken.END_ARRAY
+                  || (token == JsonToken.START_ARRAY
+                      && json.getParsingContext().getParent().inRoot());
+          if (!outerArray) {
+            line = json.currentTokenLocation().getLineNr();
+            if (token != JsonToken.START_OBJECT) {
+              throw new BadValue("", "a row must be a JSON object");
+            }
+            action.accept(json);
+          }
+        }
+      } catch (JsonProcessingException e) {
+        long at = json.getParsingContext().inRoot() ? json.currentLocation().getLineNr() : line;
+        throw new BadLine(at, "malformed JSON: " + e.getOriginalMessage());
+      }
+    } catch (BadValue bad) {
+      throw new BadLine(line, bad);
+    } catch (CharacterCodingException _) {
+      throw BadLine.undecodable(line, head.charset());
+    }
+  }
+
+  private static Type typeOf(JsonParser json, String path) throws IOException {
+    return switch (json.currentToken()) {
+      case START_OBJECT -> {
+        List<Types.NestedField> fields = new ArrayList<>();
+        for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
+          json.nextToken();
+          fields.add(Widening.field(name, typeOf(json, path.isEmpty() ? name : path + "." + name)));
+        }
+        yield Types.StructType.of(fields);
+      }
+      case START_ARRAY -> {
+        Type element = Widening.NOTHING;
+        while (json.nextToken() != JsonToken.END_ARRAY) {
+          element = Widening.merge(element, typeOf(json, path), path, false);
+        }
+        yield Widening.list(element);
+      }
+      case VALUE_STRING -> CellTypes.ofString(json.getText());
+      case VALUE_NUMBER_INT ->
+          json.getNumberType() == JsonParser.NumberType.BIG_INTEGER
+              ? Types.DecimalType.of(38, 0)
+              : Types.LongType.get();
+      case VALUE_NUMBER_FLOAT -> Types.DoubleType.get();
+      case VALUE_TRUE, VALUE_FALSE -> Types.BooleanType.get();
+      default -> Widening.NOTHING;
+    };
+  }
+}

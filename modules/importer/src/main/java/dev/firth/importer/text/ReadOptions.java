@@ -1,0 +1,33 @@
+package dev.firth.importer.text;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the user says about text files, where their content does not settle it. Null means "find
+ * out". An import's options are part of its plan, so that all its workers read alike.
+ *
+ * @param encoding of files that have no byte-order mark; UTF-8 if null
+ * @param noHeader whether CSV rows start at once, with the table's columns in order
+ * @param nullText a CSV cell that stands for null in every column, strings included
+ */
+public record ReadOptions(
+    @Nullable String encoding,
+    @Nullable Character delimiter,
+    boolean noHeader,
+    @Nullable String nullText,
+    @Nullable DateOrder dateOrder,
+    @Nullable DecimalMark decimalMark) {
+  public static final ReadOptions NONE = new ReadOptions(null, null, false, null, null, null);
+
+  /** Whether 01/02/2024 is in February or in January. */
+  public enum DateOrder {
+    DMY,
+    MDY
+  }
+
+  /** Whether one and a half is 1.5 or 1,5. */
+  public enum DecimalMark {
+    POINT,
+    COMMA
+  }
+}

@@ -1,0 +1,152 @@
+package dev.firth.importer.text;
+
+import static dev.firth.importer.text.ReadOptions.DateOrder.DMY;
+import static dev.firth.importer.text.ReadOptions.DateOrder.MDY;
+import static dev.firth.importer.text.ReadOptions.DecimalMark.COMMA;
+import static dev.firth.importer.text.ReadOptions.DecimalMark.POINT;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.firth.importer.text.ReadOptions.DateOrder;
+import dev.firth.importer.text.ReadOptions.DecimalMark;
+import dev.firth.rows.format.BadValue;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Set;
+import org.apache.iceberg.types.Type;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How one file spells numbers and dates. The first value that can be read in only one way settles
+ * it for the file. Until one has, a value that can be read in two ways is refused.
+ */
+final class Spelling {
+  private static final Set<String> NULL_WORDS =
+      Set.of("", "NULL", "null", "Null", "NA", "N/A", "n/a", "#N/A", "\\N", "None", "NaT");
+
+  private @Nullable DateOrder order;
+  private @Nullable DecimalMark mark;
+
+  Spelling(ReadOptions options) {
+    order = options.dateOrder();
+    mark = options.decimalMark();
+  }
+
+  /** Whether the text, in a column that is not of strings, is a way to write "no value". */
+  static boolean isNull(String text) {
+    return NULL_WORDS.contains(text.strip());
+  }
+
+  static boolean isNumber(Type type) {
+    return switch (type.typeId()) {
+      case INTEGER, LONG, FLOAT, DOUBLE, DECIMAL -> true;
+      default -> false;
+    };
+  }
+
+  void learn(Type type, String cell) {
+    String text = cell.strip();
+    if (mark == null && isNumber(type) && (text.contains(".") || text.contains(","))) {
+      mark = only(Numbers.read(text, POINT), POINT, Numbers.read(text, COMMA), COMMA);
+    } else if (order == null && isDated(type) && !startsWithYear(text)) {
+      order = only(Moment.read(text, DMY), DMY, Moment.read(text, MDY), MDY);
+    }
+  }
+
+  /**
+   * For a file with no comma in its numbers, and none of the semicolons that come with decimal
+   * commas. There, 1.234 is what every program means by it.
+   */
+  void assumePoint() {
+    mark = requireNonNullElse(mark, POINT);
+  }
+
+  /** Whether numbers in standard form can be taken as they stand. */
+  boolean usesPoint() {
+    return mark == POINT;
+  }
+
+  /** The standard form of a value. What cannot be read is left as it is, to be refused as it is. */
+  String standard(Type type, String column, String cell) {
+    String text = cell.strip();
+    if (isNumber(type)) {
+      return number(column, text);
+    }
+    return switch (type.typeId()) {
+      case DATE, TIMESTAMP -> moment(column, text);
+      case TIME -> requireNonNullElse(Moment.readTime(text), text);
+      case BOOLEAN ->
+          switch (text.toLowerCase(Locale.ROOT)) {
+            case "yes", "y", "t" -> "true";
+            case "no", "n", "f" -> "false";
+            default -> text;
+          };
+      default -> text;
+    };
+  }
+
+  private String number(String column, String text) {
+    String point = Numbers.read(text, POINT);
+    String comma = Numbers.read(text, COMMA);
+    String meant = choose(mark, POINT, point, comma);
+    if (meant == null && (point != null || comma != null)) {
+      throw unclear(column, text, mark, point, comma, "--decimal-mark point or comma");
+    }
+    return requireNonNullElse(meant, text);
+  }
+
+  private String moment(String column, String text) {
+    String dayFirst = iso(Moment.read(text, DMY));
+    String monthFirst = iso(Moment.read(text, MDY));
+    String meant = choose(order, DMY, dayFirst, monthFirst);
+    if (meant == null && (dayFirst != null || monthFirst != null)) {
+      throw unclear(column, text, order, dayFirst, monthFirst, "--date-order dmy or mdy");
+    }
+    return requireNonNullElse(meant, text);
+  }
+
+  /** The reading by the known convention or, without one, the only reading that there is. */
+  private static <C> @Nullable String choose(
+      @Nullable C known, C first, @Nullable String byFirst, @Nullable String bySecond) {
+    if (known != null) {
+      return known.equals(first) ? byFirst : bySecond;
+    }
+    return byFirst == null
+        ? bySecond
+        : bySecond == null || bySecond.equals(byFirst) ? byFirst : null;
+  }
+
+  private static BadValue unclear(
+      String column,
+      String text,
+      @Nullable Enum<?> known,
+      @Nullable String one,
+      @Nullable String other,
+      String option) {
+    String problem =
+        known == null
+            ? "could be %s or %s".formatted(one, other)
+            : "is not spelled like the file's other values (%s)"
+                .formatted(known.name().toLowerCase(Locale.ROOT));
+    return new BadValue(
+        column, "'%s' %s. Say which with %s".formatted(BadValue.shorten(text), problem, option));
+  }
+
+  private static <C> @Nullable C only(
+      @Nullable Object byFirst, C first, @Nullable Object bySecond, C second) {
+    return Objects.isNull(byFirst) == Objects.isNull(bySecond)
+        ? null
+        : byFirst == null ? second : first;
+  }
+
+  private static boolean isDated(Type type) {
+    return type.typeId() == Type.TypeID.DATE || type.typeId() == Type.TypeID.TIMESTAMP;
+  }
+
+  private static boolean startsWithYear(String text) {
+    return text.length() > 4 && text.chars().limit(4).allMatch(Character::isDigit);
+  }
+
+  private static @Nullable String iso(@Nullable Moment moment) {
+    return moment == null ? null : moment.iso();
+  }
+}

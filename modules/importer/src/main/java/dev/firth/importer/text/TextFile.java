@@ -1,0 +1,165 @@
+package dev.firth.importer.text;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import dev.firth.importer.input.InputFile;
+import dev.firth.importer.input.Inputs;
+import dev.firth.importer.input.Range;
+import dev.firth.importer.input.RowFeed;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.ZipException;
+import org.apache.iceberg.types.Type;
+
+/**
+ * A CSV or JSON file, perhaps in gzip, read by ranges.
+ *
+ * <p>A line end in a quoted cell looks like the end of a record. So a cut is moved to a line end
+ * after which records look right, which is a good guess, and the guess is then proved: the first
+ * range starts at a record, and a range that does so fails unless it also ends at one.
+ */
+public final class TextFile {
+  private static final int WINDOW_BYTES = 256 << 10;
+  private static final int CANDIDATES = 500;
+  private static final byte[] GZIP_MAGIC = {0x1f, (byte) 0x8b};
+
+  private final Inputs inputs;
+  private final InputFile file;
+  private final boolean zipped;
+  private final TextHead head;
+  private final Dialect dialect;
+
+  public TextFile(Inputs inputs, InputFile file, ReadOptions options) throws IOException {
+    this.inputs = inputs;
+    this.file = file;
+    this.zipped = isGzip(inputs.read(file, 0, GZIP_MAGIC.length));
+    try (InputStream content = content(file.whole())) {
+      byte[] sample = content.readNBytes(TextHead.SAMPLE_BYTES);
+      head = TextHead.of(file.uri(), sample, sample.length < TextHead.SAMPLE_BYTES, options);
+      dialect = Dialect.of(head, options);
+    } catch (BadLine bad) {
+      throw bad.in(file.uri(), 0);
+    } catch (ZipException | EOFException e) {
+      throw corrupt(file.uri(), e);
+    }
+  }
+
+  /** The struct that the first megabyte suggests. */
+  public Type rowType() throws IOException {
+    try {
+      return dialect.rowType();
+    } catch (BadLine bad) {
+      throw bad.in(file.uri(), 0);
+    }
+  }
+
+  /** Reads the records that belong to a range. Over all of a file's ranges, each is read once. */
+  public void read(Range range, RowFeed feed, Consumer<String> notes) throws IOException {
+    long from = boundary(range.start());
+    long to = boundary(range.end());
+    if (from > to) {
+      throw new FirthException(
+          ErrorCode.INVALID, file.uri() + " cannot be cut into records. Plan it with --no-split");
+    } else if (from == to) {
+      return;
+    } else if (from == 0) {
+      dialect.note().ifPresent(notes);
+    }
+    try {
+      dialect.read(new Records(new Range(file, from, to)), feed);
+    } catch (BadLine bad) {
+      FirthException refusal = bad.in(file.uri(), linesBefore(from));
+      boolean maybeCut = to < file.size() && refusal.getMessage().contains("malformed");
+      throw maybeCut
+          ? new FirthException(
+              ErrorCode.INVALID, refusal.getMessage() + ". If it is not, plan with --no-split")
+          : refusal;
+    } catch (ZipException | EOFException e) {
+      throw corrupt(file.uri(), e);
+    }
+  }
+
+  static boolean isGzip(byte[] start) {
+    return start.length >= 2 && Arrays.equals(start, 0, 2, GZIP_MAGIC, 0, 2);
+  }
+
+  static FirthException corrupt(String name, IOException cause) {
+    return new FirthException(
+        ErrorCode.INVALID, name + " is truncated or corrupt gzip: " + cause.getMessage());
+  }
+
+  /** Where the records before a cut end. It depends only on the file, so neighbours agree. */
+  private long boundary(long cut) throws IOException {
+    if (cut == 0) {
+      return 0;
+    }
+    boolean bytewise = "\n".getBytes(head.charset()).length == 1;
+    if (zipped || !bytewise || !dialect.splitsAtLines()) {
+      return file.size();
+    }
+    // The header lies within the sample.
+    for (long at = Math.max(cut, TextHead.SAMPLE_BYTES); at < file.size(); at += WINDOW_BYTES) {
+      String window = new String(inputs.read(file, at, WINDOW_BYTES), ISO_8859_1);
+      int first = window.indexOf('\n') + 1;
+      int line = first;
+      for (int tried = 0; line > 0 && tried < CANDIDATES; tried++) {
+        if (dialect.startsRecord(window.substring(line))) {
+          return at + line;
+        }
+        line = window.indexOf('\n', line) + 1;
+      }
+      if (first > 0) {
+        return at + window.length() == file.size() ? file.size() : at + first;
+      }
+    }
+    return file.size();
+  }
+
+  /** Slow, and needed only to name a line in a refusal. */
+  private long linesBefore(long end) throws IOException {
+    InputStream before = inputs.open(new Range(file, 0, end));
+    byte[] block = new byte[WINDOW_BYTES];
+    long lines = 0;
+    for (int count = before.read(block); count > 0; count = before.read(block)) {
+      for (int i = 0; i < count; i++) {
+        lines += block[i] == '\n' ? 1 : 0;
+      }
+    }
+    return lines;
+  }
+
+  private InputStream content(Range range) throws IOException {
+    return zipped ? new GZIPInputStream(inputs.open(range), WINDOW_BYTES) : inputs.open(range);
+  }
+
+  private final class Records implements Dialect.Body {
+    private final Range range;
+
+    Records(Range range) {
+      this.range = range;
+    }
+
+    @Override
+    public InputStream open() throws IOException {
+      InputStream content = content(range);
+      content.skipNBytes(isFirst() ? head.markBytes() : 0);
+      return content;
+    }
+
+    @Override
+    public boolean isFirst() {
+      return range.start() == 0;
+    }
+
+    @Override
+    public boolean canReopen() {
+      return true;
+    }
+  }
+}
