@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /** A loop in real time, for protocol code that talks to real servers. */
@@ -18,8 +19,8 @@ final class ThreadLoop implements Loop, AutoCloseable {
       new ScheduledThreadPoolExecutor(1, new ThreadPoolExecutor.DiscardPolicy());
   private final RandomGenerator random = new SplittableRandom();
 
-  <T> CompletableFuture<T> call(Callable<CompletableFuture<T>> work) {
-    return compute(work).thenCompose(future -> future);
+  <T> CompletableFuture<T> call(Supplier<CompletableFuture<T>> work) {
+    return Futures.done().thenComposeAsync(_ -> work.get(), this);
   }
 
   @Override

@@ -57,8 +57,12 @@ final class Delivery {
       CompletableFuture<?> dropped = response.thenAccept(Response::discard);
       CompletableFuture<?> due =
           effectMs > replyMs ? after(replyMs) : CompletableFuture.allOf(after(replyMs), dropped);
-      Futures.logFailure(due.thenApply(_ -> channel.close()), "Dropping a reply");
+      Futures.logFailure(due.thenRun(this::hangUp), "Dropping a reply");
     }
+  }
+
+  private void hangUp() {
+    var _ = channel.close();
   }
 
   private void reply(Response answer, long startNanos) {

@@ -9,6 +9,7 @@ import dev.firth.standin.group.Group;
 import dev.firth.store.http.Connections;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpRequest;
+import java.net.URI;
 
 /** Decides, from a request's head, who deals with it. */
 public final class Dispatcher {
@@ -56,7 +57,8 @@ public final class Dispatcher {
     if (request.header(Proxy.FORWARDED) != null) {
       throw S3Error.unavailable("The store's processes were given different lists of peers.");
     }
-    return new Proxy(channel, connections.pool(group.layout().endpoints().get(holder)), http);
+    URI endpoint = group.layout().endpoints().get(holder);
+    return new Proxy(channel, connections.pool(channel.eventLoop(), endpoint), http);
   }
 
   private Receiver adminCall(Channel channel, Request request, Signature signature) {

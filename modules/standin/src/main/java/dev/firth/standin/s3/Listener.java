@@ -58,6 +58,7 @@ public final class Listener {
                         .addLast(
                             new IdleStateHandler(true, 0, 0, IDLE_S, TimeUnit.SECONDS),
                             new HttpServerCodec(decoding),
+                            new BulkReads(),
                             new Session(dispatcher));
                   }
                 })

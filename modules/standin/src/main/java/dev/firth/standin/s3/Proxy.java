@@ -33,6 +33,7 @@ final class Proxy implements Receiver {
   private boolean ended;
   private boolean aborted;
 
+  /** The pool's connections must be on the client's event loop. */
   Proxy(Channel client, ChannelPool pool, HttpRequest request) {
     this.client = client;
     this.pool = pool;
@@ -40,7 +41,7 @@ final class Proxy implements Receiver {
     waiting.add(request);
     client.config().setAutoRead(false);
     Future<Channel> acquired = pool.acquire();
-    acquired.addListener(_ -> client.eventLoop().execute(() -> connected(acquired)));
+    acquired.addListener(_ -> connected(acquired));
   }
 
   @Override
@@ -71,7 +72,7 @@ final class Proxy implements Receiver {
     if (acquired.isSuccess()) {
       Channel channel = acquired.getNow();
       holder = channel;
-      channel.eventLoop().execute(() -> attach(channel));
+      channel.pipeline().addLast(new Answer());
       waiting.forEach(message -> pass(client, channel, message));
       if (aborted) {
         abort();
@@ -82,14 +83,6 @@ final class Proxy implements Receiver {
       maybeRefuse();
     }
     waiting.clear();
-  }
-
-  private void attach(Channel channel) {
-    Answer answer = new Answer();
-    channel.pipeline().addLast(answer);
-    if (!channel.isActive()) {
-      answer.broken(channel);
-    }
   }
 
   private void maybeRefuse() {
@@ -103,11 +96,10 @@ final class Proxy implements Receiver {
     ChannelFuture written = to.writeAndFlush(message);
     if (!to.isWritable()) {
       from.config().setAutoRead(false);
-      written.addListener(_ -> from.eventLoop().execute(() -> from.config().setAutoRead(true)));
+      written.addListener(_ -> from.config().setAutoRead(true));
     }
   }
 
-  /** Runs on the thread of the connection to the holder. */
   private final class Answer extends ChannelInboundHandlerAdapter {
     private boolean released;
     private boolean keepAlive;
@@ -143,7 +135,7 @@ final class Proxy implements Receiver {
       broken(ctx.channel());
     }
 
-    void broken(Channel channel) {
+    private void broken(Channel channel) {
       var _ = client.close();
       channel.close().addListener(_ -> release(channel));
     }

@@ -5,6 +5,7 @@ import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.pool.AbstractChannelPoolHandler;
 import io.netty.channel.pool.ChannelHealthChecker;
@@ -26,7 +27,10 @@ import java.util.concurrent.ConcurrentHashMap;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
-/** An HTTP/1.1 client with a bounded pool of kept-alive connections for each origin. */
+/**
+ * An HTTP/1.1 client. Each event loop has a bounded pool of kept-alive connections to each origin,
+ * so that a request never changes threads.
+ */
 public final class Connections implements AutoCloseable {
   /** The most that is read from a socket at once. It fits a core's second-level cache. */
   public static final int READ_BYTES = 256 << 10;
@@ -39,8 +43,10 @@ public final class Connections implements AutoCloseable {
   /** Below S3's 20 s, so that we seldom send on a connection that the server is closing. */
   private static final int IDLE_S = 15;
 
+  private record Route(EventLoop loop, URI origin) {}
+
   private final Bootstrap bootstrap;
-  private final Map<URI, FixedChannelPool> pools = new ConcurrentHashMap<>();
+  private final Map<Route, FixedChannelPool> pools = new ConcurrentHashMap<>();
   private @Nullable SslContext tls;
 
   /** Trusts the certificates that the JVM trusts. */
@@ -52,7 +58,6 @@ public final class Connections implements AutoCloseable {
     this.tls = tls;
     this.bootstrap =
         new Bootstrap()
-            .group(group)
             .channel(Transport.socket(group))
             .resolver(new OffLoopResolver())
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MS)
@@ -62,18 +67,19 @@ public final class Connections implements AutoCloseable {
   }
 
   /**
-   * Sends one request, once. The body's memory is in use until the future ends, and no longer.
+   * Sends one request, once, from the loop that this is called on. The body's memory is in use
+   * until the future ends, and no longer.
    *
    * @param patienceMs how long the exchange may go without progress
    */
   public CompletableFuture<Reply> send(
-      URI origin, HttpRequest request, ByteBuffer[] body, long patienceMs) {
-    return new Exchange(pool(origin), request, body, patienceMs).start();
+      EventLoop loop, URI origin, HttpRequest request, ByteBuffer[] body, long patienceMs) {
+    return new Exchange(pool(loop, origin), request, body, patienceMs).start();
   }
 
   /** The pool itself, for a caller that streams. Its channels speak Netty's HTTP objects. */
-  public ChannelPool pool(URI origin) {
-    return pools.computeIfAbsent(origin, this::newPool);
+  public ChannelPool pool(EventLoop loop, URI origin) {
+    return pools.computeIfAbsent(new Route(loop, origin), this::newPool);
   }
 
   @Override
@@ -81,11 +87,12 @@ public final class Connections implements AutoCloseable {
     pools.values().forEach(pool -> pool.closeAsync().awaitUninterruptibly(CONNECT_MS));
   }
 
-  private FixedChannelPool newPool(URI origin) {
+  private FixedChannelPool newPool(Route route) {
+    URI origin = route.origin();
     SslContext context = origin.getScheme().equals("https") ? tls() : null;
     int port = origin.getPort() >= 0 ? origin.getPort() : context == null ? 80 : 443;
     return new FixedChannelPool(
-        bootstrap.clone().remoteAddress(origin.getHost(), port),
+        bootstrap.clone(route.loop()).remoteAddress(origin.getHost(), port),
         new AbstractChannelPoolHandler() {
           @Override
           public void channelCreated(Channel channel) {

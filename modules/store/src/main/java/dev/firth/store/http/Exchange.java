@@ -61,8 +61,7 @@ final class Exchange extends SimpleChannelInboundHandler<HttpObject> {
     acquired.addListener(
         _ -> {
           if (acquired.isSuccess()) {
-            Channel channel = acquired.getNow();
-            channel.eventLoop().execute(() -> begin(channel));
+            begin(acquired.getNow());
           } else {
             result.completeExceptionally(acquired.cause());
           }

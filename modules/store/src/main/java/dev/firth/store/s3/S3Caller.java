@@ -4,6 +4,7 @@ import dev.firth.runtime.Futures;
 import dev.firth.store.StoreException;
 import dev.firth.store.http.Connections;
 import dev.firth.store.http.Reply;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.net.URI;
 import java.util.Objects;
@@ -31,13 +32,14 @@ public final class S3Caller {
 
   /** Answers with any response, or fails with a {@link StoreException} when none came. */
   public CompletableFuture<Reply> send(URI origin, S3Request request, long patienceMs) {
+    EventLoop loop = group.next();
     return credentials
         .current()
         .thenComposeAsync(
             keys ->
                 connections.send(
-                    origin, request.sign(origin, region, keys), request.body(), patienceMs),
-            group)
+                    loop, origin, request.sign(origin, region, keys), request.body(), patienceMs),
+            loop)
         .exceptionally(
             failure -> {
               Throwable error = Futures.cause(failure);
