@@ -63,6 +63,10 @@ public final class OwnedBucket {
   /** Logs a share unless its ID is known. Every acknowledgement waits its turn in the log. */
   public void accept(Share share, Consumer<Answer> callback) {
     CompletableFuture<Void> ahead = held.isEmpty() ? null : heldAhead(share);
+    if (ahead != null) {
+      // Its lookup starts now, or a stream of cold IDs would move at one write for each trip.
+      ids.find(share.id());
+    }
     CompletableFuture<Void> wait = ahead != null ? ahead : decide(share, callback);
     if (wait != null) {
       hold(share.detached(), callback, wait);
