@@ -171,6 +171,7 @@ public final class Simulation {
 
   private Result finish() {
     rig.faults().heal();
+    rig.store().setLatency(50, 200);
     rig.ledger().deadlines().enforceAfter(RECOVERY_MS);
     world.run(3_000);
     robots.forEach(Robot::stop);

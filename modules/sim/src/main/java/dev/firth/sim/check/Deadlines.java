@@ -70,6 +70,9 @@ public final class Deadlines {
     }
     if (!invisible.isEmpty()) {
       Write oldest = invisible.getFirst();
+      if (waitedMs(oldest.ackedMs) > 7_000) {
+        world.trace(() -> oldest + ", acknowledged at " + oldest.ackedMs + ", is late");
+      }
       slowestVisibleMs = Math.max(slowestVisibleMs, waitedMs(oldest.ackedMs));
       if (slowestVisibleMs > visibleMs) {
         world.fail("P1 10 s", oldest + ", acknowledged at " + oldest.ackedMs + ", is not visible");

@@ -60,6 +60,13 @@ public final class Api {
     return world.pick(running.isEmpty() ? network.hosts() : running).name();
   }
 
+  /** Where a client turns after a failure: to another node that answers pings, if there is one. */
+  String otherNode(String failed) {
+    List<Host> others =
+        network.hosts().stream().filter(h -> network.answers(h) && !h.name().equals(failed)).toList();
+    return others.isEmpty() ? failed : world.pick(others).name();
+  }
+
   private void call(
       Function<Node, ApiHandler> api,
       String method,

@@ -170,10 +170,7 @@ public final class Stream {
     world.after(
         world.between(0, 300),
         () -> {
-          String failed = node;
-          for (int i = 0; i < 8 && node.equals(failed); i++) {
-            node = clients.api().anyNode();
-          }
+          node = clients.api().otherNode(node);
           backingOff = false;
           pump();
         });

@@ -43,6 +43,14 @@ public final class Network {
     return () -> cuts.remove(path);
   }
 
+  /** Whether a node would answer a client's ping. */
+  public boolean answers(Host host) {
+    return host.alive()
+        && !host.mainLoop().paused()
+        && !cuts.contains(new Path(CLIENTS, host.name()))
+        && !cuts.contains(new Path(host.name(), CLIENTS));
+  }
+
   /** Holds what goes one way, and delivers it all late. */
   public void stall(String from, String to, long ms) {
     lastArrivalMs.merge(new Path(from, to), world.nowMs() + ms, Math::max);

@@ -87,6 +87,7 @@ public final class World {
       Event event = events.peek();
       if (event == null || event.atMs > endMs) {
         nowMs = endMs;
+        running = "";
         return false;
       }
       events.remove();
