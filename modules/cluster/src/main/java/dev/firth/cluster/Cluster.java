@@ -43,7 +43,7 @@ public final class Cluster implements Writes, Owners {
 
   /** This node's addresses and memory budgets. */
   public record Settings(
-      String name, String url, String flightUrl, long bufferBytes, long idBytes) {}
+      String name, String url, String flightUrl, long bufferBytes, long idBytes, long graceMs) {}
 
   private final World world;
   private final Settings settings;
@@ -190,7 +190,7 @@ public final class Cluster implements Writes, Owners {
             settings.bufferBytes());
     counters.add(Counters.Name.INCARNATIONS, 1);
     Pulse pulse = new Pulse(context, world.pulseLoop(), world.pulseStore());
-    return new Incarnation(context, pulse, known, this, settings.idBytes());
+    return new Incarnation(context, pulse, known, this, settings);
   }
 
   private void join() {

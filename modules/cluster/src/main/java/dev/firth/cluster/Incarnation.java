@@ -11,6 +11,7 @@ import dev.firth.cluster.ownership.Checkpointer;
 import dev.firth.cluster.ownership.Closer;
 import dev.firth.cluster.ownership.Directory;
 import dev.firth.cluster.ownership.Heir;
+import dev.firth.cluster.ownership.IdCollector;
 import dev.firth.cluster.ownership.Mover;
 import dev.firth.cluster.routing.Atlas;
 import dev.firth.cluster.routing.Router;
@@ -43,11 +44,13 @@ final class Incarnation {
   private final Balancer balancer;
   private boolean joined;
 
-  Incarnation(Context context, Pulse pulse, KnownTables tables, Owners owners, long idBytes) {
+  Incarnation(
+      Context context, Pulse pulse, KnownTables tables, Owners owners, Cluster.Settings settings) {
     this.context = context;
     this.pulse = pulse;
     StoredWriteIds ids =
-        new StoredWriteIds(context.loop(), context.storage(), context.self().id(), idBytes);
+        new StoredWriteIds(
+            context.loop(), context.storage(), context.self().id(), settings.idBytes());
     roster = new Roster(context);
     Watcher watcher = new Watcher(context, roster, pulse);
     ingest = new Ingest(context, ids, pulse::landing);
@@ -59,6 +62,7 @@ final class Incarnation {
     closer = new Closer(context, tables, ingest, directory);
     router = new Router(context, ingest, directory);
     atlas = new Atlas(context, ingest, directory, watcher);
+    IdCollector.start(context, owners, settings.graceMs());
     context.life().onEnd(_ -> ids.close());
   }
 

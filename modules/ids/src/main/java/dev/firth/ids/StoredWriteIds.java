@@ -9,7 +9,10 @@ import dev.firth.wire.TableRef;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Write IDs as sorted runs on the store, with their filters in memory. One for an incarnation. */
@@ -23,6 +26,7 @@ public final class StoredWriteIds implements WriteIds, AutoCloseable {
   private final PackReader reader;
   private final MergePolicy policy;
   private final List<HeldIds> held = new ArrayList<>();
+  private final NavigableSet<Long> unsettled = new TreeSet<>();
   private long packs;
   private boolean closed;
 
@@ -58,25 +62,30 @@ public final class StoredWriteIds implements WriteIds, AutoCloseable {
   public CompletableFuture<List<IdSnapshot>> checkpoint(List<BucketIds> buckets) {
     List<HeldIds> open = buckets.stream().map(HeldIds.class::cast).toList();
     List<HeldIds.Cut> cuts = open.stream().map(HeldIds::cut).toList();
-    return store(cuts)
-        .thenApply(
-            runs -> {
-              Iterator<SortedRun> next = runs.iterator();
-              for (int i = 0; i < cuts.size(); i++) {
-                if (!cuts.get(i).batches().isEmpty()) {
-                  open.get(i).stored(cuts.get(i), next.next());
-                }
-              }
-              memory.trim(loop.nowMs());
-              maybeMerge();
-              return snapshots(cuts, runs);
-            });
+    return store(
+        cuts,
+        runs -> {
+          Iterator<SortedRun> next = runs.iterator();
+          for (int i = 0; i < cuts.size(); i++) {
+            if (!cuts.get(i).batches().isEmpty()) {
+              open.get(i).stored(cuts.get(i), next.next());
+            }
+          }
+          memory.trim(loop.nowMs());
+          maybeMerge();
+          return snapshots(cuts, runs);
+        });
   }
 
   @Override
   public CompletableFuture<List<IdSnapshot>> extend(List<Tail> tails) {
     return loop.compute(() -> tails.stream().map(StoredWriteIds::cut).toList())
-        .thenCompose(cuts -> store(cuts).thenApply(runs -> snapshots(cuts, runs)));
+        .thenCompose(cuts -> store(cuts, runs -> snapshots(cuts, runs)));
+  }
+
+  @Override
+  public long settledPacks() {
+    return unsettled.isEmpty() ? packs : unsettled.first();
   }
 
   /** The memory that counts against the budget. */
@@ -114,15 +123,27 @@ public final class StoredWriteIds implements WriteIds, AutoCloseable {
   }
 
   /** Writes one pack, with a run for each cut that has batches. */
-  private CompletableFuture<List<SortedRun>> store(List<HeldIds.Cut> cuts) {
+  private <T> CompletableFuture<T> store(List<HeldIds.Cut> cuts, Function<List<SortedRun>, T> use) {
     List<HeldIds.Cut> changed = cuts.stream().filter(cut -> !cut.batches().isEmpty()).toList();
     if (changed.isEmpty()) {
-      return completedFuture(List.of());
+      return completedFuture(use.apply(List.of()));
     }
-    String pack = Packs.name(incarnation, packs++);
     int blockBytes = memory.blockBytes(0);
-    return loop.compute(() -> build(pack, changed, blockBytes))
-        .thenCompose(built -> storage.put(built.key(), built.bytes()).thenApply(_ -> built.runs()));
+    return withNewPack(
+        pack ->
+            loop.compute(() -> build(pack, changed, blockBytes))
+                .thenCompose(
+                    built ->
+                        storage
+                            .put(built.key(), built.bytes())
+                            .thenApply(_ -> use.apply(built.runs()))));
+  }
+
+  private <T> CompletableFuture<T> withNewPack(Function<String, CompletableFuture<T>> work) {
+    long number = packs++;
+    unsettled.add(number);
+    return work.apply(Packs.name(incarnation, number))
+        .whenComplete((_, _) -> unsettled.remove(number));
   }
 
   private static Built build(String pack, List<HeldIds.Cut> cuts, int blockBytes) {
@@ -171,10 +192,11 @@ public final class StoredWriteIds implements WriteIds, AutoCloseable {
     }
     held.removeIf(HeldIds::closed);
     for (MergePolicy.Choice choice : policy.choose(held)) {
-      String pack = Packs.name(incarnation, packs++);
-      Merge merge = new Merge(loop, storage, reader, memory, pack, choice.jobs());
+
       Futures.logFailure(
-          merge.run().whenComplete((_, _) -> policy.ended(choice)).thenRun(this::maybeMerge),
+          withNewPack(pack -> new Merge(loop, storage, reader, memory, pack, choice.jobs()).run())
+              .whenComplete((_, _) -> policy.ended(choice))
+              .thenRun(this::maybeMerge),
           "Merging write IDs");
     }
   }

@@ -16,6 +16,12 @@ public interface WriteIds {
    */
   CompletableFuture<List<IdSnapshot>> checkpoint(List<BucketIds> buckets);
 
+  /**
+   * How many of this node's packs are finished with, counting from the first: a later checkpoint
+   * names one of them only if an open bucket uses it now, or is opened with it.
+   */
+  long settledPacks();
+
   /** A write read back from a log. */
   record Logged(String id, Sighting.Recent write) {}
 

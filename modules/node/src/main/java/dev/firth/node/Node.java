@@ -39,7 +39,8 @@ public final class Node {
                 settings.url(),
                 settings.flightUrl(),
                 settings.bufferBytes(),
-                settings.idBytes()),
+                settings.idBytes(),
+                settings.graceMs()),
             owners ->
                 new Tables(
                     loop,

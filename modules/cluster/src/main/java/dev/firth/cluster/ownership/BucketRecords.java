@@ -22,6 +22,8 @@ public final class BucketRecords {
    */
   public record Read(TableRef table, int bucket, BucketRecord record, @Nullable String etag) {}
 
+  static final String PREFIX = "buckets/";
+
   private static final BucketRecord UNBORN =
       new BucketRecord(Records.FORMAT, 0, "", null, false, IdSnapshot.EMPTY);
 
@@ -41,6 +43,15 @@ public final class BucketRecords {
 
   CompletableFuture<Read> close(Read from) {
     return swap(from, null, true, IdSnapshot.EMPTY);
+  }
+
+  /** Takes a bucket from a retired owner, which never wrote to it. */
+  CompletableFuture<Void> vacate(String key, Stored<BucketRecord> from) {
+    BucketRecord old = from.value();
+    BucketRecord next =
+        new BucketRecord(
+            Records.FORMAT, old.epoch() + 1, context.loop().nonce(), null, false, old.ids());
+    return context.storage().swap(key, from.etag(), Json.write(next)).thenAccept(_ -> {});
   }
 
   /** The record under which a bucket was adopted, as far as a swap needs it. */
@@ -68,6 +79,6 @@ public final class BucketRecords {
   }
 
   private static String key(TableRef table, int bucket) {
-    return "buckets/" + table.uuid() + "/" + bucket;
+    return PREFIX + table.uuid() + "/" + bucket;
   }
 }

@@ -60,8 +60,11 @@ public final class Checkpointer {
       return Futures.done();
     }
     String key = Holdings.prefix(context.self().id()) + context.loop().nonce();
+    // The swap that hands a bucket on may name packs that have been merged away since.
+    boolean moving = !buckets.stream().allMatch(OwnedBucket::accepting);
+    long settledPacks = moving ? 0 : ingest.ids().settledPacks();
     return snapshots(ingest, buckets)
-        .thenCompose(ids -> context.loop().compute(encoder(buckets, ids)))
+        .thenCompose(ids -> context.loop().compute(encoder(buckets, ids, settledPacks)))
         .thenCompose(bytes -> context.storage().put(key, bytes))
         .thenRun(
             () -> {
@@ -81,7 +84,8 @@ public final class Checkpointer {
         .thenCombine(ingest.log().durable(), (ids, _) -> ids);
   }
 
-  private static Callable<byte[]> encoder(List<OwnedBucket> buckets, List<IdSnapshot> ids) {
+  private static Callable<byte[]> encoder(
+      List<OwnedBucket> buckets, List<IdSnapshot> ids, long settledPacks) {
     Map<TableRef, List<Holdings.Bucket>> byTable = new LinkedHashMap<>();
     for (int i = 0; i < buckets.size(); i++) {
       OwnedBucket bucket = buckets.get(i);
@@ -91,7 +95,7 @@ public final class Checkpointer {
     }
     List<Holdings.Table> tables =
         byTable.entrySet().stream().map(e -> new Holdings.Table(e.getKey(), e.getValue())).toList();
-    return () -> Json.write(new Holdings(Records.FORMAT, tables));
+    return () -> Json.write(new Holdings(Records.FORMAT, tables, settledPacks));
   }
 
   /** Goes by what the record is known to say, since that is what an heir would read. */

@@ -13,9 +13,14 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** An incarnation's buckets and their write IDs, as of its last checkpoint. */
-public record Holdings(int format, List<Table> tables) {
-  static final Holdings NONE = new Holdings(Records.FORMAT, List.of());
+/**
+ * An incarnation's buckets and their write IDs, as of its last checkpoint.
+ *
+ * @param settledPacks of its own packs below this number, it will name again only those that are
+ *     named here or in a bucket record
+ */
+public record Holdings(int format, List<Table> tables, long settledPacks) {
+  static final Holdings NONE = new Holdings(Records.FORMAT, List.of(), 0);
 
   /** The buckets held of one table. */
   public record Table(TableRef ref, List<Bucket> buckets) {}

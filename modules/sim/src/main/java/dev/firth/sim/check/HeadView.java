@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.firth.runtime.Json;
 import dev.firth.wire.TableName;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * A table's head, read as docs/storage-format.md describes it.
  *
  * @param table null while the name is free, or only reserved
+ * @param committed the IDs of the imports that it marks as committed
  * @param checkpoint the key of a metadata file
  * @param tail the snapshots since that file
  */
@@ -19,6 +21,7 @@ record HeadView(
     long counter,
     @Nullable UUID table,
     List<Long> offsets,
+    List<String> committed,
     String checkpoint,
     List<JsonNode> tail) {
   private static final String PREFIX = "catalog/tables/";
@@ -36,6 +39,11 @@ record HeadView(
         head.required("counter").asLong(),
         visible ? UUID.fromString(table.required("uuid").asText()) : null,
         table.path("progress").path("offsets").valueStream().map(JsonNode::asLong).toList(),
+        head.path("imports")
+            .propertyStream()
+            .filter(mark -> mark.getValue().path("state").asText().equals("COMMITTED"))
+            .map(Map.Entry::getKey)
+            .toList(),
         table.path("history").path("checkpoint").asText(),
         table.path("history").path("tail").valueStream().toList());
   }

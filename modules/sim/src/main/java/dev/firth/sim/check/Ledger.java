@@ -132,7 +132,11 @@ public final class Ledger {
     versions.put(table, version);
   }
 
-  void drop(UUID table) {
+  /** One swap may both commit an import and drop its table. */
+  void drop(UUID table, List<String> committedImports) {
+    bulks.stream()
+        .filter(bulk -> !bulk.visible() && committedImports.contains(bulk.id()))
+        .forEach(bulk -> bulk.table = table);
     dropped.add(table);
   }
 }

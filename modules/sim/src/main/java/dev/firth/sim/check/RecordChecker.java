@@ -76,7 +76,7 @@ final class RecordChecker {
           "%s has %d rows and %d committed, and changed hands as %s"
               .formatted(history, history.rows.size(), history.committed, next));
     }
-    if (nodes.get(history.owner) instanceof NodeRecord old && !history.rows.isEmpty()) {
+    if (nodes.get(history.owner) instanceof NodeRecord old && !next.closed()) {
       world.mark(
           old.state() == NodeRecord.State.LIVE ? "a planned move" : "a bucket is taken over");
     }

@@ -70,7 +70,7 @@ final class TableChecker {
       world.fail("P5 forward", key + " went back to the counter " + head.counter());
     }
     if (last != null && last.table() instanceof UUID old && !old.equals(head.table())) {
-      ledger.drop(old);
+      ledger.drop(old, head.committed());
       release(table(old), Set.of());
     }
     if (head.table() instanceof UUID uuid) {

@@ -63,7 +63,9 @@ public final class Api {
   /** Where a client turns after a failure: to another node that answers pings, if there is one. */
   String otherNode(String failed) {
     List<Host> others =
-        network.hosts().stream().filter(h -> network.answers(h) && !h.name().equals(failed)).toList();
+        network.hosts().stream()
+            .filter(h -> network.answers(h) && !h.name().equals(failed))
+            .toList();
     return others.isEmpty() ? failed : world.pick(others).name();
   }
 

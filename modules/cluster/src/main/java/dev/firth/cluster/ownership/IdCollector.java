@@ -1,0 +1,142 @@
+package dev.firth.cluster.ownership;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.firth.cluster.Context;
+import dev.firth.cluster.Member;
+import dev.firth.cluster.membership.NodeRecord;
+import dev.firth.ids.IdSnapshot;
+import dev.firth.ids.Packs;
+import dev.firth.runtime.Futures;
+import dev.firth.store.Listed;
+import dev.firth.store.Storage;
+import dev.firth.store.Stored;
+import dev.firth.tables.Owners;
+import dev.firth.tables.head.Waves;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One pass that deletes the packs of write IDs that nothing names, or can come to name. A pack
+ * holds runs of many buckets, which move apart, so no one node can tell alone.
+ *
+ * <p>A name travels one way: from its writer to the writer's holdings, and from there to a bucket
+ * record, which keeps it for as long as a later owner might use it. The pass reads in that order,
+ * so it cannot miss a name that is on the move. No step depends on time.
+ */
+public final class IdCollector {
+  private static final long MIN_PERIOD_MS = 3_000;
+  private static final long MAX_PERIOD_MS = 600_000;
+
+  private final Storage storage;
+  private final BucketRecords records;
+  private final Map<String, CompletableFuture<NodeRecord>> nodes = new HashMap<>();
+  private final Map<String, Long> settledBelow = new HashMap<>();
+  private final Set<String> named = new HashSet<>();
+
+  /** Set when a swap that the pass cannot see may still land, and name any pack. */
+  private boolean unsure;
+
+  private IdCollector(Context context) {
+    this.storage = context.storage();
+    this.records = new BucketRecords(context);
+  }
+
+  /** Makes a pass a few times in each grace period, on one node of the cluster. */
+  public static void start(Context context, Owners owners, long graceMs) {
+    context
+        .life()
+        .repeat(
+            Math.clamp(graceMs / 4, MIN_PERIOD_MS, MAX_PERIOD_MS),
+            "Collecting write IDs",
+            () -> owners.tends(Packs.PREFIX) ? new IdCollector(context).run() : Futures.done());
+  }
+
+  private CompletableFuture<Void> run() {
+    return keys(Packs.PREFIX)
+        .thenCompose(
+            packs -> {
+              List<String> writers = packs.stream().map(Packs::writer).distinct().toList();
+              return Waves.each(writers, Waves.RECORDS, this::readWriter)
+                  .thenCompose(_ -> garbage(packs).isEmpty() ? Futures.done() : readBuckets())
+                  .thenCompose(_ -> storage.delete(unsure ? List.of() : garbage(packs)));
+            });
+  }
+
+  private List<String> garbage(List<String> keys) {
+    return keys.stream()
+        .filter(key -> Packs.number(key) < settledBelow.getOrDefault(Packs.writer(key), 0L))
+        .filter(key -> !named.contains(Packs.of(key)))
+        .toList();
+  }
+
+  private CompletableFuture<Void> readWriter(String writer) {
+    return node(writer)
+        .thenCompose(
+            record -> {
+              if (record.state() == NodeRecord.State.RETIRED) {
+                settledBelow.put(writer, Long.MAX_VALUE);
+                return Futures.done();
+              }
+              return Holdings.read(storage, record.progress().holdings())
+                  // They have been superseded since, and this writer waits for the next pass.
+                  .exceptionally(_ -> Holdings.NONE)
+                  .thenAccept(
+                      holdings -> {
+                        settledBelow.put(writer, holdings.settledPacks());
+                        holdings.tables().forEach(t -> t.buckets().forEach(b -> name(b.ids())));
+                      });
+            });
+  }
+
+  private CompletableFuture<Void> readBuckets() {
+    return keys(BucketRecords.PREFIX)
+        .thenCompose(keys -> Waves.each(keys, Waves.RECORDS, this::readBucket));
+  }
+
+  /**
+   * A record whose owner is not live may yet be replaced by an heir's swap, or by the owner's own
+   * late one. Heirs soon move a frozen owner's records on; a retired one's is moved on here.
+   */
+  private CompletableFuture<Void> readBucket(String key) {
+    return storage
+        .get(key)
+        .thenCompose(
+            found -> {
+              Stored<BucketRecord> record = Stored.parse(found, BucketRecord.class).orElseThrow();
+              name(record.value().ids());
+              return state(record.value().owner())
+                  .thenCompose(
+                      state -> {
+                        unsure |= state != NodeRecord.State.LIVE;
+                        return state == NodeRecord.State.RETIRED
+                            ? records.vacate(key, record)
+                            : Futures.done();
+                      });
+            });
+  }
+
+  private CompletableFuture<NodeRecord.State> state(@Nullable Member owner) {
+    return owner == null
+        ? completedFuture(NodeRecord.State.LIVE)
+        : node(owner.id()).thenApply(NodeRecord::state);
+  }
+
+  private CompletableFuture<NodeRecord> node(String id) {
+    return nodes.computeIfAbsent(
+        id, _ -> NodeRecord.read(storage, id).thenApply(found -> found.orElseThrow().value()));
+  }
+
+  private void name(IdSnapshot ids) {
+    ids.runs().forEach(run -> named.add(Packs.of(run.key())));
+  }
+
+  private CompletableFuture<List<String>> keys(String prefix) {
+    return storage.list(prefix).thenApply(all -> all.stream().map(Listed::key).toList());
+  }
+}
