@@ -1,9 +1,11 @@
 package dev.firth.server.auth;
 
+import dev.firth.rows.RowSchema;
 import dev.firth.runtime.api.Access;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.TableName;
+import java.nio.ByteBuffer;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
@@ -64,6 +66,14 @@ public record Caller(
           ErrorCode.FORBIDDEN,
           "The token is bound to the key '%1$s', so its write IDs must be '%1$s:N' or '%1$s/RUN:N'"
               .formatted(key));
+    }
+  }
+
+  /** Requires that encoded rows all have the token's key, if it is bound to one. */
+  public void requireOwnRows(RowSchema schema, ByteBuffer rows, int rowCount) {
+    if (key != null && !schema.allKeysEqual(rows, rowCount, key)) {
+      throw new FirthException(
+          ErrorCode.FORBIDDEN, "The token may write only rows whose key is '" + key + "'");
     }
   }
 

@@ -4,6 +4,7 @@ import dev.firth.server.auth.Caller;
 import dev.firth.server.auth.Gate;
 import dev.firth.server.ingest.Intake;
 import dev.firth.server.net.BodyBudget;
+import dev.firth.server.net.Refusals;
 import dev.firth.server.net.Threads;
 import dev.firth.server.net.Tls;
 import dev.firth.store.http.Transport;
@@ -19,6 +20,7 @@ import io.grpc.netty.NettyServerBuilder;
 import io.netty.channel.ChannelOption;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -76,7 +78,11 @@ public final class FlightServer {
     if (tls != null) {
       builder.sslContext(tls.flight());
     }
-    return builder.build().start();
+    try {
+      return builder.build().start();
+    } catch (IOException e) {
+      throw Refusals.cannotListen(address, Objects.requireNonNullElse(e.getCause(), e));
+    }
   }
 
   private ServerCall.Listener<byte[]> startPut(ServerCall<byte[], byte[]> call, Metadata headers) {

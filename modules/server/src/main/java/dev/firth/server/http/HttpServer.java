@@ -2,6 +2,7 @@ package dev.firth.server.http;
 
 import dev.firth.server.auth.Gate;
 import dev.firth.server.net.BodyBudget;
+import dev.firth.server.net.Refusals;
 import dev.firth.server.net.Tls;
 import dev.firth.store.http.Transport;
 import io.netty.bootstrap.ServerBootstrap;
@@ -63,8 +64,7 @@ public final class HttpServer extends ChannelInitializer<SocketChannel> {
             .bind(address)
             .awaitUninterruptibly();
     if (!bound.isSuccess()) {
-      throw new IOException(
-          "Cannot listen on " + address + ": " + bound.cause().getMessage(), bound.cause());
+      throw Refusals.cannotListen(address, bound.cause());
     }
   }
 

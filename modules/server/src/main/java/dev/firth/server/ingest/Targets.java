@@ -6,29 +6,20 @@ import dev.firth.runtime.Futures;
 import dev.firth.runtime.Loop;
 import dev.firth.tables.StreamTable;
 import dev.firth.wire.TableName;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import org.jspecify.annotations.Nullable;
 
 /** Finds tables by name for threads other than the loop, mostly without a trip to it. */
 public final class Targets {
   private static final long TRUSTED_MS = 1_000;
   private static final long FORGOTTEN_MS = 60_000;
-  private static final long RELOAD_SPACING_MS = 50;
 
   private record Known(Target target, long atMs) {}
-
-  /** A table's reload in flight, and those who came too late to rely on it. */
-  private static final class Reload {
-    @Nullable CompletableFuture<Target> next;
-  }
 
   private final Loop loop;
   private final Writes writes;
   private final Map<TableName, Known> known = new ConcurrentHashMap<>();
-  private final Map<TableName, Reload> reloads = new HashMap<>();
 
   /** The loop's clock must be safe to read from any thread. */
   public Targets(Loop loop, Writes writes) {
@@ -51,42 +42,7 @@ public final class Targets {
    * a time, so a flood of bad writes costs the store little.
    */
   public CompletableFuture<Target> fresh(TableName name) {
-    return Futures.enter(loop, () -> join(name));
-  }
-
-  private CompletableFuture<Target> join(TableName name) {
-    Reload running = reloads.get(name);
-    if (running == null) {
-      return reload(name);
-    }
-    if (running.next == null) {
-      running.next = new CompletableFuture<>();
-    }
-    return running.next;
-  }
-
-  private CompletableFuture<Target> reload(TableName name) {
-    Reload running = new Reload();
-    reloads.put(name, running);
-    CompletableFuture<Target> read =
-        Futures.done()
-            .thenCompose(_ -> writes.reload(name))
-            .thenApply(table -> remember(name, table));
-    Runnable startNext =
-        () -> {
-          reloads.remove(name);
-          if (running.next != null) {
-            Futures.pipe(reload(name), running.next);
-          }
-        };
-    Futures.on(
-        CompletableFuture.allOf(read, loop.sleep(RELOAD_SPACING_MS)),
-        _ -> startNext.run(),
-        _ -> {
-          known.remove(name);
-          startNext.run();
-        });
-    return read;
+    return Futures.enter(loop, () -> writes.reload(name).thenApply(table -> remember(name, table)));
   }
 
   private Target remember(TableName name, StreamTable table) {

@@ -18,13 +18,9 @@ public record Write(Target target, String id, List<BucketRows> parts, long bytes
   /** Makes the checks that converting the rows did not: their size, and whose they are. */
   public static Write checked(Target target, String id, List<BucketRows> parts, Caller caller) {
     long bytes = 0;
-    String key = caller.key();
     for (BucketRows part : parts) {
       bytes += part.bytes().remaining();
-      if (key != null && !target.schema().allKeysEqual(part.bytes(), part.rowCount(), key)) {
-        throw new FirthException(
-            ErrorCode.FORBIDDEN, "The token may write only rows whose key is '" + key + "'");
-      }
+      caller.requireOwnRows(target.schema(), part.bytes(), part.rowCount());
     }
     requireSize(bytes);
     return new Write(target, id, parts, bytes);

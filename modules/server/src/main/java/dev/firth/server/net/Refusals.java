@@ -3,14 +3,22 @@ package dev.firth.server.net;
 import dev.firth.runtime.Futures;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
+import io.netty.util.NetUtil;
+import java.net.BindException;
+import java.net.InetSocketAddress;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Decides what the sender of a request is told about a failure. */
+/** Decides what a user is told about a failure. */
 public final class Refusals {
   private static final Logger LOG = LoggerFactory.getLogger(Refusals.class);
 
   private Refusals() {}
+
+  public static BindException cannotListen(InetSocketAddress address, Throwable cause) {
+    return new BindException(
+        "Cannot listen on " + NetUtil.toSocketAddressString(address) + ": " + cause.getMessage());
+  }
 
   /** The failure itself if it was written for users. Any other is logged, and not shown. */
   public static FirthException of(Throwable error) {

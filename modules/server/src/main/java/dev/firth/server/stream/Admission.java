@@ -6,7 +6,6 @@ import dev.firth.server.auth.Caller;
 import dev.firth.server.net.BodyBudget;
 import dev.firth.server.net.Refusals;
 import dev.firth.wire.Answer;
-import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.Share;
 import dev.firth.wire.TableName;
@@ -61,11 +60,7 @@ final class Admission {
 
   private void checkAndSubmit(Share share, RowSchema schema, Consumer<Answer> callback) {
     schema.check(share.rows(), share.rowCount(), share.bucket());
-    String key = caller.key();
-    if (key != null && !schema.allKeysEqual(share.rows(), share.rowCount(), key)) {
-      throw new FirthException(
-          ErrorCode.FORBIDDEN, "The token may write only rows whose key is '" + key + "'");
-    }
+    caller.requireOwnRows(schema, share.rows(), share.rowCount());
     submit.accept(share, callback);
   }
 

@@ -1,0 +1,238 @@
+package dev.firth.server;
+
+import static dev.firth.server.TestCluster.row;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.firth.server.TestCluster.Reply;
+import dev.firth.wire.Limits;
+import java.io.IOException;
+import java.net.Socket;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class HttpTest {
+  private static final AtomicInteger TABLES = new AtomicInteger();
+  private static TestCluster cluster;
+
+  private final String name = "t" + TABLES.incrementAndGet();
+  private final String table = "fleet." + name;
+
+  @BeforeAll
+  static void start() throws Exception {
+    cluster = new TestCluster(2, null);
+  }
+
+  @AfterAll
+  static void stop() {
+    cluster.close();
+  }
+
+  @BeforeEach
+  void createTable() {
+    cluster.createTable(table, 4);
+  }
+
+  @Test
+  void takesAllThreeMediaTypesOnAnyNode() throws Exception {
+    String array = "[" + row("r", 2) + "," + row("r", 3) + "]";
+    List<Reply> replies =
+        List.of(
+            cluster.write(0, table, "w:1", row("r", 1)),
+            cluster.write(
+                1, table, "w:2", array, "Content-Type", "Application/JSON; charset=utf-8"),
+            cluster.send(
+                0,
+                "POST",
+                "/api/tables/" + table + "/writes",
+                FlightWriter.ipcStream("r"),
+                "Idempotency-Key",
+                "w:3",
+                "Content-Type",
+                "application/vnd.apache.arrow.stream"));
+
+    assertThat(replies)
+        .extracting(reply -> reply.json().at("/parts/0/offset").asInt(-1))
+        .containsExactly(0, 1, 3);
+  }
+
+  @Test
+  void answersARetryAsADuplicateAndRefusesOtherRowsUnderItsId() throws Exception {
+    cluster.write(0, table, "w:1", row("r", 1));
+
+    assertThat(
+            cluster.write(1, table, "w:1", row("r", 1)).json().at("/parts/0/duplicate").asBoolean())
+        .isTrue();
+    assertThat(cluster.write(1, table, "w:1", row("r", 2)).code()).isEqualTo("id_reused");
+  }
+
+  @Test
+  void checksALargeWriteWholeBeforeItSplitsIt() throws Exception {
+    String rows = IntStream.range(0, 20_000).mapToObj(i -> row("r" + i, i)).collect(joining());
+
+    Reply bad = cluster.write(0, table, "w:1", rows + "{\"robot\": \"r\", \"value\": \"high\"}");
+    JsonNode parts = cluster.write(0, table, "w:2", rows).json().get("parts");
+
+    assertThat(bad.status()).isEqualTo(400);
+    assertThat(bad.json().at("/error/message").asText())
+        .containsPattern("2000[01]")
+        .contains("value");
+    assertThat(parts).hasSize(4).allMatch(part -> part.get("offset").asInt() == 0);
+    assertThat(parts.valueStream().mapToInt(part -> part.get("rows").asInt()).sum())
+        .isEqualTo(20_000);
+  }
+
+  @Test
+  void takesANewColumnAtOnce() throws Exception {
+    String body = "{\"robot\": \"r\", \"note\": \"new\"}";
+    assertThat(cluster.write(1, table, "w:1", body).status()).isEqualTo(400);
+
+    cluster.addColumn("fleet", name, "note");
+
+    assertThat(cluster.write(1, table, "w:1", body).status()).isEqualTo(200);
+  }
+
+  @Test
+  void writesToTheNewTableOnceANameIsUsedAgain() throws Exception {
+    cluster.write(1, table, "w:1", row("r", 1));
+    cluster.send(0, "DELETE", "/iceberg/v1/namespaces/fleet/tables/" + name, "");
+    cluster.createTable(table, 4);
+
+    assertThat(cluster.write(1, table, "w:2", row("r", 2)).text()).contains("\"offset\":0");
+  }
+
+  @Test
+  void saysWhichIdsAreWritten() throws Exception {
+    cluster.write(0, table, "r:2", row("r", 1));
+    String path = "/api/tables/" + table + "/written";
+
+    assertThat(
+            cluster.send(1, "POST", path, "{\"key\": \"r\", \"ids\": [\"r:1\", \"r:2\"]}").text())
+        .isEqualTo("{\"written\":[false,true]}");
+    assertThat(cluster.send(1, "POST", path, "{\"bucket\": 4, \"ids\": []}").status())
+        .isEqualTo(400);
+    assertThat(cluster.send(1, "POST", path, "{\"bucket\": 0, \"ids\": [null]}").status())
+        .isEqualTo(400);
+  }
+
+  @Test
+  void refusesWhatIsNoWrite() throws Exception {
+    String body = row("r", 1);
+
+    assertThat(cluster.write(0, "fleet.absent", "w:1", body).status()).isEqualTo(404);
+    assertThat(cluster.write(0, "..%2F..%2Froster.x", "w:1", body).status()).isIn(400, 404);
+    assertThat(cluster.write(0, "nodot", "w:1", body).status()).isEqualTo(400);
+    assertThat(cluster.write(0, table, "x".repeat(257), body).status()).isEqualTo(400);
+    assertThat(cluster.write(0, table, "w:1", body, "Content-Type", "text/csv").status())
+        .isEqualTo(415);
+    assertThat(cluster.write(0, table, "w:1", body, "Content-Encoding", "gzip").status())
+        .isEqualTo(415);
+    assertThat(cluster.send(0, "POST", "/api/tables/" + table + "/writes", body).text())
+        .contains("Idempotency-Key");
+    assertThat(exchange("GET /%zz HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n"))
+        .startsWith("HTTP/1.1 400");
+    assertThat(exchange("not http\r\n\r\n")).startsWith("HTTP/1.1 400");
+  }
+
+  @Test
+  void refusesAnOversizedBodyBeforeItIsSent() throws Exception {
+    assertThat(exchange(head("w:1", Limits.WRITE_BYTES + 1))).startsWith("HTTP/1.1 413");
+  }
+
+  @Test
+  void shedsLargeBodiesWhileMemoryIsFullButStillTakesSmallOnes() throws Exception {
+    String large = row("r", 1) + " ".repeat(8 << 20);
+    try (Socket hog = connect()) {
+      hog.getOutputStream()
+          .write((head("w:0", Limits.WRITE_BYTES) + " ".repeat(30 << 20)).getBytes(UTF_8));
+      awaitBodyBytes("3.3554432E7");
+
+      assertThat(cluster.write(0, table, "w:1", large).status()).isEqualTo(429);
+      assertThat(cluster.write(0, table, "w:2", row("r", 2)).status()).isEqualTo(200);
+    }
+    awaitBodyBytes("0.0");
+
+    assertThat(cluster.write(0, table, "w:1", large).status()).isEqualTo(200);
+  }
+
+  @Test
+  void answersPipelinedRequestsInOrder() throws Exception {
+    String body = row("r", 1);
+    String slow = head("é:1", body.length()) + body;
+    String quick = "GET /absent HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n";
+
+    assertThat(exchange(slow + quick))
+        .containsSubsequence("HTTP/1.1 200", "\"é:1\"", "HTTP/1.1 404");
+  }
+
+  @Test
+  void refusesOtherSitesPages() throws Exception {
+    String rebound =
+        "GET /api/tables HTTP/1.1\r\nHost: 127.0.0.1.other.example:80\r\nConnection: close\r\n\r\n";
+
+    assertThat(
+            cluster.write(0, table, "w:1", row("r", 1), "Origin", "http://other.example").status())
+        .isEqualTo(403);
+    assertThat(cluster.send(0, "POST", "/api/drain", "", "Origin", "null").status()).isEqualTo(403);
+    assertThat(exchange(rebound)).startsWith("HTTP/1.1 403");
+    assertThat(cluster.write(0, table, "w:1", row("r", 1), "Origin", cluster.url(0)).text())
+        .contains("\"duplicate\":false");
+  }
+
+  @Test
+  void showsTheWholeClusterFromOneNode() throws Exception {
+    cluster.write(0, table, "w:1", row("r", 1));
+
+    JsonNode status = cluster.send(1, "GET", "/api/cluster?filter=" + table, "").json();
+
+    assertThat(status.get("nodes").findValuesAsText("state")).containsExactly("ready", "ready");
+    assertThat(status.at("/tables/0/name").asText()).startsWith(table);
+    assertThat(status.at("/tables/0/buckets")).isNotEmpty();
+    assertThat(cluster.send(0, "GET", "/metrics", "").text())
+        .contains(
+            "\nfirth_oldest_invisible_write_seconds ",
+            "\nfirth_writes_total ",
+            "\nfirth_ready 1.0");
+  }
+
+  private void awaitBodyBytes(String value) throws Exception {
+    while (!cluster.send(0, "GET", "/metrics", "").text().contains("\nfirth_body_bytes " + value)) {
+      Thread.sleep(20);
+    }
+  }
+
+  private String head(String id, int length) {
+    return """
+        POST /api/tables/%s/writes HTTP/1.1\r
+        Host: localhost\r
+        Idempotency-Key: %s\r
+        Content-Type: application/x-ndjson\r
+        Content-Length: %d\r
+        \r
+        """
+        .formatted(table, id, length);
+  }
+
+  /** Sends raw text, and reads until the node ends the connection. */
+  private static String exchange(String request) throws IOException {
+    try (Socket socket = connect()) {
+      socket.getOutputStream().write(request.getBytes(UTF_8));
+      return new String(socket.getInputStream().readAllBytes(), UTF_8);
+    }
+  }
+
+  private static Socket connect() throws IOException {
+    Socket socket = new Socket("127.0.0.1", cluster.port(0));
+    socket.setSoTimeout(20_000);
+    return socket;
+  }
+}

@@ -1,0 +1,275 @@
+package dev.firth.server;
+
+import static dev.firth.runtime.api.Access.Scope.ADMIN;
+import static dev.firth.runtime.api.Access.Scope.IMPORT;
+import static dev.firth.runtime.api.Access.Scope.READ;
+import static dev.firth.runtime.api.Access.Scope.WRITE;
+import static dev.firth.server.TestCluster.row;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.nimbusds.jwt.PlainJWT;
+import com.nimbusds.jwt.SignedJWT;
+import dev.firth.client.FirthClient;
+import dev.firth.client.TableWriter;
+import dev.firth.node.NodeSettings;
+import dev.firth.runtime.Futures;
+import dev.firth.runtime.api.Access.Scope;
+import dev.firth.server.TestCluster.Reply;
+import dev.firth.server.auth.Tokens;
+import dev.firth.server.net.NodeDialer;
+import dev.firth.server.net.Threads;
+import dev.firth.server.net.Tls;
+import dev.firth.server.peer.NettyPeers;
+import dev.firth.wire.Frames;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The table has one bucket, so one of the two nodes forwards whatever it lets in. */
+@Timeout(60)
+class SecurityTest {
+  private static final Tokens TOKENS = new Tokens("a secret that is long enough for a test");
+  private static final String TABLE = "fleet.events";
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void start() throws Exception {
+    cluster = new TestCluster(2, TOKENS);
+    cluster.createTable(TABLE, 1);
+  }
+
+  @AfterAll
+  static void stop() {
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          READ WRITE IMPORT ADMIN | GET    | /api/tables/fleet.events                   |
+          READ WRITE IMPORT ADMIN | GET    | /api/tables/fleet.events/buckets           |
+          READ WRITE ADMIN        | POST   | /api/tables/fleet.events/written           | {"bucket": 0, "ids": ["a"]}
+          READ ADMIN              | GET    | /iceberg/v1/namespaces/fleet/tables/events |
+          ADMIN                   | POST   | /iceberg/v1/namespaces/fleet/tables/events | {"requirements": [], "updates": []}
+          ADMIN                   | DELETE | /iceberg/v1/namespaces/fleet/tables/absent |
+          ADMIN                   | POST   | /iceberg/v1/namespaces                     | {"namespace": ["more"]}
+          IMPORT ADMIN            | PUT    | /api/imports/night                         | {"table": "fleet.events", "parts": 1}
+          READ ADMIN              | GET    | /api/status                                |
+          READ ADMIN              | GET    | /api/cluster                               |
+          READ ADMIN              | GET    | /metrics                                   |
+          """)
+  void eachCallNeedsItsScopeOnItsTable(
+      String allowed, String method, String path, @Nullable String json) throws Exception {
+    String body = json == null ? "" : json;
+    assertThat(cluster.send(0, method, path, body).status()).isEqualTo(401);
+    assertThat(call(token(ADMIN, "other.*"), method, path, body).status()).isEqualTo(403);
+    for (Scope scope : Scope.values()) {
+      int status = call(token(scope, "*"), method, path, body).status();
+      assertThat(status)
+          .as("%s", scope)
+          .isIn(allowed.contains(scope.name()) ? List.of(200, 201, 404) : List.of(403));
+    }
+  }
+
+  @Test
+  void onlyAnAdminOfEverythingMayDrain() throws Exception {
+    for (String token :
+        List.of(token(READ, "*"), token(WRITE, "*"), token(IMPORT, "*"), token(ADMIN, "fleet.*"))) {
+      assertThat(call(token, "POST", "/api/drain", "").status()).isEqualTo(403);
+    }
+  }
+
+  @Test
+  void listsOnlyTheTokensTablesAndNeedsNoTokenForProbes() throws Exception {
+    assertThat(call(token(READ, "fleet.*"), "GET", "/api/tables", "").text()).contains(TABLE);
+    assertThat(call(token(READ, "flee.*"), "GET", "/api/tables", "").text()).doesNotContain(TABLE);
+    for (String path : List.of("/health", "/ready", "/")) {
+      assertThat(cluster.send(0, "GET", path, "").status()).isEqualTo(200);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void writingNeedsTheWriteScopeOnTheTable(int node) throws Exception {
+    assertThat(outcomes(node, token(WRITE, TABLE), "w", "r")).containsOnly("written");
+    assertThat(outcomes(node, token(ADMIN, "fleet.*"), "w", "r")).containsOnly("written");
+    for (String token :
+        List.of(token(READ, "*"), token(IMPORT, "*"), token(WRITE, "fleet.event"))) {
+      assertThat(outcomes(node, token, "w", "r")).allMatch(outcome -> outcome.contains("scope"));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aRobotWritesOnlyItsOwnRowsUnderItsOwnIds(int node) throws Exception {
+    String token = TOKENS.mint(Set.of(WRITE), List.of("*"), "r1", Instant.now().plusSeconds(600));
+
+    assertThat(outcomes(node, token, "r1", "r1")).containsOnly("written");
+    assertThat(outcomes(node, token, "r1", "r2"))
+        .allMatch(outcome -> outcome.contains("only rows"));
+    assertThat(outcomes(node, token, "r12", "r1"))
+        .allMatch(outcome -> outcome.contains("write IDs"));
+    assertThat(
+            cluster.write(node, TABLE, "r1:1", row("r1", 1) + row("r2", 1), bearer(token)).status())
+        .isEqualTo(403);
+    assertThat(
+            call(
+                    token,
+                    "POST",
+                    "/api/tables/fleet.events/written",
+                    "{\"bucket\": 0, \"ids\": [\"r2:1\"]}")
+                .status())
+        .isEqualTo(403);
+  }
+
+  @Test
+  void refusesExpiredUnsignedAndWronglySignedTokens() throws Exception {
+    String expired = TOKENS.mint(Set.of(ADMIN), List.of("*"), null, Instant.now().minusSeconds(2));
+    String unsigned =
+        new PlainJWT(SignedJWT.parse(token(ADMIN, "*")).getJWTClaimsSet()).serialize();
+    String foreign = new Tokens("another cluster's secret, as long as ours").forNode();
+
+    for (String token : List.of(expired, unsigned, foreign, "nonsense")) {
+      assertThat(outcomes(0, token, "w", "r"))
+          .allMatch(outcome -> outcome.contains("The token is") && !outcome.contains(token));
+      assertThat(call(token, "GET", "/iceberg/v1/config", "").json().at("/error/code").asInt())
+          .isEqualTo(401);
+      assertThat(cluster.upgrade(Frames.PROTOCOL, token)).isEqualTo(401);
+    }
+  }
+
+  @Test
+  void aTokenStopsWorkingOnOpenStreamsWhenItExpires() throws Exception {
+    outcomes(0, token(WRITE, "*"), "warm", "r");
+    Instant expiry = Instant.now().plusSeconds(5);
+    String token = TOKENS.mint(Set.of(WRITE), List.of("*"), null, expiry);
+    try (FirthClient client = cluster.client(0, token);
+        FlightWriter flight = new FlightWriter(cluster, 0, token, TABLE, "robot")) {
+      TableWriter writer = client.table(TABLE);
+      writer.write(List.of(Map.of("robot", "r"))).join();
+      flight.send("early:1", "r");
+      assertThat(flight.read().has("parts")).isTrue();
+      assertThat(cluster.write(0, TABLE, "early:2", row("r", 1), bearer(token)).status())
+          .isEqualTo(200);
+
+      Thread.sleep(Math.max(0, expiry.toEpochMilli() - System.currentTimeMillis()));
+      flight.send("late:1", "r");
+
+      assertThatThrownBy(flight::read).hasMessageContaining("expired");
+      assertThat(cluster.write(0, TABLE, "late:2", row("r", 1), bearer(token)).status())
+          .isEqualTo(401);
+      var late = writer.write(List.of(Map.of("robot", "r")));
+      assertThatThrownBy(late::join).hasMessageMatching("(?i).*expired.*");
+      assertThatThrownBy(client::flush).hasMessageMatching("(?i).*expired.*");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {Frames.PEER_PROTOCOL, NettyPeers.PROTOCOL})
+  void evenAnAdminIsNoNode(String protocol) throws Exception {
+    assertThat(cluster.upgrade(protocol, TOKENS.forNode())).isEqualTo(101);
+    assertThat(cluster.upgrade(protocol, token(ADMIN, "*"))).isEqualTo(403);
+  }
+
+  @Test
+  void aNodeDialsOnlyACertificateThatItTrustsForThatHost() throws Exception {
+    Tls stranger = TestCluster.tlsFor(TestCluster.newAuthority());
+
+    dial(cluster.tls, cluster.url(0));
+    assertThatThrownBy(() -> dial(stranger, cluster.url(0))).hasMessageContaining("Cannot reach");
+    assertThatThrownBy(() -> dial(cluster.tls, "https://localhost:" + cluster.port(0)))
+        .hasMessageContaining("Cannot reach");
+  }
+
+  @Test
+  void speaksNoPlainText() {
+    URI plain = URI.create("http://127.0.0.1:" + cluster.port(0) + "/health");
+
+    assertThatThrownBy(() -> plain.toURL().openStream().close()).isInstanceOf(IOException.class);
+  }
+
+  @Test
+  void listensBeyondLoopbackOnlyWithTlsAndTokensOrWhenToldToRunOpen() {
+    assertThatThrownBy(() -> exposed(null, TOKENS, false))
+        .hasMessageContaining("--run-open-to-anyone");
+    assertThatThrownBy(() -> exposed(cluster.tls, null, false))
+        .hasMessageContaining("--run-open-to-anyone");
+    assertThat(exposed(cluster.tls, TOKENS, false).runOpen()).isFalse();
+    assertThat(exposed(null, null, true).runOpen()).isTrue();
+  }
+
+  private static ServerSettings exposed(@Nullable Tls tls, @Nullable Tokens tokens, boolean open) {
+    InetSocketAddress any = new InetSocketAddress(0);
+    return new ServerSettings(
+        new NodeSettings("", "", "", 0, 0, Map.of(), 0), any, any, 0, tls, tokens, open);
+  }
+
+  private static void dial(Tls tls, String url) {
+    try (Threads threads = new Threads()) {
+      NodeDialer dialer = new NodeDialer(threads.protocol(), tls, TOKENS);
+      Futures.enter(threads.protocol(), () -> dialer.dial(url, Frames.PATH, NettyPeers.PROTOCOL))
+          .join();
+    }
+  }
+
+  /** What becomes of a write over HTTP, Flight and the stream protocol: "written", or why not. */
+  private static List<String> outcomes(int node, String token, String writer, String robot)
+      throws Exception {
+    String run = writer + "/" + UUID.randomUUID();
+    return List.of(
+        cluster
+            .write(node, TABLE, run + ":1", row(robot, 1), bearer(token))
+            .json()
+            .at("/error/message")
+            .asText("written"),
+        overFlight(node, token, run + ":2", robot),
+        overStream(node, token, run + ":3", robot));
+  }
+
+  private static String overFlight(int node, String token, String id, String robot) {
+    try (FlightWriter writer = new FlightWriter(cluster, node, token, TABLE, "robot")) {
+      writer.send(id, robot);
+      return writer.read().at("/error/message").asText("written");
+    } catch (Exception e) {
+      return e.getMessage();
+    }
+  }
+
+  private static String overStream(int node, String token, String id, String robot) {
+    try (FirthClient client = cluster.client(node, token)) {
+      client.table(TABLE).write(id, List.of(Map.of("robot", robot))).join();
+      return "written";
+    } catch (RuntimeException e) {
+      return e.getMessage();
+    }
+  }
+
+  private static Reply call(String token, String method, String path, String body)
+      throws Exception {
+    return cluster.send(0, method, path, body, bearer(token));
+  }
+
+  private static String[] bearer(String token) {
+    return new String[] {"Authorization", "Bearer " + token};
+  }
+
+  private static String token(Scope scope, String tables) {
+    return TOKENS.mint(Set.of(scope), List.of(tables), null, Instant.now().plusSeconds(600));
+  }
+}

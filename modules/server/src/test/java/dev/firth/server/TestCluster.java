@@ -1,0 +1,215 @@
+package dev.firth.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.firth.client.ClientSettings;
+import dev.firth.client.FirthClient;
+import dev.firth.client.Trust;
+import dev.firth.node.NodeSettings;
+import dev.firth.runtime.Json;
+import dev.firth.server.auth.Tokens;
+import dev.firth.server.net.Tls;
+import dev.firth.store.MemoryStore;
+import dev.firth.wire.Frames;
+import io.netty.pkitesting.CertificateBuilder;
+import io.netty.pkitesting.X509Bundle;
+import java.io.IOException;
+import java.net.BindException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
+
+/** Whole nodes in this process, on real sockets and a store in memory. */
+final class TestCluster implements AutoCloseable {
+  static final String COLUMNS = "robot string not null, value long";
+  static final long BODY_BYTES = 48 << 20;
+
+  record Reply(int status, String text) {
+    JsonNode json() {
+      return Json.read(text.getBytes(UTF_8), JsonNode.class);
+    }
+
+    String code() {
+      return json().at("/error/code").asText();
+    }
+  }
+
+  final @Nullable Path authority;
+  final @Nullable Tls tls;
+  private final @Nullable Tokens tokens;
+  private final @Nullable SSLContext trust;
+  private final MemoryStore store = new MemoryStore(System::currentTimeMillis);
+  private final List<NodeServer> servers = new ArrayList<>();
+  private final List<Integer> ports = new ArrayList<>();
+  private final HttpClient http;
+
+  /** With tokens, the nodes also use TLS. */
+  TestCluster(int nodes, @Nullable Tokens tokens) throws Exception {
+    this.tokens = tokens;
+    X509Bundle root = newAuthority();
+    authority = tokens == null ? null : root.toTempRootCertPem().toPath();
+    trust = tokens == null ? null : Trust.certificatesIn(authority);
+    http =
+        trust == null
+            ? HttpClient.newHttpClient()
+            : HttpClient.newBuilder().sslContext(trust).build();
+    tls = tokens == null ? null : tlsFor(root);
+    for (int i = 0; i < nodes; i++) {
+      start("node-" + i);
+    }
+  }
+
+  static X509Bundle newAuthority() throws Exception {
+    return new CertificateBuilder()
+        .subject("CN=test root")
+        .setIsCertificateAuthority(true)
+        .buildSelfSigned();
+  }
+
+  static Tls tlsFor(X509Bundle root) throws Exception {
+    X509Bundle leaf =
+        new CertificateBuilder()
+            .subject("CN=node")
+            .addSanIpAddress("127.0.0.1")
+            .buildIssuedBy(root);
+    return Tls.load(
+        leaf.toTempCertChainPem().toPath(),
+        leaf.toTempPrivateKeyPem().toPath(),
+        root.toTempRootCertPem().toPath());
+  }
+
+  int port(int node) {
+    return ports.get(node);
+  }
+
+  String url(int node) {
+    return urlOf(port(node));
+  }
+
+  FirthClient client(int node, @Nullable String token) {
+    return FirthClient.connect(
+        ClientSettings.of(url(node))
+            .withToken(token)
+            .withTls(trust)
+            .withGiveUpAfter(Duration.ofSeconds(20)));
+  }
+
+  void createTable(String name, int buckets) {
+    try (FirthClient client = client(0, tokens == null ? null : tokens.forNode())) {
+      client.catalog().createTable(name, COLUMNS, "robot", buckets);
+    }
+  }
+
+  /** Adds an optional column to a table that has {@link #COLUMNS}. */
+  void addColumn(String namespace, String table, String column) throws Exception {
+    String path = "/iceberg/v1/namespaces/" + namespace + "/tables/" + table;
+    var schema = send(0, "GET", path, "").json().at("/metadata/schemas/0");
+    schema
+        .withArrayProperty("fields")
+        .addObject()
+        .put("id", 100)
+        .put("name", column)
+        .put("type", "string")
+        .put("required", false);
+    Reply reply =
+        send(
+            0,
+            "POST",
+            path,
+            """
+            {"requirements": [], "updates": [{"action": "add-schema", "schema": %s},
+                                             {"action": "set-current-schema", "schema-id": -1}]}
+            """
+                .formatted(schema));
+    if (reply.status() != 200) {
+      throw new AssertionError(reply.text());
+    }
+  }
+
+  Reply send(int node, String method, String path, String body, String... headers)
+      throws Exception {
+    return send(node, method, path, body.getBytes(UTF_8), headers);
+  }
+
+  Reply send(int node, String method, String path, byte[] body, String... headers)
+      throws Exception {
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(URI.create(url(node) + path))
+            .timeout(Duration.ofSeconds(30))
+            .method(method, HttpRequest.BodyPublishers.ofByteArray(body));
+    for (int i = 0; i < headers.length; i += 2) {
+      request.setHeader(headers[i], headers[i + 1]);
+    }
+    var response = http.send(request.build(), HttpResponse.BodyHandlers.ofString());
+    return new Reply(response.statusCode(), response.body());
+  }
+
+  /** Writes JSON lines, unless the headers name another type. */
+  Reply write(int node, String table, String id, String body, String... headers) throws Exception {
+    List<String> all =
+        new ArrayList<>(List.of("Idempotency-Key", id, "Content-Type", "application/x-ndjson"));
+    all.addAll(List.of(headers));
+    return send(node, "POST", "/api/tables/" + table + "/writes", body, all.toArray(String[]::new));
+  }
+
+  /** The status of a request to enter a protocol. The JDK's client cannot send one. */
+  int upgrade(String protocol, String token) throws IOException {
+    try (Socket socket = trust.getSocketFactory().createSocket("127.0.0.1", port(0))) {
+      String request =
+          "GET %s HTTP/1.1\r\nUpgrade: %s\r\nAuthorization: Bearer %s\r\n\r\n"
+              .formatted(Frames.PATH, protocol, token);
+      socket.getOutputStream().write(request.getBytes(UTF_8));
+      return Integer.parseInt(
+          new String(socket.getInputStream().readNBytes(12), UTF_8).substring(9));
+    }
+  }
+
+  static String row(String robot, long value) {
+    return "{\"robot\": \"%s\", \"value\": %d}\n".formatted(robot, value);
+  }
+
+  @Override
+  public void close() {
+    http.shutdownNow();
+    servers.parallelStream().forEach(NodeServer::close);
+  }
+
+  private void start(String name) throws IOException {
+    int port = ThreadLocalRandom.current().nextInt(10_000, 20_000);
+    NodeServer server =
+        new NodeServer(
+            new ServerSettings(
+                new NodeSettings(name, urlOf(port), "", 128 << 20, 16 << 20, Map.of(), 60_000),
+                new InetSocketAddress("127.0.0.1", port),
+                new InetSocketAddress("127.0.0.1", port + 1),
+                BODY_BYTES,
+                tls,
+                tokens,
+                false),
+            _ -> store);
+    try {
+      server.start();
+      servers.add(server);
+      ports.add(port);
+    } catch (BindException _) {
+      server.close();
+      start(name);
+    }
+  }
+
+  private String urlOf(int port) {
+    return (tokens == null ? "http" : "https") + "://127.0.0.1:" + port;
+  }
+}
