@@ -122,11 +122,12 @@ def clean_environment() -> dict[str, str]:
 
 @contextlib.contextmanager
 def dev_cluster(
-    directory: Path, nodes: int, environment: Mapping[str, str] | None = None
+    directory: Path, nodes: int, environment: Mapping[str, str] | None = None, latency: str = "5-20"
 ) -> Iterator[DevCluster]:
     """Runs `firth dev` on free ports, building the project first if need be."""
     log = directory / "dev.log"
-    options = ["--nodes", str(nodes), "--dir", str(directory), "--port", "0", "--latency", "5-20"]
+    (directory / "cluster.json").unlink(missing_ok=True)
+    options = ["--nodes", str(nodes), "--dir", str(directory), "--port", "0", "--latency", latency]
     with log.open("w") as output:
         process = subprocess.Popen(
             [FIRTH, "dev", *options],

@@ -6,6 +6,7 @@ import dev.firth.local.LocalCluster;
 import dev.firth.standin.admin.Latency;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
@@ -17,7 +18,13 @@ import picocli.CommandLine.Option;
 @Command(
     name = "dev",
     description = "Runs a stand-in store and some nodes on this machine, until interrupted.",
-    footer = {"", "Example:", "  firth dev --nodes 3 --dir /var/tmp/firth --latency 0"})
+    footer = {
+      "",
+      "The nodes take FIRTH_TLS_*, FIRTH_TOKEN_SECRET[_FILE] and FIRTH_GRACE from the environment.",
+      "",
+      "Example:",
+      "  firth dev --nodes 3 --dir /var/tmp/firth --latency 0"
+    })
 final class DevCommand implements Callable<Integer> {
   @Option(names = "--nodes", description = "How many nodes (${DEFAULT-VALUE}).")
   int nodes = 3;
@@ -50,7 +57,8 @@ final class DevCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     var _ = Latency.parse(latency);
-    ClusterPlan plan = new ClusterPlan(dir, nodes, 1, port, latency, memory, Map.of());
+    ClusterPlan plan = new ClusterPlan(dir, nodes, 1, port, latency, memory, nodeSettings());
+
     try (LocalCluster cluster = LocalCluster.start(plan)) {
       Runtime.getRuntime().addShutdownHook(new Thread(cluster::close, "stop"));
       ClusterInfo info = cluster.info();
@@ -58,6 +66,12 @@ final class DevCommand implements Callable<Integer> {
       new CountDownLatch(1).await();
     }
     return 0;
+  }
+
+  private static Map<String, String> nodeSettings() {
+    Map<String, String> settings = new HashMap<>(System.getenv());
+    settings.keySet().removeIf(name -> !name.matches("FIRTH_(TLS_.*|TOKEN_SECRET.*|GRACE)"));
+    return settings;
   }
 
   private String welcome(ClusterInfo info) {

@@ -216,10 +216,11 @@ public final class LocalCluster implements AutoCloseable {
 
   private ClusterInfo.Node nodeInfo(int index) {
     int port = httpPort(index);
+    boolean secure = plan.nodeEnvironment().containsKey("FIRTH_TLS_CERT");
     return new ClusterInfo.Node(
         nodeName(index),
-        (tls == null ? "http" : "https") + "://127.0.0.1:" + port,
-        (tls == null ? "grpc" : "grpc+tls") + "://127.0.0.1:" + (port + 1),
+        (secure ? "https" : "http") + "://127.0.0.1:" + port,
+        (secure ? "grpc+tls" : "grpc") + "://127.0.0.1:" + (port + 1),
         node(index).pid());
   }
 

@@ -98,9 +98,7 @@ class FlightTest {
           .hasMessageContaining("UNAVAILABLE")
           .hasMessageContaining("memory");
     }
-    while (!cluster.send(0, "GET", "/metrics", "").text().contains("\nfirth_body_bytes 0.0")) {
-      Thread.sleep(20);
-    }
+    cluster.awaitBodyBytes(bytes -> bytes == 0);
   }
 
   @Test

@@ -154,12 +154,12 @@ class HttpTest {
     try (Socket hog = connect()) {
       hog.getOutputStream()
           .write((head("w:0", Limits.WRITE_BYTES) + " ".repeat(30 << 20)).getBytes(UTF_8));
-      awaitBodyBytes("3.3554432E7");
+      cluster.awaitBodyBytes(bytes -> bytes >= 30 << 20);
 
       assertThat(cluster.write(0, table, "w:1", large).status()).isEqualTo(429);
       assertThat(cluster.write(0, table, "w:2", row("r", 2)).status()).isEqualTo(200);
     }
-    awaitBodyBytes("0.0");
+    cluster.awaitBodyBytes(bytes -> bytes == 0);
 
     assertThat(cluster.write(0, table, "w:1", large).status()).isEqualTo(200);
   }
@@ -202,12 +202,6 @@ class HttpTest {
             "\nfirth_oldest_invisible_write_seconds ",
             "\nfirth_writes_total ",
             "\nfirth_ready 1.0");
-  }
-
-  private void awaitBodyBytes(String value) throws Exception {
-    while (!cluster.send(0, "GET", "/metrics", "").text().contains("\nfirth_body_bytes " + value)) {
-      Thread.sleep(20);
-    }
   }
 
   private String head(String id, int length) {

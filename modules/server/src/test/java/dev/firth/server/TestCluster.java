@@ -28,6 +28,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.DoublePredicate;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
@@ -115,7 +116,7 @@ final class TestCluster implements AutoCloseable {
   /** Adds an optional column to a table that has {@link #COLUMNS}. */
   void addColumn(String namespace, String table, String column) throws Exception {
     String path = "/iceberg/v1/namespaces/" + namespace + "/tables/" + table;
-    var schema = send(0, "GET", path, "").json().at("/metadata/schemas/0");
+    var schema = send(0, "GET", "/api/tables/" + namespace + "." + table, "").json().get("schema");
     schema
         .withArrayProperty("fields")
         .addObject()
@@ -173,6 +174,17 @@ final class TestCluster implements AutoCloseable {
       socket.getOutputStream().write(request.getBytes(UTF_8));
       return Integer.parseInt(
           new String(socket.getInputStream().readNBytes(12), UTF_8).substring(9));
+    }
+  }
+
+  /** Waits until the bodies that node 0 holds in memory meet a condition. */
+  void awaitBodyBytes(DoublePredicate condition) throws Exception {
+    while (!condition.test(
+        Double.parseDouble(
+            send(0, "GET", "/metrics", "")
+                .text()
+                .replaceFirst("(?s).*\nfirth_body_bytes (\\S+).*", "$1")))) {
+      Thread.sleep(20);
     }
   }
 

@@ -1,0 +1,162 @@
+"""Measures what writes over HTTP with JSON, and over stock Flight, cost the nodes.
+
+    python tests/ways_in.py --way http --rate 10000 --nodes 1
+
+It starts a cluster, sends events at a steady rate to one table, and prints the nodes' CPU. With
+more than one node, each writer picks a node blindly, so most writes are forwarded. Linux only.
+"""
+
+import argparse
+import asyncio
+import json
+import os
+import random
+import re
+import tempfile
+
+import time
+from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
+from typing import Any
+from urllib.parse import urlsplit
+from urllib.request import urlopen
+
+import pyarrow as pa
+from pyarrow import flight
+
+from dev_cluster import Node, dev_cluster
+
+PROCESSES = 4
+WARM_UP_S = 25
+NUMBERS = ["x", "y", "speed", "battery", "motor_temp", "load_kg"]
+SCHEMA = pa.schema(
+    [pa.field("robot", pa.string(), nullable=False), ("ts", pa.timestamp("us"))]
+    + [("kind", pa.string()), ("route", pa.int64()), ("message", pa.string())]
+    + [(name, pa.float64()) for name in NUMBERS]
+)
+WORDS = [random.Random(n).randbytes(4).hex() for n in range(200)]
+
+
+def events(robot: str, count: int) -> list[dict[str, Any]]:
+    """Rows of 190 bytes of values each."""
+    return [
+        {"robot": robot, "ts": 1_800_000_000_000_000 + n, "kind": random.choice(WORDS[:40])}
+        | {"route": random.getrandbits(40), "message": " ".join(random.choices(WORDS, k=12))}
+        | {name: round(random.uniform(0, 1000), 6) for name in NUMBERS}
+        for n in range(count)
+    ]
+
+
+async def post(node: Node, robot: str, options: argparse.Namespace, end: float) -> Counter[str]:
+    """One connection, which sends a write when it is due and the last has been answered."""
+    address = urlsplit(node.http)
+    reader, writer = await asyncio.open_connection(address.hostname, address.port)
+    body = "\n".join(json.dumps(row) for row in events(robot, options.rows)).encode()
+    outcomes: Counter[str] = Counter()
+    gap = options.writers / options.rate
+    due = time.time() + random.uniform(0, gap)
+    while due < end and time.time() < end:
+        await asyncio.sleep(due - time.time())
+        head = (
+            f"POST /api/tables/load.events/writes HTTP/1.1\r\nHost: {address.netloc}\r\n"
+            f"Idempotency-Key: {robot}:{outcomes.total()}\r\n"
+            f"Content-Type: application/x-ndjson\r\nContent-Length: {len(body)}\r\n\r\n"
+        )
+        writer.write(head.encode() + body)
+        length = re.findall(rb"length: (\d+)", await reader.readuntil(b"\r\n\r\n"))[0]
+        outcomes[outcome(await reader.readexactly(int(length)))] += 1
+        due += gap
+    writer.close()
+    return outcomes
+
+
+def over_http(
+    nodes: list[Node], robots: list[str], options: argparse.Namespace, end: float
+) -> Counter[str]:
+    async def run() -> list[Counter[str]]:
+        return await asyncio.gather(*(post(random.choice(nodes), r, options, end) for r in robots))
+
+    return sum(asyncio.run(run()), Counter())
+
+
+def over_flight(
+    nodes: list[Node], robots: list[str], options: argparse.Namespace, end: float
+) -> Counter[str]:
+    """A connection and a stream for each robot. Results are read once the sending is over."""
+    table = flight.FlightDescriptor.for_path("load", "events")
+    unshared = [("grpc.use_local_subchannel_pool", 1)]
+    clients = [
+        flight.connect(random.choice(nodes).flight, generic_options=unshared) for _ in robots
+    ]
+    streams = [client.do_put(table, SCHEMA) for client in clients]
+    batches = [pa.RecordBatch.from_pylist(events(r, options.rows), SCHEMA) for r in robots]
+    start, sent = time.time(), 0
+    while time.time() < end:
+        time.sleep(max(0, start + sent * PROCESSES / options.rate - time.time()))
+        number, i = divmod(sent, len(robots))
+        write_id = pa.py_buffer(f"{robots[i]}:{number}".encode())
+        streams[i][0].write_with_metadata(batches[i], write_id)
+        sent += 1
+    outcomes: Counter[str] = Counter()
+    for writer, _ in streams:
+        writer.done_writing()
+    for _, reader in streams:
+        while (result := reader.read()) is not None:
+            outcomes[outcome(result.to_pybytes())] += 1
+    return outcomes
+
+
+def outcome(answer: bytes) -> str:
+    return "acknowledged" if b'"parts"' in answer else str(json.loads(answer)["error"]["code"])
+
+
+def cpu_ticks(nodes: list[Node]) -> Counter[str]:
+    """By the kind of thread."""
+    used: Counter[str] = Counter()
+    for node in nodes:
+        for stat in Path(f"/proc/{node.pid}/task").glob("*/stat"):
+            name, fields = stat.read_text().split("(", 1)[1].rsplit(")", 1)
+            used[re.split(r"[-# ]", name)[0]] += sum(map(int, fields.split()[11:13]))
+    return used
+
+
+def accepted(nodes: list[Node]) -> int:
+    return sum(json.load(urlopen(f"{n.http}/api/status"))["counters"]["writes"] for n in nodes)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--way", choices=["http", "flight"], required=True)
+    for name, default in dict(nodes=1, rate=10_000, rows=20, writers=4000, seconds=20).items():
+        parser.add_argument(f"--{name}", type=int, default=default)
+    options = parser.parse_args()
+    send = over_http if options.way == "http" else over_flight
+    robots = [f"robot-{n:05}" for n in range(options.writers)]
+    with (
+        tempfile.TemporaryDirectory() as folder,
+        dev_cluster(Path(folder), nodes=options.nodes, latency="50-200") as cluster,
+        ProcessPoolExecutor(PROCESSES) as pool,
+    ):
+        cluster.catalog().create_namespace("load")
+        properties = {"firth.bucket-key": "robot", "firth.buckets": "64"}
+        cluster.catalog().create_table("load.events", SCHEMA, properties=properties)
+        end = time.time() + WARM_UP_S + options.seconds + 1
+        senders = [
+            pool.submit(send, cluster.nodes, robots[n::PROCESSES], options, end)
+            for n in range(PROCESSES)
+        ]
+        time.sleep(WARM_UP_S)
+        ticks, writes = cpu_ticks(cluster.nodes), accepted(cluster.nodes)
+        time.sleep(options.seconds)
+        ticks, writes = cpu_ticks(cluster.nodes) - ticks, accepted(cluster.nodes) - writes
+        print(dict(sum((sender.result() for sender in senders), Counter[str]())))
+    us = {name: n * 1e6 / os.sysconf("SC_CLK_TCK") / writes for name, n in ticks.most_common()}
+    cost = sum(us.values())
+    print(f"{writes / options.seconds:.0f} writes/s, {cost:.0f} us of CPU each", end=", ")
+    print(f"{190 * options.rows / cost:.0f} MB/s per core")
+    print(", ".join(f"{name} {n:.1f}" for name, n in us.items() if n >= 0.5))
+
+
+if __name__ == "__main__":
+    main()
