@@ -13,7 +13,6 @@ import os
 import random
 import re
 import tempfile
-
 import time
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
@@ -128,7 +127,8 @@ def accepted(nodes: list[Node]) -> int:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--way", choices=["http", "flight"], required=True)
-    for name, default in dict(nodes=1, rate=10_000, rows=20, writers=4000, seconds=20).items():
+    defaults = {"nodes": 1, "rate": 10_000, "rows": 20, "writers": 4000, "seconds": 20}
+    for name, default in defaults.items():
         parser.add_argument(f"--{name}", type=int, default=default)
     options = parser.parse_args()
     send = over_http if options.way == "http" else over_flight

@@ -14,6 +14,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,8 +44,8 @@ public final class Futures {
 
   /** Like {@link #callOn}, for an action that gives a future. */
   public static <T> CompletableFuture<T> enter(
-      Executor executor, Callable<CompletableFuture<T>> action) {
-    return callOn(executor, action).thenCompose(started -> started);
+      Executor executor, Supplier<CompletableFuture<T>> action) {
+    return done().thenComposeAsync(_ -> action.get(), executor);
   }
 
   /** Starts an action on every item at once, and gathers the results in order once all end. */
