@@ -50,8 +50,9 @@ _FULL: dict[str, Any] = {
     "pose": {"x": None, "path": [[1, None], [], None]},
     "stops": [{"name": "dock", "at": dt.date(2027, 1, 5)}, None],
 }
-_NULL: dict[str, Any] = dict.fromkeys(_FULL)
-_EMPTY: dict[str, Any] = {**_NULL, "text": "", "blob": b"", "tags": [], "counts": [], "stops": []}
+# PyIceberg 0.11 reads a null list of structs as an empty one, whoever wrote the file.
+_NULL: dict[str, Any] = {**dict.fromkeys(_FULL), "stops": []}
+_EMPTY: dict[str, Any] = {**_NULL, "text": "", "blob": b"", "tags": [], "counts": []}
 
 
 def rows(numbers: range) -> list[dict[str, Any]]:

@@ -45,6 +45,10 @@ def as_arrow(rows: object) -> pa.Table | None:
             )
         except (pa.ArrowException, ValueError) as error:
             raise invalid(f"The frame has no Arrow form: {error}") from error
+    polars = sys.modules.get("polars")
+    if polars and isinstance(rows, polars.DataFrame):
+        # Its own strings are views, and a slice of those would carry the whole frame's text.
+        return rows.to_arrow()
     if isinstance(rows, pa.Table):
         return rows
     if isinstance(rows, pa.RecordBatch):

@@ -146,13 +146,14 @@ class Writer:
         return self._table.converter.convert(dicts)
 
     def _submit(self, write_id: str, table: pa.Table, result: Future[Receipt]) -> None:
-        size = table.nbytes + _OVERHEAD_BYTES
-        if size > _WRITE_BYTES + _OVERHEAD_BYTES:
+        batches = table.combine_chunks().to_batches()
+        size = sum(map(pa.ipc.get_record_batch_size, batches))
+        if size > _WRITE_BYTES:
             raise FirthError(
                 "too_large", f"A write may hold {_WRITE_BYTES} bytes. Split it, or use an import"
             )
-        (batch,) = table.combine_chunks().to_batches()
-        write = Write(write_id, batch, lambda outcome: self._end(write_id, size, result, outcome))
+        size += _OVERHEAD_BYTES
+        write = Write(write_id, batches[0], lambda outcome: self._end(write_id, size, result, outcome))
         with self._room:
             while not self._closed and self._bytes and self._bytes + size > self._max_bytes:
                 if self._pipeline.is_current_thread():

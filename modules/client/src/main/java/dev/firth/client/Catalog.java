@@ -7,8 +7,10 @@ import dev.firth.wire.FirthException;
 import dev.firth.wire.TableName;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Creates, lists and drops tables, through the Iceberg REST catalog that every node serves. */
 public final class Catalog {
@@ -31,39 +33,55 @@ public final class Catalog {
    * @param key the column whose value decides a row's bucket
    */
   public void createTable(String name, String schema, String key, int buckets) {
+    createTable(name, schema, null, streamProperties(key, buckets));
+  }
+
+  /** The properties that make a table take streams. */
+  public static Map<String, String> streamProperties(String key, int buckets) {
+    return Map.of("firth.bucket-key", key, "firth.buckets", String.valueOf(buckets));
+  }
+
+  /** As the other, for any table. The partition spec, if there is one, is in Iceberg's JSON. */
+  public void createTable(
+      String name, String schema, @Nullable String partitionSpec, Map<String, String> properties) {
+    Map<String, Object> request = new HashMap<>();
+    request.put("schema", schemaOf(schema));
+    request.put("properties", properties);
+    if (partitionSpec != null) {
+      request.put("partition-spec", Api.parse(partitionSpec));
+    }
     TableName table = TableName.parse(name);
     List<String> levels = Arrays.asList(table.namespace().split("\\.", -1));
     for (int depth = 1; depth <= levels.size(); depth++) {
       createNamespace(levels.subList(0, depth));
     }
-    api.call(
-        "POST",
-        tablesPath(table.namespace()),
-        Map.of(
-            "name",
-            table.name(),
-            "schema",
-            schema.stripLeading().startsWith("{") ? Api.parse(schema) : SchemaText.parse(schema),
-            "properties",
-            Map.of("firth.bucket-key", key, "firth.buckets", String.valueOf(buckets))));
+    request.put("name", table.name());
+    api.call("POST", tablesPath(table.namespace()), request);
     tables.forget(table);
   }
 
   /** Drops a table and its rows. */
   public void dropTable(String name) {
     TableName table = TableName.parse(name);
-    String path = tablesPath(table.namespace()) + "/" + Api.segment(table.name());
-    api.call("DELETE", path + "?purgeRequested=true", null);
+    api.call("DELETE", pathOf(table) + "?purgeRequested=true", null);
     tables.forget(table);
   }
 
-  /** The full names of the tables in a namespace. */
-  public List<String> listTables(String namespace) {
+  /** The names of the tables that the token may see. */
+  public List<String> listTables() {
     List<String> names = new ArrayList<>();
-    for (JsonNode table : api.get(tablesPath(namespace)).path("identifiers")) {
-      names.add(namespace + "." + table.path("name").asText());
-    }
+    api.get("/api/tables").path("tables").forEach(name -> names.add(name.asText()));
     return names;
+  }
+
+  /** A schema in Iceberg's JSON, from either form that {@link #createTable} takes. */
+  public static JsonNode schemaOf(String text) {
+    return text.stripLeading().startsWith("{") ? Api.parse(text) : SchemaText.parse(text);
+  }
+
+  /** The table's path in the REST catalog. */
+  public static String pathOf(TableName table) {
+    return tablesPath(table.namespace()) + "/" + Api.segment(table.name());
   }
 
   private void createNamespace(List<String> levels) {
