@@ -32,6 +32,8 @@ import picocli.CommandLine.ScopeType;
       ServeCommand.class,
       WriteCommand.class,
       ImportCommand.class,
+      TableCommand.class,
+      ScanCommand.class,
       StatusCommand.class,
       DrainCommand.class,
       TokenCommand.class,

@@ -6,7 +6,6 @@ import dev.firth.runtime.Json;
 import dev.firth.server.status.ClusterStatus;
 import java.io.IOException;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.Function;
@@ -93,19 +92,7 @@ final class StatusCommand implements Callable<Integer> {
     if (items.isEmpty()) {
       return "";
     }
-    List<List<?>> rows = new ArrayList<>(List.of(headings));
-    items.forEach(item -> rows.add(cells.apply(item)));
-    StringBuilder format = new StringBuilder();
-    for (int i = 0; i < headings.size(); i++) {
-      int column = i;
-      int width =
-          rows.stream().mapToInt(row -> row.get(column).toString().length()).max().orElse(1);
-      format.append("%-").append(width + 2).append('s');
-    }
-    StringBuilder text = new StringBuilder();
-    rows.forEach(
-        row ->
-            text.append(format.toString().formatted(row.toArray()).stripTrailing()).append('\n'));
+    String text = Columns.align(headings, items.stream().<List<?>>map(cells).toList());
     return text + (total > items.size() ? "(" + items.size() + " of " + total + ")\n\n" : "\n");
   }
 }

@@ -22,7 +22,7 @@ import java.util.regex.Pattern;
  * </pre>
  */
 public final class SchemaText {
-  private static final Pattern NAME = Pattern.compile("`([^`]+)`|([\\p{L}\\p{N}_]+)");
+  private static final Pattern NAME = Pattern.compile("`([^`]+)`|([\\p{L}\\p{N}_.]+)");
   private static final Pattern NUMBER = Pattern.compile("[0-9]{1,9}");
   private static final Pattern NOT_NULL = Pattern.compile("(?i)not\\s+null\\b");
   private static final int DEEPEST = 64;

@@ -1,0 +1,179 @@
+package dev.firth.cli;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.firth.cli.table.CatalogTable;
+import dev.firth.cli.table.Conditions;
+import dev.firth.cli.table.JsonValues;
+import dev.firth.cli.table.TableRows;
+import dev.firth.client.FirthClient;
+import dev.firth.runtime.Json;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SnapshotSummary;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.TableScan;
+import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.types.Types;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import software.amazon.awssdk.core.exception.SdkException;
+
+/** {@code firth scan}. */
+@Command(
+    name = "scan",
+    description = {
+      "Prints a table's rows, all from one version. With --json, one object to a line.",
+      "It reads the store itself, with keys from the standard AWS chain."
+    },
+    footer = {
+      "",
+      "Examples:",
+      "  firth scan fleet.events --where robot_id=robot-17 --where 'speed>1' --select ts,speed",
+      "  firth scan fleet.events --json > events.jsonl"
+    })
+final class ScanCommand implements Callable<Integer> {
+  private static final int SCREEN_ROWS = 50;
+  private static final int CELL_CHARS = 40;
+
+  @Parameters(paramLabel = "TABLE", description = "As namespace.table.")
+  String name = "";
+
+  @Option(names = "--select", split = ",", paramLabel = "COLUMN", description = "Only these.")
+  List<String> selected = new ArrayList<>();
+
+  @Option(
+      names = "--where",
+      paramLabel = "CONDITION",
+      description = "A column, one of = != < <= > >=, and a value. May be repeated.")
+  List<String> conditions = new ArrayList<>();
+
+  @Option(
+      names = "--limit",
+      paramLabel = "N",
+      description = "At most N rows (50; all with --json).")
+  @Nullable Long limit;
+
+  @Option(names = "--count", description = "Print only how many rows there are.")
+  boolean count;
+
+  @Option(names = "--at", paramLabel = "VERSION", description = "An earlier version, by number.")
+  @Nullable Long version;
+
+  @Option(
+      names = "--endpoint",
+      paramLabel = "URL",
+      description = "The store's address, if not the one that the catalog gives.")
+  @Nullable URI endpoint;
+
+  @Mixin NodeOptions node = new NodeOptions();
+  @Mixin Output output = new Output();
+
+  @Override
+  public Integer call() throws IOException {
+    Map<String, String> store =
+        endpoint == null ? Map.of() : Map.of("s3.endpoint", endpoint.toString());
+    try (FirthClient client = FirthClient.connect(node.settings())) {
+      Table table = CatalogTable.load(client.api(), name, store);
+      try (FileIO _ = table.io()) {
+        print(version == null ? table.newScan() : scanAt(table, version));
+      }
+    } catch (SdkException e) {
+      throw new IOException(
+          "Cannot read the store. Are AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY right? "
+              + String.valueOf(e.getMessage()).split("(?= AwsCredentialsProviderChain)", 2)[0],
+          e);
+    }
+    return 0;
+  }
+
+  private static TableScan scanAt(Table table, long version) {
+    for (Snapshot snapshot : table.snapshots()) {
+      if (snapshot.sequenceNumber() == version) {
+        return table.newScan().useSnapshot(snapshot.snapshotId());
+      }
+    }
+    throw new IllegalArgumentException("Version " + version + " has expired, or never was");
+  }
+
+  private void print(TableScan whole) {
+    List<String> all = whole.schema().columns().stream().map(Types.NestedField::name).toList();
+    for (String column : selected) {
+      if (!all.contains(column)) {
+        throw new IllegalArgumentException("There is no column '" + column + "' among " + all);
+      }
+    }
+    List<String> columns = selected.isEmpty() ? all : selected;
+    TableScan scan = whole.filter(Conditions.parse(whole.schema(), conditions));
+    if (count) {
+      long rows = count(scan.select(all.getFirst()));
+      output.print(Map.of("rows", rows), () -> String.valueOf(rows));
+    } else if (output.json) {
+      printLines(new TableRows(scan.select(columns)), columns);
+    } else {
+      printColumns(new TableRows(scan.select(columns)), columns);
+    }
+  }
+
+  private long count(TableScan scan) {
+    Map<String, String> summary = scan.snapshot() == null ? Map.of() : scan.snapshot().summary();
+    String total = summary.get(SnapshotSummary.TOTAL_RECORDS_PROP);
+    boolean noDeletes = "0".equals(summary.get(SnapshotSummary.TOTAL_DELETE_FILES_PROP));
+    if (conditions.isEmpty() && total != null && noDeletes) {
+      return Long.parseLong(total);
+    }
+    AtomicLong rows = new AtomicLong();
+    new TableRows(scan).read(_ -> rows.incrementAndGet() > 0);
+    return rows.get();
+  }
+
+  private void printLines(TableRows rows, List<String> columns) {
+    // Bytes, because JSON is UTF-8 whatever the terminal's encoding.
+    PrintStream out = System.out;
+    AtomicLong left = new AtomicLong(limit == null ? Long.MAX_VALUE : limit);
+    rows.read(
+        row -> {
+          if (left.getAndDecrement() <= 0) {
+            return false;
+          }
+          out.writeBytes(Json.write(JsonValues.of(row, columns)));
+          out.write('\n');
+          return !out.checkError();
+        });
+  }
+
+  private void printColumns(TableRows rows, List<String> columns) {
+    long most = limit == null ? SCREEN_ROWS : Math.max(0, limit);
+    List<List<?>> found = new ArrayList<>();
+    rows.read(
+        row -> {
+          found.add(JsonValues.of(row, columns).valueStream().map(ScanCommand::cell).toList());
+          return found.size() <= most;
+        });
+    boolean more = found.size() > most;
+    List<List<?>> shown = more ? found.subList(0, found.size() - 1) : found;
+    String footer =
+        more
+            ? "(the first " + most + " rows; see --limit and --json)"
+            : "(" + shown.size() + (shown.size() == 1 ? " row)" : " rows)");
+    output.print(shown, () -> Columns.align(columns, shown) + footer);
+  }
+
+  private static String cell(JsonNode value) {
+    // A row's text must not be able to steer the terminal.
+    String text = (value.isValueNode() ? value.asText() : value.toString());
+    text = text.replaceAll("\\p{Cc}", " ");
+    return text.codePointCount(0, text.length()) <= CELL_CHARS
+        ? text
+        : text.substring(0, text.offsetByCodePoints(0, CELL_CHARS - 3)) + "...";
+  }
+}

@@ -1,0 +1,96 @@
+package dev.firth.cli.table;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Gatherers;
+import org.apache.iceberg.FileScanTask;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.TableScan;
+import org.apache.iceberg.data.GenericDeleteFilter;
+import org.apache.iceberg.data.InternalRecordWrapper;
+import org.apache.iceberg.data.Record;
+import org.apache.iceberg.data.parquet.GenericParquetReaders;
+import org.apache.iceberg.expressions.Evaluator;
+import org.apache.iceberg.inmemory.InMemoryInputFile;
+import org.apache.iceberg.io.CloseableIterable;
+import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.io.InputFile;
+import org.apache.iceberg.mapping.NameMappingParser;
+import org.apache.iceberg.parquet.Parquet;
+
+/** Reads a scan's rows with Iceberg's own reader, oldest file first. */
+public final class TableRows {
+  /** Files up to this size are fetched whole and ahead of time, which hides the store's latency. */
+  private static final long SMALL_FILE_BYTES = 8 << 20;
+
+  private static final int FILES_AHEAD = 16;
+
+  private record Opened(FileScanTask task, InputFile file) {}
+
+  private final TableScan scan;
+  private final FileIO io;
+
+  public TableRows(TableScan scan) {
+    this.scan = scan;
+    io = scan.table().io();
+  }
+
+  /** Offers each row that matches, with at least the selected columns, until one is declined. */
+  public void read(Predicate<Record> wantsMore) {
+    List<FileScanTask> tasks = new ArrayList<>();
+    try (CloseableIterable<FileScanTask> planned = scan.planFiles()) {
+      planned.forEach(tasks::add);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    var _ =
+        tasks.stream()
+            .sorted(Comparator.comparing(task -> task.file().dataSequenceNumber()))
+            .gather(Gatherers.mapConcurrent(FILES_AHEAD, this::open))
+            .allMatch(opened -> read(opened, wantsMore));
+  }
+
+  private Opened open(FileScanTask task) {
+    InputFile file = io.newInputFile(task.file());
+    if (task.file().fileSizeInBytes() > SMALL_FILE_BYTES) {
+      return new Opened(task, file);
+    }
+    try (InputStream in = file.newStream()) {
+      return new Opened(task, new InMemoryInputFile(file.location(), in.readAllBytes()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private boolean read(Opened opened, Predicate<Record> wantsMore) {
+    var deletes = new GenericDeleteFilter(io, opened.task(), scan.table().schema(), scan.schema());
+    Schema schema = deletes.requiredSchema();
+    Parquet.ReadBuilder reader =
+        Parquet.read(opened.file())
+            .project(schema)
+            .createReaderFunc(file -> GenericParquetReaders.buildReader(schema, file));
+    // Imported files need not have field IDs.
+    String mapping = scan.table().properties().get(TableProperties.DEFAULT_NAME_MAPPING);
+    if (mapping != null) {
+      reader.withNameMapping(NameMappingParser.fromJson(mapping));
+    }
+    Evaluator filter = new Evaluator(schema.asStruct(), scan.filter());
+    InternalRecordWrapper comparable = new InternalRecordWrapper(schema.asStruct());
+    try (CloseableIterable<Record> rows = deletes.filter(reader.build())) {
+      for (Record row : rows) {
+        if (filter.eval(comparable.wrap(row)) && !wantsMore.test(row)) {
+          return false;
+        }
+      }
+      return true;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
