@@ -55,7 +55,9 @@ def test_scanned_rows_can_be_written_again(cluster: DevCluster, table: str) -> N
 
 
 def test_scan_filters_streamed_and_imported_rows(cluster: DevCluster, table: str) -> None:
-    cluster.firth("table", "create", table, "robot string, n long, to list<struct<x int>>", "--key=robot")
+    cluster.firth(
+        "table", "create", table, "robot string, n long, to list<struct<x int>>", "--key=robot"
+    )
     with firth.Client(cluster.url) as client:
         job = client.bulk_import(str(uuid.uuid4()))
         job.plan(table, 1)
