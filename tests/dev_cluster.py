@@ -54,6 +54,7 @@ class DevCluster:
             "FIRTH_ENDPOINT": self.store["endpoint"],
             "AWS_ACCESS_KEY_ID": self.store["access_key"],
             "AWS_SECRET_ACCESS_KEY": self.store["secret_key"],
+            "AWS_ENDPOINT_URL": self.store["endpoint"],
             "AWS_REGION": self.store["region"],
             "AWS_EC2_METADATA_DISABLED": "true",
         }

@@ -8,6 +8,12 @@ import firth
 from dev_cluster import DevCluster
 
 
+def test_the_catalog_says_where_the_store_is(cluster: DevCluster) -> None:
+    _, config = cluster.request("GET", "/iceberg/v1/config")
+
+    assert config["defaults"]["s3.endpoint"] == cluster.store["endpoint"]
+
+
 def test_the_life_of_a_table(cluster: DevCluster, table: str) -> None:
     columns = "robot string not null, ts timestamptz, n int, pose struct<x double>, old binary"
     create = ["table", "create", table, columns, "--key", "robot", "--partition-by", "day(ts)"]

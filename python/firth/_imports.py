@@ -108,10 +108,9 @@ class BulkImport:
         return self._cluster.call(method, self._path + below, body, _TIMEOUT_S)
 
     def _store(self) -> pyarrow.fs.FileSystem:
-        config = self._cluster.call("GET", "/iceberg/v1/config")
-        settings = {**config["defaults"], **config["overrides"]}
+        settings = self._cluster.call("GET", "/iceberg/v1/config")["defaults"]
         return pyarrow.fs.S3FileSystem(
-            endpoint_override=settings.get("s3.endpoint"), region=settings.get("client.region")
+            endpoint_override=settings.get("s3.endpoint"), region=settings["s3.region"]
         )
 
 

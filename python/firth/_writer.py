@@ -153,7 +153,9 @@ class Writer:
                 "too_large", f"A write may hold {_WRITE_BYTES} bytes. Split it, or use an import"
             )
         size += _OVERHEAD_BYTES
-        write = Write(write_id, batches[0], lambda outcome: self._end(write_id, size, result, outcome))
+        write = Write(
+            write_id, batches[0], lambda outcome: self._end(write_id, size, result, outcome)
+        )
         with self._room:
             while not self._closed and self._bytes and self._bytes + size > self._max_bytes:
                 if self._pipeline.is_current_thread():

@@ -20,6 +20,7 @@ import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.LocationProvider;
 import org.apache.iceberg.rest.requests.UpdateTableRequest;
 import org.apache.iceberg.rest.requests.UpdateTableRequestParser;
+import org.apache.iceberg.rest.responses.LoadTableResponse;
 import org.apache.iceberg.rest.responses.LoadTableResponseParser;
 import org.jspecify.annotations.Nullable;
 
@@ -30,15 +31,17 @@ import org.jspecify.annotations.Nullable;
 public final class CatalogTable implements TableOperations {
   private final Api api;
   private final String path;
-  private final Map<String, String> storeOverrides;
+  private final Map<String, String> storeProperties;
   private TableMetadata current;
   private @Nullable FileIO io;
 
   private CatalogTable(Api api, TableName name, Map<String, String> storeOverrides) {
     this.api = api;
-    this.storeOverrides = storeOverrides;
     path = Catalog.pathOf(name);
-    current = metadataIn(api.get(path));
+    LoadTableResponse loaded = LoadTableResponseParser.fromJson(api.get(path));
+    current = loaded.tableMetadata();
+    storeProperties = new HashMap<>(loaded.config());
+    storeProperties.putAll(storeOverrides);
   }
 
   /** The overrides are properties of {@link S3FileIO}, and replace those that the catalog gives. */
@@ -52,9 +55,9 @@ public final class CatalogTable implements TableOperations {
     return current;
   }
 
+  /** A command works on one version. The node checks that its changes still apply to the latest. */
   @Override
   public TableMetadata refresh() {
-    current = metadataIn(api.get(path));
     return current;
   }
 
@@ -65,20 +68,14 @@ public final class CatalogTable implements TableOperations {
         UpdateTableRequestParser.toJson(
             new UpdateTableRequest(UpdateRequirements.forUpdateTable(base, updates), updates));
     JsonNode body = Json.read(request.getBytes(StandardCharsets.UTF_8), JsonNode.class);
-    current = metadataIn(api.call("POST", path, body));
+    current = LoadTableResponseParser.fromJson(api.call("POST", path, body)).tableMetadata();
   }
 
   @Override
   public synchronized FileIO io() {
     if (io == null) {
-      Map<String, String> properties = new HashMap<>();
-      JsonNode config = api.get("/iceberg/v1/config");
-      for (String part : List.of("defaults", "overrides")) {
-        config.path(part).forEachEntry((name, value) -> properties.put(name, value.asText()));
-      }
-      properties.putAll(storeOverrides);
       io = new S3FileIO();
-      io.initialize(properties);
+      io.initialize(storeProperties);
     }
     return io;
   }
@@ -91,9 +88,5 @@ public final class CatalogTable implements TableOperations {
   @Override
   public LocationProvider locationProvider() {
     return LocationProviders.locationsFor(current.location(), current.properties());
-  }
-
-  private static TableMetadata metadataIn(JsonNode answer) {
-    return LoadTableResponseParser.fromJson(answer).tableMetadata();
   }
 }

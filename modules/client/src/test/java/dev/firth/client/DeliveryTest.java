@@ -1,0 +1,247 @@
+package dev.firth.client;
+
+import static dev.firth.client.FakeCluster.BUCKETS;
+import static dev.firth.client.FakeCluster.TABLE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** The client against nodes that refuse, hang up and fall silent. */
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class DeliveryTest {
+  private final FakeCluster cluster = new FakeCluster(3);
+
+  DeliveryTest() throws IOException {}
+
+  @AfterEach
+  void stop() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void everyBucketKeepsItsOrderThroughRefusalsAndLostAnswers() {
+    Random faults = new Random(1);
+    List<ErrorCode> codes = List.of(ErrorCode.OVERLOADED, ErrorCode.UNAVAILABLE);
+    cluster.refusals = share -> faults.nextInt(60) == 0 ? codes.get(faults.nextInt(2)) : null;
+    cluster.nodes.forEach(node -> node.hangsUpAfter = share -> faults.nextInt(400) == 0);
+    List<List<String>> sent = Stream.<List<String>>generate(ArrayList::new).limit(BUCKETS).toList();
+
+    try (FirthClient client = FirthClient.connect(cluster.settings())) {
+      TableWriter table = client.table(TABLE);
+      Random random = new Random(2);
+      for (int n = 0; n < 400; n++) {
+        int[] buckets = random.ints(0, BUCKETS).distinct().limit(1 + random.nextInt(2)).toArray();
+        String id = "w:" + n;
+        IntStream.of(buckets).forEach(bucket -> sent.get(bucket).add(id));
+        var unused = table.write(id, rows(table, 10, buckets));
+      }
+    }
+
+    for (int bucket = 0; bucket < BUCKETS; bucket++) {
+      assertThat(cluster.log(bucket)).isEqualTo(sent.get(bucket));
+    }
+  }
+
+  @Test
+  void writeCompletesOnlyAfterEarlierOnesOfItsBuckets() {
+    cluster.refusals = share -> share.bucket() == 1 ? ErrorCode.NOT_OWNER : null;
+    try (FirthClient client = FirthClient.connect(cluster.settings())) {
+      TableWriter table = client.table(TABLE);
+      var first = table.write("w:1", rows(table, 10, 0, 1));
+      var firstWasDone = table.write("w:2", rows(table, 10, 0)).thenApply(done -> first.isDone());
+      table.write("w:3", rows(table, 10, 3)).join();
+      await(() -> cluster.log(0).size() == 2);
+
+      cluster.refusals = share -> null;
+
+      assertThat(firstWasDone.join()).isTrue();
+    }
+  }
+
+  @Test
+  void repeatOfAnOldWriteLetsNothingOvertakeARefusedOne() {
+    try (FirthClient client = FirthClient.connect(cluster.settings())) {
+      TableWriter table = client.table(TABLE);
+      table.write("old", rows(table, 10, 0)).join();
+      cluster.owner(0).ignores = share -> share.id().equals("a");
+
+      var unusedA = table.write("a", rows(table, 10, 0));
+      var repeat = table.resend("old", rows(table, 10, 0));
+      table.write("b", rows(table, 10, 0)).join();
+
+      assertThat(repeat.join().parts().get(0).duplicate()).isTrue();
+      assertThat(cluster.log(0)).containsExactly("old", "a", "b");
+    }
+  }
+
+  @Test
+  void writesGoRoundAnOwnerThatFallsSilent() {
+    try (FirthClient client = FirthClient.connect(cluster.settings())) {
+      TableWriter table = client.table(TABLE);
+      table.write("w:1", rows(table, 10, 1)).join();
+      cluster.owner(1).ignores = share -> true;
+      cluster.owners.set(1, 2);
+
+      // The second is larger than the socket's buffers.
+      var unused = table.write("w:2", rows(table, 10, 1));
+      table.write("w:3", rows(table, 20 << 20, 1)).join();
+
+      assertThat(cluster.log(1)).containsExactly("w:1", "w:2", "w:3");
+    }
+  }
+
+  @Test
+  void robotsFollowTheirOwnerWithOneConnectionEach() {
+    try (ClientGroup group = ClientGroup.open(cluster.settings())) {
+      List<TableWriter> robots =
+          IntStream.range(0, 20).mapToObj(i -> group.newClient().table(TABLE)).toList();
+      robots.forEach(robot -> robot.write(rows(robot, 10, 1)).join());
+      robots.forEach(robot -> robot.write(rows(robot, 10, 0, 2)).join());
+      assertThat(cluster.nodes.stream().map(n -> n.upgradeRequests.size()))
+          .containsExactly(0, 20, 0);
+
+      cluster.owners.set(1, 2);
+      for (int i = 0; i < 8; i++) {
+        robots.forEach(robot -> robot.write(rows(robot, 10, 1)).join());
+      }
+
+      await(() -> cluster.nodes.get(2).streams.size() == 20 && group.connections() == 20);
+    }
+  }
+
+  @Test
+  void gatewayConnectsToEveryOwner() {
+    try (FirthClient client = FirthClient.connect(cluster.settings())) {
+      TableWriter table = client.table(TABLE);
+
+      await(
+          () -> {
+            table.write(rows(table, 10, 0, 1, 2, 3)).join();
+            return cluster.nodes.stream().allMatch(node -> node.shares.get() > 0);
+          });
+    }
+  }
+
+  @Test
+  void writeBlocksWhileTheClientIsFull() throws InterruptedException {
+    cluster.refusals = share -> ErrorCode.OVERLOADED;
+    try (FirthClient client = FirthClient.connect(cluster.settings().withMaxInFlightBytes(1500))) {
+      TableWriter table = client.table(TABLE);
+      var unused = table.write("w:1", rows(table, 1000, 0));
+      Thread second = new Thread(() -> table.write("w:2", rows(table, 1000, 1)).join());
+      second.start();
+      await(() -> second.getState() == Thread.State.WAITING && cluster.owner(0).shares.get() > 1);
+      cluster.refusals = share -> share.bucket() == 0 ? ErrorCode.OVERLOADED : null;
+      second.join(500);
+      assertThat(cluster.log(1)).isEmpty();
+
+      cluster.refusals = share -> null;
+      second.join();
+      assertThat(cluster.log(1)).containsExactly("w:2");
+    }
+  }
+
+  @Test
+  void finalRefusalFailsOneWriteAndIsReportedByClose() {
+    cluster.refusals = share -> share.id().equals("w:1") ? ErrorCode.ID_REUSED : null;
+    FirthClient client = FirthClient.connect(cluster.settings());
+    TableWriter table = client.table(TABLE);
+    var refused = table.write("w:1", rows(table, 10, 0));
+    var unused = table.write("w:2", rows(table, 10, 0));
+
+    assertThatThrownBy(client::close).hasMessageContaining("A write failed: Write w:1");
+
+    assertThat(codeOf(refused)).isEqualTo(ErrorCode.ID_REUSED);
+    assertThat(cluster.log(0)).containsExactly("w:2");
+  }
+
+  @Test
+  void givingUpFailsEverythingBehindTheWrite() {
+    cluster.refusals = share -> share.id().equals("w:1") ? ErrorCode.OVERLOADED : null;
+    FirthClient client =
+        FirthClient.connect(cluster.settings().withGiveUpAfter(Duration.ofMillis(500)));
+    TableWriter table = client.table(TABLE);
+    var unused = table.write("w:1", rows(table, 10, 0));
+
+    assertThat(codeOf(table.write("w:2", rows(table, 10, 0)))).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(cluster.log(0)).isEmpty();
+    assertThatThrownBy(client::close).hasMessageContaining("2 writes failed");
+  }
+
+  @Test
+  void expiredTokenIsReplacedAndARefusedOneFailsAtOnce() {
+    AtomicInteger issued = new AtomicInteger();
+    AtomicBoolean expired = new AtomicBoolean(true);
+    cluster.refusals = share -> expired.getAndSet(false) ? ErrorCode.UNAUTHENTICATED : null;
+    FirthClient client =
+        FirthClient.connect(cluster.settings().withTokens(() -> "t" + issued.incrementAndGet()));
+    TableWriter table = client.table(TABLE);
+
+    table.write(rows(table, 10, 0)).join();
+    assertThat(cluster.owner(0).upgradeRequests).hasSize(2).doesNotHaveDuplicates();
+
+    cluster.owner(0).upgradeStatus = "401 Unauthorized";
+    client.reconnect();
+    assertThat(codeOf(table.write(rows(table, 10, 0)))).isEqualTo(ErrorCode.UNAUTHENTICATED);
+    assertThatThrownBy(client::close).isInstanceOf(FirthException.class);
+  }
+
+  @Test
+  void newColumnIsPickedUp() {
+    try (FirthClient client = FirthClient.connect(cluster.settings())) {
+      TableWriter table = client.table(TABLE);
+      List<?> rows = List.of(Map.of("robot", "r"), Map.of("robot", "r", "extra", 1));
+      assertThatThrownBy(() -> table.encode(rows)).hasMessageStartingWith("Row 2, column 'extra'");
+
+      cluster.columns = "robot string not null, extra int";
+
+      assertThat(table.write(rows).join().parts().get(0).rows()).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void restartedClientNeverRepeatsAnId() {
+    try (FirthClient before = FirthClient.connect(cluster.settings().withWriter("robot-17"));
+        FirthClient after = FirthClient.connect(cluster.settings().withWriter("robot-17"))) {
+      assertThat(before.table(TABLE).nextId())
+          .matches("robot-17/[\\w-]{16}:1")
+          .isNotEqualTo(after.table(TABLE).nextId());
+    }
+  }
+
+  private static Rows rows(TableWriter table, int bytes, int... buckets) {
+    return Rows.encoded(
+        table.layout(),
+        IntStream.of(buckets)
+            .mapToObj(b -> new Rows.Part(b, 1, ByteBuffer.allocate(bytes)))
+            .toList());
+  }
+
+  private static ErrorCode codeOf(CompletableFuture<WriteResult> write) {
+    return write.handle((done, error) -> ((FirthException) error).code()).join();
+  }
+
+  private static void await(BooleanSupplier condition) {
+    while (!condition.getAsBoolean()) {
+      Waits.sleep(5);
+    }
+  }
+}

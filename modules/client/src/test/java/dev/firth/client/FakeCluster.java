@@ -1,0 +1,90 @@
+package dev.firth.client;
+
+import static java.util.stream.Collectors.joining;
+
+import dev.firth.client.schema.SchemaText;
+import dev.firth.wire.Answer;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.Share;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/** One table on a few fake nodes, whose owners keep the rule of {@link Share#after} and no more. */
+final class FakeCluster implements AutoCloseable {
+  static final String TABLE = "fleet.events";
+  static final int BUCKETS = 4;
+
+  final List<FakeNode> nodes = new ArrayList<>();
+  final AtomicIntegerArray owners = new AtomicIntegerArray(BUCKETS);
+  volatile UUID uuid = UUID.randomUUID();
+  volatile String columns = "robot string not null, n long, payload binary";
+
+  /** Gives the code with which to refuse a share before its owner sees it, or null. */
+  volatile Function<Share, ErrorCode> refusals = share -> null;
+
+  private final List<List<String>> logs = new ArrayList<>();
+
+  FakeCluster(int nodeCount) throws IOException {
+    for (int i = 0; i < nodeCount; i++) {
+      nodes.add(new FakeNode(this));
+    }
+    for (int bucket = 0; bucket < BUCKETS; bucket++) {
+      owners.set(bucket, bucket % nodeCount);
+      logs.add(new ArrayList<>());
+    }
+  }
+
+  ClientSettings settings() {
+    return ClientSettings.of(nodes.get(0).url);
+  }
+
+  FakeNode owner(int bucket) {
+    return nodes.get(owners.get(bucket));
+  }
+
+  /** The IDs that a bucket has accepted, in order. */
+  synchronized List<String> log(int bucket) {
+    return List.copyOf(logs.get(bucket));
+  }
+
+  synchronized Answer accept(Share share) {
+    List<String> log = logs.get(share.bucket());
+    ErrorCode refusal =
+        share.table().uuid().equals(uuid) ? refusals.apply(share) : ErrorCode.STALE_TABLE;
+    boolean duplicate = log.contains(share.id());
+    if (refusal != null) {
+      return new Answer.Refusal(refusal, "as the test asked");
+    } else if (!duplicate && share.after() != null && !log.contains(share.after())) {
+      return new Answer.Refusal(ErrorCode.OUT_OF_ORDER, "too early");
+    } else if (!duplicate) {
+      log.add(share.id());
+    }
+    int bucket = share.bucket();
+    return new Answer.Ack(
+        bucket, 1, log.indexOf(share.id()), share.rowCount(), duplicate, owner(bucket).url);
+  }
+
+  String answer(String path) {
+    if (path.endsWith("/buckets")) {
+      return IntStream.range(0, BUCKETS)
+          .mapToObj(n -> "{\"bucket\": %d, \"url\": \"%s\"}".formatted(n, owner(n).url))
+          .collect(joining(",", "{\"uuid\": \"" + uuid + "\", \"buckets\": [", "]}"));
+    }
+    String members = nodes.stream().map(n -> "{\"url\": \"" + n.url + "\"}").collect(joining(","));
+    return """
+        {"uuid": "%s", "buckets": %d, "key_field_id": 1, "schema": %s, "nodes": [%s]}"""
+        .formatted(uuid, BUCKETS, SchemaText.parse(columns), members);
+  }
+
+  @Override
+  public void close() throws IOException {
+    for (FakeNode node : nodes) {
+      node.close();
+    }
+  }
+}

@@ -1,0 +1,306 @@
+package dev.firth.server.stream;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.firth.cluster.Writes;
+import dev.firth.rows.StreamLayout;
+import dev.firth.runtime.ManualLoop;
+import dev.firth.runtime.Peers;
+import dev.firth.runtime.api.Access;
+import dev.firth.server.auth.Caller;
+import dev.firth.server.ingest.Targets;
+import dev.firth.server.net.BodyBudget;
+import dev.firth.tables.StreamTable;
+import dev.firth.wire.Answer;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.Frames;
+import dev.firth.wire.RowWriter;
+import dev.firth.wire.Share;
+import dev.firth.wire.TableName;
+import dev.firth.wire.TableRef;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.types.Types;
+import org.junit.jupiter.api.Test;
+
+class StreamServerTest {
+  private static final TableRef TABLE = new TableRef(new UUID(1, 1), new TableName("a", "t"));
+  private static final TableRef OTHER = new TableRef(new UUID(2, 2), new TableName("a", "u"));
+  private static final long RELOAD_MS = 100;
+
+  private final ManualLoop loop = new ManualLoop(1);
+  private final BodyBudget budget = new BodyBudget(1 << 20);
+  private final List<String> submitted = new ArrayList<>();
+  private final Writes writes = new FakeWrites();
+  private final StreamServer server =
+      new StreamServer(loop, writes, new Targets(loop, writes), budget);
+  private final EmbeddedChannel channel = connect(Caller.UNRESTRICTED);
+
+  /** Knows schema 0 of each table. A reload, which takes time, also finds schema 1. */
+  private final class FakeWrites implements Writes {
+    @Override
+    public CompletableFuture<StreamTable> table(TableName name) {
+      return completedFuture(described(name, 0));
+    }
+
+    @Override
+    public CompletableFuture<StreamTable> reload(TableName name) {
+      return loop.sleep(RELOAD_MS).thenApply(_ -> described(name, 1));
+    }
+
+    @Override
+    public void submit(Share share, Consumer<Answer> callback) {
+      submitted.add(share.id());
+      callback.accept(new Answer.Ack(0, 1, submitted.size(), 1, false, "http://owner"));
+    }
+
+    @Override
+    public void submitForwarded(Share share, Consumer<Answer> callback) {
+      callback.accept(new Answer.Refusal(ErrorCode.NOT_OWNER, share.id()));
+    }
+
+    @Override
+    public CompletableFuture<List<Boolean>> written(TableRef table, int bucket, List<String> ids) {
+      throw new UnsupportedOperationException();
+    }
+  }
+
+  @Test
+  void framesAreReadHoweverTheyAreSplit() {
+    Random random = new Random(1);
+    List<String> ids = new ArrayList<>();
+    ByteBuf all = Unpooled.directBuffer();
+    for (int n = 1; n <= 500; n++) {
+      ids.add("w:" + n);
+      all.writeBytes(frame(n, share(TABLE, "w:" + n, 0, "k".repeat(random.nextInt(200)))));
+    }
+
+    while (all.isReadable()) {
+      int most = random.nextBoolean() ? 12 : 600;
+      send(channel, all.readRetainedSlice(Math.min(all.readableBytes(), 1 + random.nextInt(most))));
+    }
+
+    assertThat(submitted).isEqualTo(ids);
+    assertThat(answers(channel).values()).hasSize(500).containsOnly("ack");
+    assertThat(budget.used()).isZero();
+  }
+
+  @Test
+  void oneTurnsAnswersLeaveInOneWrite() {
+    send(channel, Unpooled.wrappedBuffer(frame(1, share("w:1")), frame(2, share("w:2"))));
+
+    assertThat(channel.outboundMessages()).hasSize(1);
+    assertThat(answers(channel)).isEqualTo(Map.of(1, "ack", 2, "ack"));
+  }
+
+  @Test
+  void sharesWaitInOrderForANewSchemaWhileOtherTablesGoOn() {
+    send(channel, frame(1, share("known")));
+    send(channel, frame(2, share(TABLE, "new schema", 1, "k")));
+    send(channel, frame(3, share("behind it")));
+    send(channel, frame(4, share(OTHER, "other table", 0, "k")));
+    assertThat(submitted).containsExactly("known", "other table");
+
+    loop.advance(RELOAD_MS);
+
+    assertThat(submitted).containsExactly("known", "other table", "new schema", "behind it");
+    assertThat(budget.used()).isZero();
+  }
+
+  @Test
+  void badShareIsRefusedAlone() {
+    TableRef dropped = new TableRef(new UUID(9, 9), TABLE.name());
+    send(channel, frame(1, new Share(TABLE, 0, "two rows", null, 0, 2, share("x").rows())));
+    send(channel, frame(2, new Share(TABLE, 5, "no such bucket", null, 0, 1, share("x").rows())));
+    send(channel, frame(3, share(TABLE, "no such schema", 7, "k")));
+    send(channel, frame(4, share(dropped, "dropped", 0, "k")));
+    send(channel, frame(5, share("i".repeat(257))));
+    send(channel, frame(6, share("good")));
+    loop.advance(10 * RELOAD_MS);
+
+    assertThat(answers(channel))
+        .isEqualTo(
+            Map.of(
+                1,
+                "invalid",
+                2,
+                "invalid",
+                3,
+                "invalid",
+                4,
+                "stale_table",
+                5,
+                "invalid",
+                6,
+                "ack"));
+    assertThat(submitted).containsExactly("good");
+  }
+
+  @Test
+  void tokenIsHeldToItsTableAndKey() {
+    send(channel, frame(1, share(OTHER, "warm", 0, "k")));
+    EmbeddedChannel robot =
+        connect(new Caller(Set.of(Access.Scope.WRITE), List.of("a.t"), "k", false, Caller.NEVER));
+
+    send(robot, frame(1, share(TABLE, "k:1", 0, "k")));
+    send(robot, frame(2, share(TABLE, "k:2", 0, "another key")));
+    send(robot, frame(3, share(TABLE, "other:1", 0, "k")));
+    send(robot, frame(4, share(new TableRef(OTHER.uuid(), TABLE.name()), "k:3", 0, "k")));
+
+    assertThat(answers(robot))
+        .isEqualTo(Map.of(1, "ack", 2, "forbidden", 3, "forbidden", 4, "forbidden"));
+  }
+
+  @Test
+  void frameThatExceedsTheBudgetIsPassedOver() {
+    ByteBuf large = frame(1, share(TABLE, "large", 0, "k".repeat(2 << 20)));
+    while (large.isReadable()) {
+      send(channel, large.readRetainedSlice(Math.min(large.readableBytes(), 50_000)));
+    }
+    send(channel, frame(2, share("small")));
+
+    assertThat(answers(channel)).isEqualTo(Map.of(1, "overloaded", 2, "ack"));
+    assertThat(budget.used()).isZero();
+  }
+
+  @Test
+  void senderThatStallsInAFrameLosesItsMemory() {
+    send(channel, frame(1, share("w:1")).writerIndex(30));
+    assertThat(budget.used()).isPositive();
+
+    loop.advance(60_000);
+    channel.runPendingTasks();
+
+    assertThat(channel.isOpen()).isFalse();
+    assertThat(budget.used()).isZero();
+  }
+
+  @Test
+  void senderThatDoesNotReadIsNotRead() {
+    channel.unsafe().outboundBuffer().setUserDefinedWritability(1, false);
+    channel.runPendingTasks();
+    assertThat(channel.config().isAutoRead()).isFalse();
+
+    channel.unsafe().outboundBuffer().setUserDefinedWritability(1, true);
+    channel.runPendingTasks();
+    assertThat(channel.config().isAutoRead()).isTrue();
+  }
+
+  @Test
+  void damagedStreamsGetOnlyRefusalsThatAreMeantForUsers() {
+    Random random = new Random(2);
+    List<String> seen = new ArrayList<>();
+    for (int i = 0; i < 3_000; i++) {
+      EmbeddedChannel victim = connect(Caller.UNRESTRICTED);
+      ByteBuf bytes = frame(1, share("w:1")).writeBytes(frame(2, share("w:2")));
+      bytes.setByte(random.nextInt(bytes.readableBytes()), random.nextInt());
+      send(victim, bytes);
+      loop.advance(2 * RELOAD_MS);
+      seen.addAll(answers(victim).values());
+      victim.finishAndReleaseAll();
+    }
+
+    assertThat(seen).containsOnly("ack", "invalid", "stale_table");
+    assertThat(budget.used()).isZero();
+  }
+
+  @Test
+  void forwarderBatchesAndThenFailsOnSilence() {
+    EmbeddedChannel near = new EmbeddedChannel();
+    EmbeddedChannel far = new EmbeddedChannel();
+    server.forPeers().accept(far, Caller.UNRESTRICTED);
+    Forwarder forwarder = new Forwarder(loop, (_, _, _) -> completedFuture(near));
+    List<Answer> answers = new ArrayList<>();
+    forwarder.forward("http://far", share("opens the link"), answers::add);
+    send(far, near.readOutbound());
+    near.writeInbound(far.<ByteBuf>readOutbound());
+
+    forwarder.forward("http://far", share("w:1"), answers::add);
+    forwarder.forward("http://far", share("w:2"), answers::add);
+    loop.advance(50);
+    send(far, near.readOutbound());
+    near.writeInbound(far.<ByteBuf>readOutbound());
+    forwarder.forward("http://far", share("unanswered"), answers::add);
+    loop.advance(Peers.FORWARD_TIMEOUT_MS + 200);
+
+    assertThat(answers)
+        .containsExactly(
+            new Answer.Refusal(ErrorCode.NOT_OWNER, "opens the link"),
+            new Answer.Refusal(ErrorCode.NOT_OWNER, "w:1"),
+            new Answer.Refusal(ErrorCode.NOT_OWNER, "w:2"),
+            new Answer.Refusal(ErrorCode.UNAVAILABLE, "http://far did not answer in time"));
+    assertThat(near.isOpen()).isFalse();
+  }
+
+  private EmbeddedChannel connect(Caller caller) {
+    EmbeddedChannel opened = new EmbeddedChannel();
+    server.forClients().accept(opened, caller);
+    return opened;
+  }
+
+  private void send(EmbeddedChannel to, ByteBuf bytes) {
+    to.writeInbound(bytes);
+    loop.advance(0);
+  }
+
+  /** By tag: "ack", or a refusal's code. */
+  private static Map<Integer, String> answers(EmbeddedChannel from) {
+    Map<Integer, String> answers = new HashMap<>();
+    for (ByteBuf out = from.readOutbound(); out != null; out = from.readOutbound()) {
+      while (out.isReadable()) {
+        ByteBuffer frame = out.readSlice(out.readInt()).nioBuffer();
+        Answer answer = Frames.getAnswer(frame, "");
+        answers.put(
+            Frames.tag(frame), answer instanceof Answer.Refusal r ? r.code().text() : "ack");
+      }
+      out.release();
+    }
+    return answers;
+  }
+
+  private static StreamTable described(TableName name, int schemaId) {
+    Map<Integer, Schema> schemas = new HashMap<>();
+    for (int id = 0; id <= schemaId; id++) {
+      schemas.put(
+          id,
+          new Schema(
+              id,
+              Types.NestedField.required(1, "key", Types.StringType.get()),
+              Types.NestedField.optional(2, "_bucket", Types.IntegerType.get()),
+              Types.NestedField.optional(3, "_offset", Types.LongType.get())));
+    }
+    StreamLayout layout = new StreamLayout(schemas, schemaId, PartitionSpec.unpartitioned(), 1, 1);
+    return new StreamTable(name.equals(OTHER.name()) ? OTHER : TABLE, layout, "data/", List.of(0L));
+  }
+
+  private static Share share(String id) {
+    return share(TABLE, id, 0, "k");
+  }
+
+  private static Share share(TableRef table, String id, int schemaId, String key) {
+    RowWriter row = new RowWriter(16);
+    row.setPresent(row.putBitmap(1), 0);
+    row.putString(key);
+    return new Share(table, 0, id, null, schemaId, 1, row.bytes());
+  }
+
+  private static ByteBuf frame(int tag, Share share) {
+    ByteBuffer head = ByteBuffer.allocate(Frames.HEAD_BYTES);
+    Frames.putShareHead(head, tag, share);
+    return Unpooled.directBuffer().writeBytes(head.flip()).writeBytes(share.rows().duplicate());
+  }
+}

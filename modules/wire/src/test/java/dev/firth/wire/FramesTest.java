@@ -1,0 +1,97 @@
+package dev.firth.wire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.ByteBuffer;
+import java.util.Random;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+class FramesTest {
+  private static final TableRef TABLE = new TableRef(new UUID(1, 2), new TableName("a.b", "c"));
+  private static final Share SHARE =
+      new Share(TABLE, 1023, "röbot:2", "röbot:1", 7, 300, ByteBuffer.wrap(new byte[] {1, 2, 3}));
+
+  @Test
+  void shareSurvivesTheTrip() {
+    ByteBuffer frame = frameOf(SHARE);
+
+    Share read = Frames.getShare(frame, uuid -> null);
+
+    assertThat(read).isEqualTo(SHARE);
+    assertThat(read.table().name()).isEqualTo(TABLE.name());
+    assertThat(Frames.tag(frame)).isEqualTo(-5);
+    assertThat(Frames.getShare(frameOf(SHARE), uuid -> TABLE)).isEqualTo(SHARE);
+  }
+
+  @Test
+  void ackNamesItsOwnerOnlyWhenThatChanges() {
+    Answer ack = new Answer.Ack(3, 1L << 40, Answer.Ack.NO_OFFSET, 20, true, "http://node:1");
+
+    ByteBuffer first = frameOf(ack, "");
+    ByteBuffer second = frameOf(ack, "http://node:1");
+
+    assertThat(first.limit() - second.limit()).isEqualTo("http://node:1".length());
+    assertThat(Frames.getAnswer(first, "")).isEqualTo(ack);
+    assertThat(Frames.getAnswer(second, "http://node:1")).isEqualTo(ack);
+  }
+
+  @Test
+  void longRefusalIsCutToFitItsFrame() {
+    Answer refusal = new Answer.Refusal(ErrorCode.INVALID, "€".repeat(100_000));
+
+    Answer.Refusal read = (Answer.Refusal) Frames.getAnswer(frameOf(refusal, ""), "");
+
+    assertThat(read.code()).isEqualTo(ErrorCode.INVALID);
+    assertThat(read.message()).startsWith("€€€");
+  }
+
+  @Test
+  void idThatIsNotUtf8IsRefusedRatherThanMended() {
+    ByteBuffer frame = frameOf(new Share(TABLE, 0, "x", null, 0, 1, ByteBuffer.allocate(0)));
+    frame.put(frame.limit() - 4, (byte) 0xff);
+
+    assertThatThrownBy(() -> Frames.getShare(frame, uuid -> null)).hasMessageContaining("UTF-8");
+    assertThatThrownBy(() -> Frames.checkId("a" + (char) 0xd800)).hasMessageContaining("surrogate");
+  }
+
+  @Test
+  void damagedFrameIsReadOrRefusedAndNothingElse() {
+    Random random = new Random(1);
+    int refused = 0;
+    for (int i = 0; i < 100_000; i++) {
+      ByteBuffer frame = frameOf(SHARE);
+      for (int flips = random.nextInt(4); flips > 0; flips--) {
+        frame.put(random.nextInt(frame.limit()), (byte) random.nextInt());
+      }
+      frame.limit(
+          Math.max(Frames.MIN_BYTES, frame.limit() - random.nextInt(2) * random.nextInt(60)));
+      try {
+        Frames.checkId(Frames.getShare(frame, uuid -> null).id());
+      } catch (FirthException e) {
+        assertThat(e.code()).isEqualTo(ErrorCode.INVALID);
+        refused++;
+      }
+    }
+    assertThat(refused).isBetween(10_000, 90_000);
+  }
+
+  private static ByteBuffer frameOf(Share share) {
+    ByteBuffer out = ByteBuffer.allocate(128);
+    Frames.putShareHead(out, -5, share);
+    return afterLength(out.put(share.rows().duplicate()));
+  }
+
+  private static ByteBuffer frameOf(Answer answer, String lastOwner) {
+    ByteBuffer out = ByteBuffer.allocate(Frames.HEAD_BYTES);
+    Frames.putAnswer(out, 1, answer, lastOwner);
+    return afterLength(out);
+  }
+
+  private static ByteBuffer afterLength(ByteBuffer written) {
+    int length = written.flip().getInt();
+    assertThat(written.remaining()).isEqualTo(length);
+    return written.slice();
+  }
+}
