@@ -78,6 +78,16 @@ abstract class StoreContract {
     assertThat(win("head", second, "one")).as("an ETag is a content hash").isEqualTo(first);
   }
 
+  /** A store may answer, and hang up, long before it has read the body. */
+  @Test
+  void aLargePutThatMeetsASealIsLost() {
+    win("slot", null, "seal");
+    ByteBuf segment = Unpooled.wrappedBuffer(noise(4, 30_000_000));
+    for (int round = 0; round < 5; round++) {
+      assertThat(store().putIf("slot", null, segment).join()).isEqualTo(new PutResult.Lost());
+    }
+  }
+
   @Test
   void racesHaveOneWinner() {
     String etag = null;

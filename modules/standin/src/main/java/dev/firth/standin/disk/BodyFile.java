@@ -13,7 +13,7 @@ public final class BodyFile {
   private final BodyFiles files;
   private final long size;
   private final AtomicInteger references = new AtomicInteger(1);
-  private volatile boolean lent;
+  private volatile boolean reusable = true;
 
   BodyFile(BodyFiles files, long id, long size, long capacity) {
     this.files = files;
@@ -35,8 +35,12 @@ public final class BodyFile {
    * so a file that was lent is never overwritten.
    */
   public Path lend() {
-    lent = true;
+    forbidReuse();
     return path();
+  }
+
+  void forbidReuse() {
+    reusable = false;
   }
 
   /** Fails if the last reference has gone. */
@@ -46,7 +50,7 @@ public final class BodyFile {
 
   void release() {
     if (references.decrementAndGet() == 0) {
-      files.discard(this, !lent);
+      files.discard(this, reusable);
     }
   }
 }

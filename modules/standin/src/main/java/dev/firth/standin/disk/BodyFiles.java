@@ -5,6 +5,8 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Executor;
@@ -21,7 +23,7 @@ final class BodyFiles {
   private static final Logger LOG = LoggerFactory.getLogger(BodyFiles.class);
   private static final int FOLDERS = 64;
   private static final int MAX_SPARES = 20_000;
-  private static final long MAX_SPARE_BYTES = 16L << 30;
+  private static final long MAX_SPARE_BYTES = 8L << 30;
   private static final int PAGE_BYTES = 4096;
 
   private record Spare(long capacity, long id) {}
@@ -32,6 +34,7 @@ final class BodyFiles {
   private final AtomicLong lastId = new AtomicLong();
   private final TreeSet<Spare> spares =
       new TreeSet<>(Comparator.comparingLong(Spare::capacity).thenComparingLong(Spare::id));
+  private final SequencedSet<Spare> sparesByAge = new LinkedHashSet<>();
   private long spareBytes;
 
   BodyFiles(Path root, Executor blocking) throws IOException {
@@ -80,15 +83,17 @@ final class BodyFiles {
   }
 
   void discard(BodyFile file, boolean reusable) {
-    if (!reusable || !addSpare(new Spare(file.capacity, file.id))) {
+    if (reusable) {
+      addSpare(new Spare(file.capacity, file.id));
+    } else {
       delete(file.id);
     }
   }
 
   synchronized void dropSpares() {
-    spares.forEach(spare -> delete(spare.id()));
-    spares.clear();
-    spareBytes = 0;
+    while (!spares.isEmpty()) {
+      delete(remove(spares.first()).id());
+    }
   }
 
   private void delete(long id) {
@@ -106,12 +111,13 @@ final class BodyFiles {
     return root.resolve(Long.toString(number));
   }
 
-  private synchronized boolean addSpare(Spare spare) {
-    if (spares.size() >= MAX_SPARES || spareBytes + spare.capacity() > spareLimitBytes) {
-      return false;
-    }
+  private synchronized void addSpare(Spare spare) {
+    spares.add(spare);
+    sparesByAge.add(spare);
     spareBytes += spare.capacity();
-    return spares.add(spare);
+    while (spares.size() > MAX_SPARES || spareBytes > spareLimitBytes) {
+      delete(remove(sparesByAge.getFirst()).id());
+    }
   }
 
   /** The closest fit: at most a quarter too large, or else at least half as large. */
@@ -124,7 +130,12 @@ final class BodyFiles {
     if (spare == null || spare.capacity() < size / 2) {
       return null;
     }
+    return remove(spare);
+  }
+
+  private Spare remove(Spare spare) {
     spares.remove(spare);
+    sparesByAge.remove(spare);
     spareBytes -= spare.capacity();
     return spare;
   }

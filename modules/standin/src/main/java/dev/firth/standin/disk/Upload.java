@@ -54,7 +54,7 @@ public final class Upload {
 
   public void abort() {
     // A spare's name must be durable, and this file's may not be.
-    file.lend();
+    file.forbidReuse();
     file.release();
     try {
       channel.close();
