@@ -22,6 +22,7 @@ import java.util.function.ToLongFunction;
 public final class Report {
   private static final double LAG_LIMIT_P99_S = 0.25;
   private static final double STORE_LATE_LIMIT_P90_S = 0.1;
+  private static final double BUSY_LIMIT = 0.95;
 
   /** A write that a fault delays is answered, and seen, within this long of the fault's end. */
   private static final int FAULT_ECHO_S = 5;
@@ -96,7 +97,14 @@ public final class Report {
     if (paced.unackedWrites > 0) {
       doubts.add(paced.unackedWrites + " writes were shed or given up");
     }
-    double late = results.local() == null ? 0 : results.local().storeLateness().seconds(90);
+    Results.Local local = results.local();
+    if (local == null) {
+      return doubts;
+    }
+    if (local.costs().machineCores() > BUSY_LIMIT * Runtime.getRuntime().availableProcessors()) {
+      doubts.add("the machine had no idle cores");
+    }
+    double late = local.storeLateness().seconds(90);
     if (late > STORE_LATE_LIMIT_P90_S) {
       doubts.add("the store answered 10% of puts more than " + round(late) + " s late");
     }

@@ -2,13 +2,16 @@ package dev.firth.bench.report;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /** A report's main figures as text. */
 final class Summary {
-  private static final int VIOLATIONS_SHOWN = 20;
+  private static final int EXAMPLES_OF_A_KIND = 2;
   private static final int THREADS_SHOWN = 7;
   private static final int FAULTS_SHOWN = 12;
 
@@ -107,11 +110,17 @@ final class Summary {
       lines.add("These figures do not count: " + doubt.asText() + ".");
     }
     JsonNode violations = report.path("violations");
-    violations.valueStream().limit(VIOLATIONS_SHOWN).forEach(each -> lines.add(each.asText()));
+    Map<String, Integer> shown = new HashMap<>();
+    for (JsonNode violation : violations) {
+      String kind = violation.asText().replaceFirst(" in .*", "");
+      if (shown.merge(kind, 1, Integer::sum) <= EXAMPLES_OF_A_KIND) {
+        lines.add(violation.asText());
+      }
+    }
     lines.add(
         violations.isEmpty()
             ? "Every promise held (P1 to P6)."
-            : "PROMISES BROKEN: " + violations.size() + " violations, counted by kind and table.");
+            : "PROMISES BROKEN. Tables affected, by kind: " + new TreeMap<>(shown));
   }
 
   private void add(String label, String format, JsonNode figures, String... keys) {

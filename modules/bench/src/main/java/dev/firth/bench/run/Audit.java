@@ -9,6 +9,7 @@ import dev.firth.bench.Slice;
 import dev.firth.bench.check.DataFileRef;
 import dev.firth.bench.check.Figures;
 import dev.firth.bench.check.FileFindings;
+import dev.firth.bench.check.Outcome;
 import dev.firth.bench.check.Outcomes;
 import dev.firth.bench.check.RunFacts;
 import dev.firth.bench.check.ScanTask;
@@ -94,10 +95,16 @@ final class Audit {
     return groups;
   }
 
+  /** The most rows that a table can end with. A write that was given up may be among them. */
   private long rowsDue(TableModel table, List<Outcomes> outcomes, RunFacts facts) {
     AtomicLong rows = new AtomicLong();
     for (Outcomes chunk : outcomes) {
-      chunk.forEach(outcome -> rows.addAndGet(outcome.resend() ? 0 : outcome.rows()));
+      chunk.forEach(
+          outcome -> {
+            boolean unknown = outcome.result() == Outcome.Result.FAILED;
+            int sent = unknown ? table.rows(outcome.write()) : outcome.rows();
+            rows.addAndGet(outcome.resend() ? 0 : sent);
+          });
     }
     scenario.importsInto(table).stream()
         .filter(load -> facts.importVersions().get(load.index()) >= 0)
