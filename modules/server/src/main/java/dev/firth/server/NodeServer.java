@@ -13,9 +13,10 @@ import dev.firth.server.net.BodyBudget;
 import dev.firth.server.net.NettyLoop;
 import dev.firth.server.net.NodeDialer;
 import dev.firth.server.net.Threads;
+import dev.firth.server.net.Upgrade;
 import dev.firth.server.peer.NettyPeers;
 import dev.firth.server.status.Metrics;
-import dev.firth.server.stream.StreamServer;
+import dev.firth.server.stream.StreamServers;
 import dev.firth.store.Store;
 import dev.firth.store.StoreProbe;
 import dev.firth.wire.Frames;
@@ -107,11 +108,15 @@ public final class NodeServer implements AutoCloseable {
   }
 
   private Upgrades upgrades(Node served, Intake intake, BodyBudget bodies) {
-    StreamServer streams = new StreamServer(loop, served.writes(), intake.targets(), bodies);
+    StreamServers streams =
+        new StreamServers(threads.streams(), loop, served.writes(), intake.targets(), bodies);
     return new Upgrades(
-        loop.events(),
         Map.of(Frames.PROTOCOL, streams.forClients()),
-        Map.of(NettyPeers.PROTOCOL, peers, Frames.PEER_PROTOCOL, streams.forPeers()));
+        Map.of(
+            NettyPeers.PROTOCOL,
+            new Upgrade(loop.events(), peers::accept),
+            Frames.PEER_PROTOCOL,
+            streams.forPeers()));
   }
 
   private <T> T onLoop(Callable<T> work) {

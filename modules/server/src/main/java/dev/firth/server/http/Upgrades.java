@@ -8,7 +8,6 @@ import dev.firth.wire.Frames;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelPipeline;
-import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
@@ -20,14 +19,13 @@ import io.netty.handler.timeout.IdleStateHandler;
 import java.util.Map;
 
 /**
- * Takes connections out of HTTP and moves them to the protocol loop. By then the costly part, the
- * TLS handshake and the token's signature, has been done elsewhere.
+ * Takes connections out of HTTP and moves them to their protocol's threads. By then the costly
+ * part, the TLS handshake and the token's signature, has been done elsewhere.
  *
  * @param forAll protocols by name, open to any caller
  * @param forNodes protocols that only another node may enter
  */
-public record Upgrades(
-    EventLoop protocolLoop, Map<String, Upgrade> forAll, Map<String, Upgrade> forNodes) {
+public record Upgrades(Map<String, Upgrade> forAll, Map<String, Upgrade> forNodes) {
 
   static boolean isFor(HttpRequest request) {
     return request.uri().equals(Frames.PATH);
@@ -43,7 +41,7 @@ public record Upgrades(
         .execute(
             () -> {
               if (channel.isActive()) {
-                move(channel, () -> finish(channel, protocol, upgrade, caller));
+                move(channel, upgrade, () -> finish(channel, protocol, upgrade, caller));
               }
             });
   }
@@ -60,7 +58,7 @@ public record Upgrades(
     return upgrade;
   }
 
-  private void move(Channel channel, Runnable then) {
+  private static void move(Channel channel, Upgrade upgrade, Runnable then) {
     ChannelPipeline pipeline = channel.pipeline();
     pipeline.remove(HttpConnection.class);
     pipeline.remove(HttpRequestDecoder.class);
@@ -71,7 +69,9 @@ public record Upgrades(
             then.run();
           }
         };
-    channel.deregister().addListener(_ -> protocolLoop.register(channel).addListener(whenMoved));
+    channel
+        .deregister()
+        .addListener(_ -> upgrade.threads().register(channel).addListener(whenMoved));
   }
 
   private static void finish(Channel channel, String protocol, Upgrade upgrade, Caller caller) {
@@ -83,6 +83,6 @@ public record Upgrades(
     channel.writeAndFlush(response).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
     channel.pipeline().remove(HttpResponseEncoder.class);
     channel.config().setAutoRead(true);
-    upgrade.accept(channel, caller);
+    upgrade.accept().accept(channel, caller);
   }
 }

@@ -19,11 +19,13 @@ public final class NettyLoop implements Loop {
   private static final Logger LOG = LoggerFactory.getLogger(NettyLoop.class);
   private static final int SEED_BYTES = 48;
 
+  /** One origin for all loops, since heartbeats compare their times. */
+  private static final long START_NS = System.nanoTime();
+
   private final EventLoop events;
   private final Executor compute;
   private final Executor background;
   private final RandomGenerator random;
-  private final long startNs = System.nanoTime();
 
   NettyLoop(EventLoop events, Executor compute, Executor background) {
     this.events = events;
@@ -51,7 +53,7 @@ public final class NettyLoop implements Loop {
 
   @Override
   public long nowMs() {
-    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs);
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - START_NS);
   }
 
   @Override

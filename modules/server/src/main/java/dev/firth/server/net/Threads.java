@@ -21,6 +21,7 @@ public final class Threads implements AutoCloseable {
   private final EventLoopGroup protocolGroup = Transport.newGroup("protocol", 1);
   private final EventLoopGroup pulseGroup = Transport.newGroup("pulse", 1);
   private final EventLoopGroup io = Transport.newGroup("io", Math.clamp(CORES / 2, 1, 4));
+  private final EventLoopGroup streams = Transport.newGroup("stream", Math.clamp(CORES / 2, 1, 2));
   private final EventLoopGroup store = Transport.newGroup("store", Math.clamp(CORES / 4, 1, 2));
   private final ExecutorService compute = pool("compute", Math.clamp(CORES, 2, 8));
   private final ExecutorService parsers = pool("parse", Math.clamp(CORES / 2, 1, 4));
@@ -28,7 +29,7 @@ public final class Threads implements AutoCloseable {
   private final NettyLoop protocol = loopOn(protocolGroup);
   private final NettyLoop pulse = loopOn(pulseGroup);
 
-  /** Runs the node, the stream protocol's connections and calls between nodes. */
+  /** Runs the node, and its calls to other nodes. */
   public NettyLoop protocol() {
     return protocol;
   }
@@ -41,6 +42,11 @@ public final class Threads implements AutoCloseable {
   /** Runs HTTP and Flight connections and TLS handshakes, and converts small writes. */
   public EventLoopGroup io() {
     return io;
+  }
+
+  /** Runs the stream protocol's connections. */
+  public EventLoopGroup streams() {
+    return streams;
   }
 
   /** Runs connections to the store. */
@@ -66,7 +72,7 @@ public final class Threads implements AutoCloseable {
   @Override
   public void close() {
     List.of(compute, parsers, background).forEach(ExecutorService::shutdownNow);
-    List.of(io, protocolGroup, pulseGroup, store).stream()
+    List.of(io, streams, protocolGroup, pulseGroup, store).stream()
         .map(group -> group.shutdownGracefully(0, 1, TimeUnit.SECONDS))
         .toList()
         .forEach(end -> end.awaitUninterruptibly(2, TimeUnit.SECONDS));

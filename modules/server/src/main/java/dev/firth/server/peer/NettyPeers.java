@@ -5,7 +5,6 @@ import dev.firth.runtime.Loop;
 import dev.firth.runtime.Peers;
 import dev.firth.server.auth.Caller;
 import dev.firth.server.net.Dialer;
-import dev.firth.server.net.Upgrade;
 import dev.firth.server.stream.Forwarder;
 import dev.firth.wire.Answer;
 import dev.firth.wire.ErrorCode;
@@ -23,7 +22,7 @@ import java.util.function.Function;
  * Reaches other nodes over the network. Calls have a connection apart from forwarded shares, so
  * that a commit never queues behind rows.
  */
-public final class NettyPeers implements Peers, Upgrade {
+public final class NettyPeers implements Peers {
   public static final String PROTOCOL = "firth-call/1";
 
   private final Loop loop;
@@ -70,7 +69,7 @@ public final class NettyPeers implements Peers, Upgrade {
     forwarder.forward(url, share, callback);
   }
 
-  @Override
+  /** Serves calls on a connection that has entered {@link #PROTOCOL}, on the loop. */
   public void accept(Channel channel, Caller caller) {
     CallFrames.install(channel);
     channel.pipeline().addLast(new CallEndpoint(handlers));

@@ -14,8 +14,6 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,20 +24,19 @@ final class Admission {
   private static final int SHARE_OVERHEAD_BYTES = 1024;
 
   private record Held(
-      Share share,
-      Consumer<Answer> callback,
-      BodyBudget.Claim memory,
-      CompletableFuture<RowSchema> schema) {}
+      Share share, int tag, BodyBudget.Claim memory, CompletableFuture<RowSchema> schema) {}
 
   private final StreamServer server;
   private final Caller caller;
-  private final BiConsumer<Share, Consumer<Answer>> submit;
+  private final Answers answers;
+  private final boolean forwarded;
   private @Nullable Map<TableName, Queue<Held>> held;
 
-  Admission(StreamServer server, Caller caller, BiConsumer<Share, Consumer<Answer>> submit) {
+  Admission(StreamServer server, Caller caller, Answers answers, boolean forwarded) {
     this.server = server;
     this.caller = caller;
-    this.submit = submit;
+    this.answers = answers;
+    this.forwarded = forwarded;
   }
 
   static Answer.Refusal refusal(Throwable error) {
@@ -47,24 +44,26 @@ final class Admission {
     return new Answer.Refusal(shown.code(), shown.getMessage());
   }
 
-  /** Sees that the share is answered, or throws. Its rows need be valid only during the call. */
-  void admit(Share share, Consumer<Answer> callback) {
+  /**
+   * Sees that the share is answered, or throws. Its rows are in a buffer that the relay will get.
+   */
+  void admit(Share share, int tag) {
     caller.requireWrite(share.table().name(), share.id());
     RowSchema schema = server.schemas.of(share);
     if (schema == null || (held != null && held.containsKey(share.table().name()))) {
-      hold(share, callback);
+      hold(share, tag);
     } else {
-      checkAndSubmit(share, schema, callback);
+      checkAndSubmit(share, schema, tag);
     }
   }
 
-  private void checkAndSubmit(Share share, RowSchema schema, Consumer<Answer> callback) {
+  private void checkAndSubmit(Share share, RowSchema schema, int tag) {
     schema.check(share.rows(), share.rowCount(), share.bucket());
     caller.requireOwnRows(schema, share.rows(), share.rowCount());
-    submit.accept(share, callback);
+    server.relay.submit(share, forwarded, answers, tag);
   }
 
-  private void hold(Share share, Consumer<Answer> callback) {
+  private void hold(Share share, int tag) {
     BodyBudget.Claim memory = server.budget.open();
     memory.grow(SHARE_OVERHEAD_BYTES + (long) share.rows().remaining());
     if (held == null) {
@@ -72,7 +71,7 @@ final class Admission {
     }
     Share kept = share.detached();
     TableName name = share.table().name();
-    Held waiting = new Held(kept, callback, memory, server.schemas.load(kept));
+    Held waiting = new Held(kept, tag, memory, server.schemas.load(kept));
     held.computeIfAbsent(name, _ -> new ArrayDeque<>()).add(waiting);
     Futures.on(waiting.schema(), _ -> release(name), _ -> release(name));
   }
@@ -86,9 +85,9 @@ final class Admission {
       Held next = queue.remove();
       next.memory().release();
       try {
-        checkAndSubmit(next.share(), next.schema().join(), next.callback());
+        checkAndSubmit(next.share(), next.schema().join(), next.tag());
       } catch (RuntimeException e) {
-        next.callback().accept(refusal(e));
+        answers.send(next.tag(), refusal(e));
       }
     }
     if (queue.isEmpty()) {

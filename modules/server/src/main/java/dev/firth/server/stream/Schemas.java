@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,9 +36,11 @@ final class Schemas {
   }
 
   private final Targets targets;
+  private final Executor thread;
   private final Map<UUID, Entry> entries = new HashMap<>();
 
-  Schemas(Targets targets) {
+  Schemas(Targets targets, Executor thread) {
+    this.thread = thread;
     this.targets = targets;
   }
 
@@ -64,7 +67,7 @@ final class Schemas {
         .thenCompose(
             recent ->
                 has(recent.table(), share) ? completedFuture(recent) : targets.fresh(table.name()))
-        .handle(
+        .handleAsync(
             (target, error) -> {
               if (error != null && !meansGone(Futures.cause(error))) {
                 throw new CompletionException(Futures.cause(error));
@@ -73,7 +76,8 @@ final class Schemas {
                     ErrorCode.STALE_TABLE, "The table " + table + " has been dropped");
               }
               return remember(target.table(), share.schemaId());
-            });
+            },
+            thread);
   }
 
   void age(long elapsedMs) {

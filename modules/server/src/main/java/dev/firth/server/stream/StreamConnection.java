@@ -1,5 +1,6 @@
 package dev.firth.server.stream;
 
+import dev.firth.server.auth.Caller;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.Frames;
 import dev.firth.wire.Share;
@@ -29,11 +30,11 @@ final class StreamConnection extends ChannelInboundHandlerAdapter {
   private long sinceBytesMs;
   private long sinceFrameMs;
 
-  StreamConnection(StreamServer server, Channel channel, Admission admission) {
+  StreamConnection(StreamServer server, Channel channel, Caller caller, boolean forwarded) {
     this.server = server;
     this.channel = channel;
-    this.admission = admission;
     answers = new Answers(server, channel);
+    admission = new Admission(server, caller, answers, forwarded);
   }
 
   @Override
@@ -49,7 +50,7 @@ final class StreamConnection extends ChannelInboundHandlerAdapter {
       answers.flush();
       channel.close();
     } finally {
-      in.release();
+      server.relay.release(in);
     }
   }
 
@@ -68,6 +69,7 @@ final class StreamConnection extends ChannelInboundHandlerAdapter {
     if (frame.take(in)) {
       partial = null;
       serve(frameAt(frame.bytes(), frame.bytes().readableBytes()), frame.refusal());
+      server.relay.release(frame.bytes().retain());
       frame.release();
     }
   }
@@ -80,7 +82,7 @@ final class StreamConnection extends ChannelInboundHandlerAdapter {
         throw refusal;
       }
       Share share = Frames.getShare(frame, server.schemas::table);
-      admission.admit(share, answer -> answers.send(tag, answer));
+      admission.admit(share, tag);
     } catch (RuntimeException e) {
       answers.send(tag, Admission.refusal(e));
     }

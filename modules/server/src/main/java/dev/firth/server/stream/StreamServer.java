@@ -5,54 +5,48 @@ import dev.firth.runtime.Loop;
 import dev.firth.server.auth.Caller;
 import dev.firth.server.ingest.Targets;
 import dev.firth.server.net.BodyBudget;
-import dev.firth.server.net.Upgrade;
-import dev.firth.wire.Answer;
 import dev.firth.wire.Frames;
-import dev.firth.wire.Share;
 import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
+import java.util.concurrent.TimeUnit;
 
 /**
- * A node's end of the stream protocol. It runs on the protocol loop, so that a share goes from the
- * socket's buffer into the log with no copy and no change of thread. Whatever connections can share
- * is kept here, and a connection keeps nothing for the tables that it writes to.
+ * One thread's end of the stream protocol. Reading, checking and answering happen here, away from
+ * the protocol loop, so that no flood of writes can delay a commit. Whatever the thread's
+ * connections can share is kept here, and a connection keeps nothing for the tables it writes to.
  */
-public final class StreamServer {
+final class StreamServer {
   private static final long SWEEP_MS = 10_000;
 
-  final Loop loop;
   final Schemas schemas;
+  final Relay relay;
   final BodyBudget budget;
   final ByteBuffer scratch = ByteBuffer.allocate(Frames.HEAD_BYTES);
 
-  private final Writes writes;
+  private final EventLoop thread;
   private final Set<StreamConnection> connections = new HashSet<>();
   private final Queue<Answers> unflushed = new ArrayDeque<>();
 
-  /** The budget covers frames that are half read, and shares that wait for their table. */
-  public StreamServer(Loop loop, Writes writes, Targets targets, BodyBudget budget) {
-    this.loop = loop;
-    this.writes = writes;
+  StreamServer(EventLoop thread, Loop loop, Writes writes, Targets targets, BodyBudget budget) {
+    this.thread = thread;
     this.budget = budget;
-    schemas = new Schemas(targets);
-    loop.execute(this::sweep);
+    relay = new Relay(loop, writes, thread);
+    schemas = new Schemas(targets, thread);
+    var _ = thread.scheduleWithFixedDelay(this::sweep, SWEEP_MS, SWEEP_MS, TimeUnit.MILLISECONDS);
   }
 
-  /** Serves {@link Frames#PROTOCOL}. */
-  public Upgrade forClients() {
-    return (channel, caller) -> accept(channel, caller, writes::submit);
-  }
-
-  /** Serves {@link Frames#PEER_PROTOCOL}. */
-  public Upgrade forPeers() {
-    return (channel, caller) -> accept(channel, caller, writes::submitForwarded);
+  void accept(Channel channel, Caller caller, boolean forwarded) {
+    if (channel.isActive()) {
+      StreamConnection connection = new StreamConnection(this, channel, caller, forwarded);
+      connections.add(connection);
+      channel.pipeline().addLast(connection);
+    }
   }
 
   void closed(StreamConnection connection) {
@@ -62,18 +56,9 @@ public final class StreamServer {
   /** Flushes after the current task, so that a segment's acks take one write per connection. */
   void flushSoon(Answers answers) {
     if (unflushed.isEmpty()) {
-      loop.execute(this::flushAll);
+      thread.execute(this::flushAll);
     }
     unflushed.add(answers);
-  }
-
-  private void accept(Channel channel, Caller caller, BiConsumer<Share, Consumer<Answer>> submit) {
-    StreamConnection connection =
-        new StreamConnection(this, channel, new Admission(this, caller, submit));
-    if (channel.isActive()) {
-      connections.add(connection);
-      channel.pipeline().addLast(connection);
-    }
   }
 
   private void flushAll() {
@@ -85,6 +70,5 @@ public final class StreamServer {
   private void sweep() {
     List.copyOf(connections).forEach(connection -> connection.age(SWEEP_MS));
     schemas.age(SWEEP_MS);
-    loop.schedule(SWEEP_MS, this::sweep);
   }
 }

@@ -1,0 +1,46 @@
+package dev.firth.server.stream;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.firth.cluster.Writes;
+import dev.firth.runtime.Loop;
+import dev.firth.server.ingest.Targets;
+import dev.firth.server.net.BodyBudget;
+import dev.firth.server.net.Upgrade;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.util.concurrent.EventExecutor;
+import java.util.HashMap;
+import java.util.Map;
+
+/** A node's end of the stream protocol: one server on each of some threads. */
+public final class StreamServers {
+  private final EventLoopGroup threads;
+  private final Map<EventExecutor, StreamServer> servers = new HashMap<>();
+
+  /** The budget covers frames that are half read, and shares that wait for their table. */
+  public StreamServers(
+      EventLoopGroup threads, Loop loop, Writes writes, Targets targets, BodyBudget budget) {
+    this.threads = threads;
+    for (EventExecutor thread : threads) {
+      servers.put(thread, new StreamServer((EventLoop) thread, loop, writes, targets, budget));
+    }
+  }
+
+  /** Serves {@link Frames#PROTOCOL}. */
+  public Upgrade forClients() {
+    return upgrade(false);
+  }
+
+  /** Serves {@link Frames#PEER_PROTOCOL}. */
+  public Upgrade forPeers() {
+    return upgrade(true);
+  }
+
+  private Upgrade upgrade(boolean forwarded) {
+    return new Upgrade(
+        threads,
+        (channel, caller) ->
+            requireNonNull(servers.get(channel.eventLoop())).accept(channel, caller, forwarded));
+  }
+}
