@@ -93,7 +93,7 @@ public final class FlightServer {
       call.close(Results.statusOf(e), new Metadata());
       return new ServerCall.Listener<>() {};
     }
-    Results results = new Results(call);
+    Results results = new Results(call, budget.open());
     BodyBudget.Claim arriving = Arrivals.OF_CALL.get().guard(results);
     PutStream stream = new PutStream(results, intake, caller, threads.currentIo(), arriving);
     results.pace();

@@ -1,7 +1,10 @@
 package dev.firth.server.flight;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.firth.runtime.Json;
 import dev.firth.server.ingest.Receipt;
+import dev.firth.server.net.BodyBudget;
 import dev.firth.server.net.Refusals;
 import dev.firth.wire.FirthException;
 import io.grpc.Metadata;
@@ -19,8 +22,8 @@ final class Results {
   private static final int WINDOW_SHARES = 8_192;
   private static final long WINDOW_BYTES = 32 << 20;
 
-  /** Results that a sender may leave unread, beyond what its own gRPC library buffers. */
-  private static final int UNREAD_BYTES = 1 << 20;
+  /** What a waiting result takes. Those beyond the window's worth are charged to the budget. */
+  private static final long SLOT_BYTES = 400;
 
   /** The place of one batch's result. */
   final class Slot {
@@ -35,7 +38,9 @@ final class Results {
 
     void fill(Receipt value) {
       receipt = value;
-      sendReady();
+      bytesInFlight -= bytes;
+      sharesInFlight -= shares;
+      pace();
     }
   }
 
@@ -46,6 +51,7 @@ final class Results {
   }
 
   private final ServerCall<byte[], byte[]> call;
+  private final BodyBudget.Claim unread;
   private final Queue<Slot> slots = new ArrayDeque<>(2);
   private long bytesInFlight;
   private int sharesInFlight;
@@ -53,9 +59,9 @@ final class Results {
   private @Nullable Status ending;
   private boolean closed;
 
-  Results(ServerCall<byte[], byte[]> call) {
+  Results(ServerCall<byte[], byte[]> call, BodyBudget.Claim unread) {
     this.call = call;
-    call.setOnReadyThreshold(UNREAD_BYTES);
+    this.unread = unread;
     call.sendHeaders(new Metadata());
   }
 
@@ -91,6 +97,8 @@ final class Results {
 
   void cancelled() {
     closed = true;
+    slots.clear();
+    unread.release();
   }
 
   boolean isEnding() {
@@ -101,8 +109,11 @@ final class Results {
     return closed;
   }
 
-  /** Asks for the next message, or closes the call, if the time has come. */
+  /**
+   * Sends what it can. Then asks for the next message, or closes the call, if the time has come.
+   */
   void pace() {
+    sendReady();
     if (closed || input == Input.BUSY) {
       return;
     }
@@ -117,24 +128,27 @@ final class Results {
   }
 
   private boolean hasRoom() {
-    return sharesInFlight < WINDOW_SHARES && bytesInFlight < WINDOW_BYTES && call.isReady();
+    return sharesInFlight < WINDOW_SHARES && bytesInFlight < WINDOW_BYTES;
   }
 
+  /** Many senders read no result until they have sent everything, and waiting would hang them. */
   private void sendReady() {
-    for (Slot next = slots.peek(); next != null && next.receipt != null; next = slots.peek()) {
-      slots.remove();
-      bytesInFlight -= next.bytes;
-      sharesInFlight -= next.shares;
-      if (!closed) {
-        call.sendMessage(FlightMessages.putResult(Json.write(next.receipt)));
-      }
+    while (!closed && !slots.isEmpty() && slots.element().receipt != null && call.isReady()) {
+      Receipt receipt = requireNonNull(slots.remove().receipt);
+      call.sendMessage(FlightMessages.putResult(Json.write(receipt)));
     }
-    pace();
+    try {
+      unread.resize(SLOT_BYTES * Math.max(0, slots.size() - WINDOW_SHARES));
+    } catch (FirthException _) {
+      close(
+          Status.UNAVAILABLE.withDescription(
+              "Too many results are unread; read them while sending"));
+    }
   }
 
   private void close(Status status) {
     if (!closed) {
-      closed = true;
+      cancelled();
       call.close(status, new Metadata());
     }
   }

@@ -41,6 +41,16 @@ public final class BodyBudget {
       held += bytes;
     }
 
+    /** As {@link #grow}, but to a total, which may also be less than it holds. */
+    public void resize(long bytes) {
+      if (bytes > held) {
+        grow(bytes - held);
+      } else if (bytes < held) {
+        used.addAndGet(bytes - held);
+        held = bytes;
+      }
+    }
+
     public void release() {
       used.addAndGet(-held);
       held = 0;

@@ -1,0 +1,368 @@
+openapi: 3.1.0
+info:
+  title: Firth
+  version: 0.1.0
+  description: Any node serves every call. The Iceberg REST catalog, at /iceberg, has its own specification.
+  license: { name: Apache-2.0, identifier: Apache-2.0 }
+servers:
+  - url: http://127.0.0.1:8471
+security:
+  - token: []
+
+paths:
+  /api/tables:
+    get:
+      operationId: listTables
+      summary: The tables on which the token has any scope
+      responses:
+        "200":
+          description: Their names
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  tables: { type: array, items: { type: string } }
+        default: { $ref: "#/components/responses/Error" }
+
+  /api/tables/{table}:
+    parameters: [$ref: "#/components/parameters/Table"]
+    get:
+      operationId: describeTable
+      summary: What a client needs to encode and route rows
+      responses:
+        "200":
+          description: The table as it is now
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  name: { type: string }
+                  uuid: { type: string, format: uuid }
+                  buckets: { type: integer }
+                  key_field_id: { type: integer }
+                  schema_id: { type: integer }
+                  schema: { type: object, description: An Iceberg schema }
+                  nodes:
+                    type: array
+                    description: Some of the live nodes
+                    items:
+                      type: object
+                      properties:
+                        url: { type: string }
+                        flight_url: { type: string }
+        default: { $ref: "#/components/responses/Error" }
+
+  /api/tables/{table}/writes:
+    parameters: [$ref: "#/components/parameters/Table"]
+    post:
+      operationId: write
+      summary: Adds rows, once for each ID
+      description: On 429 or 503, send the same rows again with the same ID.
+      parameters:
+        - name: Idempotency-Key
+          in: header
+          required: true
+          description: The write ID. The form writer:number is the cheapest.
+          schema: { type: string, maxLength: 256, examples: ["robot-17:42"] }
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              oneOf: [type: object, { type: array, items: { type: object } }]
+          application/x-ndjson: {}
+          application/vnd.apache.arrow.stream: {}
+      responses:
+        "200":
+          description: The rows are durable
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  id: { type: string }
+                  parts:
+                    type: array
+                    items:
+                      type: object
+                      required: [bucket, epoch, rows, duplicate]
+                      properties:
+                        bucket: { type: integer }
+                        epoch: { type: integer, format: int64 }
+                        offset:
+                          type: integer
+                          format: int64
+                          description: Of the first row. It may be absent for a duplicate.
+                        rows: { type: integer }
+                        duplicate: { type: boolean }
+        default: { $ref: "#/components/responses/Error" }
+
+  /api/tables/{table}/written:
+    parameters: [$ref: "#/components/parameters/Table"]
+    post:
+      operationId: written
+      summary: Which write IDs one bucket has durably accepted
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [ids]
+              properties:
+                ids: { type: array, maxItems: 10000, items: { type: string } }
+                key: { type: [string, number], description: A bucket key in place of the bucket }
+                bucket: { type: integer }
+      responses:
+        "200":
+          description: An answer for each ID, in order
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  written: { type: array, items: { type: boolean } }
+        default: { $ref: "#/components/responses/Error" }
+
+  /api/tables/{table}/buckets:
+    parameters: [$ref: "#/components/parameters/Table"]
+    get:
+      operationId: buckets
+      summary: Each bucket's owner, and the first offset that is in no version yet
+      responses:
+        "200":
+          description: The buckets
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  uuid: { type: string, format: uuid }
+                  committer: { type: [string, "null"] }
+                  buckets:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        bucket: { type: integer }
+                        epoch: { type: integer, format: int64 }
+                        node: { type: string }
+                        url: { type: string }
+                        committed: { type: integer, format: int64 }
+        default: { $ref: "#/components/responses/Error" }
+
+  /api/imports:
+    get:
+      operationId: listImports
+      summary: Open and recent imports
+      parameters:
+        - { name: limit, in: query, schema: { type: integer, default: 100 } }
+      responses:
+        "200":
+          description: The imports
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  imports: { type: array, items: { $ref: "#/components/schemas/Import" } }
+        default: { $ref: "#/components/responses/Error" }
+
+  /api/imports/{id}:
+    parameters: [$ref: "#/components/parameters/Import"]
+    put:
+      operationId: planImport
+      summary: Opens an import
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [table, parts]
+              properties:
+                table: { type: string }
+                parts: { type: integer, minimum: 1, maximum: 10000 }
+                schema: { type: object, description: An Iceberg schema. Omit it if the table exists. }
+                partition_spec: { type: object }
+                properties: { type: object, additionalProperties: { type: string } }
+                expected_rows: { type: integer, format: int64 }
+                inputs: { type: array, items: {}, description: Any JSON for the worker of each part }
+                options: { description: Any JSON for all workers }
+      responses:
+        "200": { $ref: "#/components/responses/Import" }
+        default: { $ref: "#/components/responses/Error" }
+    get:
+      operationId: importStatus
+      summary: An import's state and missing parts
+      responses:
+        "200": { $ref: "#/components/responses/Import" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /api/imports/{id}/inputs:
+    parameters: [$ref: "#/components/parameters/Import"]
+    get:
+      operationId: importInputs
+      summary: The inputs that the plan pinned
+      responses:
+        "200": { description: "An object whose field inputs is the plan's list, or null" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /api/imports/{id}/parts/{part}/attempts:
+    parameters: [$ref: "#/components/parameters/Import", $ref: "#/components/parameters/Part"]
+    post:
+      operationId: startAttempt
+      summary: Gives a worker a folder of its own for one part's Parquet files
+      responses:
+        "200":
+          description: The attempt
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  attempt: { type: string }
+                  location: { type: string }
+                  input: { description: What the plan pinned for this part }
+        default: { $ref: "#/components/responses/Error" }
+
+  /api/imports/{id}/parts/{part}:
+    parameters: [$ref: "#/components/parameters/Import", $ref: "#/components/parameters/Part"]
+    put:
+      operationId: reportPart
+      summary: Reports an attempt's files. The first complete attempt wins.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [attempt, files]
+              properties:
+                attempt: { type: string }
+                files: { type: array, items: { type: string } }
+      responses:
+        "200":
+          description: Whether this attempt won
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  accepted: { type: boolean }
+        default: { $ref: "#/components/responses/Error" }
+
+  /api/imports/{id}/commit:
+    parameters: [$ref: "#/components/parameters/Import"]
+    post:
+      operationId: commitImport
+      summary: Adds every part in one version. 409 while a part is missing, or after an abort.
+      responses:
+        "200": { $ref: "#/components/responses/Import" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /api/imports/{id}/abort:
+    parameters: [$ref: "#/components/parameters/Import"]
+    post:
+      operationId: abortImport
+      summary: Gives an import up. 409 after a commit.
+      responses:
+        "200": { $ref: "#/components/responses/Import" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /api/status:
+    get:
+      operationId: nodeStatus
+      summary: This node's members, counters, tables, buckets and handoffs
+      responses:
+        "200": { description: The node's status }
+        default: { $ref: "#/components/responses/Error" }
+
+  /api/cluster:
+    get:
+      operationId: clusterStatus
+      summary: What the status page shows, for up to 64 nodes and 20 tables
+      parameters:
+        - { name: from, in: query, description: How many nodes to skip, schema: { type: integer } }
+        - { name: filter, in: query, description: Text in a table's name, schema: { type: string } }
+      responses:
+        "200": { description: The nodes with their tables and handoffs }
+        default: { $ref: "#/components/responses/Error" }
+
+  /api/drain:
+    post:
+      operationId: drain
+      summary: Has this node hand over its buckets, leave the cluster and exit
+      responses:
+        "200": { description: It holds nothing any more }
+        default: { $ref: "#/components/responses/Error" }
+
+  /metrics:
+    get:
+      operationId: metrics
+      summary: Prometheus metrics
+      responses:
+        "200": { description: The metrics, content: { text/plain: {} } }
+        default: { $ref: "#/components/responses/Error" }
+
+  /health:
+    get:
+      operationId: health
+      summary: Whether the node's main loop runs
+      security: []
+      responses:
+        "200": { description: It does }
+
+  /ready:
+    get:
+      operationId: ready
+      summary: Whether the node takes writes
+      security: []
+      responses:
+        "200": { description: It does }
+        "503": { description: It is joining or draining or cannot reach the store }
+
+components:
+  securitySchemes:
+    token: { type: http, scheme: bearer, bearerFormat: JWT }
+
+  parameters:
+    Table:
+      { name: table, in: path, required: true, description: namespace.table, schema: { type: string } }
+    Import: { name: id, in: path, required: true, schema: { type: string } }
+    Part: { name: part, in: path, required: true, schema: { type: integer, minimum: 0 } }
+
+  schemas:
+    Import:
+      type: object
+      properties:
+        id: { type: string }
+        table: { type: string }
+        state: { enum: [open, committed, aborted] }
+        parts: { type: integer }
+        missing: { type: array, items: { type: integer } }
+        rows: { type: integer, format: int64 }
+        version: { type: [integer, "null"], format: int64 }
+
+  responses:
+    Import:
+      description: The import's status
+      content:
+        application/json:
+          schema: { $ref: "#/components/schemas/Import" }
+    Error:
+      description: A refusal. docs/reference.md lists the codes.
+      content:
+        application/json:
+          schema:
+            type: object
+            properties:
+              id: { type: string, description: The ID of a refused write }
+              error:
+                type: object
+                properties:
+                  code: { type: string }
+                  retry: { type: boolean }
+                  message: { type: string }

@@ -1,0 +1,170 @@
+"""What an operator does: start, look, drain, stop, and install."""
+
+import json
+import os
+import re
+import shutil
+import signal
+import subprocess
+import tarfile
+import urllib.request
+from pathlib import Path
+from typing import Any
+
+import pyarrow as pa
+import pytest
+from pyarrow import flight
+
+from browser import browser
+from dev_cluster import FIRTH, ROOT, DevCluster, clean_environment, dev_cluster, eventually
+
+SCHEMA = pa.schema([pa.field("robot", pa.string(), nullable=False)])
+
+
+def create(cluster: DevCluster, table: str) -> None:
+    cluster.catalog().create_namespace_if_not_exists("test")
+    cluster.catalog().create_table(table, SCHEMA, properties={"firth.bucket-key": "robot"})
+
+
+def write(url: str, table: str, write_id: str) -> Any:
+    """Writes twenty robots' rows."""
+    rows = json.dumps([{"robot": f"r{n}"} for n in range(20)]).encode()
+    headers = {"Idempotency-Key": write_id, "Content-Type": "application/json"}
+    request = urllib.request.Request(f"{url}/api/tables/{table}/writes", rows, headers)
+    return json.load(urllib.request.urlopen(request))
+
+
+def await_exit(pid: int) -> None:
+    def gone() -> bool | None:
+        state = subprocess.run(["ps", "-o", "stat=", "-p", str(pid)], capture_output=True).stdout
+        return not state.strip() or state.strip().startswith(b"Z") or None
+
+    eventually(gone, f"process {pid} to end")
+
+
+def test_drained_nodes_hand_over_and_a_restart_finds_the_data(tmp_path: Path) -> None:
+    with dev_cluster(tmp_path, nodes=3) as cluster:
+        create(cluster, "test.kept")
+        write(cluster.url, "test.kept", "w:1")
+        owner = cluster.request("GET", "/api/tables/test.kept/buckets")[1]["committer"]
+        drained, signalled, last = sorted(cluster.nodes, key=lambda node: node.name != owner)
+
+        assert cluster.firth("drain", "--url", drained.http).stdout == f"Drained {owner}\n"
+        await_exit(drained.pid)
+        os.kill(signalled.pid, signal.SIGTERM)
+        await_exit(signalled.pid)
+
+        assert "Drained" in (tmp_path / "logs" / f"{signalled.name}.log").read_text()
+        assert all(part["duplicate"] for part in write(last.http, "test.kept", "w:1")["parts"])
+        write(last.http, "test.kept", "w:2")
+        status = cluster.firth("status", "--url", last.http).stdout
+        assert re.search(rf"{last.name} .* ready +4 ", status)
+    await_exit(last.pid)
+
+    with dev_cluster(tmp_path, nodes=1) as reopened:
+        assert reopened.read("test.kept", rows=40).num_rows == 40
+
+
+def test_a_flight_client_may_read_its_results_only_at_the_end(
+    cluster: DevCluster, table: str
+) -> None:
+    create(cluster, table)
+    batch = pa.record_batch([["r"]], schema=SCHEMA)
+    with flight.connect(cluster.nodes[0].flight) as client:
+        path = flight.FlightDescriptor.for_path(*table.split("."))
+        writer, reader = client.do_put(path, SCHEMA, flight.FlightCallOptions(timeout=120))
+        for n in range(40_000):
+            writer.write_with_metadata(batch, pa.py_buffer(f"{'w' * 200}:{n}".encode()))
+        writer.done_writing()
+        ids = [json.loads(reader.read().to_pybytes())["id"] for _ in range(40_000)]
+        writer.close()
+
+    assert [int(write_id[201:]) for write_id in ids] == list(range(40_000))
+
+
+@pytest.mark.skipif(not shutil.which("chromedriver"), reason="needs chromium and chromedriver")
+def test_the_status_page_shows_nodes_tables_and_imports(cluster: DevCluster, table: str) -> None:
+    create(cluster, table)
+    write(cluster.url, table, "w:1")
+    cluster.request("PUT", "/api/imports/on-the-page", {"table": table, "parts": 3})
+
+    with browser() as page:
+        page.open(cluster.url)
+        eventually(lambda: page.texts("#nodes .name") or None, "the nodes")
+        page.enter("#filter", table)
+        eventually(lambda: page.texts("#tables .name") == [table] or None, "the filtered table")
+
+        assert page.texts("#nodes .name") == [node.name for node in cluster.nodes]
+        assert len(page.texts("#tables .bucket:not(.unowned)")) == 4
+        rows = eventually(lambda: page.texts("#imports tr") or None, "the imports")
+        assert any(re.search(r"on-the-page.*open.*0 of 3\s+0-2", row, re.DOTALL) for row in rows)
+        assert page.texts("#problem") == [""]
+
+
+def test_alerts_and_the_openapi_file_name_what_a_node_serves(
+    cluster: DevCluster, table: str
+) -> None:
+    create(cluster, table)
+    write(cluster.url, table, "w:1")
+    metrics = "".join(
+        urllib.request.urlopen(f"{n.http}/metrics").read().decode() for n in cluster.nodes
+    )
+    named = (ROOT / "deploy/alerts.yaml").read_text() + (ROOT / "docs/operating.md").read_text()
+    for metric in re.findall(r"\bfirth_\w+", named):
+        assert re.search(rf"^{metric}[ {{]", metrics, re.MULTILINE), metric
+
+    paths = re.split(r"\n  (/\S+):", (ROOT / "docs/openapi.yaml").read_text())
+    for path, description in zip(paths[1::2], paths[2::2], strict=True):
+        if path not in {"/api/drain", "/metrics"}:
+            url = path.format(table=table, id="absent", part=0)
+            for method in re.findall(r"\n    (get|put|post):", description):
+                assert "Nothing serves" not in str(cluster.request(method.upper(), url)), url
+
+
+@pytest.mark.parametrize(
+    ("options", "message"),
+    [
+        (["--host", "0.0.0.0", "--advertise", "127.0.0.1"], "--run-open-to-anyone"),
+        (["--tls-cert", "absent.pem"], "go together"),
+        (["--tls-cert", "absent.pem", "--tls-key", "absent.key"], "absent.pem"),
+        (["--memory", "256m"], "at least"),
+        ([], "Signature"),
+    ],
+)
+def test_serve_says_why_it_cannot_start(
+    cluster: DevCluster, options: list[str], message: str
+) -> None:
+    environment = clean_environment() | cluster.environment() | {"AWS_SECRET_ACCESS_KEY": "wrong"}
+    store = ["--store", "s3://firth/other", "--endpoint", cluster.store["endpoint"]]
+    done = subprocess.run(
+        [FIRTH, "serve", *store, *options],
+        env=environment,
+        capture_output=True,
+        text=True,
+        timeout=60,
+    )
+
+    assert done.returncode == 1
+    assert re.search(f"^firth: .*{message}", done.stderr, re.MULTILINE)
+    assert "\tat " not in done.stderr
+
+
+def test_the_release_archive_runs_in_an_empty_folder(tmp_path: Path) -> None:
+    archive = subprocess.check_output([ROOT / "bin/release", tmp_path], text=True).strip()
+    with tarfile.open(archive) as contents:
+        contents.extractall(tmp_path / "installed here", filter="data")
+    (firth,) = tmp_path.glob("installed here/*/bin/firth")
+    command = [str(firth), "dev", "--nodes", "1", "--port", "0", "--latency", "0"]
+
+    with subprocess.Popen(command, cwd=tmp_path, env=clean_environment()) as dev:
+        try:
+            eventually(lambda: next(tmp_path.glob(".firth/cluster.json"), None), "the cluster")
+            cluster = DevCluster(tmp_path / ".firth")
+            create(cluster, "test.released")
+            write(cluster.url, "test.released", "w:1")
+            assert cluster.read("test.released", rows=20).num_rows == 20
+        finally:
+            dev.kill()
+
+    for pid in [cluster.nodes[0].pid, *cluster.store["pids"]]:
+        await_exit(pid)

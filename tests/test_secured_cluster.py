@@ -1,0 +1,121 @@
+"""Stock clients against real processes that use TLS and tokens."""
+
+import json
+import shutil
+import subprocess
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+
+import pyarrow as pa
+import pytest
+from pyarrow import flight
+from pyiceberg.catalog.rest import RestCatalog
+from pyiceberg.exceptions import ForbiddenError
+
+from browser import browser
+from dev_cluster import DevCluster, dev_cluster, eventually
+
+SECRET = "only these tests know this secret of theirs"
+SCHEMA = pa.schema([pa.field("robot", pa.string(), nullable=False)])
+
+
+@dataclass
+class Secured:
+    cluster: DevCluster
+    folder: Path
+
+    @property
+    def certificate(self) -> str:
+        return str(self.folder / "node.pem")
+
+    def token(self, scope: str, *options: str) -> str:
+        secret = ["--token-secret-file", str(self.folder / "secret")]
+        minted = self.cluster.firth("token", *secret, "--scope", scope, "--tables", "*", *options)
+        return minted.stdout.strip()
+
+    def catalog(self, scope: str) -> RestCatalog:
+        keys = {
+            "s3.access-key-id": self.cluster.store["access_key"],
+            "s3.secret-access-key": self.cluster.store["secret_key"],
+            "s3.endpoint": self.cluster.store["endpoint"],
+            "ssl": {"cabundle": self.certificate},
+        }
+        uri = f"{self.cluster.url}/iceberg"
+        return RestCatalog("firth", uri=uri, token=self.token(scope), **keys)
+
+
+@pytest.fixture(scope="module")
+def secured(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Secured]:
+    folder = tmp_path_factory.mktemp("secured")
+    (folder / "secret").write_text(SECRET + "\n")
+    make_certificate = """openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes
+        -subj /CN=firth -addext subjectAltName=IP:127.0.0.1 -keyout node.key -out node.pem"""
+    subprocess.run(make_certificate.split(), cwd=folder, check=True, capture_output=True)
+    settings = {
+        "FIRTH_TLS_CERT": str(folder / "node.pem"),
+        "FIRTH_TLS_KEY": str(folder / "node.key"),
+        "FIRTH_TLS_CA": str(folder / "node.pem"),
+        "FIRTH_TOKEN_SECRET_FILE": str(folder / "secret"),
+    }
+    with (
+        dev_cluster(folder, nodes=2, environment=settings) as cluster,
+        pytest.MonkeyPatch.context() as patch,
+    ):
+        # Either would override the certificate that PyIceberg is given.
+        patch.delenv("REQUESTS_CA_BUNDLE", raising=False)
+        patch.delenv("CURL_CA_BUNDLE", raising=False)
+        yield Secured(cluster, folder)
+
+
+def test_a_robot_writes_and_a_reader_reads_and_no_secret_shows(secured: Secured) -> None:
+    admin, reader = secured.catalog("admin"), secured.catalog("read")
+    admin.create_namespace("fleet")
+    admin.create_table("fleet.events", SCHEMA, properties={"firth.bucket-key": "robot"})
+    token = secured.token("write", "--key", "r1")
+    options = flight.FlightCallOptions(headers=[(b"authorization", f"Bearer {token}".encode())])
+
+    for n, node in enumerate(secured.cluster.nodes):
+        trusted = Path(secured.certificate).read_bytes()
+        with flight.connect(node.flight, tls_root_certs=trusted) as client:
+            path = flight.FlightDescriptor.for_path("fleet", "events")
+            writer, results = client.do_put(path, SCHEMA, options)
+            for robot in ["r2", "r1"]:
+                batch = pa.record_batch([[robot]], schema=SCHEMA)
+                writer.write_with_metadata(batch, pa.py_buffer(f"r1:{n}".encode()))
+            assert json.loads(results.read().to_pybytes())["error"]["code"] == "forbidden"
+            assert json.loads(results.read().to_pybytes())["parts"][0]["offset"] == n
+            writer.close()
+
+    def robots() -> list[str]:
+        return list(reader.load_table("fleet.events").scan().to_arrow()["robot"].to_pylist())
+
+    eventually(lambda: robots() == ["r1", "r1"] or None, "both rows")
+    with pytest.raises(ForbiddenError):
+        reader.drop_table("fleet.events")
+    status = ["status", "--tls-ca", secured.certificate, "--token"]
+    assert "fleet.events" in secured.cluster.firth(*status, secured.token("read")).stdout
+    assert "lacks the scope" in secured.cluster.firth(*status, token, check=False).stderr
+
+    table = reader.load_table("fleet.events")
+    shown = [log.read_text() for log in secured.folder.glob("logs/*.log")]
+    shown += [str(table.config), table.metadata.model_dump_json()]
+    for secret in [SECRET, token, secured.cluster.store["secret_key"]]:
+        assert not any(secret in text for text in shown)
+
+
+@pytest.mark.skipif(not shutil.which("chromedriver"), reason="needs chromium and chromedriver")
+def test_the_status_page_asks_for_a_token(secured: Secured) -> None:
+    with browser() as page:
+        page.open(secured.cluster.url)
+        eventually(lambda: page.texts("#login") or None, "the question")
+        page.enter("#token", "nonsense")
+        eventually(lambda: "JWT" in page.texts("#problem")[0] or None, "the refusal")
+        assert page.texts("#nodes") == []
+
+        page.enter("#token", secured.token("read"))
+
+        assert eventually(lambda: page.texts("#nodes .name") or None, "nodes") == [
+            "node-0",
+            "node-1",
+        ]
