@@ -7,9 +7,9 @@ import dev.firth.runtime.Loop;
 import dev.firth.wire.Answer;
 import dev.firth.wire.Share;
 import io.netty.buffer.ByteBuf;
-import io.netty.channel.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -64,7 +64,7 @@ final class Relay {
 
   private final Loop loop;
   private final Writes writes;
-  private final EventLoop thread;
+  private final Executor thread;
   private final Semaphore room = new Semaphore(WAITING_KB);
 
   // Used on the stream thread.
@@ -76,7 +76,7 @@ final class Relay {
   // Used on the protocol loop.
   private List<Trip> outbound = new ArrayList<>();
 
-  Relay(Loop loop, Writes writes, EventLoop thread) {
+  Relay(Loop loop, Writes writes, Executor thread) {
     this.loop = loop;
     this.writes = writes;
     this.thread = thread;

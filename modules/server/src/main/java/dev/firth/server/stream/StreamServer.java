@@ -7,14 +7,13 @@ import dev.firth.server.ingest.Targets;
 import dev.firth.server.net.BodyBudget;
 import dev.firth.wire.Frames;
 import io.netty.channel.Channel;
-import io.netty.channel.EventLoop;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.Executor;
 
 /**
  * One thread's end of the stream protocol. Reading, checking and answering happen here, away from
@@ -22,23 +21,21 @@ import java.util.concurrent.TimeUnit;
  * connections can share is kept here, and a connection keeps nothing for the tables it writes to.
  */
 final class StreamServer {
-  private static final long SWEEP_MS = 10_000;
 
   final Schemas schemas;
   final Relay relay;
   final BodyBudget budget;
   final ByteBuffer scratch = ByteBuffer.allocate(Frames.HEAD_BYTES);
 
-  private final EventLoop thread;
+  private final Executor thread;
   private final Set<StreamConnection> connections = new HashSet<>();
   private final Queue<Answers> unflushed = new ArrayDeque<>();
 
-  StreamServer(EventLoop thread, Loop loop, Writes writes, Targets targets, BodyBudget budget) {
+  StreamServer(Executor thread, Loop loop, Writes writes, Targets targets, BodyBudget budget) {
     this.thread = thread;
     this.budget = budget;
     relay = new Relay(loop, writes, thread);
     schemas = new Schemas(targets, thread);
-    var _ = thread.scheduleWithFixedDelay(this::sweep, SWEEP_MS, SWEEP_MS, TimeUnit.MILLISECONDS);
   }
 
   void accept(Channel channel, Caller caller, boolean forwarded) {
@@ -67,8 +64,8 @@ final class StreamServer {
     }
   }
 
-  private void sweep() {
-    List.copyOf(connections).forEach(connection -> connection.age(SWEEP_MS));
-    schemas.age(SWEEP_MS);
+  void age(long elapsedMs) {
+    List.copyOf(connections).forEach(connection -> connection.age(elapsedMs));
+    schemas.age(elapsedMs);
   }
 }

@@ -7,14 +7,16 @@ import dev.firth.runtime.Loop;
 import dev.firth.server.ingest.Targets;
 import dev.firth.server.net.BodyBudget;
 import dev.firth.server.net.Upgrade;
-import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 
 /** A node's end of the stream protocol: one server on each of some threads. */
 public final class StreamServers {
+  private static final long SWEEP_MS = 10_000;
+
   private final EventLoopGroup threads;
   private final Map<EventExecutor, StreamServer> servers = new HashMap<>();
 
@@ -23,7 +25,11 @@ public final class StreamServers {
       EventLoopGroup threads, Loop loop, Writes writes, Targets targets, BodyBudget budget) {
     this.threads = threads;
     for (EventExecutor thread : threads) {
-      servers.put(thread, new StreamServer((EventLoop) thread, loop, writes, targets, budget));
+      StreamServer server = new StreamServer(thread, loop, writes, targets, budget);
+      servers.put(thread, server);
+      var _ =
+          thread.scheduleWithFixedDelay(
+              () -> server.age(SWEEP_MS), SWEEP_MS, SWEEP_MS, TimeUnit.MILLISECONDS);
     }
   }
 

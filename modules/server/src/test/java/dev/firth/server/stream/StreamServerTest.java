@@ -47,7 +47,7 @@ class StreamServerTest {
   private final List<String> submitted = new ArrayList<>();
   private final Writes writes = new FakeWrites();
   private final StreamServer server =
-      new StreamServer(loop, writes, new Targets(loop, writes), budget);
+      new StreamServer(loop, loop, writes, new Targets(loop, writes), budget);
   private final EmbeddedChannel channel = connect(Caller.UNRESTRICTED);
 
   /** Knows schema 0 of each table. A reload, which takes time, also finds schema 1. */
@@ -182,7 +182,7 @@ class StreamServerTest {
     send(channel, frame(1, share("w:1")).writerIndex(30));
     assertThat(budget.used()).isPositive();
 
-    loop.advance(60_000);
+    server.age(60_000);
     channel.runPendingTasks();
 
     assertThat(channel.isOpen()).isFalse();
@@ -222,7 +222,7 @@ class StreamServerTest {
   void forwarderBatchesAndThenFailsOnSilence() {
     EmbeddedChannel near = new EmbeddedChannel();
     EmbeddedChannel far = new EmbeddedChannel();
-    server.forPeers().accept(far, Caller.UNRESTRICTED);
+    server.accept(far, Caller.UNRESTRICTED, true);
     Forwarder forwarder = new Forwarder(loop, (_, _, _) -> completedFuture(near));
     List<Answer> answers = new ArrayList<>();
     forwarder.forward("http://far", share("opens the link"), answers::add);
@@ -248,7 +248,7 @@ class StreamServerTest {
 
   private EmbeddedChannel connect(Caller caller) {
     EmbeddedChannel opened = new EmbeddedChannel();
-    server.forClients().accept(opened, caller);
+    server.accept(opened, caller, false);
     return opened;
   }
 
