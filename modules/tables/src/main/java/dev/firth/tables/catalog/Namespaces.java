@@ -165,12 +165,7 @@ final class Namespaces {
         .storage()
         .swap(Keys.namespace(name), blob.map(Blob::etag).orElse(null), bytes)
         .thenCompose(
-            swap ->
-                switch (swap) {
-                  case Swap.Won _ -> Futures.done();
-                  case Swap.Lost(Optional<Blob> current) -> edit(name, current, edit);
-                  case Swap.Unknown(Optional<Blob> current) -> edit(name, current, edit);
-                });
+            swap -> swap instanceof Swap.Won ? Futures.done() : edit(name, swap.current(), edit));
   }
 
   private static Optional<Stored> parse(Optional<Blob> blob) {

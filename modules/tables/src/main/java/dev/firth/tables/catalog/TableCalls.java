@@ -2,7 +2,9 @@ package dev.firth.tables.catalog;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import dev.firth.runtime.Futures;
 import dev.firth.runtime.api.Access;
 import dev.firth.runtime.api.ApiRequest;
 import dev.firth.runtime.api.ApiResponse;
@@ -122,6 +124,14 @@ final class TableCalls {
 
   private CompletableFuture<ApiResponse> createStaged(TableName name, OutsideCommit commit) {
     return vacancy(name)
+        .exceptionallyCompose(
+            error ->
+                failedFuture(
+                    Futures.cause(error) instanceof FirthException e
+                            && e.code() == ErrorCode.CONFLICT
+                        ? new FirthException(
+                            e.code(), "Requirement failed: table already exists", e)
+                        : error))
         .thenCompose(
             vacancy ->
                 context

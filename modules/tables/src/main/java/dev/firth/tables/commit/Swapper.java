@@ -160,15 +160,13 @@ final class Swapper {
       return Futures.each(next.uploads().entrySet(), o -> storage.put(o.getKey(), o.getValue()))
           .thenCompose(_ -> storage.swap(Keys.head(name), stored.etag(), next.bytes()))
           .thenCompose(
-              swap ->
-                  switch (swap) {
-                    case Swap.Won(Blob written) -> {
-                      won(next, written);
-                      yield completedFuture(drafted.outcomes(next.head()));
-                    }
-                    case Swap.Lost(Optional<Blob> current) -> lost(current);
-                    case Swap.Unknown(Optional<Blob> current) -> lost(current);
-                  });
+              swap -> {
+                if (swap instanceof Swap.Won(Blob written)) {
+                  won(next, written);
+                  return completedFuture(drafted.outcomes(next.head()));
+                }
+                return lost(swap.current());
+              });
     }
 
     private void won(Draft.Next next, Blob written) {

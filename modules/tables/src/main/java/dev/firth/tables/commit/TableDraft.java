@@ -43,7 +43,6 @@ final class TableDraft {
   private static final int TAIL_SNAPSHOTS = 32;
 
   private static final int TAIL_BYTES = 64 << 10;
-  private static final int PREVIOUS_CHECKPOINTS = 8;
 
   private final Uploads uploads;
   private final long nowMs;
@@ -236,7 +235,7 @@ final class TableDraft {
     if (stored != null) {
       previous.add(new Metadata.Previous(storedCheckpointMs, uploads.root() + stored.checkpoint()));
     }
-    int skipped = Math.max(0, previous.size() - PREVIOUS_CHECKPOINTS);
+    int skipped = Math.max(0, previous.size() - Expiry.previousFiles(definition.properties()));
     checkpoint =
         checkpoint.withLogs(
             checkpoint.updatedMs(), checkpoint.log(), previous.stream().skip(skipped).toList());

@@ -74,10 +74,11 @@ public record Metadata(
     return parse(TableMetadataParser.toJson(iceberg).getBytes(UTF_8));
   }
 
-  /** As Iceberg's own type, but without the logs, which it would check against the system clock. */
+  /** As Iceberg's own type, with the least of logs: it checks them against the system's clock. */
   public TableMetadata toIceberg() {
+    List<Became> least = current().map(snap -> new Became(0, snap.id())).stream().toList();
     return TableMetadataParser.fromJson(
-        new String(withLogs(updatedMs, List.of(), List.of()).toJson(), UTF_8));
+        new String(withLogs(updatedMs, least, List.of()).toJson(), UTF_8));
   }
 
   public Definition definition(TableName name) {
@@ -95,6 +96,11 @@ public record Metadata(
     return id.isMissingNode()
         ? Optional.empty()
         : snapshots.reversed().stream().filter(s -> s.id() == id.asLong()).findFirst();
+  }
+
+  /** A new set of all the snapshots' IDs. */
+  public Set<Long> snapshotIds() {
+    return snapshots.stream().map(Snap::id).collect(Collectors.toCollection(HashSet::new));
   }
 
   /** The snapshots that branches and tags name. */

@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
 
 /**
  * A note to the collector of what a table let go of, by URI. It proves nothing: the collector still
@@ -27,7 +26,7 @@ public record Released(int format, List<String> merged, List<String> changed, Li
    * needs no note, since the last holder of anything to expire has no such child.
    */
   public static Optional<Released> between(Metadata before, Metadata after) {
-    Set<Long> retained = after.snapshots().stream().map(Snap::id).collect(Collectors.toSet());
+    Set<Long> retained = after.snapshotIds();
     Map<Long, Snap.Keeps> kept = before.keptByChildren();
     List<String> merged = new ArrayList<>();
     List<String> changed = new ArrayList<>();

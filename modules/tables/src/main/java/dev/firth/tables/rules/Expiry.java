@@ -14,6 +14,7 @@ import org.apache.iceberg.TableProperties;
 public final class Expiry {
   public static final String RECENT_PROPERTY = "firth.recent-snapshots";
   private static final int DEFAULT_RECENT = 200;
+  private static final int MAX_PREVIOUS_FILES = 8;
 
   private static final long MINUTE_MS = 60_000;
   private static final long HOUR_MS = 60 * MINUTE_MS;
@@ -25,10 +26,23 @@ public final class Expiry {
     return (int) Settings.number(properties, RECENT_PROPERTY, DEFAULT_RECENT, 10_000);
   }
 
+  /** How many earlier metadata files the metadata log names. */
+  public static int previousFiles(Map<String, String> properties) {
+    return (int)
+        Math.min(
+            MAX_PREVIOUS_FILES,
+            Settings.number(
+                properties,
+                TableProperties.METADATA_PREVIOUS_VERSIONS_MAX,
+                MAX_PREVIOUS_FILES,
+                Integer.MAX_VALUE));
+  }
+
   /** Refuses settings that {@link #apply} could not read. */
   static void check(Map<String, String> properties) {
     recent(properties);
     minimum(properties);
+    previousFiles(properties);
     maxAgeMs(properties);
   }
 

@@ -1,7 +1,10 @@
 package dev.firth.tables.rules;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.firth.runtime.Json;
 import dev.firth.tables.head.Metadata;
 import dev.firth.tables.head.Progress;
 import dev.firth.tables.head.Snap;
@@ -14,6 +17,7 @@ import java.util.Optional;
 import java.util.Set;
 import org.apache.iceberg.MetadataUpdate;
 import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SnapshotParser;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.UpdateRequirement;
 import org.apache.iceberg.exceptions.CommitFailedException;
@@ -43,7 +47,7 @@ public final class OutsideCommit {
 
   /** The metadata of the table that it creates, before {@link TableRules#admit}. */
   public TableMetadata create() {
-    return TableRules.judge(() -> update(TableMetadata.buildFromEmpty()));
+    return TableRules.judge(() -> update(TableMetadata.buildFromEmpty(), 0, new HashSet<>()));
   }
 
   /**
@@ -57,8 +61,7 @@ public final class OutsideCommit {
         TableRules.judge(
             () -> {
               request.requirements().forEach(requirement -> requirement.validate(base));
-              checkSnapshots(base);
-              return update(TableMetadata.buildFrom(base));
+              return update(TableMetadata.buildFrom(base), before.sequence(), before.snapshotIds());
             });
     Metadata after = Metadata.of(TableRules.admit(name, root, base, updated));
     Optional<Long> oldTip = before.current().map(Snap::id);
@@ -97,24 +100,36 @@ public final class OutsideCommit {
     return after.withLogs(timestampMs, log, before.previous());
   }
 
-  /** A snapshot whose parent has expired may reach files that are about to be deleted. */
-  private void checkSnapshots(TableMetadata base) {
-    Set<Long> added = new HashSet<>();
-    long sequence = base.lastSequenceNumber();
-    for (Snapshot snapshot : addedSnapshots()) {
-      Long parent = snapshot.parentId();
-      if (snapshot.sequenceNumber() <= sequence
-          || (parent != null && base.snapshot(parent) == null && !added.contains(parent))) {
-        throw new CommitFailedException(
-            "Snapshot %d was built on an older version of the table", snapshot.snapshotId());
+  private TableMetadata update(
+      TableMetadata.Builder builder, long lastSequence, Set<Long> retained) {
+    long sequence = lastSequence;
+    for (MetadataUpdate update : request.updates()) {
+      if (update instanceof MetadataUpdate.AddSnapshot add) {
+        Snapshot snapshot = placeAfter(add.snapshot(), sequence, retained);
+        builder.addSnapshot(snapshot);
+        sequence = snapshot.sequenceNumber();
+        retained.add(snapshot.snapshotId());
+      } else {
+        update.applyTo(builder);
       }
-      sequence = snapshot.sequenceNumber();
-      added.add(snapshot.snapshotId());
     }
+    return requireNonNull(builder.build(), "The commit holds no updates");
   }
 
-  private TableMetadata update(TableMetadata.Builder builder) {
-    request.updates().forEach(update -> update.applyTo(builder));
-    return requireNonNull(builder.build(), "The commit holds no updates");
+  /**
+   * Keeps versions moving forward. A snapshot without a parent shares no files with the others, so
+   * it can take a later number. One whose parent has expired may reach files that are in the trash.
+   */
+  private static Snapshot placeAfter(Snapshot snapshot, long sequence, Set<Long> retained) {
+    Long parent = snapshot.parentId();
+    if (snapshot.sequenceNumber() > sequence && (parent == null || retained.contains(parent))) {
+      return snapshot;
+    }
+    if (parent != null) {
+      throw new CommitFailedException(
+          "Snapshot %d was built on an older version of the table", snapshot.snapshotId());
+    }
+    ObjectNode json = Json.read(SnapshotParser.toJson(snapshot).getBytes(UTF_8), ObjectNode.class);
+    return SnapshotParser.fromJson(json.put("sequence-number", sequence + 1).toString());
   }
 }

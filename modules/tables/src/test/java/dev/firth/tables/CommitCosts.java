@@ -1,0 +1,92 @@
+package dev.firth.tables;
+
+import dev.firth.tables.head.Keys;
+import java.lang.management.ManagementFactory;
+import java.util.List;
+import java.util.Map;
+import org.apache.iceberg.BaseTable;
+
+/**
+ * Prints what commits cost as a table ages, and when owners cannot reach the committer. The store
+ * and the clock are simulated, so only the CPU time depends on the machine.
+ */
+public final class CommitCosts {
+  private static final int SAMPLE = 256;
+
+  private CommitCosts() {}
+
+  public static void main(String[] arguments) {
+    System.out.println(
+        "commits  cpu ms  puts  gets  put KB  wait ms  load KB  cold commit ms  manifests  objects");
+    age(List.of(0, 500, 5_000, 50_000));
+    System.out.println("links  conflicts/version  puts/flush  gets/flush  wait p50  p99  max ms");
+    contend(false);
+    contend(true);
+  }
+
+  private static void age(List<Integer> ages) {
+    TestCluster cluster = new TestCluster(1, 1);
+    SlowStore store = cluster.store;
+    StreamTable table = cluster.create(4);
+    cluster.node(0).tables.start();
+    int commits = 0;
+    for (int age : ages) {
+      cluster.trickle(table, age - commits);
+      // Sweeps run a few times an hour with the usual grace period, but all the time with this one.
+      cluster.node(0).tables.stop();
+      cluster.loop.advance(60_000);
+      long puts = store.puts;
+      long gets = store.gets;
+      long bytes = store.putBytes;
+      long startMs = cluster.loop.nowMs();
+      long cpuNs = cpuNs();
+      for (int i = age; i < age + SAMPLE; i++) {
+        cluster.commit(0, table, cluster.flush(table, 0, i, i + 1));
+      }
+      System.out.printf(
+          "%7d %7.2f %5.2f %5.2f %7.1f %8d",
+          age,
+          (cpuNs() - cpuNs) / 1e6 / SAMPLE,
+          (store.puts - puts) / (double) SAMPLE,
+          (store.gets - gets) / (double) SAMPLE,
+          (store.putBytes - bytes) / 1e3 / SAMPLE,
+          (cluster.loop.nowMs() - startMs) / SAMPLE);
+      commits = age + SAMPLE;
+      long coldMs = cluster.loop.nowMs();
+      for (int i = 0; i < 32; i++, commits++) {
+        StreamTables cold = new TestNode(cluster, 1).tables.streams();
+        cluster.loop.await(
+            cold.commitHere(table.ref(), List.of(cluster.flush(table, 0, commits, commits + 1))));
+      }
+      coldMs = (cluster.loop.nowMs() - coldMs) / 32;
+      BaseTable read = cluster.read();
+      System.out.printf(
+          " %8d %15d %10d %8d%n",
+          cluster.node(0).load(Map.of()).body().length / 1000,
+          coldMs,
+          read.currentSnapshot().allManifests(read.io()).size(),
+          store.keys(Keys.meta(table.ref().uuid())).size());
+      cluster.node(0).tables.start();
+    }
+  }
+
+  private static void contend(boolean linksCut) {
+    TestCluster cluster = new TestCluster(1, 64);
+    Fleet fleet = new Fleet(cluster);
+    cluster.linksCut = linksCut;
+    List<Long> waits = fleet.run(30).waitsMs.stream().sorted().toList();
+    System.out.printf(
+        "%5s %18.1f %11.2f %11.2f %9d %5d %5d%n",
+        linksCut ? "cut" : "up",
+        cluster.count("commit_conflicts") / (double) cluster.count("commits"),
+        cluster.store.puts / (double) waits.size(),
+        cluster.store.gets / (double) waits.size(),
+        waits.get(waits.size() / 2),
+        waits.get(waits.size() * 99 / 100),
+        waits.getLast());
+  }
+
+  private static long cpuNs() {
+    return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+  }
+}

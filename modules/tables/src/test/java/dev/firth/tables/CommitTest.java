@@ -1,0 +1,149 @@
+package dev.firth.tables;
+
+import static dev.firth.tables.TestCluster.files;
+import static dev.firth.tables.TestCluster.uris;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import org.apache.iceberg.BaseTable;
+import org.junit.jupiter.api.Test;
+
+final class CommitTest {
+  @Test
+  void aVersionTakesOnlyFlushesThatContinueItsOffsets() {
+    TestCluster cluster = new TestCluster(1, 1);
+    StreamTable table = cluster.create(2);
+    Flush first = cluster.flush(table, 0, 0, 10);
+    Flush second = cluster.flush(table, 0, 10, 15);
+
+    assertThat(cluster.commit(0, table, second, first, first)).containsExactly(15L, 0L);
+    assertThat(
+            cluster.commit(
+                0, table, first, cluster.flush(table, 0, 10, 20), cluster.flush(table, 1, 3, 4)))
+        .containsExactly(15L, 0L);
+
+    BaseTable read = cluster.read();
+    assertThat(read.snapshots()).hasSize(1);
+    assertThat(uris(files(read.newScan())))
+        .containsExactlyInAnyOrder(
+            first.files().getFirst().location(), second.files().getFirst().location());
+    assertThat(read.currentSnapshot().summary())
+        .containsEntry("firth.offsets", "15,0")
+        .containsEntry("total-records", "15")
+        .containsEntry("total-files-size", "200");
+  }
+
+  @Test
+  void aStaleCacheNeverRefusesAFlush() {
+    TestCluster cluster = new TestCluster(1, 2);
+    StreamTable table = cluster.create(1);
+    cluster.commit(0, table, cluster.flush(table, 0, 0, 1));
+    cluster.loop.await(
+        cluster
+            .node(1)
+            .tables
+            .streams()
+            .commitHere(table.ref(), List.of(cluster.flush(table, 0, 1, 2))));
+
+    assertThat(cluster.commit(0, table, cluster.flush(table, 0, 2, 3))).containsExactly(3L);
+  }
+
+  @Test
+  void aWarmedCommitIsThreePutsAndNoRead() {
+    TestCluster cluster = new TestCluster(1, 2);
+    StreamTable table = cluster.create(1);
+    cluster.trickle(table, 3);
+    StreamTables heir = cluster.node(1).tables.streams();
+    cluster.loop.await(heir.warm(table.ref()));
+    long puts = cluster.store.puts;
+    long gets = cluster.store.gets;
+    long startMs = cluster.loop.nowMs();
+
+    cluster.loop.await(heir.commitHere(table.ref(), List.of(cluster.flush(table, 0, 3, 4))));
+
+    assertThat(cluster.store.puts - puts).isEqualTo(3);
+    assertThat(cluster.store.gets).isEqualTo(gets);
+    assertThat(cluster.loop.nowMs() - startMs)
+        .as("two trips of simulated time")
+        .isLessThanOrEqualTo(400);
+  }
+
+  @Test
+  void aTableThatIsBeingLoadedGetsItsMetadataFileWithEachCommit() {
+    TestCluster cluster = new TestCluster(1, 3);
+    StreamTable table = cluster.create(1);
+    for (int i = 0; i < 10; i++) {
+      cluster.trickle(table, 1);
+      assertThat(cluster.node(1 + i % 2).load(Map.of()).status()).isEqualTo(200);
+    }
+
+    assertThat(cluster.count("metadata_written_on_load")).isEqualTo(1);
+    assertThat(cluster.read().currentSnapshot().sequenceNumber()).isEqualTo(10);
+  }
+
+  @Test
+  void manyOwnersShareOneVersionATick() {
+    Fleet fleet = new Fleet(new TestCluster(1, 64)).run(20);
+
+    assertThat(fleet.cluster.count("commit_conflicts")).isZero();
+    assertThat(fleet.cluster.read().snapshots()).hasSize(20);
+    assertThat(fleet.worstWaitMs()).isLessThan(1_000);
+    fleet.checkTable();
+  }
+
+  @Test
+  void theDeputyStandsInForAPausedCommitter() {
+    TestCluster cluster = new TestCluster(1, 3);
+    StreamTable table = cluster.create(4);
+    cluster.node(0).paused = true;
+    long startMs = cluster.loop.nowMs();
+
+    cluster.commit(2, table, cluster.flush(table, 2, 0, 1));
+    assertThat(cluster.loop.nowMs() - startMs).isLessThan(3_000);
+    cluster.commit(2, table, cluster.flush(table, 2, 1, 2));
+
+    assertThat(cluster.node(1).tables.counters()).containsEntry("commits", 2L);
+    assertThat(cluster.count("commit_failovers")).as("the silent node is asked once").isEqualTo(1);
+  }
+
+  @Test
+  void ownersThatCannotReachEachOtherDoNotStarve() {
+    for (long seed = 0; seed < 3; seed++) {
+      TestCluster cluster = new TestCluster(seed, 64);
+      cluster.linksCut = true;
+      Fleet fleet = new Fleet(cluster).run(10);
+
+      assertThat(fleet.worstWaitMs()).isLessThan(7_000);
+      fleet.checkTable();
+      assertThat(cluster.store.keys("tables/")).noneMatch(key -> key.contains("/mail/"));
+    }
+  }
+
+  @Test
+  void lostRepliesNeitherLoseNorDoubleRows() {
+    for (long seed = 0; seed < 10; seed++) {
+      TestCluster cluster = new TestCluster(seed, 4);
+      Fleet fleet = new Fleet(cluster);
+      cluster.linksCut = seed % 2 == 0;
+      cluster.store.lostReplies = 0.3;
+      fleet.run(40).checkTable();
+    }
+  }
+
+  @Test
+  void aDroppedTableTakesNoFlushesEvenUnderItsSuccessorsName() {
+    TestCluster cluster = new TestCluster(1, 2);
+    StreamTable old = cluster.create(1);
+    StreamTables owner = cluster.node(1).tables.streams();
+    cluster.loop.await(owner.warm(old.ref()));
+    cluster.node(0).call("DELETE", "v1/namespaces/fleet/tables/events", "");
+    StreamTable successor = cluster.create(1);
+
+    assertThat(
+            cluster.loop.await(owner.commitHere(old.ref(), List.of(cluster.flush(old, 0, 0, 1)))))
+        .isEmpty();
+    assertThat(cluster.loop.await(owner.load(old.ref()))).isEmpty();
+    assertThat(cluster.commit(1, successor)).containsExactly(0L);
+  }
+}

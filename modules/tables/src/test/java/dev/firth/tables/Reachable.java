@@ -1,0 +1,53 @@
+package dev.firth.tables;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.firth.runtime.Json;
+import dev.firth.tables.head.Head;
+import dev.firth.tables.head.Keys;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.ManifestFile;
+import org.apache.iceberg.ManifestFiles;
+import org.apache.iceberg.ReachableFileUtil;
+import org.apache.iceberg.Snapshot;
+
+/** What a table reaches according to Iceberg's own readers, to hold against the store. */
+final class Reachable {
+  private Reachable() {}
+
+  static Set<String> keys(TestCluster cluster) {
+    BaseTable table = cluster.read();
+    Set<String> uris = new TreeSet<>(ReachableFileUtil.metadataFileLocations(table, false));
+    for (Snapshot snapshot : table.snapshots()) {
+      uris.add(snapshot.manifestListLocation());
+      for (ManifestFile manifest : snapshot.allManifests(table.io())) {
+        if (uris.add(manifest.path())) {
+          ManifestFiles.readPaths(manifest, table.io(), table.specs()).forEach(uris::add);
+        }
+      }
+    }
+    return uris.stream()
+        .map(uri -> uri.replace(cluster.store.root(), ""))
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  static void checkNothingIsMissing(TestCluster cluster) {
+    Set<String> missing = keys(cluster);
+    cluster.store.keys("tables/").forEach(missing::remove);
+    assertThat(missing).isEmpty();
+  }
+
+  /** The head also reaches its checkpoint, which the metadata file does not name. */
+  static void checkNothingElseIsLeft(TestCluster cluster) {
+    Set<String> reached = keys(cluster);
+    Head head =
+        Json.read(
+            cluster.store.memory.get(Keys.head(TestCluster.EVENTS)).join().orElseThrow().bytes(),
+            Head.class);
+    reached.add(head.table().history().checkpoint());
+    assertThat(new TreeSet<>(cluster.store.keys("tables/"))).isEqualTo(reached);
+  }
+}

@@ -1,0 +1,118 @@
+package dev.firth.tables;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.firth.runtime.Futures;
+import dev.firth.runtime.Json;
+import dev.firth.runtime.Peers;
+import dev.firth.runtime.api.Access;
+import dev.firth.runtime.api.ApiRequest;
+import dev.firth.runtime.api.ApiResponse;
+import dev.firth.store.Storage;
+import dev.firth.wire.Answer;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import dev.firth.wire.Share;
+import dev.firth.wire.TableRef;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * One node's tables. Node 0 is every table's committer and tends everything; node 1 is the deputy.
+ */
+final class TestNode implements Peers, Owners {
+  final Tables tables;
+  boolean paused;
+
+  private final TestCluster cluster;
+  private final int index;
+  private final Map<String, Function<byte[], CompletableFuture<byte[]>>> handlers = new HashMap<>();
+
+  TestNode(TestCluster cluster, int index) {
+    this.cluster = cluster;
+    this.index = index;
+    Storage storage = new Storage(cluster.loop, cluster.store);
+    tables =
+        new Tables(
+            cluster.loop, storage, this, this, Map.of("s3.region", "here"), TestCluster.GRACE_MS);
+  }
+
+  ApiResponse call(String method, String path, Object body) {
+    return call(method, path, body, Access.OPEN);
+  }
+
+  ApiResponse call(String method, String path, Object body, Access access) {
+    return handle(
+        new ApiRequest(
+            method, List.of(path.split("/")), Map.of(), Map.of(), Json.write(body), access));
+  }
+
+  ApiResponse load(Map<String, String> headers) {
+    List<String> path = List.of("v1", "namespaces", "fleet", "tables", "events");
+    return handle(new ApiRequest("GET", path, Map.of(), headers, new byte[0], Access.OPEN));
+  }
+
+  ApiResponse handle(ApiRequest request) {
+    return cluster.loop.await(tables.catalog().handle(request));
+  }
+
+  @Override
+  public CompletableFuture<byte[]> call(
+      String url, String operation, byte[] request, long timeoutMs) {
+    TestNode peer = cluster.node(Integer.parseInt(url));
+    CompletableFuture<byte[]> answer =
+        cluster.linksCut || peer.paused
+            ? new CompletableFuture<>()
+            : cluster.loop.sleep(1).thenCompose(_ -> peer.handlers.get(operation).apply(request));
+    return Futures.within(cluster.loop, timeoutMs, operation, answer);
+  }
+
+  @Override
+  public void serve(String operation, Function<byte[], CompletableFuture<byte[]>> handler) {
+    handlers.put(operation, handler);
+  }
+
+  @Override
+  public void forward(String url, Share share, Consumer<Answer> callback) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public CompletableFuture<List<String>> committers(TableRef table, int buckets) {
+    return completedFuture(List.of("0", "1").subList(0, Math.min(index, 2)));
+  }
+
+  @Override
+  public boolean soleOwner(TableRef table) {
+    return cluster.nodes.size() == 1;
+  }
+
+  @Override
+  public CompletableFuture<Void> close(TableRef table, int buckets) {
+    if (cluster.closeFails) {
+      return failedFuture(new FirthException(ErrorCode.UNAVAILABLE, "An owner does not answer"));
+    }
+    cluster.closed.add(table);
+    return Futures.done();
+  }
+
+  @Override
+  public boolean tends(String name) {
+    return index == 0;
+  }
+
+  @Override
+  public String incarnation() {
+    return "node-" + index;
+  }
+
+  @Override
+  public CompletableFuture<Boolean> frozen(String incarnation) {
+    return completedFuture(cluster.frozen.contains(incarnation));
+  }
+}

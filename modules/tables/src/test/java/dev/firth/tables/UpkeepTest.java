@@ -1,0 +1,208 @@
+package dev.firth.tables;
+
+import static dev.firth.tables.TestCluster.EVENTS;
+import static dev.firth.tables.TestCluster.GRACE_MS;
+import static dev.firth.tables.TestCluster.files;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.firth.runtime.api.Access;
+import dev.firth.runtime.api.ApiRequest;
+import dev.firth.tables.TableFiles.LiveFile;
+import dev.firth.wire.FirthException;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.LongStream;
+import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.IncrementalAppendScan;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.util.SnapshotUtil;
+import org.junit.jupiter.api.Test;
+
+final class UpkeepTest {
+  private static final String[] SHORT_HISTORY = {
+    "firth.recent-snapshots", "4", "history.expire.max-snapshot-age-ms", "20000"
+  };
+
+  @Test
+  void mergesKeepManifestsFewAndEveryFileInItsVersion() {
+    TestCluster cluster = new TestCluster(1, 1);
+    StreamTable table = cluster.create(1);
+    cluster.trickle(table, 600);
+
+    BaseTable read = cluster.read();
+    assertThat(files(read.newScan()).stream().map(DataFile::dataSequenceNumber))
+        .containsExactlyInAnyOrderElementsOf(LongStream.rangeClosed(1, 600).boxed().toList());
+    assertThat(read.snapshots())
+        .hasSizeBetween(200, 240)
+        .allSatisfy(snapshot -> assertThat(snapshot.allManifests(read.io())).hasSizeLessThan(30));
+    long from = SnapshotUtil.currentAncestorIds(read).get(199);
+    IncrementalAppendScan since = read.newIncrementalAppendScan().fromSnapshotExclusive(from);
+    assertThat(since.planFiles()).hasSize(199);
+  }
+
+  @Test
+  void historyThinsOutButStaysReadableByTime() {
+    TestCluster cluster = new TestCluster(1, 1);
+    StreamTable table = cluster.create(1, "firth.recent-snapshots", "4");
+    for (int i = 0; i < 7 * 24 * 4; i++) {
+      cluster.trickle(table, 1);
+      cluster.loop.advance(15 * 60_000);
+    }
+
+    BaseTable read = cluster.read();
+    assertThat(read.snapshots()).hasSizeBetween(40, 60);
+    long hourMs = 3_600_000;
+    for (long hours : List.of(1L, 12L, 100L)) {
+      long wantedMs = cluster.loop.wallMs() - hours * hourMs;
+      Snapshot found = read.snapshot(SnapshotUtil.snapshotIdAsOfTime(read, wantedMs));
+      assertThat(wantedMs - found.timestampMillis())
+          .isBetween(0L, hours < 24 ? hourMs + hourMs / 4 : 7 * hourMs);
+    }
+  }
+
+  @Test
+  void onlyWhatIsReachedOutlivesTheGracePeriod() {
+    for (long seed = 0; seed < 4; seed++) {
+      TestCluster cluster = new TestCluster(seed, 2);
+      StreamTable table = cluster.create(1, SHORT_HISTORY);
+      cluster.store.lostReplies = seed == 0 ? 0 : 0.1;
+      cluster.node(0).tables.start();
+      for (int round = 0; round < 8; round++) {
+        cluster.trickle(table, 5 + cluster.loop.random().nextInt(20));
+        List<LiveFile> some =
+            live(cluster).stream().filter(_ -> cluster.loop.random().nextBoolean()).toList();
+        assertThat(compact(cluster, table, some)).isTrue();
+        Reachable.checkNothingIsMissing(cluster);
+      }
+      cluster.loop.advance(4 * GRACE_MS);
+
+      Reachable.checkNothingElseIsLeft(cluster);
+      BaseTable read = cluster.read();
+      assertThat(read.snapshots()).hasSize(1);
+      assertThat(files(read.newScan()).stream().mapToLong(DataFile::recordCount).sum())
+          .isEqualTo(cluster.commit(0, table).getFirst());
+    }
+  }
+
+  @Test
+  void aQueryKeepsItsVersionForTheGracePeriod() {
+    TestCluster cluster = new TestCluster(1, 2);
+    StreamTable table =
+        cluster.create(1, "firth.recent-snapshots", "1", "history.expire.max-snapshot-age-ms", "1");
+    cluster.node(0).tables.start();
+    cluster.trickle(table, 10);
+    Set<String> needed = Reachable.keys(cluster);
+    needed.removeIf(key -> key.endsWith(".json"));
+    long startMs = cluster.loop.nowMs();
+    compact(cluster, table, live(cluster));
+    cluster.trickle(table, 5);
+
+    cluster.loop.advance(startMs + GRACE_MS - 1_000 - cluster.loop.nowMs());
+    assertThat(cluster.store.keys("tables/")).containsAll(needed);
+    cluster.loop.advance(GRACE_MS);
+    assertThat(cluster.store.keys("tables/")).doesNotContainAnyElementsOf(needed);
+  }
+
+  @Test
+  void aFlushThatLostASwapAndCommitsMuchLaterKeepsItsFile() {
+    TestCluster cluster = new TestCluster(1, 2);
+    StreamTable table = cluster.create(2, SHORT_HISTORY);
+    cluster.node(0).tables.start();
+    StreamTables late = cluster.node(1).tables.streams();
+    cluster.loop.await(late.warm(table.ref()));
+    cluster.trickle(table, 1);
+    Flush flush = cluster.flush(table, 1, 0, 1);
+    cluster.store.refuse = key -> key.startsWith("catalog/");
+    assertThatThrownBy(() -> cluster.loop.await(late.commitHere(table.ref(), List.of(flush))))
+        .isInstanceOf(FirthException.class);
+    cluster.store.refuse = _ -> false;
+    cluster.trickle(table, 100);
+
+    assertThat(cluster.commit(1, table, flush)).containsExactly(101L, 1L);
+    cluster.loop.advance(4 * GRACE_MS);
+    Reachable.checkNothingElseIsLeft(cluster);
+  }
+
+  @Test
+  void aRewriteOfFilesThatHaveLeftOrByAFrozenWriterIsRefusedAndCleanedUp() {
+    TestCluster cluster = new TestCluster(1, 2);
+    StreamTable table = cluster.create(1, SHORT_HISTORY);
+    cluster.node(0).tables.start();
+    cluster.trickle(table, 6);
+    List<LiveFile> all = live(cluster);
+    TableFiles files = cluster.node(1).tables.files();
+
+    assertThat(
+            cluster.loop.await(files.rewrite(table.ref(), all.subList(0, 1), List.of(), "node-1")))
+        .isTrue();
+    assertThat(cluster.read().currentSnapshot().operation()).isEqualTo("delete");
+    assertThat(compact(cluster, table, all)).isFalse();
+    cluster.frozen.add("node-1");
+    assertThat(compact(cluster, table, all.subList(1, 6))).isFalse();
+
+    cluster.loop.advance(4 * GRACE_MS);
+    assertThat(files(cluster.read().newScan())).hasSize(5);
+    Reachable.checkNothingElseIsLeft(cluster);
+  }
+
+  @Test
+  void discardingSparesWhatWasCommitted() {
+    TestCluster cluster = new TestCluster(1, 1);
+    StreamTable table = cluster.create(1);
+    cluster.node(0).tables.start();
+    cluster.trickle(table, 3);
+    cluster.file(table, 1);
+
+    cluster.loop.await(
+        cluster
+            .node(0)
+            .tables
+            .files()
+            .discard(table.ref(), cluster.store.keys(table.dataPrefix())));
+    cluster.loop.advance(3 * GRACE_MS);
+
+    assertThat(cluster.store.keys(table.dataPrefix())).hasSize(3);
+    Reachable.checkNothingIsMissing(cluster);
+  }
+
+  @Test
+  void onlyAPurgeDeletesADroppedTablesFiles() {
+    TestCluster cluster = new TestCluster(1, 1);
+    TestNode node = cluster.node(0);
+    node.tables.start();
+    cluster.trickle(cluster.create(1), 2);
+    node.call("DELETE", "v1/namespaces/fleet/tables/events", "");
+    List<String> kept = cluster.store.keys("tables/");
+    StreamTable purged = cluster.create(1);
+    cluster.trickle(purged, 2);
+    List<String> path = List.of("v1", "namespaces", "fleet", "tables", "events");
+    node.handle(
+        new ApiRequest(
+            "DELETE", path, Map.of("purgeRequested", "True"), Map.of(), new byte[0], Access.OPEN));
+
+    cluster.loop.advance(GRACE_MS - 1_000);
+    assertThat(cluster.store.keys(purged.dataPrefix())).hasSize(2);
+    cluster.loop.advance(GRACE_MS);
+    assertThat(cluster.store.keys("tables/")).isEqualTo(kept);
+    assertThat(cluster.store.keys("catalog/purges/")).isEmpty();
+  }
+
+  static List<LiveFile> live(TestCluster cluster) {
+    TableFiles files = cluster.nodes.getLast().tables.files();
+    TableFiles.Version version = cluster.loop.await(files.current(EVENTS)).orElseThrow();
+    return version.manifests().stream()
+        .flatMap(m -> cluster.loop.await(files.read(version, m)).stream())
+        .toList();
+  }
+
+  static boolean compact(TestCluster cluster, StreamTable table, List<LiveFile> files) {
+    DataFile copy =
+        cluster.file(table, files.stream().mapToLong(f -> f.file().recordCount()).sum());
+    TestNode node = cluster.nodes.getLast();
+    return cluster.loop.await(
+        node.tables.files().rewrite(table.ref(), files, List.of(copy), node.incarnation()));
+  }
+}
