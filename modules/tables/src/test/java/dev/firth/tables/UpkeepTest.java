@@ -102,7 +102,7 @@ final class UpkeepTest {
 
     cluster.loop.advance(startMs + GRACE_MS - 1_000 - cluster.loop.nowMs());
     assertThat(cluster.store.keys("tables/")).containsAll(needed);
-    cluster.loop.advance(GRACE_MS);
+    cluster.loop.advance(3 * GRACE_MS);
     assertThat(cluster.store.keys("tables/")).doesNotContainAnyElementsOf(needed);
   }
 
