@@ -40,7 +40,7 @@ public final class RowSchema {
     if (schema == null) {
       throw invalid("The table has no schema " + schemaId);
     }
-    Field row = Field.row(writtenColumns(schema), layout.spec());
+    Field row = Field.row(writtenColumns(schema), layout.spec(), layout.schemas().values());
     int keyIndex = row.indexOf(layout.keyFieldId());
     if (keyIndex < 0) {
       throw invalid("The bucket key is not a top-level column of schema " + schemaId);

@@ -24,7 +24,10 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
 import org.apache.iceberg.data.Record;
+import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.types.Types.NestedField;
 import org.junit.jupiter.api.Test;
@@ -55,6 +58,41 @@ class JsonRowsTest {
     byte[] body = MAPPER.writeValueAsBytes(plain(rows, table.random));
 
     assertThat(JsonRows.parse(RowSchema.of(table.layout(), 0), body, false)).isEqualTo(expected);
+  }
+
+  @Test
+  void takesAFormerNameUnlessTwoColumnsHaveHadIt() {
+    Type text = Types.StringType.get();
+    Schema first =
+        new Schema(
+            0,
+            Types.NestedField.required(1, "robot", text),
+            Types.NestedField.optional(2, "a", text),
+            Types.NestedField.optional(3, "b", text));
+    Schema second =
+        new Schema(
+            1,
+            Types.NestedField.required(1, "key", text),
+            Types.NestedField.optional(2, "c", text),
+            Types.NestedField.optional(3, "a", text));
+    Schema third =
+        new Schema(
+            2,
+            Types.NestedField.required(1, "key", text),
+            Types.NestedField.optional(2, "c", text),
+            Types.NestedField.optional(3, "d", text));
+    RowSchema schema =
+        RowSchema.of(
+            new StreamLayout(
+                Map.of(0, first, 1, second, 2, third), 2, PartitionSpec.unpartitioned(), 1, 1),
+            2);
+
+    assertThat(parse(schema, "{'robot':'r','b':'x'}", false))
+        .isEqualTo(parse(schema, "{'key':'r','d':'x'}", false));
+    assertThatThrownBy(() -> parse(schema, "{'key':'r','a':'x'}", false))
+        .hasMessageContaining("'a'");
+    assertThatThrownBy(() -> parse(schema, "{'key':'r','robot':'r'}", false))
+        .hasMessageContaining("twice");
   }
 
   @Test

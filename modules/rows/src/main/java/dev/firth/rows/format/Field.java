@@ -2,10 +2,14 @@ package dev.firth.rows.format;
 
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.types.Types.NestedField;
@@ -44,7 +48,8 @@ public final class Field {
 
   private final Map<String, Integer> childIndexes;
 
-  private Field(NestedField field, String path, PartitionSpec spec, int depth) {
+  private Field(
+      NestedField field, String path, PartitionSpec spec, Collection<Schema> history, int depth) {
     this.id = field.fieldId();
     this.name = field.name();
     this.path = path;
@@ -68,17 +73,48 @@ public final class Field {
     for (int i = 0; i < children.length; i++) {
       NestedField child = nested.get(i);
       String childPath = depth == 0 ? child.name() : path + "." + child.name();
-      children[i] = new Field(child, childPath, spec, depth + 1);
+      children[i] = new Field(child, childPath, spec, history, depth + 1);
       childIndexes.put(child.name(), i);
       requiredBits[i >>> 3] |= (byte) (child.isRequired() ? 1 << (i & 7) : 0);
       below += children[i].leaves;
     }
     this.leaves = Math.max(1, below);
+    if (kind == Kind.STRUCT) {
+      addFormerNames(history, depth == 0);
+    }
+  }
+
+  /** Lets a renamed child be found by a former name, if no sibling has ever had that name. */
+  private void addFormerNames(Collection<Schema> history, boolean isRow) {
+    Map<String, Set<Integer>> bearers = new HashMap<>();
+    for (Schema schema : history) {
+      Type struct = isRow ? schema.asStruct() : schema.findType(id);
+      if (struct != null) {
+        for (NestedField child : struct.asStructType().fields()) {
+          bearers.computeIfAbsent(child.name(), _ -> new HashSet<>()).add(child.fieldId());
+        }
+      }
+    }
+    bearers.keySet().removeAll(childIndexes.keySet());
+    bearers.forEach(
+        (former, ids) -> {
+          int index = ids.size() == 1 ? indexOf(ids.iterator().next()) : -1;
+          if (index >= 0) {
+            childIndexes.put(former, index);
+          }
+        });
   }
 
   /** A row of these columns, whose values the spec must be able to partition. */
   public static Field row(List<NestedField> columns, PartitionSpec spec) {
-    return new Field(NestedField.required(-1, "table", Types.StructType.of(columns)), "", spec, 0);
+    return row(columns, spec, List.of());
+  }
+
+  /** As {@link #row(List, PartitionSpec)}, with the names that columns had in other schemas. */
+  public static Field row(
+      List<NestedField> columns, PartitionSpec spec, Collection<Schema> history) {
+    return new Field(
+        NestedField.required(-1, "table", Types.StructType.of(columns)), "", spec, history, 0);
   }
 
   /** The position of the child with this name, or -1. */
