@@ -127,6 +127,11 @@ public final class Cluster implements Writes, Owners {
   }
 
   @Override
+  public CompletableFuture<List<End>> ends(TableRef table, List<Integer> buckets) {
+    return current.ends.find(table, buckets);
+  }
+
+  @Override
   public boolean soleOwner(TableRef table) {
     return current.ingest.ownsAll(table);
   }

@@ -15,6 +15,7 @@ import dev.firth.cluster.ownership.IdCollector;
 import dev.firth.cluster.ownership.Mover;
 import dev.firth.cluster.routing.Atlas;
 import dev.firth.cluster.routing.Router;
+import dev.firth.cluster.routing.StreamEnds;
 import dev.firth.ids.StoredWriteIds;
 import dev.firth.tables.Owners;
 import java.util.List;
@@ -35,6 +36,7 @@ final class Incarnation {
   final Ingest ingest;
   final Router router;
   final Atlas atlas;
+  final StreamEnds ends;
   final Closer closer;
 
   private final Pulse pulse;
@@ -61,6 +63,7 @@ final class Incarnation {
     balancer = new Balancer(context, ingest, watcher, mover);
     closer = new Closer(context, tables, ingest, directory);
     router = new Router(context, ingest, directory);
+    ends = new StreamEnds(context, ingest, directory);
     atlas = new Atlas(context, ingest, directory, watcher);
     IdCollector.start(context, owners, settings.graceMs());
     context.life().onEnd(_ -> ids.close());

@@ -12,6 +12,9 @@ public interface Owners {
    */
   CompletableFuture<List<String>> committers(TableRef table, int buckets);
 
+  /** Where the buckets' streams end. A bucket whose owner does not answer is left out. */
+  CompletableFuture<List<End>> ends(TableRef table, List<Integer> buckets);
+
   /** Whether this node owns every bucket of the table, so that no other has flushes to wait for. */
   boolean soleOwner(TableRef table);
 
@@ -29,4 +32,7 @@ public interface Owners {
 
   /** Whether an incarnation's record, read after this call, is frozen. That never reverts. */
   CompletableFuture<Boolean> frozen(String incarnation);
+
+  /** An offset past every row of a bucket that was acknowledged before it was asked for. */
+  record End(int bucket, long offset) {}
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.apache.iceberg.BaseTable;
 import org.junit.jupiter.api.Test;
 
@@ -32,6 +33,25 @@ final class CommitTest {
         .containsEntry("firth.offsets", "15,0")
         .containsEntry("total-records", "15")
         .containsEntry("total-files-size", "200");
+  }
+
+  @Test
+  void aVersionIsCompleteAsFarAsItsIdleBucketsAreKnownToBe() {
+    TestCluster cluster = new TestCluster(1, 1);
+    StreamTable table = cluster.create(2);
+    long createdMs = cluster.loop.wallMs();
+    Supplier<Long> completeMs =
+        () ->
+            Long.valueOf(
+                cluster.read().currentSnapshot().summary().get("firth.complete-through-ms"));
+
+    cluster.ends.put(1, 5L);
+    cluster.trickle(table, 20);
+    assertThat(completeMs.get()).as("with rows still to come").isLessThanOrEqualTo(createdMs);
+
+    cluster.commit(0, table, cluster.flush(table, 1, 0, 5));
+    cluster.trickle(table, 30);
+    assertThat(cluster.loop.wallMs() - completeMs.get()).isBetween(0L, 25_000L);
   }
 
   @Test

@@ -11,6 +11,7 @@ import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +46,10 @@ final class TestCluster {
   final List<TestNode> nodes = new ArrayList<>();
   final List<TableRef> closed = new ArrayList<>();
   final Set<String> frozen = new HashSet<>();
+
+  /** For some buckets, the offset that their owners have reached. The others' owners are silent. */
+  final Map<Integer, Long> ends = new HashMap<>();
+
   boolean linksCut;
   boolean closeFails;
 
@@ -100,7 +105,7 @@ final class TestCluster {
     store.putNow(key, new byte[100]);
     Map<Integer, Long> counts = new TreeMap<>();
     Map<Integer, ByteBuffer> bounds = new TreeMap<>();
-    for (int id = 4; id < 19; id++) {
+    for (int id = 101; id <= 115; id++) {
       counts.put(id, rows);
       bounds.put(
           id, Conversions.toByteBuffer(Types.LongType.get(), loop.random().nextLong(1 << 30)));

@@ -88,6 +88,15 @@ final class TestNode implements Peers, Owners {
   }
 
   @Override
+  public CompletableFuture<List<End>> ends(TableRef table, List<Integer> buckets) {
+    return completedFuture(
+        buckets.stream()
+            .filter(cluster.ends::containsKey)
+            .map(bucket -> new End(bucket, cluster.ends.get(bucket)))
+            .toList());
+  }
+
+  @Override
   public boolean soleOwner(TableRef table) {
     return cluster.nodes.size() == 1;
   }

@@ -1,5 +1,6 @@
 package dev.firth.tables.commit;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.runtime.Futures;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns one batch of changes into one swap of a head, trying again until it wins. */
@@ -32,6 +34,7 @@ final class Swapper {
   private final Loop loop;
   private final TableName name;
   private final Merger merger;
+  private final IdleBuckets idleBuckets;
   private long contendedUntilMs = Long.MIN_VALUE;
   private long watchedUntilMs = Long.MIN_VALUE;
 
@@ -46,6 +49,7 @@ final class Swapper {
     this.loop = context.loop();
     this.name = name;
     this.merger = new Merger(context, name);
+    this.idleBuckets = new IdleBuckets(context);
   }
 
   /** Until then, writes each version's metadata file with the version: somebody will load it. */
@@ -143,13 +147,16 @@ final class Swapper {
       Replacement merge = merger.ready();
       boolean publish = loop.nowMs() < watchedUntilMs;
       // Others' flushes are worth a swap only while one of this node's own still needs it.
-      List<Change.Flushes> mail = mailbox.pending(head) ? mailbox.collected() : List.of();
+      List<Change.Flushes> riders =
+          mailbox.pending(head)
+              ? Stream.concat(idleBuckets.ready().stream(), mailbox.collected().stream()).toList()
+              : List.of();
       return loop.compute(
           () -> {
             Draft draft = new Draft(name, head, contents, uploads, nowMs);
             List<Answer.@Nullable Refusal> refusals = new ArrayList<>();
             changes.forEach(change -> refusals.add(apply(draft, change)));
-            mail.forEach(draft::apply);
+            riders.forEach(draft::apply);
             return new Drafted(draft.finish(merge, publish), refusals);
           });
     }
@@ -175,6 +182,8 @@ final class Swapper {
       context.heads().wrote(name, stored, next.definition(), next.checkpoint(), next.manifests());
       if (mailbox.hasFlushes() && next.definition() != null && next.manifests() != null) {
         merger.consider(next.definition(), next.manifests(), next.head().counter());
+        idleBuckets.consider(
+            next.definition().ref(), requireNonNull(next.head().table()).progress());
       }
     }
 
