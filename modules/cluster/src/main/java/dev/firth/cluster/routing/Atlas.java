@@ -26,6 +26,7 @@ import java.util.stream.Stream;
 public final class Atlas {
   private static final long MAP_FRESH_MS = 500;
   private static final long COMMITTER_FRESH_MS = 2_500;
+  private static final long COMMITTER_USABLE_MS = 10_000;
 
   /** A committer and its deputy are the first owners found among this many buckets. */
   private static final int CANDIDATE_BUCKETS = 4;
@@ -66,15 +67,25 @@ public final class Atlas {
     if (known != null && !stale(known, COMMITTER_FRESH_MS)) {
       return known.reads().thenApply(this::urls);
     }
-    Cached fresh =
-        read(Math.min(buckets, CANDIDATE_BUCKETS), bucket -> directory.peek(table, bucket));
-    if (known == null || known.reads().isCompletedExceptionally()) {
+    Cached fresh = read(Math.min(buckets, CANDIDATE_BUCKETS), bucket -> candidate(table, bucket));
+    if (known == null || stale(known, COMMITTER_USABLE_MS)) {
       candidates.put(table, fresh);
       return fresh.reads().thenApply(this::urls);
     }
     candidates.put(table, new Cached(fresh.readMs(), known.reads()));
     Futures.on(fresh.reads(), _ -> candidates.put(table, fresh), _ -> {});
     return known.reads().thenApply(this::urls);
+  }
+
+  /** Bucket 0 is given an owner if it has none, so that all nodes agree on one committer. */
+  private CompletableFuture<BucketRecords.Read> candidate(TableRef table, int bucket) {
+    return directory
+        .peek(table, bucket)
+        .thenCompose(
+            read ->
+                bucket == 0 && read.record().owner() == null
+                    ? directory.locate(table, bucket)
+                    : completedFuture(read));
   }
 
   private List<String> urls(List<BucketRecords.Read> reads) {
@@ -112,6 +123,6 @@ public final class Atlas {
 
   private void evict() {
     maps.values().removeIf(cached -> stale(cached, MAP_FRESH_MS));
-    candidates.values().removeIf(cached -> stale(cached, 4 * COMMITTER_FRESH_MS));
+    candidates.values().removeIf(cached -> stale(cached, COMMITTER_USABLE_MS));
   }
 }

@@ -61,7 +61,8 @@ final class Loads {
               Head.Table table =
                   stored.head().visible().orElseThrow(() -> Refusals.noSuchTable(name));
               Loaded known = loaded.computeIfAbsent(name, _ -> new Loaded());
-              if (context.loop().nowMs() >= known.watchAgainMs) {
+              if (context.loop().nowMs() >= known.watchAgainMs
+                  && table.history().manifestList() != null) {
                 known.watchAgainMs = context.loop().nowMs() + Commits.WATCH_EVERY_MS;
                 commits.watch(name, stored.head());
               }

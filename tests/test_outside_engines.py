@@ -1,0 +1,127 @@
+"""PyIceberg and Spark change tables through the catalog while those tables take streams."""
+
+import contextlib
+import threading
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+
+import pyarrow as pa
+import pytest
+from pyiceberg.exceptions import BadRequestError, CommitFailedException
+from pyiceberg.table import Table
+from pyiceberg.types import LongType, StringType
+
+import firth
+from dev_cluster import DevCluster, eventually
+from spark import spark_session
+
+SCHEMA = pa.schema([("robot", pa.string()), ("n", pa.int32())])
+STREAMING = {"firth.bucket-key": "robot", "firth.buckets": "8"}
+
+
+@contextlib.contextmanager
+def streaming(cluster: DevCluster, table: str) -> Iterator[list[int]]:
+    """Writes n = 0, 1, 2, ... until the block ends, and yields the list of those written."""
+    written: list[int] = []
+    stop = threading.Event()
+
+    def stream() -> None:
+        with firth.Client(cluster.url) as client, client.writer(table) as writer:
+            while not stop.wait(0.01):
+                writer.write([{"robot": f"robot-{len(written) % 50}", "n": len(written)}])
+                written.append(len(written))
+
+    with ThreadPoolExecutor(1) as pool:
+        done = pool.submit(stream)
+        try:
+            cluster.read(table, 1)
+            yield written
+        finally:
+            stop.set()
+        done.result()
+
+
+def commit_slowly(cluster: DevCluster, table: str, change: Callable[[Table], object]) -> None:
+    """Loses to a stream commit first, and then takes longer than a flush tick over its retry."""
+    stale = cluster.catalog().load_table(table)
+    cluster.read(table, stale.scan().count() + 1)
+    with pytest.raises(CommitFailedException):
+        change(stale)
+    fresh = cluster.catalog().load_table(table)
+    time.sleep(1.1)
+    change(fresh)
+
+
+def numbers(cluster: DevCluster, table: str, rows: int) -> list[int]:
+    return sorted(cluster.read(table, rows)["n"].to_pylist())
+
+
+def test_pyiceberg_appends_and_deletes_while_rows_stream(cluster: DevCluster, table: str) -> None:
+    cluster.catalog().create_table(table, SCHEMA, properties=STREAMING)
+    extra = pa.table({"robot": ["by-hand"] * 2, "n": [-1, -2]}, SCHEMA)
+
+    with streaming(cluster, table) as written:
+        commit_slowly(cluster, table, lambda t: t.append(extra))
+        commit_slowly(cluster, table, lambda t: t.delete("n = -2"))
+        commit_slowly(cluster, table, lambda t: t.delete("n = 0"))
+
+    assert numbers(cluster, table, len(written)) == [-1, *written[1:]]
+
+
+def test_pyiceberg_owns_a_table_that_takes_no_streams(cluster: DevCluster, table: str) -> None:
+    with cluster.catalog().create_table_transaction(table, SCHEMA) as staged:
+        staged.append(pa.table({"robot": ["a"], "n": [1]}, SCHEMA))
+    plain = cluster.catalog().load_table(table)
+    first = plain.snapshots()[0].snapshot_id
+
+    plain.overwrite(pa.table({"robot": ["b", "c"], "n": [2, 3]}, SCHEMA))
+    assert numbers(cluster, table, 2) == [2, 3]
+    plain.manage_snapshots().rollback_to_snapshot(first).commit()
+    assert numbers(cluster, table, 1) == [1]
+
+
+def test_old_and_new_firmware_write_side_by_side(cluster: DevCluster, table: str) -> None:
+    live = cluster.catalog().create_table(table, SCHEMA, properties=STREAMING)
+
+    with streaming(cluster, table) as written:
+        with live.update_schema() as update:
+            update.add_column("firmware", StringType())
+            update.update_column("n", LongType())
+        with live.update_schema() as update:
+            update.rename_column("robot", "robot_id")
+        with firth.Client(cluster.nodes[1].http) as client, client.writer(table) as writer:
+            writer.write([{"robot_id": "robot-1", "n": 2**40, "firmware": "2.0"}])
+        before = len(written)
+        eventually(lambda: len(written) > before + 200 or None, "old firmware to go on")
+        with pytest.raises(BadRequestError, match="bucket key"), live.update_schema() as update:
+            update.delete_column("robot_id")
+
+    assert numbers(cluster, table, len(written) + 1) == [*written, 2**40]
+    rows = cluster.read(table, 1)
+    assert rows["robot_id"].null_count == 0
+    assert rows["firmware"].drop_null().to_pylist() == ["2.0"]
+
+
+def test_spark_creates_inserts_and_deletes(cluster: DevCluster, table: str) -> None:
+    settings = "'firth.bucket-key' = 'robot', 'firth.buckets' = '8'"
+    with spark_session(cluster) as spark:
+        spark.sql(
+            f"CREATE TABLE firth.{table} TBLPROPERTIES ({settings}) "
+            "AS SELECT 'by-hand' AS robot, CAST(-id AS int) AS n FROM range(1, 4)"
+        )
+        with streaming(cluster, table) as written:
+            cluster.read(table, 100)
+            spark.sql(f"INSERT INTO firth.{table} (robot, n) VALUES ('by-hand', -4)")
+            spark.sql(f"DELETE FROM firth.{table} WHERE n IN (-2, 0)")
+            spark.sql(
+                f"ALTER TABLE firth.{table} SET TBLPROPERTIES ('write.delete.mode' = 'merge-on-read')"
+            )
+            spark.sql(f"DELETE FROM firth.{table} WHERE n = 1")
+            before = len(written)
+            eventually(lambda: len(written) > before + 100 or None, "the stream to go on")
+
+        expected = [-4, -3, -1, *written[2:]]
+        assert numbers(cluster, table, len(expected)) == expected
+        rows = spark.sql(f"SELECT n FROM firth.{table} ORDER BY n").collect()
+        assert [row.n for row in rows] == expected
