@@ -114,9 +114,8 @@ def test_spark_creates_inserts_and_deletes(cluster: DevCluster, table: str) -> N
             cluster.read(table, 100)
             spark.sql(f"INSERT INTO firth.{table} (robot, n) VALUES ('by-hand', -4)")
             spark.sql(f"DELETE FROM firth.{table} WHERE n IN (-2, 0)")
-            spark.sql(
-                f"ALTER TABLE firth.{table} SET TBLPROPERTIES ('write.delete.mode' = 'merge-on-read')"
-            )
+            mode = "'write.delete.mode' = 'merge-on-read'"
+            spark.sql(f"ALTER TABLE firth.{table} SET TBLPROPERTIES ({mode})")
             spark.sql(f"DELETE FROM firth.{table} WHERE n = 1")
             before = len(written)
             eventually(lambda: len(written) > before + 100 or None, "the stream to go on")

@@ -3,6 +3,7 @@ package dev.firth.imports;
 import dev.firth.runtime.api.Access;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
+import java.util.HexFormat;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,11 @@ record Plan(
   /** The key prefix of a part's attempts and manifests. */
   String folder(UUID table, int part) {
     return folder(table) + part + "/";
+  }
+
+  /** The ID of the snapshot that will hold the import, which its parts' manifests name. */
+  long snapshotId() {
+    return Math.max(1, HexFormat.fromHexDigitsToLong(nonce) >>> 1);
   }
 
   boolean visibleTo(Access access) {

@@ -82,7 +82,7 @@ final class Reports {
     CompletableFuture<PartRecord> started =
         inspector
             .inspect(report, table.spec())
-            .thenCompose(files -> describe(table, key.folder(), report, files))
+            .thenCompose(files -> describe(open.plan(), table, key.folder(), report, files))
             .thenCompose(record -> records.createPart(open.plan(), part, record));
     inFlight.put(key, started);
     return started.whenComplete((_, _) -> inFlight.remove(key));
@@ -90,7 +90,7 @@ final class Reports {
 
   /** Writes the manifest and the list of files, and answers with the record that names them. */
   private CompletableFuture<PartRecord> describe(
-      Definition table, String folder, Report report, List<DataFile> reported) {
+      Plan plan, Definition table, String folder, Report report, List<DataFile> reported) {
     String nonce = loop.nonce();
     List<DataFile> files = reported.stream().filter(file -> file.recordCount() > 0).toList();
     int nameStart = storage.uri(folder + report.attempt() + "/").length();
@@ -102,7 +102,8 @@ final class Reports {
     CompletableFuture<? extends @Nullable Part> manifest =
         files.isEmpty()
             ? completedFuture(null)
-            : tables.writeManifest(table, PartRecord.manifestKey(folder, nonce), files);
+            : tables.writeManifest(
+                table, PartRecord.manifestKey(folder, nonce), plan.snapshotId(), files);
     long rows = files.stream().mapToLong(DataFile::recordCount).sum();
     return manifest.thenCombine(
         list,

@@ -46,8 +46,14 @@ public interface ImportTables {
   /** Removes the mark of a closed import, once its outcome is stored elsewhere. */
   CompletableFuture<Target> clear(TableName name, String id);
 
-  /** Writes a manifest of new files, all of one partition spec, under a key never used before. */
-  CompletableFuture<Part> writeManifest(Definition table, String key, List<DataFile> files);
+  /**
+   * Writes a manifest of new files, all of one partition spec, under a key never used before.
+   *
+   * @param snapshotId the ID that the import's snapshot will have: positive, random, and the same
+   *     for all its parts
+   */
+  CompletableFuture<Part> writeManifest(
+      Definition table, String key, long snapshotId, List<DataFile> files);
 
   /** A manifest that waits for its commit, and the size of its files. It can be stored as JSON. */
   record Part(Manifest manifest, long bytes) {}

@@ -127,7 +127,7 @@ final class ImportHeadsTest {
         imports.commit(
             EVENTS,
             "night",
-            List.of(await(imports.writeManifest(table, table.prefix() + "part.avro", added)))));
+            List.of(await(imports.writeManifest(table, table.prefix() + "part.avro", 7, added)))));
 
     List<TableFiles.LiveFile> last = UpkeepTest.live(cluster).subList(2, 3);
     assertThat(
@@ -162,7 +162,7 @@ final class ImportHeadsTest {
             .limit(files)
             .toList();
     return await(
-        imports.writeManifest(table, table.prefix() + cluster.loop.nonce() + ".avro", added));
+        imports.writeManifest(table, table.prefix() + cluster.loop.nonce() + ".avro", 7, added));
   }
 
   private <T> T await(CompletableFuture<T> future) {

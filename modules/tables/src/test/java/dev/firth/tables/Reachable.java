@@ -5,9 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.firth.runtime.Json;
 import dev.firth.tables.head.Head;
 import dev.firth.tables.head.Keys;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import org.apache.avro.file.DataFileStream;
+import org.apache.avro.generic.GenericDatumReader;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.ManifestFiles;
@@ -25,6 +29,7 @@ final class Reachable {
       uris.add(snapshot.manifestListLocation());
       for (ManifestFile manifest : snapshot.allManifests(table.io())) {
         if (uris.add(manifest.path())) {
+          checkEntriesNameTheirSnapshot(table, manifest);
           ManifestFiles.readPaths(manifest, table.io(), table.specs()).forEach(uris::add);
         }
       }
@@ -32,6 +37,22 @@ final class Reachable {
     return uris.stream()
         .map(uri -> uri.replace(cluster.store.root(), ""))
         .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  /** PyIceberg misreads the status of an entry that inherits its snapshot. */
+  private static void checkEntriesNameTheirSnapshot(BaseTable table, ManifestFile manifest) {
+    try (DataFileStream<org.apache.avro.generic.GenericRecord> entries =
+        new DataFileStream<>(
+            table.io().newInputFile(manifest.path()).newStream(), new GenericDatumReader<>())) {
+      for (var entry : entries) {
+        assertThat(entry.get("snapshot_id")).isNotNull();
+        if (!entry.get("status").equals(0)) {
+          assertThat(entry.get("snapshot_id")).isEqualTo(manifest.snapshotId());
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   static void checkNothingIsMissing(TestCluster cluster) {

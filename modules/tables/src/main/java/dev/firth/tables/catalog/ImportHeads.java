@@ -10,7 +10,7 @@ import dev.firth.tables.commit.Commits;
 import dev.firth.tables.commit.Context;
 import dev.firth.tables.commit.Lifecycle;
 import dev.firth.tables.head.Head;
-import dev.firth.tables.manifest.Entry;
+import dev.firth.tables.manifest.Entries;
 import dev.firth.tables.manifest.ManifestBuilder;
 import dev.firth.wire.TableName;
 import java.util.List;
@@ -80,18 +80,15 @@ public final class ImportHeads implements ImportTables {
   }
 
   @Override
-  public CompletableFuture<Part> writeManifest(Definition table, String key, List<DataFile> files) {
+  public CompletableFuture<Part> writeManifest(
+      Definition table, String key, long snapshotId, List<DataFile> files) {
     PartitionSpec spec = files.isEmpty() ? table.spec() : table.spec(files.getFirst().specId());
     String uri = context.storage().uri(key);
     long bytes = files.stream().mapToLong(DataFile::fileSizeInBytes).sum();
     return context
         .loop()
         .compute(
-            () -> {
-              ManifestBuilder builder = new ManifestBuilder(spec);
-              files.forEach(file -> builder.add(Entry.added(file)));
-              return builder.build(uri);
-            })
+            () -> new ManifestBuilder(spec, snapshotId).add(Entries.of(spec, files)).build(uri))
         .thenCompose(
             built ->
                 context

@@ -3,7 +3,7 @@ package dev.firth.tables.commit;
 import dev.firth.tables.Definition;
 import dev.firth.tables.head.Keys;
 import dev.firth.tables.head.Waves;
-import dev.firth.tables.manifest.Entry;
+import dev.firth.tables.manifest.Entries;
 import dev.firth.tables.manifest.EntryFormat;
 import dev.firth.tables.manifest.Manifest;
 import dev.firth.tables.manifest.ManifestBuilder;
@@ -22,9 +22,11 @@ final class ManifestCopier {
   private final Context context;
   private final Definition table;
   private final long deadline;
+  private final long snapshotId;
 
-  /** For a head whose counter is at most the deadline. */
-  ManifestCopier(Context context, Definition table, long deadline) {
+  /** For the snapshot with this ID, in a head whose counter is at most the deadline. */
+  ManifestCopier(Context context, Definition table, long deadline, long snapshotId) {
+    this.snapshotId = snapshotId;
     this.context = context;
     this.table = table;
     this.deadline = deadline;
@@ -68,16 +70,21 @@ final class ManifestCopier {
         .loop()
         .background(
             () -> {
-              ManifestBuilder builder = new ManifestBuilder(spec);
+              ManifestBuilder builder = new ManifestBuilder(spec, snapshotId);
               for (int i = 0; i < run.size(); i++) {
                 EntryFormat.read(
                     files.get(i),
                     run.get(i),
                     spec,
-                    e -> builder.add(removed.contains(e.file().location()) ? e.deleted() : e));
+                    entry -> {
+                      if (removed.contains(entry.file().location())) {
+                        builder.delete(entry);
+                      } else {
+                        builder.keep(entry);
+                      }
+                    });
               }
-              added.forEach(file -> builder.add(Entry.added(file)));
-              return builder.build(uri);
+              return builder.add(Entries.of(spec, added)).build(uri);
             })
         .thenCompose(
             built -> context.storage().put(key, built.file()).thenApply(_ -> built.manifest()));

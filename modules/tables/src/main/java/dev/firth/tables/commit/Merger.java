@@ -54,7 +54,7 @@ final class Merger {
     }
     merging = true;
     long deadline = counter + Keys.LEASE;
-    ManifestCopier copier = new ManifestCopier(context, table, deadline);
+    ManifestCopier copier = new ManifestCopier(context, table, deadline, Manifest.UNASSIGNED);
     Futures.logFailure(
         Waves.flatMap(
                 groups, 1, group -> copier.copy(group, Set.of(), List.of()).thenApply(List::of))

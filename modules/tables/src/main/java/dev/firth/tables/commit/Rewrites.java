@@ -1,6 +1,5 @@
 package dev.firth.tables.commit;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -124,7 +123,7 @@ public final class Rewrites implements TableFiles {
         manifest,
         version.table().spec(manifest.specId()),
         entry -> {
-          long sequence = requireNonNull(entry.sequence());
+          long sequence = entry.sequence();
           files.add(new LiveFile(entry.file(), sequence, version.lastDeleteSequence() >= sequence));
         });
     return files;
@@ -210,7 +209,12 @@ public final class Rewrites implements TableFiles {
         return completedFuture(Optional.empty());
       }
       long deadline = head.counter() + Keys.LEASE;
-      ManifestCopier copier = new ManifestCopier(context, version.table(), deadline);
+      ManifestCopier copier =
+          new ManifestCopier(
+              context,
+              version.table(),
+              deadline,
+              context.loop().random().nextLong(1, Long.MAX_VALUE));
       NavigableSet<Long> sequences =
           removed.stream().map(LiveFile::sequence).collect(Collectors.toCollection(TreeSet::new));
       List<Manifest> suspects =

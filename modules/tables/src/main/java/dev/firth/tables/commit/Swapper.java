@@ -2,6 +2,7 @@ package dev.firth.tables.commit;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Loop;
@@ -19,7 +20,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -118,20 +118,21 @@ final class Swapper {
      *     that wins proves anything: every other verdict is checked against a head that is.
      */
     private CompletableFuture<List<Outcome>> attempt(StoredHead stored, boolean fresh) {
+      // What a stale head points at may have been collected, so failing on one proves nothing
+      // either.
       return draft(stored.head())
-          .handle(
-              (drafted, error) -> {
-                if (error == null && drafted.next().isPresent()) {
+          .exceptionallyCompose(
+              error ->
+                  fresh
+                      ? failedFuture(error)
+                      : completedFuture(new Drafted(Optional.empty(), List.of())))
+          .thenCompose(
+              drafted -> {
+                if (drafted.next().isPresent()) {
                   return swap(stored, drafted, drafted.next().get());
                 }
-                if (!fresh) {
-                  return readAndAttempt();
-                }
-                return error == null
-                    ? completedFuture(drafted.outcomes(stored.head()))
-                    : CompletableFuture.<List<Outcome>>failedFuture(error);
-              })
-          .thenCompose(Function.identity());
+                return fresh ? completedFuture(drafted.outcomes(stored.head())) : readAndAttempt();
+              });
     }
 
     private CompletableFuture<Drafted> draft(Head head) {

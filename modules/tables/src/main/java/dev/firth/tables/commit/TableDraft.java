@@ -25,7 +25,6 @@ import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.TableName;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -125,7 +124,7 @@ final class TableDraft {
   boolean addFlushes(List<PackedFlush> offered, @Nullable Replacement merge) {
     List<Long> offsets = new ArrayList<>(progress.offsets());
     List<Long> throughMs = new ArrayList<>(progress.throughMs());
-    Map<Integer, ManifestBuilder> bySpec = new TreeMap<>();
+    List<Entries> files = new ArrayList<>();
     List<PackedFlush> waiting = new ArrayList<>(offered);
     Predicate<PackedFlush> take =
         flush -> {
@@ -137,11 +136,7 @@ final class TableDraft {
             throughMs.set(
                 range.bucket(), Math.max(throughMs.get(range.bucket()), flush.throughMs()));
           }
-          for (Entries files : flush.files()) {
-            bySpec
-                .computeIfAbsent(files.specId(), id -> new ManifestBuilder(definition.spec(id)))
-                .add(files);
-          }
+          files.addAll(flush.files());
           return true;
         };
     // One flush can make way for another that was offered before it.
@@ -149,7 +144,7 @@ final class TableDraft {
     Progress before = progress;
     progress = new Progress(offsets, throughMs);
     if (!offsets.equals(before.offsets())) {
-      append(bySpec.values(), merge);
+      append(files, merge);
     }
     return !progress.equals(before);
   }
@@ -253,21 +248,28 @@ final class TableDraft {
     mustCheckpoint = true;
   }
 
-  private void append(Collection<ManifestBuilder> builders, @Nullable Replacement merge) {
+  private void append(List<Entries> files, @Nullable Replacement merge) {
+    long snapshotId = uploads.snapshotId();
+    Map<Integer, ManifestBuilder> bySpec = new TreeMap<>();
+    for (Entries entries : files) {
+      bySpec
+          .computeIfAbsent(
+              entries.specId(), id -> new ManifestBuilder(definition.spec(id), snapshotId))
+          .add(entries);
+    }
     List<Manifest> added = new ArrayList<>();
-    long bytes = 0;
-    for (ManifestBuilder builder : builders) {
+    for (ManifestBuilder builder : bySpec.values()) {
       String key = uploads.name(uuid(), Keys.MANIFEST);
       ManifestBuilder.Built built = builder.build(uploads.root() + key);
       uploads.add(key, built.file());
       added.add(built.manifest());
-      bytes += builder.addedBytes();
     }
     List<String> removed = List.of();
     if (merge != null && merge.appliesTo(requireNonNull(manifests), uploads.counter())) {
       added.addAll(merge.added());
       removed = merge.removed();
     }
+    long bytes = files.stream().mapToLong(Entries::bytes).sum();
     addSnapshot(new Summary(DataOperations.APPEND, added, removed, bytes, 0));
   }
 
@@ -275,7 +277,9 @@ final class TableDraft {
     Optional<Snap> parent = tail.isEmpty() ? checkpoint.current() : Optional.of(tail.getLast());
     long sequence = 1 + (tail.isEmpty() ? checkpoint.sequence() : tail.getLast().sequence());
     long lastMs = tail.isEmpty() ? checkpoint.updatedMs() : tail.getLast().timestampMs();
-    long id = uploads.snapshotId();
+    // The entries of a new manifest already name their snapshot.
+    long id =
+        change.added().isEmpty() ? uploads.snapshotId() : change.added().getFirst().snapshotId();
     List<Manifest> before = requireNonNull(manifests);
     Set<String> removed = Set.copyOf(change.removed());
     List<Manifest> kept =

@@ -52,7 +52,7 @@ final class AvroFile {
   static byte[] encode(Content content) {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream(1024);
     try {
-      Encoder out = EncoderFactory.get().binaryEncoder(bytes, null);
+      Encoder out = EncoderFactory.get().directBinaryEncoder(bytes, null);
       content.writeTo(out);
       out.flush();
     } catch (IOException e) {

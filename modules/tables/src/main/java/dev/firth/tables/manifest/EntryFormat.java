@@ -4,12 +4,13 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
-import dev.firth.tables.manifest.Entry.Status;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.apache.avro.io.Encoder;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.Metrics;
@@ -19,9 +20,14 @@ import org.apache.iceberg.StructLike;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.types.Types.NestedField;
 import org.apache.iceberg.types.Types.StructType;
+import org.jspecify.annotations.Nullable;
 
 /** The records of a manifest in Iceberg's format 2. */
 public final class EntryFormat {
+  static final int EXISTING = 0;
+  static final int ADDED = 1;
+  static final int DELETED = 2;
+
   private static final NestedField STATUS =
       NestedField.required(0, "status", Types.IntegerType.get());
   private static final Schema PATHS =
@@ -31,7 +37,7 @@ public final class EntryFormat {
 
   private EntryFormat() {}
 
-  /** Passes on the live files of a data manifest, as entries that another manifest can hold. */
+  /** Passes on the live files of a data manifest. */
   public static void read(
       byte[] file, Manifest manifest, PartitionSpec spec, Consumer<Entry> action) {
     AvroFile.read(
@@ -41,7 +47,6 @@ public final class EntryFormat {
           if (isLive(r)) {
             action.accept(
                 new Entry(
-                    Status.EXISTING,
                     requireNonNullElse(r.get(1, Long.class), manifest.snapshotId()),
                     requireNonNullElse(r.get(2, Long.class), manifest.sequence()),
                     requireNonNullElse(r.get(3, Long.class), manifest.sequence()),
@@ -68,13 +73,24 @@ public final class EntryFormat {
     return BY_PARTITION_TYPE.get(spec.partitionType());
   }
 
-  static StructLike toRecord(Entry entry) {
-    DataFile file = entry.file();
-    return AvroFile.struct(
-        entry.status().id,
-        entry.snapshotId(),
-        entry.sequence(),
-        entry.fileSequence(),
+  /**
+   * An entry around an encoded file.
+   *
+   * @param old gives the sequence numbers; null for a new file, which inherits them
+   */
+  static byte[] encode(int status, long snapshotId, @Nullable Entry old, byte[] file) {
+    return AvroFile.encode(
+        out -> {
+          out.writeInt(status);
+          writeOptional(out, snapshotId);
+          writeOptional(out, old == null ? null : old.sequence());
+          writeOptional(out, old == null ? null : old.fileSequence());
+          out.writeFixed(file);
+        });
+  }
+
+  static byte[] encodeFile(RecordFormat format, DataFile file) {
+    StructLike record =
         AvroFile.struct(
             file.content().id(),
             file.location(),
@@ -91,11 +107,19 @@ public final class EntryFormat {
             file.keyMetadata(),
             file.splitOffsets(),
             file.equalityFieldIds(),
-            file.sortOrderId()));
+            file.sortOrderId());
+    return AvroFile.encode(out -> format.writer().write(record, out));
+  }
+
+  private static void writeOptional(Encoder out, @Nullable Long value) throws IOException {
+    out.writeIndex(value == null ? 0 : 1);
+    if (value != null) {
+      out.writeLong(value);
+    }
   }
 
   private static boolean isLive(StructLike entry) {
-    return entry.get(0, Integer.class) != Status.DELETED.id;
+    return entry.get(0, Integer.class) != DELETED;
   }
 
   @SuppressWarnings("unchecked") // The reader's schema fixes the types of the maps and lists.
@@ -150,6 +174,7 @@ public final class EntryFormat {
             NestedField.optional(3, "sequence_number", Types.LongType.get()),
             NestedField.optional(4, "file_sequence_number", Types.LongType.get()),
             NestedField.required(2, "data_file", file)),
-        "manifest_entry");
+        "manifest_entry",
+        "data_file");
   }
 }

@@ -1,73 +1,64 @@
 package dev.firth.tables.manifest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.firth.runtime.Json;
-import dev.firth.tables.manifest.Manifest.Bounds;
 import dev.firth.tables.manifest.Manifest.Count;
 import java.io.ByteArrayOutputStream;
-import java.util.List;
 import java.util.Map;
-import org.apache.iceberg.DataFile;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.PartitionSpecParser;
 import org.apache.iceberg.SchemaParser;
 
-/** Builds a manifest of data files in memory. */
+/**
+ * Builds a manifest of data files in memory.
+ *
+ * <p>Every entry names its snapshot. Iceberg lets an entry inherit that, but PyIceberg 0.11 then
+ * overwrites the entry's status, and reads deleted files as live.
+ */
 public final class ManifestBuilder {
   private final PartitionSpec spec;
+  private final long snapshotId;
   private final RecordFormat format;
-  private final List<PartitionRange> ranges;
+  private final PartitionRanges ranges;
   private final ByteArrayOutputStream records = new ByteArrayOutputStream(1024);
   private Count added = Count.NONE;
   private Count existing = Count.NONE;
   private Count deleted = Count.NONE;
-  private long addedBytes;
   private long minSequence = Long.MAX_VALUE;
 
   /** A finished manifest, yet to be uploaded. */
   public record Built(Manifest manifest, byte[] file) {}
 
-  public ManifestBuilder(PartitionSpec spec) {
+  /** For the snapshot with this ID. Any snapshot can take a manifest that only keeps files. */
+  public ManifestBuilder(PartitionSpec spec, long snapshotId) {
     this.spec = spec;
+    this.snapshotId = snapshotId;
     format = EntryFormat.of(spec);
-    ranges = spec.partitionType().fields().stream().map(f -> new PartitionRange(f.type())).toList();
+    ranges = new PartitionRanges(spec);
   }
 
-  public void add(Entry entry) {
-    records.writeBytes(
-        AvroFile.encode(out -> format.writer().write(EntryFormat.toRecord(entry), out)));
-    DataFile file = entry.file();
-    for (int i = 0; i < ranges.size(); i++) {
-      ranges.get(i).add(file.partition().get(i, Object.class));
-    }
-    Count one = new Count(1, file.recordCount());
-    switch (entry.status()) {
-      case ADDED -> {
-        added = added.plus(one);
-        addedBytes += file.fileSizeInBytes();
-      }
-      case EXISTING -> {
-        existing = existing.plus(one);
-        minSequence = Math.min(minSequence, requireNonNull(entry.sequence()));
-      }
-      case DELETED -> deleted = deleted.plus(one);
-    }
+  public ManifestBuilder add(Entries entries) {
+    entries
+        .files()
+        .forEach(
+            file ->
+                records.writeBytes(EntryFormat.encode(EntryFormat.ADDED, snapshotId, null, file)));
+    ranges.add(entries.partitions());
+    added = added.plus(new Count(entries.files().size(), entries.rows()));
+    return this;
   }
 
-  public void add(Entries entries) {
-    records.writeBytes(entries.records());
-    for (int i = 0; i < ranges.size(); i++) {
-      ranges.get(i).addBounds(entries.partitions().get(i));
-    }
-    added = added.plus(entries.count());
-    addedBytes += entries.bytes();
+  public void keep(Entry entry) {
+    copy(EntryFormat.EXISTING, entry.snapshotId(), entry);
+    existing = existing.plus(new Count(1, entry.file().recordCount()));
+    minSequence = Math.min(minSequence, entry.sequence());
   }
 
-  public long addedBytes() {
-    return addedBytes;
+  public void delete(Entry entry) {
+    copy(EntryFormat.DELETED, snapshotId, entry);
+    deleted = deleted.plus(new Count(1, entry.file().recordCount()));
   }
 
   public Built build(String uri) {
@@ -90,20 +81,18 @@ public final class ManifestBuilder {
             false,
             Manifest.UNASSIGNED,
             existing.files() == 0 ? Manifest.UNASSIGNED : minSequence,
-            Manifest.UNASSIGNED,
+            snapshotId,
             added,
             existing,
             deleted,
-            bounds());
+            ranges.bounds());
     return new Built(manifest, file);
   }
 
-  Entries entries() {
-    return new Entries(spec.specId(), records.toByteArray(), added, addedBytes, bounds());
-  }
-
-  private List<Bounds> bounds() {
-    return ranges.stream().map(PartitionRange::bounds).toList();
+  private void copy(int status, long snapshot, Entry entry) {
+    byte[] file = EntryFormat.encodeFile(format, entry.file());
+    records.writeBytes(EntryFormat.encode(status, snapshot, entry, file));
+    ranges.add(entry.file().partition());
   }
 
   private String specFields() {

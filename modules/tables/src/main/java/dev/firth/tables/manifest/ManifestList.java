@@ -31,7 +31,7 @@ public final class ManifestList {
           ManifestFile.EXISTING_ROWS_COUNT.asRequired(),
           ManifestFile.DELETED_ROWS_COUNT.asRequired(),
           ManifestFile.PARTITION_SUMMARIES);
-  private static final RecordFormat FORMAT = RecordFormat.of(SCHEMA, "manifest_file");
+  private static final RecordFormat FORMAT = RecordFormat.of(SCHEMA, "manifest_file", null);
 
   private ManifestList() {}
 

@@ -50,12 +50,14 @@ public final class StreamRules {
   public static StreamLayout layout(Definition table) {
     String key = table.properties().get(KEY_PROPERTY);
     if (key == null) {
-      throw invalid("%s takes no streams: it lacks the property %s", table.ref(), KEY_PROPERTY);
+      throw invalid(
+          "%s takes no streams: it lacks the property %s".formatted(table.ref(), KEY_PROPERTY));
     }
     NestedField field = table.schema().asStruct().field(key);
     if (field == null || key.equals(BUCKET_COLUMN) || key.equals(OFFSET_COLUMN)) {
       throw invalid(
-          "%s must name one of the table's own top-level columns, not '%s'", KEY_PROPERTY, key);
+          "%s must name one of the table's own top-level columns, not '%s'"
+              .formatted(KEY_PROPERTY, key));
     }
     return new StreamLayout(
         table.schemas(),
@@ -78,7 +80,8 @@ public final class StreamRules {
         columns.add(wanted);
       } else if (hadRows || !alike(found, wanted)) {
         throw invalid(
-            "The column name '%s' is reserved in a table that takes streams", found.name());
+            "The column name '%s' is reserved in a table that takes streams"
+                .formatted(found.name()));
       }
     }
     Map<String, String> properties = new TreeMap<>(table.properties());
@@ -99,7 +102,7 @@ public final class StreamRules {
     String key = after.properties().get(KEY_PROPERTY);
     String keyNow = after.schema().findColumnName(keyId);
     if (keyNow == null
-        || !(keyNow.equals(key) || before.properties().get(KEY_PROPERTY).equals(key))
+        || !(keyNow.equals(key) || Objects.equals(key, before.properties().get(KEY_PROPERTY)))
         || buckets(after.properties()) != buckets(before.properties())) {
       throw refused("change its bucket key or its number of buckets");
     }
@@ -115,8 +118,8 @@ public final class StreamRules {
     return evolved;
   }
 
-  static FirthException refused(String what, Object... arguments) {
-    return invalid("A table that takes streams cannot " + what, arguments);
+  static FirthException refused(String what) {
+    return invalid("A table that takes streams cannot " + what);
   }
 
   private static void checkRows(TableName name, TableMetadata table) {
@@ -129,7 +132,7 @@ public final class StreamRules {
       NestedField was = old.findField(name);
       NestedField is = schema.findField(was.fieldId());
       if (is == null || !alike(was, is)) {
-        throw refused("change or drop the column '%s'", name);
+        throw refused("change or drop the column '%s'".formatted(name));
       }
     }
     Map<Integer, Integer> oldParents = TypeUtil.indexParents(old.asStruct());
@@ -141,15 +144,15 @@ public final class StreamRules {
       Integer parent = parents.get(id);
       if (was == null) {
         if (id <= before.lastColumnId()) {
-          throw refused("give the new column '%s' the ID of an earlier one", name);
+          throw refused("give the new column '%s' the ID of an earlier one".formatted(name));
         }
         if (field.isRequired() && (parent == null || old.findField(parent) != null)) {
-          throw refused("add the required column '%s', which logged rows lack", name);
+          throw refused("add the required column '%s', which logged rows lack".formatted(name));
         }
       } else if (was.isOptional() && field.isRequired()) {
-        throw refused("make '%s' required, since logged rows may lack it", name);
+        throw refused("make '%s' required, since logged rows may lack it".formatted(name));
       } else if (!widens(was.type(), field.type()) || !Objects.equals(parent, oldParents.get(id))) {
-        throw refused("change '%s' from %s to %s", name, was.type(), field.type());
+        throw refused("change '%s' from %s to %s".formatted(name, was.type(), field.type()));
       }
     }
   }
@@ -160,12 +163,12 @@ public final class StreamRules {
       for (PartitionField field : spec.fields()) {
         Type source = after.schema().findType(field.sourceId());
         if (source == null) {
-          throw refused("drop the column behind the partition field '%s'", field.name());
+          throw refused("drop the column behind the partition field '%s'".formatted(field.name()));
         }
         if (old != null) {
           Type was = old.partitionType().field(field.fieldId()).type();
           if (!was.equals(field.transform().getResultType(source))) {
-            throw refused("change the type of the partition field '%s'", field.name());
+            throw refused("change the type of the partition field '%s'".formatted(field.name()));
           }
         }
       }
@@ -175,7 +178,8 @@ public final class StreamRules {
           && after.schema().findType(field.sourceId()).typeId() == Type.TypeID.DECIMAL
           && !before.spec().fields().contains(field)) {
         throw refused(
-            "start to truncate a decimal for '%s': logged rows may overflow", field.name());
+            "start to truncate a decimal for '%s': logged rows may overflow"
+                .formatted(field.name()));
       }
     }
   }
@@ -192,7 +196,7 @@ public final class StreamRules {
         && a.isOptional() == b.isOptional();
   }
 
-  private static FirthException invalid(String message, Object... arguments) {
-    return new FirthException(ErrorCode.INVALID, message.formatted(arguments));
+  private static FirthException invalid(String message) {
+    return new FirthException(ErrorCode.INVALID, message);
   }
 }
