@@ -9,6 +9,7 @@ import dev.firth.bench.run.Bench;
 import dev.firth.bench.run.Shard;
 import dev.firth.bench.workload.Workload;
 import dev.firth.bench.workload.WorkloadFile;
+import dev.firth.client.FirthClient;
 import dev.firth.local.ClusterInfo;
 import dev.firth.runtime.Json;
 import java.io.IOException;
@@ -86,8 +87,7 @@ final class BenchCommand implements Callable<Integer> {
       description = "Where shards meet: an unused s3://BUCKET/PREFIX, or a shared folder.")
   @Nullable String meet;
 
-  @Mixin NodeOptions node = new NodeOptions();
-  @Mixin StoreOptions store = new StoreOptions();
+  @Mixin WorkerAccess cluster = new WorkerAccess();
   @Mixin Output output = new Output();
 
   @Override
@@ -104,16 +104,17 @@ final class BenchCommand implements Callable<Integer> {
       throw new IllegalArgumentException("--shard and --meet go together");
     }
     Slice self = Slice.parse(shard);
-    try (FileIO io = access().fileIo()) {
+    ClusterAccess access = access();
+    try (FileIO io = access.fileIo()) {
       Meeting meeting =
           new Meeting(
               meet.startsWith("s3://")
                   ? new Mailbox.Prefix(io, meet.replaceAll("/+$", ""))
                   : new Mailbox.Folder(Files.createDirectories(Path.of(meet))));
       if (self.index() == 0 && workload != null) {
-        return finish(bench().asFirstShard(access(), self.count(), meeting));
+        return finish(bench().asFirstShard(access, self.count(), meeting));
       }
-      return Shard.join(self, meeting, access()) ? 0 : 1;
+      return Shard.join(self, meeting, access) ? 0 : 1;
     }
   }
 
@@ -128,7 +129,7 @@ final class BenchCommand implements Callable<Integer> {
     return new Bench(
         seed == null ? read : read.withSeed(seed),
         new Bench.Options(warmUpS, shards, storeProcesses, nodeMemory, nodeJvmFlags, dir, logs),
-        output.command.commandLine().getErr()::println);
+        cluster::note);
   }
 
   private ClusterInfo.@Nullable Store outsideStore() {
@@ -137,18 +138,27 @@ final class BenchCommand implements Callable<Integer> {
     }
     String key = System.getenv("AWS_ACCESS_KEY_ID");
     String secret = System.getenv("AWS_SECRET_ACCESS_KEY");
-    if (!onStore.startsWith("s3://") || store.endpoint == null || key == null || secret == null) {
+    if (!onStore.startsWith("s3://")
+        || cluster.store.endpoint == null
+        || key == null
+        || secret == null) {
       throw new IllegalArgumentException(
           "--on-store takes s3://BUCKET/PREFIX, and needs --endpoint, AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY");
     }
     String bucket = onStore.replaceAll("^s3://|/+$", "");
     return new ClusterInfo.Store(
-        store.endpoint.toString(), bucket, store.region, key, secret, List.of());
+        cluster.store.endpoint.toString(), bucket, cluster.store.region, key, secret, List.of());
   }
 
   private ClusterAccess access() throws IOException {
+    if (cluster.store.endpoint == null) {
+      try (FirthClient client = cluster.connect()) {
+        cluster.locateStore(client);
+      }
+    }
     return new ClusterAccess(
-        node.settings(), ClusterAccess.storeProperties(store.endpoint, store.region));
+        cluster.node.settings(),
+        ClusterAccess.storeProperties(cluster.store.endpoint, cluster.store.region));
   }
 
   /** The environment that gives a child process this one's access. */
@@ -156,11 +166,11 @@ final class BenchCommand implements Callable<Integer> {
     Map<String, String> settings = new HashMap<>(System.getenv());
     settings.keySet().removeIf(name -> !name.startsWith("AWS_"));
     Map<String, @Nullable Object> options = new HashMap<>();
-    options.put("FIRTH_URL", node.url);
-    options.put("FIRTH_TOKEN", node.token);
-    options.put("FIRTH_TLS_CA", node.tlsCa);
-    options.put("FIRTH_ENDPOINT", store.endpoint);
-    options.put("FIRTH_REGION", store.region);
+    options.put("FIRTH_URL", cluster.node.url);
+    options.put("FIRTH_TOKEN", cluster.node.token);
+    options.put("FIRTH_TLS_CA", cluster.node.tlsCa);
+    options.put("FIRTH_ENDPOINT", cluster.store.endpoint);
+    options.put("FIRTH_REGION", cluster.store.region);
     options.forEach((name, value) -> settings.put(name, value == null ? "" : value.toString()));
     return settings;
   }

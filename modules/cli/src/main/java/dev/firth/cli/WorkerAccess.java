@@ -20,15 +20,19 @@ final class WorkerAccess {
     return FirthClient.connect(node.settings());
   }
 
-  /** Without {@code --endpoint}, the store is where the catalog tells readers that it is. */
   ObjectStores stores(FirthClient client) {
+    locateStore(client);
+    return new ObjectStores(bucket -> new S3Store(store.settings(URI.create("s3://" + bucket))));
+  }
+
+  /** Without {@code --endpoint}, the store is where the catalog tells readers that it is. */
+  void locateStore(FirthClient client) {
     if (store.endpoint == null) {
       JsonNode config = client.api().get("/iceberg/v1/config").path("defaults");
       store.endpoint =
           config.has("s3.endpoint") ? URI.create(config.get("s3.endpoint").asText()) : null;
       store.region = config.path("s3.region").asText(store.region);
     }
-    return new ObjectStores(bucket -> new S3Store(store.settings(URI.create("s3://" + bucket))));
   }
 
   /** Remarks go to standard error, which leaves standard output to the result. */
