@@ -94,7 +94,7 @@ public final class Simulation {
     }
     for (int i = world.oneOf(1, 1, 2, 3); i > 0; i--) {
       tables.add(Admin.name("t" + i));
-      admin.create(tables.getLast(), buckets(), world.chance(0.15));
+      admin.create(tables.getLast(), buckets(), world.chance(0.15), world.chance(0.6));
     }
     if (weather != Weather.STORM || world.chance(0.8)) {
       boolean up =

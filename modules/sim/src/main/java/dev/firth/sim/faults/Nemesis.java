@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import java.util.Locale;
 
 /** Draws faults. Each seed draws from a few kinds only, so that each kind gets to dominate some. */
 public final class Nemesis {
@@ -85,7 +84,7 @@ public final class Nemesis {
     }
     Host host = world.pick(running);
     List<Host> others = running.stream().filter(other -> other != host).toList();
-    world.mark(trouble.name().toLowerCase(Locale.ROOT).replace('_', ' '));
+    world.mark(trouble.name());
     world.trace(() -> "  at " + host + " for " + ms);
     switch (trouble) {
       case CRASH -> faults.crash(host, ms);

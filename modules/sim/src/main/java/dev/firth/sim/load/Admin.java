@@ -33,13 +33,14 @@ public final class Admin {
     return running == 0;
   }
 
-  public void create(TableName name, int buckets, boolean partitioned) {
+  /** A forgetful table retains no version but the current one. */
+  public void create(TableName name, int buckets, boolean partitioned, boolean forgetful) {
     running++;
     String spec =
         partitioned
-            ? "{\"source-id\": 2, \"field-id\": 1000, \"name\": \"half\", \"transform\": \"bucket[2]\"}"
+            ? "{\"source-id\": 2, \"field-id\": 1000, \"name\": \"run\", \"transform\": \"truncate[64]\"}"
             : "";
-    String retention = world.chance(0.6) ? SHORTEST_RETENTION : "";
+    String retention = forgetful ? SHORTEST_RETENTION : "";
     String table =
         """
         {"name": "%s", "schema": %s, "partition-spec": {"spec-id": 0, "fields": [%s]},
@@ -61,7 +62,7 @@ public final class Admin {
         path(name) + "?purgeRequested=" + world.chance(0.7),
         "",
         reply -> {
-          create(name, buckets, false);
+          create(name, buckets, false, true);
           done("drop", reply, 404);
         });
   }

@@ -50,7 +50,7 @@ public final class Api {
   }
 
   /** Runs a request on any node's loop, once. */
-  <T> CompletableFuture<T> once(Function<Node, CompletableFuture<T>> request) {
+  public <T> CompletableFuture<T> once(Function<Node, CompletableFuture<T>> request) {
     return network.call(Network.CLIENTS, anyNode(), TIMEOUT_MS, h -> request.apply(h.node()));
   }
 

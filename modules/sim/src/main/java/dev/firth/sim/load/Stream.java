@@ -158,19 +158,19 @@ public final class Stream {
       sent -= place < sent ? 1 : 0;
       acknowledged.add(queued.write());
       node = seeksOwner ? ack.owner() : node;
-    } else if (answer instanceof Answer.Refusal && sentOn == connection && !dropped()) {
-      reconnect();
+    } else if (answer instanceof Answer.Refusal refusal && sentOn == connection && !dropped()) {
+      resend(refusal.code() != ErrorCode.OVERLOADED && refusal.code() != ErrorCode.OUT_OF_ORDER);
     }
   }
 
-  private void reconnect() {
+  private void resend(boolean elsewhere) {
     connection++;
     sent = 0;
     backingOff = true;
     world.after(
         world.between(0, 300),
         () -> {
-          node = clients.api().otherNode(node);
+          node = elsewhere ? clients.api().otherNode(node) : node;
           backingOff = false;
           pump();
         });

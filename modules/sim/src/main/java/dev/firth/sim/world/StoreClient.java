@@ -2,6 +2,7 @@ package dev.firth.sim.world;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.firth.runtime.Futures;
 import dev.firth.sim.world.Request.Verb;
 import dev.firth.store.Blob;
 import dev.firth.store.Listed;
@@ -79,8 +80,17 @@ final class StoreClient implements Store {
         page -> page.size() + " keys");
   }
 
+  /** A batch is no transaction: its halves meet their fates apart. */
   @Override
   public CompletableFuture<Void> delete(List<String> keys) {
+    int half = keys.size() / 2;
+    return half == 0
+        ? deleteAtOnce(keys)
+        : Futures.each(
+            List.of(keys.subList(0, half), keys.subList(half, keys.size())), this::deleteAtOnce);
+  }
+
+  private CompletableFuture<Void> deleteAtOnce(List<String> keys) {
     Request request = new Request(host, Verb.DELETE, keys.getFirst(), NO_BODY);
     return store
         .submit(

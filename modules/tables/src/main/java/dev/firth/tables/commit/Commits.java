@@ -39,10 +39,9 @@ public final class Commits {
   private static final long REPLY_MS = 700;
   private static final long SILENCE_MS = 1_200;
 
-  /** How long a node may be at work on a change, when it is not holding it back. */
+  /** How long a node may be at work on a change, unless it says that it is worth waiting for. */
   private static final long PATIENCE_MS = 2_500;
 
-  private static final long SHUN_MS = 5_000;
   private static final long TICKET_MS = 3_000;
   private static final long IDLE_MS = 120_000;
 
@@ -50,19 +49,20 @@ public final class Commits {
   private record Offer(String ticket, TableName table, Change change) {}
 
   /** An answer to an offer, with no outcome while the work goes on. */
-  private record Reply(@Nullable Outcome outcome, boolean held) {}
+  private record Reply(@Nullable Outcome outcome, boolean worthWaiting) {}
 
   private final Context context;
   private final Loop loop;
   private final Peers peers;
   private final Map<TableName, Committer> committers = new HashMap<>();
   private final Map<String, CompletableFuture<Outcome>> tickets = new HashMap<>();
-  private final Map<String, Long> shunnedUntilMs = new HashMap<>();
+  private final Shunned shunned;
 
   public Commits(Context context, Peers peers) {
     this.context = context;
     this.loop = context.loop();
     this.peers = peers;
+    this.shunned = new Shunned(loop, peers);
     peers.serve(OFFER, request -> answer(Json.read(request, Offer.class)));
     peers.serve(
         WATCH,
@@ -105,7 +105,6 @@ public final class Commits {
 
   public void forgetIdle() {
     committers.values().removeIf(committer -> committer.idleFor(IDLE_MS));
-    shunnedUntilMs.values().removeIf(untilMs -> untilMs < loop.nowMs());
   }
 
   private Committer committer(TableName name) {
@@ -129,7 +128,7 @@ public final class Commits {
       return committer(offer.table()).submit(offer.change(), false);
     }
     String url = urls.next();
-    if (loop.nowMs() < shunnedUntilMs.getOrDefault(url, Long.MIN_VALUE)) {
+    if (shunned.passOver(url)) {
       return route(urls, offer);
     }
     long limitMs = loop.nowMs() + Committer.MAX_HELD_MS + PATIENCE_MS;
@@ -141,7 +140,7 @@ public final class Commits {
                   offer.table(),
                   url,
                   Futures.cause(error).toString());
-              shunnedUntilMs.put(url, loop.nowMs() + SHUN_MS);
+              shunned.add(url);
               context.counters().add(Counters.Event.COMMIT_FAILOVERS, 1);
               return route(urls, offer);
             });
@@ -157,7 +156,7 @@ public final class Commits {
                 return completedFuture(reply.outcome());
               }
               long untilMs =
-                  reply.held() ? Math.max(giveUpMs, loop.nowMs() + SILENCE_MS) : giveUpMs;
+                  reply.worthWaiting() ? Math.max(giveUpMs, loop.nowMs() + SILENCE_MS) : giveUpMs;
               return loop.nowMs() < Math.min(untilMs, limitMs)
                   ? ask(url, offer, untilMs, limitMs)
                   : failedFuture(new FirthException(ErrorCode.UNAVAILABLE, url + " is too slow"));
@@ -176,7 +175,7 @@ public final class Commits {
     }
     CompletableFuture<Reply> reply = new CompletableFuture<>();
     Loop.Timer timer =
-        loop.schedule(REPLY_MS, () -> reply.complete(new Reply(null, committer.holding())));
+        loop.schedule(REPLY_MS, () -> reply.complete(new Reply(null, committer.worthWaitingFor())));
     Futures.pipe(outcome.thenApply(done -> new Reply(done, false)), reply);
     return reply.whenComplete((_, _) -> timer.cancel()).thenApply(Json::write);
   }

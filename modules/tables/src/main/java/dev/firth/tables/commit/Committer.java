@@ -38,6 +38,9 @@ final class Committer {
   /** The longest that one change is held, whatever the owners' clocks say. */
   static final long MAX_HELD_MS = 3_500;
 
+  /** The most that a healthy store puts between two swaps, even with the mailbox in use. */
+  private static final long SWAP_GAP_MS = 2_000;
+
   private static final long WATCH_MS = 2 * Commits.WATCH_EVERY_MS;
 
   private record Waiting(
@@ -88,8 +91,12 @@ final class Committer {
     swapper.watchUntil(usedMs + WATCH_MS);
   }
 
-  boolean holding() {
-    return loop.nowMs() < heldUntilMs;
+  /**
+   * Whether a delay here is no reason to go elsewhere: it is deliberate, or the swaps are getting
+   * answers. Passing over a committer that others already contend with only slows it further.
+   */
+  boolean worthWaitingFor() {
+    return loop.nowMs() < Math.max(heldUntilMs, swapper.answeredMs() + SWAP_GAP_MS);
   }
 
   boolean idleFor(long ms) {

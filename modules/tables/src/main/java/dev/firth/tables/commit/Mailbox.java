@@ -28,6 +28,7 @@ final class Mailbox {
   private final Change.@Nullable Flushes own;
   private final Map<String, Change.Flushes> collected = new LinkedHashMap<>();
   private @Nullable String posted;
+  private CompletableFuture<Void> posting = Futures.done();
 
   Mailbox(Context context, List<Change> batch) {
     this.context = context;
@@ -56,23 +57,27 @@ final class Mailbox {
 
   /** Whether the head could take one of the batch's own flushes. */
   boolean pending(Head head) {
-    return own != null
-        && head.visible(own.table())
-            .map(table -> table.progress().offsets())
-            .filter(offsets -> own.flushes().stream().anyMatch(flush -> flush.continues(offsets)))
-            .isPresent();
+    return own != null && pending(own, head);
   }
 
-  CompletableFuture<Void> post() {
-    if (posted != null) {
-      return Futures.done();
+  static boolean pending(Change.Flushes offer, Head head) {
+    return head.visible(offer.table())
+        .map(table -> table.progress().offsets())
+        .filter(offsets -> offer.flushes().stream().anyMatch(flush -> flush.continues(offsets)))
+        .isPresent();
+  }
+
+  /** Posts the batch's flushes, once, and completes when the others' are read, or cannot be. */
+  CompletableFuture<Void> exchange() {
+    if (posted == null) {
+      Change.Flushes flushes = requireNonNull(own);
+      posted = Keys.mail(flushes.table()) + context.loop().nonce();
+      posting = context.storage().put(posted, Json.write(new Letter(FORMAT, flushes)));
     }
-    Change.Flushes flushes = requireNonNull(own);
-    posted = Keys.mail(flushes.table()) + context.loop().nonce();
-    return context.storage().put(posted, Json.write(new Letter(FORMAT, flushes)));
+    return collect().handle((_, _) -> null);
   }
 
-  CompletableFuture<Void> collect() {
+  private CompletableFuture<Void> collect() {
     return context
         .storage()
         .list(Keys.mail(requireNonNull(own).table()))
@@ -92,7 +97,9 @@ final class Mailbox {
 
   void withdraw() {
     if (posted != null) {
-      Futures.logFailure(context.storage().delete(List.of(posted)), "Deleting " + posted);
+      List<String> keys = List.of(posted);
+      Futures.logFailure(
+          posting.thenCompose(_ -> context.storage().delete(keys)), "Withdrawing " + posted);
     }
   }
 

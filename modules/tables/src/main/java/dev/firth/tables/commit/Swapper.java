@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class Swapper {
   private static final long BACKOFF_MS = 300;
 
-  /** How long a node goes on using the mailbox after it last lost twice in a row or found mail. */
+  /** How long a node goes on using the mailbox after it last lost a swap or found mail. */
   private static final long CONTENDED_MS = 5_000;
 
   private final Context context;
@@ -36,6 +36,8 @@ final class Swapper {
   private final Merger merger;
   private final IdleBuckets idleBuckets;
   private long contendedUntilMs = Long.MIN_VALUE;
+  private long wonCounter;
+  private long answeredMs = Long.MIN_VALUE;
   private long watchedUntilMs = Long.MIN_VALUE;
 
   private record Drafted(Optional<Draft.Next> next, List<Answer.@Nullable Refusal> refusals) {
@@ -57,6 +59,11 @@ final class Swapper {
     watchedUntilMs = untilMs;
   }
 
+  /** When the store last answered a swap, won or lost. */
+  long answeredMs() {
+    return answeredMs;
+  }
+
   /** The outcomes, in the order of the changes. */
   CompletableFuture<List<Outcome>> swap(List<Change> changes) {
     return new Batch(changes).start();
@@ -76,8 +83,9 @@ final class Swapper {
       StoredHead cached = context.heads().cached(name);
       CompletableFuture<List<Outcome>> outcomes;
       if (contended()) {
-        outcomes = contend();
-      } else if (cached.blob() == null) {
+        outcomes = mailbox.exchange().thenCompose(_ -> readAndAttempt());
+      } else if (cached.blob() == null || cached.head().counter() != wonCounter) {
+        // Whoever wrote that head has probably written again.
         outcomes = readAndAttempt();
       } else {
         outcomes = attempt(cached, false);
@@ -87,20 +95,6 @@ final class Swapper {
 
     private boolean contended() {
       return loop.nowMs() < contendedUntilMs && mailbox.hasFlushes();
-    }
-
-    private CompletableFuture<List<Outcome>> contend() {
-      return mailbox
-          .post()
-          .thenCompose(_ -> backOff())
-          .thenCompose(_ -> mailbox.collect())
-          .thenCompose(
-              _ -> {
-                if (!mailbox.collected().isEmpty()) {
-                  contendedUntilMs = loop.nowMs() + CONTENDED_MS;
-                }
-                return readAndAttempt();
-              });
     }
 
     private CompletableFuture<Void> backOff() {
@@ -152,6 +146,9 @@ final class Swapper {
           mailbox.pending(head)
               ? Stream.concat(idleBuckets.ready().stream(), mailbox.collected().stream()).toList()
               : List.of();
+      if (mailbox.collected().stream().anyMatch(letter -> Mailbox.pending(letter, head))) {
+        contendedUntilMs = loop.nowMs() + CONTENDED_MS;
+      }
       return loop.compute(
           () -> {
             Draft draft = new Draft(name, head, contents, uploads, nowMs);
@@ -167,6 +164,7 @@ final class Swapper {
       Storage storage = context.storage();
       return Futures.each(next.uploads().entrySet(), o -> storage.put(o.getKey(), o.getValue()))
           .thenCompose(_ -> storage.swap(Keys.head(name), stored.etag(), next.bytes()))
+          .whenComplete((swap, _) -> answeredMs = swap == null ? answeredMs : loop.nowMs())
           .thenCompose(
               swap -> {
                 if (swap instanceof Swap.Won(Blob written)) {
@@ -179,6 +177,7 @@ final class Swapper {
 
     private void won(Draft.Next next, Blob written) {
       context.counters().add(Counters.Event.COMMITS, 1);
+      wonCounter = next.head().counter();
       StoredHead stored = new StoredHead(next.head(), written);
       context.heads().wrote(name, stored, next.definition(), next.checkpoint(), next.manifests());
       if (mailbox.hasFlushes() && next.definition() != null && next.manifests() != null) {
@@ -190,15 +189,17 @@ final class Swapper {
 
     /**
      * Every change can be applied twice, so a swap that may have won is repeated like any other.
+     * Flushes try again at once, as the quiet after a rival's swap is their best chance. Mail that
+     * is exchanged meanwhile lets whoever wins the next round win for all.
      */
     private CompletableFuture<List<Outcome>> lost(Optional<Blob> current) {
       context.counters().add(Counters.Event.COMMIT_CONFLICTS, 1);
       StoredHead stored = context.heads().seen(name, current);
-      if (++losses > 1) {
+      losses++;
+      if (mailbox.pending(stored.head())) {
         contendedUntilMs = loop.nowMs() + CONTENDED_MS;
-      }
-      if (contended()) {
-        return mailbox.pending(stored.head()) ? contend() : attempt(stored, true);
+        var _ = mailbox.exchange();
+        return attempt(stored, true);
       }
       return losses == 1 ? attempt(stored, true) : backOff().thenCompose(_ -> readAndAttempt());
     }

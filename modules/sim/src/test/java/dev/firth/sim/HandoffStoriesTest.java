@@ -1,0 +1,193 @@
+package dev.firth.sim;
+
+import static dev.firth.sim.Story.DAY_MS;
+import static dev.firth.sim.Story.FOREVER;
+import static dev.firth.sim.Story.at;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.firth.sim.check.Write;
+import dev.firth.sim.faults.Mishap;
+import dev.firth.sim.faults.Step;
+import dev.firth.sim.load.Stream;
+import dev.firth.sim.world.Host;
+import dev.firth.wire.Answer;
+import java.util.List;
+
+/** Ways in which logs and handoffs have lost or doubled rows elsewhere. */
+class HandoffStoriesTest {
+  @Stories
+  void anOwnerWakesWithAPutInHandAfterItsSuccessorHasCollectedItsLog(long seed) {
+    Story story = new Story(seed, 1);
+    Stream stream = story.stream(0);
+    story.writeFor(stream, 3_000);
+    Host old = story.owner(0);
+    story.faults.trap(at(old, Step.SEGMENT), Mishap.PAUSE_BEFORE, FOREVER);
+    story.writeFor(stream, 15_000);
+    story.world.skip(DAY_MS);
+    story.writeFor(stream, 8_000);
+    String log = "logs/" + old.node().status().self().id();
+    assertThat(story.rig.store().keysUnder(log)).as("only the seal is left").hasSize(1);
+
+    story.send(story.stream(0).via(old.name()));
+    story.end();
+  }
+
+  @Stories
+  void anHeirsSealLandsAfterAnotherHeirHasFinished(long seed) {
+    Story story = new Story(seed, 1);
+    Stream stream = story.stream(0);
+    story.write(stream);
+    Host old = story.owner(0);
+    story.faults.trap(request -> Step.of(request) == Step.SEAL, Mishap.PAUSE_BEFORE, FOREVER);
+    story.faults.pause(old.pulseLoop(), FOREVER);
+    story.writeFor(stream.via(old.name()), 15_000);
+    assertThat(story.count("trap at SEAL")).isOne();
+    assertThat(story.owner(0)).isNotSameAs(old);
+
+    story.faults.heal();
+    story.rig.running().forEach(host -> story.send(story.stream(0).via(host.name())));
+    story.end();
+  }
+
+  @Stories
+  void theOldOwnerIsStoppedThoughTheNewOneHasWrittenNothing(long seed) {
+    Story story = new Story(seed, 1);
+    story.write(story.stream(0));
+    Host old = story.owner(0);
+    story.faults.hold(at(old, Step.SEGMENT).or(at(old, Step.HEARTBEAT)), 6_000);
+    Stream stale = story.stream(0).via(old.name());
+    Write write = story.send(stale);
+    story.untilMarked("a bucket is taken over");
+    assertThat(write.durable()).isFalse();
+    story.end();
+    assertThat(write.visible()).isTrue();
+  }
+
+  @Stories
+  void nothingIsAcknowledgedWhileTheFirstPutAfterAHandoffIsHeld(long seed) {
+    Story story = new Story(seed, 1);
+    Stream stream = story.stream(0);
+    story.write(stream);
+    story.faults.drain(story.owner(0), FOREVER);
+    story.untilMarked("a planned move");
+    Host next = story.owner(0);
+    story.faults.trap(at(next, Step.SEGMENT), Mishap.HELD, FOREVER);
+    Write first = story.send(stream.via(next.name()));
+    story.writeFor(stream, 5_000);
+    assertThat(first.acknowledged()).isFalse();
+
+    story.faults.crash(next, FOREVER);
+    story.until(first::visible);
+    story.end();
+  }
+
+  @Stories
+  void aFlushThatKeepsFailingIsNotSkipped(long seed) {
+    Story story = new Story(seed, 1);
+    Stream stream = story.stream(0);
+    Write stuck = story.write(stream);
+    Host owner = story.owner(0);
+    story.faults.trap(at(owner, Step.DATA), Mishap.KEEPS_FAILING, FOREVER);
+    story.writeFor(stream, 6_000);
+    assertThat(stuck.visible()).isFalse();
+
+    story.faults.crash(owner, FOREVER);
+    story.until(stuck::visible);
+    story.end();
+  }
+
+  @Stories
+  void aHoleInTheLogIsSealedBeforeItsPutLands(long seed) {
+    Story story = new Story(seed, 1);
+    Stream stream = story.stream(0);
+    story.write(stream);
+    Host owner = story.owner(0);
+    story.faults.trap(at(owner, Step.SEGMENT), Mishap.HELD, FOREVER);
+    story.writeFor(stream.via(owner.name()), 1_500);
+    story.faults.crash(owner, FOREVER);
+    story.untilMarked("a seal fills a hole");
+    story.writeFor(stream, 5_000);
+    story.end();
+  }
+
+  @Stories
+  void anOwnerDiesHalfwayThroughTrimmingItsLog(long seed) {
+    Story story = new Story(seed, 1);
+    Stream stream = story.stream(0);
+    story.write(stream);
+    Host owner = story.owner(0);
+    int[] halves = {0};
+    story.faults.trap(
+        at(owner, Step.DELETE).and(r -> r.key().startsWith("logs/") && ++halves[0] == 2),
+        Mishap.CRASH_BEFORE,
+        FOREVER);
+    story.writeFor(stream, 12_000);
+    assertThat(owner.alive()).isFalse();
+    story.end();
+  }
+
+  @Stories
+  void aWriteIsVisibleInTimeThoughItsOwnerDiesAtOnceAndNothingFollows(long seed) {
+    Story story = new Story(seed, 16);
+    story.keepTime();
+    for (int bucket = 0; bucket < 3; bucket++) {
+      story.write(story.stream(bucket));
+    }
+    Write last = story.write(story.stream(0));
+    story.faults.crash(story.owner(0), FOREVER);
+    story.until(last::visible);
+    story.end();
+  }
+
+  @Stories
+  void aRetryIsKnownByTheSuccessorAndLongAfter(long seed) {
+    Story story = new Story(seed, 4);
+    List<Stream> streams = List.of(story.stream(0), story.stream(1), story.stream(2));
+    List<Write> first = streams.stream().map(story::write).toList();
+    Host owner = story.owner(0);
+    story.faults.cut(owner.name(), "clients", FOREVER);
+    List<Write> unanswered = streams.stream().map(s -> story.send(s.via(owner.name()))).toList();
+    story.until(() -> unanswered.stream().allMatch(Write::durable));
+    story.faults.crash(owner, FOREVER);
+    story.until(() -> unanswered.stream().allMatch(Write::acknowledged));
+    assertThat(story.count("a successor knows an ID")).isGreaterThanOrEqualTo(3);
+
+    story.world.skip(30 * DAY_MS);
+    story.writeFor(streams.get(1), 12_000);
+    story.rig.running().forEach(host -> story.faults.crash(host, 0));
+    story.end();
+    Answer again = story.await(then -> streams.getFirst().repeat(first.getFirst(), then));
+    assertThat(again)
+        .isInstanceOfSatisfying(Answer.Ack.class, a -> assertThat(a.duplicate()).isTrue());
+  }
+
+  @Stories
+  void aCorruptSegmentStopsItsBucketUntilItIsRestored(long seed) {
+    Story story = new Story(seed, 1);
+    Write write = story.write(story.stream(0));
+    Host owner = story.owner(0);
+    story.faults.hold(at(owner, Step.HEAD), FOREVER);
+    story.faults.crash(owner, FOREVER);
+    story.faults.corrupt(story.rig.store().keysUnder("logs/").getFirst(), FOREVER);
+    Write later = story.send(story.stream(0));
+    story.world.run(20_000);
+    assertThat(story.count("a node reports corruption")).isPositive();
+    assertThat(write.visible() || later.acknowledged()).isFalse();
+    story.end();
+    assertThat(write.visible() && later.visible()).isTrue();
+  }
+
+  @Stories
+  void objectsOfWriteIdsFollowTheDataAndNotTheClock(long seed) {
+    Story story = new Story(seed, 1);
+    Stream stream = story.stream(0);
+    for (int i = 0; i < 4; i++) {
+      story.writeFor(stream, 20_000);
+      story.faults.crash(story.owner(0), 3_000);
+    }
+    story.writeFor(stream, 30_000);
+    assertThat(story.count("write IDs are collected")).isGreaterThan(20);
+    assertThat(story.rig.store().keysUnder("ids/")).hasSizeLessThan(14);
+    story.end();
+  }
+}

@@ -1,0 +1,73 @@
+package dev.firth.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.firth.sim.faults.Mishap;
+import dev.firth.sim.faults.Nemesis.Trouble;
+import java.io.ByteArrayOutputStream;
+import java.io.PrintStream;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SeedsTest {
+  private static final int THREADS = Math.min(8, Runtime.getRuntime().availableProcessors());
+
+  /** Seeds that always run, however slow the machine is. */
+  private static final int FIRST_SEEDS = 150;
+
+  @Test
+  void seedsPassAndReachWhatTheyAreFor() {
+    long startNs = System.nanoTime();
+    Seeds first = requirePass(Seeds.run(0, FIRST_SEEDS, THREADS, Duration.ofDays(1), 1));
+    assertThat(first.reached().keySet())
+        .containsAll(Arrays.stream(Trouble.values()).map(Trouble::name).toList())
+        .containsAll(Arrays.stream(Mishap.values()).map(mishap -> "trap of " + mishap).toList())
+        .contains(
+            "a bucket is taken over",
+            "a planned move",
+            "a successor knows an ID",
+            "a segment lands beyond a seal",
+            "a put lands after its sender's death",
+            "a write is refused for overload",
+            "a dropped table's name is used again",
+            "a schema change succeeds",
+            "a commit races an abort",
+            "a worker reports after the commit",
+            "a data file is collected",
+            "write IDs are collected");
+
+    Duration left =
+        Duration.ofSeconds(Long.getLong("firth.sim.seconds", 20))
+            .minusNanos(System.nanoTime() - startNs);
+    requirePass(Seeds.run(FIRST_SEEDS, Long.MAX_VALUE, THREADS, left, 1)).print(System.out);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1, 2, 3, 4, 5, 6, 7})
+  void aSeedReplaysExactly(long seed) {
+    assertThat(trace(seed)).isEqualTo(trace(seed));
+    assertThat(Simulation.run(seed, null).fingerprint())
+        .as("tracing changes nothing")
+        .isEqualTo(Simulation.run(seed, new PrintStream(new ByteArrayOutputStream())).fingerprint())
+        .isNotEqualTo(Simulation.run(seed + 100, null).fingerprint());
+  }
+
+  private static String trace(long seed) {
+    ByteArrayOutputStream text = new ByteArrayOutputStream();
+    Simulation.Result result = Simulation.run(seed, new PrintStream(text));
+    return text.toString(StandardCharsets.UTF_8) + result;
+  }
+
+  private static Seeds requirePass(Seeds seeds) {
+    if (!seeds.failures().isEmpty()) {
+      var failure = seeds.failures().firstEntry();
+      throw new AssertionError(
+          "Replay it with: bin/simulate --trace --seed " + failure.getKey(), failure.getValue());
+    }
+    return seeds;
+  }
+}

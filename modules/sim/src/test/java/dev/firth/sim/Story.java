@@ -1,0 +1,134 @@
+package dev.firth.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.firth.cluster.ownership.BucketRecord;
+import dev.firth.runtime.Json;
+import dev.firth.sim.check.Write;
+import dev.firth.sim.faults.Faults;
+import dev.firth.sim.faults.Step;
+import dev.firth.sim.load.Admin;
+import dev.firth.sim.load.Api;
+import dev.firth.sim.load.Reader;
+import dev.firth.sim.load.Stream;
+import dev.firth.sim.world.Host;
+import dev.firth.sim.world.Request;
+import dev.firth.sim.world.World;
+import dev.firth.tables.StreamTable;
+import dev.firth.wire.TableName;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/**
+ * The stage for a scripted scenario: three nodes, one table and a reader, with the shortest
+ * retention and no grace period. Every check of the simulation runs throughout.
+ */
+final class Story {
+  static final TableName TABLE = Admin.name("frames");
+  static final long FOREVER = Faults.UNTIL_HEALED;
+  static final long DAY_MS = 86_400_000;
+
+  final World world;
+  final Rig rig;
+  final Faults faults;
+  final StreamTable table;
+  private final List<Reader> readers = new ArrayList<>();
+  private int ids;
+
+  Story(long seed, int buckets) {
+    world = new World(seed, Boolean.getBoolean("firth.sim.trace") ? System.out : null);
+    rig = new Rig(world, new Rig.Budgets(64 << 20, 1 << 20, 0));
+    faults = rig.faults();
+    List<Host> hosts = List.of(rig.start("node-0"), rig.start("node-1"), rig.start("node-2"));
+    Admin admin = new Admin(rig.clients());
+    admin.create(TABLE, buckets, false, true);
+    until(() -> admin.idle() && hosts.stream().allMatch(Host::started));
+    world.run(2_000);
+    CompletableFuture<StreamTable> loaded = rig.clients().api().once(n -> n.writes().table(TABLE));
+    until(loaded::isDone);
+    table = loaded.join();
+    watch(TABLE);
+  }
+
+  static Predicate<Request> at(Host host, Step step) {
+    return request -> request.from() == host && Step.of(request) == step;
+  }
+
+  void watch(TableName name) {
+    readers.add(new Reader(rig.clients(), name));
+  }
+
+  Stream stream(int bucket) {
+    return new Stream(rig.clients(), table, bucket, false);
+  }
+
+  Write send(Stream stream) {
+    return stream.write("story:" + ids++);
+  }
+
+  /** Sends a write, and waits for its acknowledgement. */
+  Write write(Stream stream) {
+    Write write = send(stream);
+    until(write::acknowledged);
+    return write;
+  }
+
+  /** Keeps a stream busy for a while. */
+  void writeFor(Stream stream, long ms) {
+    for (long endMs = world.nowMs() + ms; world.nowMs() < endMs; world.run(300)) {
+      send(stream);
+    }
+  }
+
+  Host owner(int bucket) {
+    byte[] record = rig.store().peek("buckets/" + table.ref().uuid() + "/" + bucket);
+    String name = Json.read(record, BucketRecord.class).owner().name();
+    return rig.network().hosts().stream()
+        .filter(h -> h.name().equals(name))
+        .findAny()
+        .orElseThrow();
+  }
+
+  /** Waits for whatever is given to the consumer. */
+  <T> T await(Consumer<Consumer<T>> action) {
+    List<T> results = new ArrayList<>();
+    action.accept(results::add);
+    until(() -> !results.isEmpty());
+    return results.getFirst();
+  }
+
+  Api.Reply imports(String method, String path, String body) {
+    return await(then -> rig.clients().api().imports(method, path, body, then));
+  }
+
+  void until(BooleanSupplier condition) {
+    assertThat(world.runUntil(condition, 60_000)).as("it happens within a minute").isTrue();
+  }
+
+  void untilMarked(String situation) {
+    long before = count(situation);
+    until(() -> count(situation) > before);
+  }
+
+  long count(String situation) {
+    return world.marks().getOrDefault(situation, 0L);
+  }
+
+  /** From now on, the 10 s and the 15 s must hold whatever happens. */
+  void keepTime() {
+    rig.ledger().deadlines().enforceAfter(0);
+  }
+
+  /** Heals, lets whatever was held land, and requires that everything comes to rest. */
+  void end() {
+    faults.heal();
+    rig.ledger().deadlines().enforceAfter(0);
+    world.run(3_000);
+    readers.forEach(Reader::stop);
+    rig.healAndSettle(0);
+  }
+}
