@@ -52,7 +52,11 @@ public final class Ledger {
 
   public void acknowledged(Write write, Answer.Ack ack) {
     world.digest(write.serial);
-    if (!write.durable()) {
+    if (write.sentAfterReplacement) {
+      world.fail("P2 not lost", write + " was acknowledged after another table took the name");
+    } else if (write.loggedAfterDrop) {
+      world.mark("a write races its table's drop");
+    } else if (!write.durable()) {
       world.fail("P1 durable", write + " was acknowledged, but is in no log's unbroken prefix");
     } else if (ack.rows() != write.rowCount
         || (ack.offset() != write.offset
@@ -61,8 +65,6 @@ public final class Ledger {
     } else if (!ack.duplicate() && ack.epoch() != write.epoch) {
       world.fail(
           "P6 one owner", write + " was logged in epoch " + write.epoch + ", but got " + ack);
-    } else if (write.sentAfterReplacement) {
-      world.fail("P2 not lost", write + " was acknowledged after another table took the name");
     }
     if (ack.duplicate()) {
       world.mark(ack.epoch() > write.epoch ? "a successor knows an ID" : "an owner knows an ID");
@@ -75,7 +77,7 @@ public final class Ledger {
 
   /** Takes the answer to "has this been written?", given whether it had been when we asked. */
   public void toldWritten(Write write, boolean acknowledgedBefore, boolean answer) {
-    if (answer ? !write.durable() : acknowledgedBefore) {
+    if (!dropped(write.history.table) && (answer ? !write.durable() : acknowledgedBefore)) {
       world.fail("P2 written", "asked whether " + write + " is written, a node said " + answer);
     }
   }

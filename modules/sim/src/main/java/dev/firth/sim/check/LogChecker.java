@@ -62,7 +62,10 @@ final class LogChecker {
     boolean owns = history.owner.equals(incarnation) && history.epoch == share.epoch();
     if (write == null || write.rowCount != share.rowCount()) {
       world.fail("P2 unaltered", "nobody sent " + share);
-    } else if (!owns && !ledger.dropped(share.table())) {
+    } else if (ledger.dropped(share.table())) {
+      // Nodes that have not yet heard of the drop may log anything, and none of it is ever read.
+      write.loggedAfterDrop = true;
+    } else if (!owns) {
       world.fail(
           "P6 one owner",
           "%s logged %s, but the owner is %s at epoch %d"

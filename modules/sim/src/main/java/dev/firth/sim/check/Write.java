@@ -12,6 +12,7 @@ public final class Write {
   final int rowCount;
   final @Nullable Write previous;
   long sentMs = -1;
+  boolean loggedAfterDrop;
   boolean sentAfterReplacement;
   long ackedMs = -1;
   long offset = -1;
