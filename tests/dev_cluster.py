@@ -68,14 +68,20 @@ class DevCluster:
         return done
 
     def request(
-        self, method: str, path: str, body: object = None, headers: Mapping[str, str] | None = None
+        self,
+        method: str,
+        path: str,
+        body: object = None,
+        headers: Mapping[str, str] | None = None,
+        node: int = 0,
     ) -> tuple[int, Any]:
-        """The status and the JSON of the first node's answer."""
+        """The status and the JSON of a node's answer."""
         data = None if body is None else json.dumps(body).encode()
         headers = {"Content-Type": "application/json", **(headers or {})}
+        url = self.nodes[node].http + path
         try:
             answer = urllib.request.urlopen(
-                urllib.request.Request(self.url + path, data, headers, method=method), timeout=60
+                urllib.request.Request(url, data, headers, method=method), timeout=60
             )
         except urllib.error.HTTPError as refusal:
             answer = refusal

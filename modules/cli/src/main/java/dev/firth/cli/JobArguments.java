@@ -5,6 +5,7 @@ import dev.firth.rows.StreamLayout;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -41,9 +42,9 @@ final class JobArguments {
 
   @Option(
       names = "--partition-by",
-      paramLabel = "FIELDS",
-      description = "Of a new table: such as 'day(ts), bucket(8, id), region'.")
-  @Nullable String partitionBy;
+      paramLabel = "FIELD",
+      description = "Of a new table: a column, day(c), bucket(N, c) or the like. May be repeated.")
+  List<String> partitionBy = new ArrayList<>();
 
   @Option(
       names = "--key",
@@ -54,7 +55,7 @@ final class JobArguments {
   @Option(names = "--buckets", paramLabel = "N", description = "Its number of buckets (4).")
   @Nullable Integer buckets;
 
-  @Option(names = "--property", paramLabel = "NAME=VALUE", description = "Of a new table.")
+  @Option(names = "--set", paramLabel = "NAME=VALUE", description = "A property of a new table.")
   Map<String, String> properties = new TreeMap<>();
 
   @Option(names = "--parts", paramLabel = "N", description = "How many parts (by size, up to 200).")

@@ -1,10 +1,10 @@
 package dev.firth.cli;
 
 import dev.firth.cli.table.CatalogTable;
-import dev.firth.cli.table.Partitioning;
 import dev.firth.cli.table.TableSummary;
 import dev.firth.client.Catalog;
 import dev.firth.client.FirthClient;
+import dev.firth.importer.schema.Partitioning;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import java.io.IOException;

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param places files and folders, as paths or {@code s3://} URIs
  * @param schema of a new table: columns as in SQL, or Iceberg's JSON
- * @param partitionBy of a new table: such as {@code day(ts), bucket(8, id), region}
+ * @param partitionBy of a new table: fields such as {@code day(ts)}
  * @param properties of a new table
  * @param split whether a large file may be shared among parts and cores
  */
@@ -19,7 +19,7 @@ public record Job(
     String table,
     List<String> places,
     @Nullable String schema,
-    @Nullable String partitionBy,
+    List<String> partitionBy,
     Map<String, String> properties,
     @Nullable Integer parts,
     @Nullable Long expectedRows,

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.firth.client.BulkImport;
+import dev.firth.client.Catalog;
 import dev.firth.client.FirthClient;
 import dev.firth.client.ImportPlan;
 import dev.firth.client.ImportStatus;
@@ -11,6 +12,8 @@ import dev.firth.importer.input.InputFile;
 import dev.firth.importer.input.Inputs;
 import dev.firth.importer.input.ObjectStores;
 import dev.firth.importer.input.Range;
+import dev.firth.importer.schema.Partitioning;
+import dev.firth.importer.schema.TypeText;
 import dev.firth.runtime.Json;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
@@ -96,7 +99,7 @@ public final class Planner {
     Optional<Schema> existing =
         unlessMissing(() -> SchemaParser.fromJson(client.catalog().schema(job.table())));
     if (existing.isPresent()) {
-      if (job.schema() != null || job.partitionBy() != null || !job.properties().isEmpty()) {
+      if (job.schema() != null || !job.partitionBy().isEmpty() || !job.properties().isEmpty()) {
         throw new FirthException(
             ErrorCode.CONFLICT,
             "Table %s exists. Leave out the options that describe a new one"
@@ -105,11 +108,14 @@ public final class Planner {
       readers.tryOut(files, existing.get());
       return ImportPlan.into(job.table(), parts);
     }
-    Schema schema = job.schema() == null ? readers.infer(files) : Schemas.parse(job.schema());
-    PartitionSpec spec = Schemas.partitioning(schema, requireNonNullElse(job.partitionBy(), ""));
+    Schema schema =
+        job.schema() == null
+            ? readers.infer(files)
+            : SchemaParser.fromJson(Catalog.schemaOf(job.schema()));
+    PartitionSpec spec = Partitioning.parse(schema, job.partitionBy());
     readers.tryOut(files, schema);
     if (job.schema() == null) {
-      notes.accept("Columns: " + Schemas.describe(schema));
+      notes.accept("Columns: " + TypeText.fields(schema.asStruct()));
     }
     return ImportPlan.creating(job.table(), parts, SchemaParser.toJson(schema))
         .withPartitionSpec(PartitionSpecParser.toJson(spec))

@@ -131,6 +131,15 @@ public final class RowSchema {
     return row;
   }
 
+  /** Returns the end of one row, or throws {@link BadValue}. */
+  int checkRow(ByteBuffer littleEndian, int at) {
+    int end = new RowChecker(row, littleEndian).check(at);
+    if (keyIndex != NO_KEY) {
+      keyAt(littleEndian, at);
+    }
+    return end;
+  }
+
   /** Checks the rows that a write was converted to, and groups them by ascending bucket. */
   List<BucketRows> split(Bytes rows, int rowCount) {
     ByteBuffer bytes = rows.view();

@@ -5,7 +5,6 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import dev.firth.rows.format.BadValue;
 import dev.firth.rows.format.Bytes;
 import dev.firth.rows.format.Field;
-import dev.firth.rows.format.RowChecker;
 import dev.firth.rows.text.RowParser;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
@@ -44,7 +43,7 @@ public final class TextRows {
   public <E extends Exception> void add(Encoder<E> encoder) throws E {
     out.truncate(kept);
     encoder.encode(parser, out);
-    kept = new RowChecker(schema.row(), out.view()).check(kept);
+    kept = schema.checkRow(out.view(), kept);
     rowCount++;
   }
 

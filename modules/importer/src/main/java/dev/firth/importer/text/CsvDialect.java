@@ -44,12 +44,14 @@ final class CsvDialect implements Dialect {
     this.rows = records.subList(at + 1, records.size());
   }
 
-  /** A title fills a cell or two. The header is the first record that fills most of them. */
+  /** A title fills a cell or two. The header is the first record to fill most of what rows do. */
   private static int headerIndex(List<CsvRecord> records) {
     List<CsvRecord> first = records.subList(0, Math.min(records.size(), PROBE_RECORDS));
-    long fullest = first.stream().mapToLong(CsvSyntax::filled).max().orElse(0);
+    long[] filled =
+        first.stream().mapToLong(CsvSyntax::filled).filter(n -> n > 1).sorted().toArray();
+    long usual = filled.length == 0 ? 1 : filled[filled.length / 2];
     return IntStream.range(0, first.size())
-        .filter(i -> 2 * CsvSyntax.filled(first.get(i)) > fullest)
+        .filter(i -> 2 * CsvSyntax.filled(first.get(i)) > usual)
         .findFirst()
         .orElse(0);
   }
@@ -57,10 +59,12 @@ final class CsvDialect implements Dialect {
   @Override
   public Type rowType() {
     List<String> names = header == null ? numbered() : names(header);
-    if (header != null && names.stream().allMatch(CsvDialect::looksLikeData)) {
+    long odd = names.stream().filter(name -> !name.isEmpty() && looksLikeData(name)).count();
+    // Taking a row for the header loses it, and anything above it too.
+    if (header != null && odd > 0 && (2 * odd >= names.size() || !titles.isEmpty())) {
       throw new BadLine(
           header.getStartingLineNumber(),
-          "this looks like data, not like column names. If there are none, give --no-header");
+          "this looks like data, not like column names. Give --no-header or a --schema");
     }
     List<Type> rough = IntStream.range(0, names.size()).mapToObj(this::roughType).toList();
     Spelling spelling = spelling(rough);

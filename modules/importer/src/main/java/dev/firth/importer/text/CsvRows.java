@@ -84,7 +84,7 @@ final class CsvRows extends CsvCallbackHandler<CsvRows> implements TextRows.Enco
     int from = starts[cell];
     int to = starts[cell + 1];
     boolean string = field.kind == Kind.STRING;
-    if (!(string && quoted[cell]) && (from == to || isNullText(from, to))) {
+    if (isNullText(from, to) || (from == to && !(string && quoted[cell]))) {
       return false;
     }
     boolean floating = field.kind == Kind.FLOAT || field.kind == Kind.DOUBLE;
@@ -135,7 +135,7 @@ final class CsvRows extends CsvCallbackHandler<CsvRows> implements TextRows.Enco
     if ((blank || !named)
         && (!isSpace(buffer, offset, length) || (inQuotes && width == 1 && named))) {
       blank = false;
-      strayCell = named ? strayCell : cells;
+      strayCell = named || strayCell >= 0 ? strayCell : cells;
     }
     if (cells < width) {
       int skipped = padded && !inQuotes && cells > 0 && length > 0 && buffer[offset] == ' ' ? 1 : 0;

@@ -181,7 +181,8 @@ final class JsonDialect implements Dialect {
         }
         yield Widening.list(element);
       }
-      case VALUE_STRING -> CellTypes.ofString(json.getText());
+      case VALUE_STRING ->
+          Spelling.isNull(json.getText()) ? Widening.NOTHING : CellTypes.ofString(json.getText());
       case VALUE_NUMBER_INT ->
           json.getNumberType() == JsonParser.NumberType.BIG_INTEGER
               ? Types.DecimalType.of(38, 0)

@@ -45,6 +45,8 @@ final class JsonRespeller {
       out.writeString(in.getText());
     } else if (token == JsonToken.VALUE_STRING && field.kind != Kind.BINARY) {
       string(field, in.getText(), out);
+    } else if (token == JsonToken.VALUE_NUMBER_FLOAT && in.isNaN()) {
+      out.writeString(in.getText());
     } else if (token == JsonToken.VALUE_NUMBER_FLOAT) {
       out.writeNumber(in.getText());
     } else {

@@ -65,6 +65,7 @@ public final class FileCheck {
       Map<String, JsonNode> partition) {
     FileCheck check = new FileCheck(footer, spec);
     check.summarize();
+    StoredArrowSchema.check(footer, spec.schema().findField(OFFSET_COLUMN) != null);
     check.match.unproven().forEach(check::checkNoNulls);
     DataFiles.Builder entry =
         DataFiles.builder(spec)

@@ -1,4 +1,4 @@
-package dev.firth.cli.table;
+package dev.firth.importer.schema;
 
 import static java.util.stream.Collectors.joining;
 
@@ -13,15 +13,23 @@ public final class TypeText {
     return of(field.type()) + (field.isRequired() ? " not null" : "");
   }
 
+  /** A struct's fields, or a table's columns. */
+  public static String fields(Types.StructType struct) {
+    return struct.fields().stream()
+        .map(field -> quoted(field.name()) + " " + of(field))
+        .collect(joining(", "));
+  }
+
+  private static String quoted(String name) {
+    return name.matches("[A-Za-z_]\\w*") ? name : "`" + name + "`";
+  }
+
   private static String of(Type type) {
     return switch (type) {
       case Types.FixedType fixed -> "fixed(" + fixed.length() + ")";
       case Types.ListType list -> "list<" + of(list.fields().getFirst()) + ">";
       case Types.MapType map -> "map<" + of(map.keyType()) + ", " + of(map.fields().get(1)) + ">";
-      case Types.StructType struct ->
-          struct.fields().stream()
-              .map(field -> field.name() + " " + of(field))
-              .collect(joining(", ", "struct<", ">"));
+      case Types.StructType struct -> "struct<" + fields(struct) + ">";
       default -> type.toString();
     };
   }

@@ -1,4 +1,4 @@
-package dev.firth.cli.table;
+package dev.firth.importer.schema;
 
 import java.util.List;
 import java.util.Locale;

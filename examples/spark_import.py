@@ -1,0 +1,120 @@
+"""Imports a Spark DataFrame into Firth, all in one version. Each Spark task writes one part.
+
+    spark-submit examples/spark_import.py http://node:8471 night-42 fleet.history /data/history 200
+
+Run it again with the same ID to resume. Executors need pyarrow, and keys for the store in the usual
+AWS variables. Spark may retry a task or run it twice: Firth keeps one attempt at each part.
+"""
+
+import json
+import os
+import sys
+import time
+import urllib.error
+import urllib.request
+from collections.abc import Iterator
+from itertools import chain, count
+from typing import Any
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+from pyarrow.fs import S3FileSystem
+from pyspark import TaskContext
+from pyspark.sql import DataFrame, SparkSession
+from pyspark.sql import functions as F
+
+ROW_GROUP_BYTES = 128 << 20
+TYPES = {"integer": "int", "timestamp": "timestamptz", "timestamp_ntz": "timestamp"}
+
+
+def import_frame(url: str, name: str, table: str, frame: DataFrame, parts: int) -> Any:
+    """Creates the table from the frame, which must give the same rows each time it is computed."""
+    path = f"{url}/api/imports/{name}"
+    schema = iceberg_type(frame.schema.jsonValue(), count(1))
+    status = call("PUT", path, {"table": table, "parts": parts, "schema": schema})
+    missing = set(status["missing"])
+    store = call("GET", f"{url}/iceberg/v1/config")["defaults"]
+
+    def work(batches: Iterator[pa.RecordBatch]) -> Iterator[pa.RecordBatch]:
+        task = TaskContext.get()
+        assert task
+        if task.partitionId() in missing:
+            part = f"{path}/parts/{task.partitionId()}"
+            attempt = call("POST", f"{part}/attempts")
+            files = write(batches, f"{attempt['location']}/0.parquet", store)
+            call("PUT", part, {"attempt": attempt["attempt"], "files": files})
+        return iter(())
+
+    # A row's part must depend on the row alone. Round-robin could put it in two parts, or none.
+    spread = F.xxhash64(F.to_json(F.struct("*"), {"timeZone": "UTC"}))
+    frame.repartition(parts, spread).mapInArrow(work, "unused int").collect()
+    return call("POST", f"{path}/commit")
+
+
+def write(batches: Iterator[pa.RecordBatch], uri: str, store: dict[str, str]) -> list[str]:
+    first = next(batches, None)
+    if first is None:
+        return []
+    s3 = S3FileSystem(region=store["s3.region"], endpoint_override=store.get("s3.endpoint"))
+    options = {"filesystem": s3, "compression": "zstd", "store_schema": False}
+    with pq.ParquetWriter(uri.removeprefix("s3://"), first.schema, **options) as file:
+        group, size = [], 0
+        for batch in chain([first], batches):
+            group.append(batch)
+            size += batch.nbytes
+            if size >= ROW_GROUP_BYTES:
+                file.write_table(pa.Table.from_batches(group))
+                group, size = [], 0
+        if group:
+            file.write_table(pa.Table.from_batches(group))
+    return [uri]
+
+
+def iceberg_type(spark: Any, ids: Iterator[int]) -> Any:
+    """A Spark type, from its JSON to Iceberg's. Every field is optional."""
+    if isinstance(spark, str):
+        return TYPES.get(spark, "int" if spark in ("byte", "short") else spark)
+    if spark["type"] == "array":
+        element = {"element-id": next(ids), "element": iceberg_type(spark["elementType"], ids)}
+        return {"type": "list", **element, "element-required": False}
+    if spark["type"] == "map":
+        key = {"key-id": next(ids), "key": iceberg_type(spark["keyType"], ids)}
+        value = {"value-id": next(ids), "value": iceberg_type(spark["valueType"], ids)}
+        return {"type": "map", **key, **value, "value-required": False}
+    fields = [
+        {
+            "id": next(ids),
+            "name": f["name"],
+            "required": False,
+            "type": iceberg_type(f["type"], ids),
+        }
+        for f in spark["fields"]
+    ]
+    return {"type": "struct", "fields": fields}
+
+
+def call(method: str, url: str, body: object = None, tries: int = 8) -> Any:
+    """Every call of the import API may be repeated."""
+    headers = {"Content-Type": "application/json"}
+    if token := os.environ.get("FIRTH_TOKEN"):
+        headers["Authorization"] = f"Bearer {token}"
+    data = None if body is None else json.dumps(body).encode()
+    try:
+        request = urllib.request.Request(url, data, headers, method=method)
+        with urllib.request.urlopen(request, timeout=120) as answer:
+            return json.load(answer)
+    except urllib.error.HTTPError as refusal:
+        if refusal.code not in (429, 503) or tries == 1:
+            raise RuntimeError(refusal.read().decode()) from None
+    except OSError:
+        if tries == 1:
+            raise
+    time.sleep(2)
+    return call(method, url, body, tries - 1)
+
+
+if __name__ == "__main__":
+    node, import_id, table_name, source, part_count = sys.argv[1:]
+    rows = SparkSession.builder.getOrCreate().read.parquet(source)
+    done = import_frame(node, import_id, table_name, rows, int(part_count))
+    print(f"Committed {done['rows']} rows as version {done['version']}.")

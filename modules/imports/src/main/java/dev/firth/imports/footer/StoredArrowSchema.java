@@ -1,0 +1,105 @@
+package dev.firth.imports.footer;
+
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+import static java.util.Objects.requireNonNull;
+
+import java.nio.ByteBuffer;
+import java.util.Base64;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.apache.arrow.flatbuf.Decimal;
+import org.apache.arrow.flatbuf.Field;
+import org.apache.arrow.flatbuf.Message;
+import org.apache.arrow.flatbuf.Schema;
+import org.apache.arrow.flatbuf.Timestamp;
+import org.apache.arrow.flatbuf.Type;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.KeyValue;
+
+/**
+ * The schema that Arrow's writers leave in a footer. Arrow's readers trust it over Parquet's own,
+ * and one file with a type there that PyIceberg lacks makes every scan of the table fail.
+ */
+final class StoredArrowSchema {
+  private static final String KEY = "ARROW:schema";
+  private static final int PREFIX_BYTES = 8;
+  private static final int DECIMAL_BITS = 128;
+  private static final Set<String> UTC = Set.of("", "UTC", "Etc/UTC", "Z", "+00:00");
+
+  private final boolean streaming;
+  private int fieldsLeft;
+
+  private StoredArrowSchema(boolean streaming, int fields) {
+    this.streaming = streaming;
+    this.fieldsLeft = fields;
+  }
+
+  /**
+   * Throws {@link Misfit} for such a type.
+   *
+   * @param streaming whether the table is sure to have files of Firth's own too. PyIceberg reads a
+   *     dictionary column only while every file has it as one.
+   */
+  static void check(FileMetaData footer, boolean streaming) {
+    for (KeyValue entry :
+        Objects.requireNonNullElse(footer.getKey_value_metadata(), List.<KeyValue>of())) {
+      if (KEY.equals(entry.getKey()) && entry.isSetValue()) {
+        new StoredArrowSchema(streaming, footer.getSchemaSize()).check(entry.getValue());
+      }
+    }
+  }
+
+  private void check(String base64) {
+    try {
+      ByteBuffer bytes = ByteBuffer.wrap(Base64.getDecoder().decode(base64)).order(LITTLE_ENDIAN);
+      // Writers before Arrow 0.15 put no marker before the length.
+      bytes.position(bytes.getInt(0) == -1 ? PREFIX_BYTES : Integer.BYTES);
+      Schema schema = new Schema();
+      requireNonNull(Message.getRootAsMessage(bytes).header(schema));
+      for (int i = 0; i < schema.fieldsLength(); i++) {
+        check(schema.fields(i), schema.fields(i).name(), 0);
+      }
+    } catch (Misfit e) {
+      throw e;
+    } catch (RuntimeException e) {
+      throw new Misfit("the Arrow schema in its footer is corrupt (%s)", e);
+    }
+  }
+
+  private void check(Field field, String column, int depth) {
+    if (--fieldsLeft < 0 || depth > Byte.MAX_VALUE) {
+      throw new Misfit("the Arrow schema in its footer has more fields than the file");
+    }
+    String trouble =
+        switch (field.typeType()) {
+          case Type.Duration, Type.ListView, Type.LargeListView ->
+              "a " + Type.name(field.typeType());
+          case Type.Timestamp -> zone(field);
+          case Type.Decimal -> decimal(field);
+          default -> streaming && field.dictionary() != null ? "a dictionary" : "";
+        };
+    if (!trouble.isEmpty()) {
+      throw new Misfit(
+          "its footer tells Arrow that column '%s' is %s, which PyIceberg could not read."
+              + " Leave that schema out (in pyarrow, store_schema=False)",
+          column, trouble);
+    }
+    for (int i = 0; i < field.childrenLength(); i++) {
+      check(field.children(i), column, depth + 1);
+    }
+  }
+
+  private static String zone(Field field) {
+    Timestamp type = new Timestamp();
+    field.type(type);
+    String zone = Objects.toString(type.timezone(), "");
+    return UTC.contains(zone) ? "" : "in the time zone " + zone;
+  }
+
+  private static String decimal(Field field) {
+    Decimal type = new Decimal();
+    field.type(type);
+    return type.bitWidth() == DECIMAL_BITS ? "" : "a decimal" + type.bitWidth();
+  }
+}

@@ -1,0 +1,126 @@
+package dev.firth.imports;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.firth.runtime.Futures;
+import dev.firth.runtime.Json;
+import dev.firth.runtime.ManualLoop;
+import dev.firth.runtime.Peers;
+import dev.firth.runtime.api.Access;
+import dev.firth.runtime.api.ApiHandler;
+import dev.firth.runtime.api.ApiRequest;
+import dev.firth.store.Storage;
+import dev.firth.store.Store;
+import dev.firth.tables.Owners;
+import dev.firth.tables.Tables;
+import dev.firth.wire.Answer;
+import dev.firth.wire.Share;
+import dev.firth.wire.TableRef;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** A node that knows of no other, and so swaps heads and collects in a race with all of them. */
+final class TestNode implements Peers, Owners {
+  static final long GRACE_MS = 3_600_000;
+
+  final UnsteadyStore store;
+  Access access = Access.OPEN;
+
+  private final ManualLoop loop;
+  private final Tables tables;
+  private final Imports imports;
+
+  TestNode(ManualLoop loop, Store shared) {
+    this.loop = loop;
+    store = new UnsteadyStore(loop, shared);
+    Storage storage = new Storage(loop, store);
+    tables = new Tables(loop, storage, this, this, Map.of(), GRACE_MS);
+    imports = new Imports(loop, storage, tables, this, GRACE_MS);
+    imports.start();
+  }
+
+  /** Starts a call such as {@code POST night/commit}. */
+  CompletableFuture<JsonNode> start(String call, Object body) {
+    return request(imports.api(), call, body);
+  }
+
+  JsonNode ask(String call, Object body) {
+    return loop.await(start(call, body));
+  }
+
+  JsonNode ask(String call) {
+    return ask(call, "");
+  }
+
+  /** Calls the catalog on the table {@code fleet.history}. */
+  JsonNode table(String method) {
+    return loop.await(
+        request(tables.catalog(), method + " v1/namespaces/fleet/tables/history", ""));
+  }
+
+  private CompletableFuture<JsonNode> request(ApiHandler api, String call, Object body) {
+    String[] words = call.split(" ", -1);
+    List<String> path = words.length > 1 ? List.of(words[1].split("/")) : List.of();
+    ApiRequest request =
+        new ApiRequest(words[0], path, Map.of(), Map.of(), Json.write(body), access);
+    return Futures.done()
+        .thenCompose(_ -> api.handle(request))
+        .thenApply(
+            response ->
+                response.body().length == 0
+                    ? Json.MAPPER.nullNode()
+                    : Json.read(response.body(), JsonNode.class));
+  }
+
+  @Override
+  public CompletableFuture<byte[]> call(String url, String operation, byte[] body, long timeoutMs) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void serve(String operation, Function<byte[], CompletableFuture<byte[]>> handler) {}
+
+  @Override
+  public void forward(String url, Share share, Consumer<Answer> callback) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public CompletableFuture<List<String>> committers(TableRef table, int buckets) {
+    return completedFuture(List.of());
+  }
+
+  @Override
+  public CompletableFuture<List<End>> ends(TableRef table, List<Integer> buckets) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public boolean soleOwner(TableRef table) {
+    return true;
+  }
+
+  @Override
+  public CompletableFuture<Void> close(TableRef table, int buckets) {
+    return Futures.done();
+  }
+
+  @Override
+  public boolean tends(String name) {
+    return true;
+  }
+
+  @Override
+  public String incarnation() {
+    return "test";
+  }
+
+  @Override
+  public CompletableFuture<Boolean> frozen(String incarnation) {
+    return completedFuture(false);
+  }
+}

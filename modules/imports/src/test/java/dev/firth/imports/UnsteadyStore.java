@@ -1,0 +1,112 @@
+package dev.firth.imports;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.firth.runtime.Futures;
+import dev.firth.runtime.Loop;
+import dev.firth.store.Blob;
+import dev.firth.store.Listed;
+import dev.firth.store.PutResult;
+import dev.firth.store.Store;
+import dev.firth.store.StoreException;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** One node's way to the shared store: 50 to 200 ms, with replies lost and requests held. */
+final class UnsteadyStore implements Store {
+  double lostReplies;
+  int requests;
+  long bytesRead;
+  int mostInFlight;
+
+  private final Loop loop;
+  private final Store shared;
+  private int inFlight;
+  private String heldPrefix = "";
+  private CompletableFuture<Void> hold = Futures.done();
+
+  UnsteadyStore(Loop loop, Store shared) {
+    this.loop = loop;
+    this.shared = shared;
+  }
+
+  /** Writes under this prefix wait, on their way to the store, until the result is completed. */
+  CompletableFuture<Void> holdWrites(String prefix) {
+    heldPrefix = prefix;
+    hold = new CompletableFuture<>();
+    return hold;
+  }
+
+  @Override
+  public CompletableFuture<Optional<Blob>> get(String key) {
+    return slowly(() -> shared.get(key)).thenApply(this::counted);
+  }
+
+  @Override
+  public CompletableFuture<Optional<Blob>> getRange(String key, long offset, int length) {
+    return slowly(() -> shared.getRange(key, offset, length)).thenApply(this::counted);
+  }
+
+  @Override
+  public CompletableFuture<Optional<Blob>> refresh(String key, Blob known) {
+    return slowly(() -> shared.refresh(key, known));
+  }
+
+  @Override
+  public CompletableFuture<Void> put(String key, ByteBuf body) {
+    ByteBuf copy = Unpooled.copiedBuffer(body);
+    return released(key).thenCompose(_ -> slowly(() -> shared.put(key, copy)));
+  }
+
+  @Override
+  public CompletableFuture<PutResult> putIf(String key, String etag, ByteBuf body) {
+    ByteBuf copy = Unpooled.copiedBuffer(body);
+    return released(key)
+        .thenCompose(_ -> slowly(() -> shared.putIf(key, etag, copy)))
+        .exceptionally(_ -> new PutResult.Unknown("lost"));
+  }
+
+  @Override
+  public CompletableFuture<List<Listed>> list(String prefix, String after) {
+    return slowly(() -> shared.list(prefix, after));
+  }
+
+  @Override
+  public CompletableFuture<Void> delete(List<String> keys) {
+    return slowly(() -> shared.delete(keys));
+  }
+
+  @Override
+  public String root() {
+    return shared.root();
+  }
+
+  private CompletableFuture<Void> released(String key) {
+    return key.startsWith(heldPrefix) ? hold : Futures.done();
+  }
+
+  private Optional<Blob> counted(Optional<Blob> found) {
+    bytesRead += found.map(blob -> blob.bytes().length).orElse(0);
+    return found;
+  }
+
+  private <T> CompletableFuture<T> slowly(Supplier<CompletableFuture<T>> request) {
+    requests++;
+    mostInFlight = Math.max(mostInFlight, ++inFlight);
+    long halfMs = loop.random().nextLong(25, 101);
+    boolean lost = loop.random().nextDouble() < lostReplies;
+    return loop.sleep(halfMs)
+        .thenCompose(_ -> request.get())
+        .thenCompose(value -> loop.sleep(halfMs).thenApply(_ -> value))
+        .thenCompose(
+            value -> {
+              inFlight--;
+              return lost ? failedFuture(new StoreException("lost", true)) : completedFuture(value);
+            });
+  }
+}

@@ -1,0 +1,252 @@
+"""Measures imports on a cluster that it starts. See docs/performance.md.
+
+python tests/import_figures.py commit | streams | worker
+"""
+
+import json
+import os
+import resource
+import statistics
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+import urllib.request
+from collections.abc import Callable
+from concurrent.futures import Future, ThreadPoolExecutor
+from dataclasses import dataclass, field
+from pathlib import Path
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.csv
+import pyarrow.json
+import pyarrow.parquet as pq
+
+from bulk import Bulk, parquet
+from dev_cluster import FIRTH, DevCluster, clean_environment, dev_cluster
+
+EVENTS = pa.schema([("robot", pa.string()), ("n", pa.int64())])
+PARTS = 200
+REPEATS = 3
+
+
+def metric(cluster: DevCluster, name: str) -> list[float]:
+    """A metric's value on each node."""
+    values = []
+    for node in cluster.nodes:
+        with urllib.request.urlopen(node.http + "/metrics") as page:
+            lines = page.read().decode().splitlines()
+        values.append(sum(float(line.split()[-1]) for line in lines if line.startswith(name)))
+    return values
+
+
+@dataclass
+class TenImports:
+    versions: set[int] = field(default_factory=set)
+    rows: list[int] = field(default_factory=list)
+    slowest_write_s: float = 0
+    slowest_commit_s: float = 0
+
+
+def ten_imports(cluster: DevCluster, table: str, waves: int) -> TenImports:
+    """Streams into 64 buckets, while in each wave ten imports commit at the same moment."""
+    streaming = {"firth.bucket-key": "robot", "firth.buckets": "64"}
+    cluster.catalog().create_table(table, EVENTS, properties=streaming)
+    run, stop, together = TenImports(), threading.Event(), threading.Barrier(10, timeout=120)
+    path = f"/api/tables/{table}"
+
+    def write(n: int) -> list[dict[str, int]]:
+        rows = [{"robot": f"robot-{r}", "n": n} for r in range(400)]
+        status, ack = cluster.request("POST", f"{path}/writes", rows, {"Idempotency-Key": f"w:{n}"})
+        assert status == 200, ack
+        assert len(ack["parts"]) == 64
+        run.rows.extend([n] * len(rows))
+        return list(ack["parts"])
+
+    def watch(parts: list[dict[str, int]], acknowledged: float) -> None:
+        while True:
+            buckets = cluster.request("GET", f"{path}/buckets")[1]["buckets"]
+            if all(buckets[p["bucket"]]["committed"] > p["offset"] for p in parts):
+                run.slowest_write_s = max(run.slowest_write_s, time.monotonic() - acknowledged)
+                return
+            time.sleep(0.2)
+
+    def stream() -> None:
+        with ThreadPoolExecutor(64) as watchers:
+            watched: list[Future[None]] = []
+            while not stop.wait(0.2):
+                watched.append(watchers.submit(watch, write(len(watched) + 1), time.monotonic()))
+        for watcher in watched:
+            watcher.result()
+
+    def load(number: int) -> None:
+        bulk = Bulk(cluster, table, 4)
+        for part in range(4):
+            n = -1 - 4 * number - part
+            bulk.work(part, parquet(pa.table({"robot": ["history"], "n": [n]})))
+            run.rows.append(n)
+        together.wait()
+        start = time.monotonic()
+        status, answer = cluster.request("POST", f"{bulk.path}/commit", node=number % 3)
+        assert status == 200, answer
+        run.slowest_commit_s = max(run.slowest_commit_s, time.monotonic() - start)
+        run.versions.add(answer["version"])
+
+    write(0)
+    with ThreadPoolExecutor(1) as background, ThreadPoolExecutor(10) as planners:
+        streamed = background.submit(stream)
+        try:
+            for wave in range(waves):
+                list(planners.map(load, range(10 * wave, 10 * wave + 10)))
+        finally:
+            stop.set()
+        streamed.result()
+    return run
+
+
+def measure_streams(cluster: DevCluster, _: Path) -> None:
+    run = ten_imports(cluster, "figures.live", waves=10)
+    assert sorted(cluster.read("figures.live", len(run.rows))["n"].to_pylist()) == sorted(run.rows)
+    print(
+        f"{len(run.versions)} imports, slowest commit {run.slowest_commit_s:.2f} s;",
+        f"slowest write visible after {run.slowest_write_s:.2f} s;",
+        f"{sum(metric(cluster, 'firth_commit_conflicts_total')):.0f} conflicts,",
+        f"{sum(metric(cluster, 'firth_commits_total')):.0f} swaps won",
+    )
+
+
+def measure_commit(cluster: DevCluster, scratch: Path) -> None:
+    """Workers report to one node. Another, which has seen nothing of the import, commits it."""
+    for files in (PARTS, 100_000):
+        folder = scratch / str(files)
+        folder.mkdir()
+        for n in range(files):
+            pq.write_table(telemetry(n * 10, 10), folder / f"{n:06}.parquet")
+        for repeat in range(REPEATS):
+            name = f"figures.files_{files}_{repeat}"
+            start = time.monotonic()
+            cluster.firth("import", "plan", name, str(folder), "--id", name, "--parts", str(PARTS))
+            command(cluster, [FIRTH, "import", "work", name, "--workers", "16"])
+            worked = time.monotonic()
+            status, answer = cluster.request("POST", f"/api/imports/{name}/commit", node=1)
+            took = time.monotonic() - worked
+            assert (status, answer["files"], answer["version"]) == (200, files, 1)
+            print(
+                f"{files} files: reported in {worked - start:.0f} s, commit {took:.2f} s,",
+                f"live heap by node {[live_heap_mb(node.pid) for node in cluster.nodes]} MB",
+            )
+        assert cluster.catalog().load_table(name).scan().count() == 10 * files
+
+
+def live_heap_mb(pid: int) -> int:
+    jcmd = Path(f"/proc/{pid}/exe").resolve().with_name("jcmd")
+    histogram = subprocess.check_output([jcmd, str(pid), "GC.class_histogram"], text=True)
+    return int(histogram.split()[-1]) // 10**6
+
+
+def telemetry(first: int, count: int) -> pa.Table:
+    random = np.random.default_rng(first)
+    n = np.arange(first, first + count)
+    return pa.table(
+        {
+            "n": n,
+            "robot": np.char.add("robot-", random.integers(40_000, size=count).astype(str)),
+            "at": pa.array(1_800_000_000_000_000 + n * 1013, pa.timestamp("us")),
+            "lat": random.uniform(47, 48, count).round(6),
+            "lon": random.uniform(8, 9, count).round(6),
+            "speed": random.uniform(0, 3, count).round(2),
+            "battery": random.integers(101, size=count),
+            "loaded": random.random(count) < 0.5,
+            "label": random.choice(["kerb", "crossing", "pedestrian ahead", "dock"], count),
+            "trace": np.char.mod("%016x", random.integers(2**63, size=count)),
+        }
+    )
+
+
+def command(cluster: DevCluster, arguments: list[str]) -> tuple[float, float]:
+    """Runs it, and returns the wall and CPU seconds of its whole life."""
+
+    def cpu() -> float:
+        usage = resource.getrusage(resource.RUSAGE_CHILDREN)
+        return usage.ru_utime + usage.ru_stime
+
+    environment = {**clean_environment(), **cluster.environment()}
+    start, before = time.monotonic(), cpu()
+    done = subprocess.run(arguments, env=environment, capture_output=True, text=True)
+    assert done.returncode == 0, done.stderr
+    return time.monotonic() - start, cpu() - before
+
+
+def convert_with_pyarrow(folder: str, directory: str) -> None:
+    """The same work as a part's: typed rows, to zstd Parquet, on the store."""
+    pa.set_cpu_count(1)
+    cluster, schema = DevCluster(Path(directory)), telemetry(0, 1).schema
+    for file in Path(folder).iterdir():
+        if file.suffix == ".csv":
+            types = pyarrow.csv.ConvertOptions(column_types=schema)
+            rows = pyarrow.csv.read_csv(file, convert_options=types)
+        else:
+            explicit = pyarrow.json.ParseOptions(explicit_schema=schema)
+            rows = pyarrow.json.read_json(file, parse_options=explicit)
+        target = f"{cluster.store['bucket']}/pyarrow/{file.name}.parquet"
+        pq.write_table(rows, target, filesystem=cluster.filesystem(), compression="zstd")
+
+
+def measure_worker(cluster: DevCluster, scratch: Path) -> None:
+    """Each process is held to one core, and its start counts."""
+    one_core = ["taskset", "-c", str(max(os.sched_getaffinity(0)))]
+    writers: dict[str, tuple[int, int, Callable[[pa.Table, Path], object]]] = {
+        "parquet": (2_000_000, 60, pq.write_table),
+        "csv": (1_000_000, 30, pyarrow.csv.write_csv),
+        "jsonl": (500_000, 30, write_json_lines),
+    }
+    for kind, (rows, copies, write) in writers.items():
+        folder = scratch / kind
+        folder.mkdir()
+        write(telemetry(0, rows), folder / f"0.{kind}")
+        for n in range(1, copies):
+            os.link(folder / f"0.{kind}", folder / f"{n}.{kind}")
+        megabytes = copies * (folder / f"0.{kind}").stat().st_size / 1e6
+        runs: dict[str, list[tuple[float, float]]] = {}
+        for repeat in range(REPEATS):
+            name = f"figures.{kind}_{repeat}"
+            cluster.firth("import", "plan", name, str(folder), "--id", name, "--parts", "4")
+            work = [*one_core, FIRTH, "import", "work", name]
+            runs.setdefault("firth", []).append(command(cluster, work))
+            committed = json.loads(cluster.firth("import", "commit", name, "--json").stdout)
+            assert committed["rows"] == rows * copies
+            if kind != "parquet":
+                peer = [*one_core, sys.executable, __file__, str(folder), str(cluster.directory)]
+                runs.setdefault("pyarrow", []).append(command(cluster, peer))
+        for program, times in runs.items():
+            wall, cpu = ([round(megabytes / run[i]) for run in times] for i in (0, 1))
+            print(
+                f"{kind}, {megabytes:.0f} MB, {program}:",
+                f"{statistics.median(cpu)} MB per CPU second",
+                f"{cpu}, {statistics.median(wall)} MB per second {wall}",
+            )
+
+
+def write_json_lines(rows: pa.Table, file: Path) -> None:
+    with file.open("w") as out:
+        for row in rows.to_pylist():
+            print(json.dumps(row, default=str, separators=(",", ":")), file=out)
+
+
+def main(what: str) -> None:
+    measure = {"commit": measure_commit, "streams": measure_streams, "worker": measure_worker}[what]
+    with (
+        tempfile.TemporaryDirectory() as scratch,
+        dev_cluster(Path(scratch), nodes=3, latency="50-200") as cluster,
+    ):
+        cluster.catalog().create_namespace("figures")
+        measure(cluster, Path(scratch))
+
+
+if __name__ == "__main__":
+    if len(sys.argv) == 3:
+        convert_with_pyarrow(*sys.argv[1:])
+    else:
+        main(sys.argv[1])

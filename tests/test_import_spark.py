@@ -1,0 +1,69 @@
+"""Spark as an import's worker, and as the reader of files that have no field IDs."""
+
+import runpy
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+import all_types
+from bulk import Bulk, parquet
+from dev_cluster import ROOT, DevCluster
+from spark import spark_session
+
+HISTORY = """
+    select id as n, cast(id % 3 as byte) as lane, timestamp_seconds(1800000000 + id) as at,
+           cast(id / 4 as decimal(9, 2)) as price, array(named_struct('x', id)) as path,
+           map('k', string(id)) as labels
+    from range(1000)
+"""
+
+
+@pytest.fixture(scope="module")
+def spark(cluster: DevCluster) -> Iterator[Any]:
+    with spark_session(cluster) as session:
+        yield session
+
+
+def test_the_example_imports_a_frame(cluster: DevCluster, table: str, spark: Any) -> None:
+    import_frame = runpy.run_path(str(ROOT / "examples" / "spark_import.py"))["import_frame"]
+    history = spark.sql(HISTORY)
+
+    for _ in range(2):
+        status = import_frame(cluster.url, table, table, history, 3)
+        assert (status["rows"], status["files"], status["version"]) == (1000, 3, 1)
+
+    assert spark.table(f"firth.{table}").sort("n").collect() == history.collect()
+    assert cluster.read(table, 0).num_rows == 1000
+
+
+def test_sparks_own_files_are_taken_as_they_are(
+    cluster: DevCluster, table: str, spark: Any, tmp_path: Path
+) -> None:
+    history = spark.sql(HISTORY)
+    history.write.parquet(str(tmp_path / "out"))
+    bulk = Bulk(cluster, table, 1, history.toArrow().schema)
+    bulk.work(0, *(file.read_bytes() for file in tmp_path.glob("out/*.parquet")))
+    bulk.commit()
+
+    late = "at >= timestamp '2027-01-15 08:16:00Z' and price > 245"
+    read = spark.table(f"firth.{table}")
+    assert read.sort("n").collect() == history.collect()
+    assert read.where(late).count() == history.where(late).count() == 19
+    assert cluster.read(table, 0).sort_by("n").to_pylist() == history.toArrow().to_pylist()
+
+
+def test_spark_reads_pyarrows_files(cluster: DevCluster, table: str, spark: Any) -> None:
+    # Spark has no type for a time of day.
+    rows = all_types.table(range(9)).drop_columns("clock")
+    bulk = Bulk(cluster, table, 1, rows.schema)
+    bulk.work(0, *(parquet(rows.slice(n, 3)) for n in (0, 3, 6)))
+    bulk.commit()
+
+    read = spark.table(f"firth.{table}")
+    found = read.sort("n").toArrow()
+    assert found.drop_columns("id").to_pylist() == rows.drop_columns("id").to_pylist()
+    assert found["id"].to_pylist() == [n and str(n) for n in rows["id"].to_pylist()]
+    for condition in ["price < -1", "day = date '1969-12-31'", "text > 'n'", "wide < 0"]:
+        assert [row.n for row in read.where(condition).sort("n").collect()] == [0, 3, 6], condition
