@@ -109,6 +109,25 @@ class DeliveryTest {
   }
 
   @Test
+  void writeGoesStraightToAnOwnerThatItsPeersCannotReach() {
+    cluster.owner(0).ignores = share -> share.bucket() == 1;
+    try (FirthClient client = FirthClient.connect(cluster.settings())) {
+      TableWriter table = client.table(TABLE);
+      table.write(rows(table, 10, 0)).join();
+
+      var stuck = table.write("w:1", rows(table, 10, 1));
+      while (!stuck.isDone()) {
+        table.write(rows(table, 10, 0)).join();
+        Waits.sleep(100);
+      }
+
+      assertThat(cluster.log(1)).containsExactly("w:1");
+      assertThat(cluster.owner(0).streams).hasSize(1);
+      assertThat(cluster.owner(0).upgradeRequests).hasSize(1);
+    }
+  }
+
+  @Test
   void robotsFollowTheirOwnerWithOneConnectionEach() {
     try (ClientGroup group = ClientGroup.open(cluster.settings())) {
       List<TableWriter> robots =

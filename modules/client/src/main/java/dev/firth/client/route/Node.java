@@ -5,7 +5,7 @@ import java.net.URI;
 /** A node's address, and whether the group's clients have had trouble with it lately. */
 public final class Node {
   private static final long FIRST_SHUN_MS = 4_000;
-  private static final long LONGEST_SHUN_MS = 30_000;
+  private static final long LONGEST_SHUN_MS = 8_000;
   private static final long START_NANOS = System.nanoTime();
 
   private final String url;

@@ -33,6 +33,10 @@ final class Connection implements FrameSocket.Listener {
   }
 
   final Node node;
+
+  /** Until when it stays open however little it carries. */
+  long keepUntilMs;
+
   private final Events events;
   private final FrameSocket socket;
   private final Map<Integer, Part> unanswered = new LinkedHashMap<>(4);

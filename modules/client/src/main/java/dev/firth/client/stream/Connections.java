@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class Connections {
   private static final long LONGEST_PAUSE_MS = 2_000;
   private static final long REVIEW_MS = 600;
+  private static final long BYPASS_MS = 5_000;
 
   private final Network network;
   private final Nodes nodes;
@@ -68,6 +69,19 @@ final class Connections {
     return home;
   }
 
+  /**
+   * A connection straight to an owner that forwarding does not seem to reach, once it is open. It
+   * is kept only briefly, since every client of the cluster may want one at the same time.
+   */
+  @Nullable Connection bypassTo(Node owner, long nowMs) {
+    Connection direct = inUseTo(owner);
+    if (direct == null && owner != silent && !owner.isShunned() && network.hasRoom()) {
+      direct = connectionTo(owner);
+      direct.keepUntilMs = nowMs + BYPASS_MS;
+    }
+    return direct != null && direct.isOpen() ? direct : null;
+  }
+
   void served() {
     failures = 0;
     silent = null;
@@ -107,7 +121,7 @@ final class Connections {
     }
     Connection best = connectionTo(traffic.bestHome(home.node));
     home = best.isOpen() ? best : home;
-    inUse.removeIf(other -> other != home && other != best && !traffic.worthKeeping(other.node));
+    inUse.removeIf(other -> other != home && other != best && !isWanted(other, nowMs));
     for (Node owner : traffic.busyOwners()) {
       if (network.hasRoom()) {
         connectionTo(owner);
@@ -118,6 +132,10 @@ final class Connections {
           .filter(connection -> connection.isIdle() && !inUse.contains(connection))
           .forEach(connection -> drop(connection, nowMs));
     }
+  }
+
+  private boolean isWanted(Connection connection, long nowMs) {
+    return nowMs < connection.keepUntilMs || traffic.worthKeeping(connection.node);
   }
 
   private Connection connectionTo(Node node) {

@@ -87,6 +87,13 @@ final class Lane {
         .ifPresent(this::rewindTo);
   }
 
+  /** Takes back everything, if the oldest part that is out went by another connection. */
+  void moveTo(Connection connection) {
+    if (!sent.isEmpty() && sent.getFirst().connection != connection) {
+      rewindTo(sent.getFirst());
+    }
+  }
+
   /** Ends every unanswered part, so that none is written after a gap. */
   void refuseAll(Answer.Refusal refusal) {
     for (Part part : unfinished) {

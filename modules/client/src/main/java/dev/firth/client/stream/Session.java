@@ -21,7 +21,10 @@ public final class Session {
   /** Below the time in which a takeover ends, so that the write is waiting at its new owner. */
   private static final long PATIENCE_MS = 1_750;
 
-  private static final long MOST_PATIENCE_MS = 8 * PATIENCE_MS;
+  /** What slow answers alone can raise it to. Timeouts in a row raise it further. */
+  private static final long SLOW_PATIENCE_MS = 4_000;
+
+  private static final long MOST_PATIENCE_MS = 30_000;
 
   private final IoThread thread;
   private final Nodes nodes;
@@ -106,21 +109,33 @@ public final class Session {
       return;
     }
     for (Lane lane : List.copyOf(lanes.all())) {
-      Part oldest = lane.oldest();
-      if (oldest != null && nowMs - oldest.write.submittedAtMs > giveUpAfterMs) {
-        refuseAll(lane, unknownOutcome("gave up after " + giveUpAfterMs + " ms: " + lastTrouble));
-      } else {
-        pump(lane, nowMs);
+      tend(lane, nowMs);
+    }
+  }
+
+  private void tend(Lane lane, long nowMs) {
+    Part oldest = lane.oldest();
+    long ageMs = oldest == null ? 0 : nowMs - oldest.write.submittedAtMs;
+    if (ageMs > giveUpAfterMs) {
+      refuseAll(lane, unknownOutcome("gave up after " + giveUpAfterMs + " ms: " + lastTrouble));
+      return;
+    }
+    Node owner = lane.route.owner();
+    if (ageMs > PATIENCE_MS && owner != null) {
+      Connection direct = connections.bypassTo(owner, nowMs);
+      if (direct != null) {
+        lane.moveTo(direct);
       }
     }
+    pump(lane, nowMs);
   }
 
   private void timedOut(Connection connection, long nowMs) {
     lastTrouble = connection.node.url() + " did not answer in time";
     if (connection.everOpened()) {
-      patienceMs = Math.min(2 * patienceMs, MOST_PATIENCE_MS);
+      patienceMs = Math.min(patienceMs + PATIENCE_MS, MOST_PATIENCE_MS);
     } else {
-      dialPatienceMs = Math.min(2 * dialPatienceMs, MOST_PATIENCE_MS);
+      dialPatienceMs = Math.min(dialPatienceMs + PATIENCE_MS, MOST_PATIENCE_MS);
     }
     connections.avoid(connection);
     drop(connection, nowMs);
@@ -158,7 +173,7 @@ public final class Session {
         part.route.learn(nodes.named(ack.owner()));
         connections.served();
         long tookMs = nowMs - part.waitingSinceMs;
-        patienceMs = Math.max(PATIENCE_MS, Math.min(2 * tookMs, MOST_PATIENCE_MS));
+        patienceMs = Math.max(PATIENCE_MS, Math.min(2 * tookMs, SLOW_PATIENCE_MS));
         dialPatienceMs = PATIENCE_MS;
         lane.settle(part, ack);
       } else {
