@@ -89,7 +89,7 @@ class Writer:
         receipt = write if isinstance(write, Receipt) else write.result(timeout_s)
         while True:
             committed = self._table.committed()
-            # A share is committed whole, and an owner forgets an offset only once it is committed.
+            # A share is committed whole. A duplicate has no offset only if it is long committed.
             if all(
                 p.offset is None or p.offset < committed.get(p.bucket, 0) for p in receipt.parts
             ):

@@ -97,8 +97,7 @@ public final class Catalog {
 
   /** A table's current schema, in Iceberg's JSON. */
   public String schema(String name) {
-    TableName table = TableName.parse(name);
-    String path = tablesPath(table.namespace()) + "/" + Api.segment(table.name());
+    String path = pathOf(TableName.parse(name));
     JsonNode metadata = api.get(path + "?snapshots=refs").path("metadata");
     for (JsonNode schema : metadata.path("schemas")) {
       if (schema.path("schema-id").equals(metadata.path("current-schema-id"))) {

@@ -141,7 +141,7 @@ public final class TableWriter {
     for (JsonNode bucket : table.buckets(api)) {
       committed[bucket.path("bucket").asInt()] = bucket.path("committed").asLong();
     }
-    // A share is committed whole, and an owner forgets an offset only once it is committed.
+    // A share is committed whole. A duplicate has no offset only if it is long committed.
     return write.parts().stream().allMatch(part -> part.offset() < committed[part.bucket()]);
   }
 

@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
  * forwarded may be waiting out a handoff elsewhere, and any sign of life will do.
  */
 final class Connection implements FrameSocket.Listener {
-  /** No handoff takes this long, so a part that has waited for it is stuck in its node. */
-  private static final long STUCK_MS = 15_000;
+  /** A sound node holds a share for no longer than this, however long a handoff takes. */
+  private static final long STUCK_MS = 6_000;
 
   /** Hears of what happens on a connection. */
   interface Events {
