@@ -67,7 +67,8 @@ public final class Seeds {
         (weather, worst) -> out.println("slowest to be acknowledged, " + weather + ": " + worst));
     failures.forEach(
         (seed, failure) -> {
-          String text = failure instanceof Violation ? failure.getMessage() : failure.toString();
+          String text =
+              failure instanceof Violation ? "" + failure.getMessage() : "crash: " + failure;
           out.println("seed " + seed + " FAILED " + text.lines().findFirst().orElse(""));
         });
     out.println(passed + " seeds passed, " + failures.size() + " failed");

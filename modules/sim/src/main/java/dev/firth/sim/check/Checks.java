@@ -49,8 +49,9 @@ public final class Checks {
   /** Runs until all writes are visible and nothing is left half done, or fails. */
   public void awaitRest(Network network) {
     long endMs = world.nowMs() + PATIENCE_MS;
-    for (Optional<String> unrest; (unrest = unrest(network)).isPresent(); world.run(500)) {
-      world.require(world.nowMs() < endMs, "progress", unrest::get);
+    while (unrest(network).orElse(null) instanceof String unrest) {
+      world.require(world.nowMs() < endMs, "progress", () -> unrest);
+      world.run(500);
     }
   }
 

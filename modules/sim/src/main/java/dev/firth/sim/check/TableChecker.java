@@ -81,6 +81,9 @@ final class TableChecker {
   void deleted(UUID uuid, String key) {
     Table table = table(uuid);
     world.mark(key.endsWith(".parquet") ? "a data file is collected" : "metadata is collected");
+    if (key.contains("/rows/") && !ledger.dropped(uuid) && !table.reader.hasRead(key)) {
+      world.mark("an orphan is collected");
+    }
     if (key.equals(table.checkpoint) && !ledger.dropped(uuid)) {
       world.fail("nothing needed is deleted", key + " is the head's metadata");
     }
@@ -118,6 +121,9 @@ final class TableChecker {
       if (known == null) {
         Versions.Contents contents = table.reader.read(manifestList);
         table.versions.put(number, new Version(manifestList, contents.keys()));
+        if (snapshot.path("summary").path("operation").asText().equals("replace")) {
+          world.mark("files are compacted");
+        }
         requireWhole(uuid, table, head.offsets().size(), contents.rows());
       } else if (known.releasedMs != RETAINED || !known.manifestList.equals(manifestList)) {
         world.fail("P5 forward", "version " + number + " of " + head.name() + " was made twice");

@@ -63,6 +63,11 @@ final class Versions {
     return contents;
   }
 
+  /** Whether any version has held the data file. */
+  boolean hasRead(String key) {
+    return files.containsKey(SimStore.ROOT + key);
+  }
+
   private List<String> manifest(String uri, Contents contents) throws IOException {
     byte[] bytes = fetch(uri, contents);
     List<String> live = manifests.get(uri);

@@ -29,6 +29,7 @@ public final class Nemesis {
     TRAP_IN_TAKEOVER,
     TRAP_IN_DRAIN,
     PAUSE_FOR_A_DAY,
+    MINUTES_PASS,
     CRASH_ALL,
     PAUSE_ALL,
     CHAIN_OF_TAKEOVERS,
@@ -107,9 +108,13 @@ public final class Nemesis {
         faults.drain(host, ms);
       }
       case PAUSE_FOR_A_DAY -> {
-        faults.pause(host, 20_000);
+        // Often with an upload or a swap in hand, which the collectors must allow for.
+        Step step = world.oneOf(Step.HEARTBEAT, Step.DATA, Step.DATA, Step.HEAD, Step.DELETE);
+        faults.trap(
+            r -> Step.of(r) == step, world.oneOf(Mishap.PAUSE_BEFORE, Mishap.PAUSE_AFTER), 20_000);
         world.after(world.between(0, 12_000), () -> world.skip(DAY_MS));
       }
+      case MINUTES_PASS -> world.skip(world.between(120_000, 600_000));
       case CRASH_ALL -> running.forEach(each -> faults.crash(each, world.between(0, 3_000)));
       case PAUSE_ALL -> running.forEach(each -> faults.pause(each, world.between(ms / 2, ms)));
       case CHAIN_OF_TAKEOVERS -> chain(host, others, ms);

@@ -4,14 +4,7 @@ package dev.firth.sim.world;
 public final class Violation extends AssertionError {
   private static final long serialVersionUID = 1L;
 
-  private final String rule;
-
   Violation(String rule, String message) {
     super(rule + ": " + message);
-    this.rule = rule;
-  }
-
-  public String rule() {
-    return rule;
   }
 }

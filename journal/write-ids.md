@@ -1,0 +1,55 @@
+# Write IDs for ever, in bounded memory
+
+## The problem
+
+A bucket must recognise any ID that it has ever accepted. The fleet has 40,000 writers and 300 tables, so there are millions of
+(bucket, writer) pairs, and a robot's numbers may be sparse within one table. A new ID that needs the store costs its write up to 200 ms,
+which the acknowledgement's p99 cannot afford. A takeover opens hundreds of buckets at once, and a checkpoint covers all of a node's.
+
+## Options
+
+Only the last of each group was built; the others fell to arithmetic.
+
+| Question | Option | Verdict |
+|---|---|---|
+| What is in memory? | A roaring bitmap for each pair | Millions of small objects for the collector to copy, and no bound |
+| | Sorted runs behind Bloom filters over whole IDs | 2 bytes for every ID: 200 MB for 100 million, though they come from 40,000 writers |
+| | Sorted runs behind filters of each *writer's* fingerprint and highest number | Chosen. A free-form ID is a writer with one number, so one structure serves both kinds |
+| What is merged? | Each bucket's runs, when it has too many | Buckets merge at different times, so 300 of them end up in about a thousand objects |
+| | Everything on a fixed schedule of rounds | The round counter restarts with each owner, so old runs pile up under hourly handoffs |
+| | Whole packs, in tiers of the size that this node uses of them | Chosen. It needs no state, and a node's runs stay in about a dozen objects |
+| Overlapping checkpoints? | The later waits for the earlier | A planned move would wait behind a slow periodic one |
+| | The later stores the earlier's IDs again | Chosen. Sets do not mind, and each snapshot holds exactly the IDs below its offset |
+
+Opens arrive one by one, as each bucket's record is swapped, so they cannot be batched by the caller. They read shared 1 MB pages instead.
+
+## Figures
+
+From `IdsBenchmark`: one thread, a 256 MB budget, a checkpoint every 250,000 writes, an in-memory store whose 50-200 ms pass in simulated time
+(so no transfer time), on a machine that others were using (load 3 to 6 of 32 cores). The second column includes the fake store's MD5.
+
+| Workload | `find` + `add` | Checkpoints and merges | Reads for new IDs | Open | Memory after it |
+|---|---|---|---|---|---|
+| 100 million, 40,000 writers, consecutive numbers | 358 ns | 299 ns | 0 | 1 request, 0.08 s | under 1 MB |
+| The same, every 300th number | 370 ns | 483 ns | 0 | 37 requests, 0.41 s | 1 MB |
+| 10 million UUIDs | 1,877 ns | 454 ns | 1,104 | 42 requests, 0.45 s | 29 MB |
+| 20 million over 540 buckets, shaped like one node of the fleet | 826 ns | 416 ns | 0 | 25 requests, 0.48 s | 13 MB |
+
+The aim was well under a microsecond in all. The fleet's shape takes 1.2, and UUIDs 2.3, as they probe every run's filter.
+The profile is mostly cache misses: the bucket's newest batch, the cache of writers' highest numbers, and the filters for the tenth of writes that miss that cache.
+
+## What went wrong
+
+- The first version sorted each batch with a plain merge sort. A counting sort on the hash's top bits took checkpoints and merges from 934 to 454 ns for UUIDs.
+- Tags in the batch's hash index, meant to spare a cache miss, made no difference that showed above the noise on the fleet's shape (772 ns before, 826 after).
+  Huge pages showed none either, though that run was on a much busier machine.
+- Under a tiny budget, blocks were so small that their directories alone outgrew it. A test caught that; blocks now grow faster with their run.
+  Directories still cannot be evicted. They take 200 bytes for each 2,048 free-form IDs, so 256 MB is reached at about 2.7 billion of those on one node.
+- The simulation showed that writes which queue behind a cold lookup each began their own lookup only in turn. See [the simulation](simulation.md).
+
+## Collecting packs
+
+A pack holds runs of buckets that later move apart, so its writer cannot tell when it is dead. Reference counts would need a swap for each handoff and pack.
+Letting each node delete the packs that it never handed on would cover most objects, but the rest would need a second mechanism anyway. So one node marks and sweeps.
+The hard part is a swap that is still in flight. Two rules close it without any clock: holdings say below which number their writer's packs are settled (and say 0 during
+a planned move), and a pass deletes nothing while a bucket record names an owner that is not live. The price is that one node reads every bucket record every 10 minutes.
