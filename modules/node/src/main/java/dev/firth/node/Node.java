@@ -4,11 +4,14 @@ import dev.firth.cluster.BucketMap;
 import dev.firth.cluster.Cluster;
 import dev.firth.cluster.NodeStatus;
 import dev.firth.cluster.Writes;
+import dev.firth.cluster.membership.NodeRecord;
 import dev.firth.imports.Imports;
 import dev.firth.runtime.Loop;
 import dev.firth.runtime.api.ApiHandler;
 import dev.firth.store.Storage;
 import dev.firth.tables.Tables;
+import dev.firth.upkeep.Upkeep;
+import dev.firth.upkeep.Upkeep.Standing;
 import dev.firth.wire.TableName;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -21,6 +24,7 @@ public final class Node {
   private final Cluster cluster;
   private final Tables tables;
   private final Imports imports;
+  private final Upkeep upkeep;
 
   public Node(Environment environment, NodeSettings settings) {
     Loop loop = environment.loop();
@@ -51,6 +55,15 @@ public final class Node {
                     settings.graceMs()));
     tables = cluster.tables();
     imports = new Imports(loop, storage, tables, cluster, settings.graceMs());
+    upkeep =
+        new Upkeep(
+            loop,
+            storage,
+            tables,
+            cluster,
+            id -> standing(storage, id),
+            environment.allocator(),
+            settings.graceMs());
   }
 
   /** Joins the cluster. Completes when the node takes writes. */
@@ -61,12 +74,14 @@ public final class Node {
             () -> {
               tables.start();
               imports.start();
+              upkeep.start();
             });
   }
 
   /** Hands every bucket over and leaves the cluster. */
   public CompletableFuture<Void> drain() {
     imports.stop();
+    upkeep.stop();
     return cluster.drain().whenComplete((_, _) -> tables.stop());
   }
 
@@ -91,6 +106,17 @@ public final class Node {
   }
 
   public NodeStatus status() {
-    return cluster.status();
+    return cluster.status().withCounters(upkeep.counters());
+  }
+
+  private static CompletableFuture<Standing> standing(Storage storage, String incarnation) {
+    return NodeRecord.read(storage, incarnation)
+        .thenApply(
+            found ->
+                switch (found.map(record -> record.value().state()).orElse(NodeRecord.State.LIVE)) {
+                  case LIVE -> Standing.LIVE;
+                  case FROZEN -> Standing.FROZEN;
+                  case RETIRED -> Standing.RETIRED;
+                });
   }
 }

@@ -26,6 +26,11 @@ public record StreamLayout(
     return column.name().equals(BUCKET_COLUMN) || column.name().equals(OFFSET_COLUMN);
   }
 
+  /** This layout, for files that are partitioned by another of the table's specs. */
+  public StreamLayout in(PartitionSpec other) {
+    return new StreamLayout(schemas, schemaId, other, keyFieldId, buckets);
+  }
+
   /** The current schema. */
   public Schema schema() {
     return requireNonNull(schemas.get(schemaId));

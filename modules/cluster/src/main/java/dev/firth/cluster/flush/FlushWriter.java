@@ -7,6 +7,7 @@ import dev.firth.rows.LoggedRows;
 import dev.firth.rows.ParquetEncoder;
 import dev.firth.rows.StreamLayout;
 import dev.firth.runtime.Futures;
+import dev.firth.tables.DataKey;
 import dev.firth.tables.Flush;
 import dev.firth.tables.StreamTable;
 import io.netty.buffer.ByteBufAllocator;
@@ -43,15 +44,16 @@ public final class FlushWriter {
             });
   }
 
+  /** The incarnation is the one whose log holds the rows. */
   public CompletableFuture<Flush> upload(
-      StreamTable table, Encoded encoded, long oldestAckMs, long throughMs) {
-    return Futures.map(encoded.files(), file -> upload(table, file))
+      StreamTable table, String incarnation, Encoded encoded, long oldestAckMs, long throughMs) {
+    return Futures.map(encoded.files(), file -> upload(table, incarnation, file))
         .thenApply(files -> new Flush(encoded.ranges(), files, oldestAckMs, throughMs));
   }
 
-  private CompletableFuture<DataFile> upload(StreamTable table, EncodedFile file) {
-    String key =
-        table.dataPrefix() + context.loop().nonce() + "-" + context.self().id() + ".parquet";
+  private CompletableFuture<DataFile> upload(
+      StreamTable table, String incarnation, EncodedFile file) {
+    String key = DataKey.fresh(table.dataPrefix(), context.loop(), incarnation, false);
     DataFile entry = file.at(context.storage().uri(key));
     context.counters().add(Counters.Name.FLUSHED_FILES, 1);
     context.counters().add(Counters.Name.FLUSHED_BYTES, entry.fileSizeInBytes());

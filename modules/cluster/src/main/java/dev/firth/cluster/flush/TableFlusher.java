@@ -183,7 +183,7 @@ public final class TableFlusher {
           job.sections.forEach(Section::release);
           Futures.on(
               writer
-                  .upload(current, encoded, job.oldestAckWallMs, throughMs)
+                  .upload(current, context.self().id(), encoded, job.oldestAckWallMs, throughMs)
                   .whenComplete((_, _) -> charge(-job.bytes)),
               flush -> {
                 job.uploaded = flush;

@@ -48,6 +48,10 @@ public final class DeadLog {
     this.incarnation = incarnation;
   }
 
+  public String incarnation() {
+    return incarnation;
+  }
+
   /** Reads the indexes that are there now, which harms nothing if the writer turns out alive. */
   public CompletableFuture<List<Part>> peek(long replayStart, long position) {
     long limit = Math.max(position, firstUnread(replayStart)) + PROBE_SLOTS;

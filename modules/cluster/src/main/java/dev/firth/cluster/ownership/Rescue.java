@@ -90,7 +90,9 @@ final class Rescue {
         () ->
             Futures.map(piece, log::rows)
                 .thenCompose(read -> writer.encode(head.layout(), () -> uncommitted(head, read)))
-                .thenCompose(encoded -> writer.upload(head, encoded, oldestMs, throughMs)));
+                .thenCompose(
+                    encoded ->
+                        writer.upload(head, log.incarnation(), encoded, oldestMs, throughMs)));
   }
 
   private static List<LoggedRows> uncommitted(StreamTable head, List<List<LoggedRows>> parts) {

@@ -82,6 +82,7 @@ public final class TableRules {
       }
     }
     Expiry.check(after.properties());
+    UpkeepRules.of(after.properties(), after.schema());
     return judge(() -> NameMappings.update(withStreams(name, before, after)));
   }
 

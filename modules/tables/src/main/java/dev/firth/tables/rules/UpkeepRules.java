@@ -1,0 +1,60 @@
+package dev.firth.tables.rules;
+
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.Types.NestedField;
+
+/**
+ * What a table's properties ask of compaction and retention.
+ *
+ * @param compactAt how many files that are worth merging make a compaction
+ */
+public record UpkeepRules(boolean compacts, int compactAt, Optional<MaxAge> maxAge) {
+  public static final String COMPACTION = "firth.compaction.enabled";
+  public static final String COMPACTION_FILES = "firth.compaction.files";
+  public static final String RETENTION_COLUMN = "firth.retention.column";
+  public static final String RETENTION_MS = "firth.retention.ms";
+
+  private static final int USUAL_FILES = 48;
+  private static final int MOST_FILES = 256;
+
+  /** Rows may go once their value in a date or timestamp column is this old. */
+  public record MaxAge(NestedField column, long ms) {}
+
+  /** Throws INVALID for a property that makes no sense. */
+  public static UpkeepRules of(Map<String, String> properties, Schema schema) {
+    String enabled = properties.getOrDefault(COMPACTION, "true");
+    if (!enabled.equals("true") && !enabled.equals("false")) {
+      throw invalid("The property " + COMPACTION + " must be true or false, not '" + enabled + "'");
+    }
+    return new UpkeepRules(
+        enabled.equals("true"),
+        (int) Settings.number(properties, COMPACTION_FILES, USUAL_FILES, MOST_FILES),
+        maxAge(properties, schema));
+  }
+
+  private static Optional<MaxAge> maxAge(Map<String, String> properties, Schema schema) {
+    String name = properties.get(RETENTION_COLUMN);
+    if ((name != null) != properties.containsKey(RETENTION_MS)) {
+      throw invalid(RETENTION_COLUMN + " and " + RETENTION_MS + " must be set together");
+    }
+    if (name == null) {
+      return Optional.empty();
+    }
+    NestedField column = schema.asStruct().field(name);
+    Type.TypeID type = column == null ? null : column.type().typeId();
+    if (column == null || (type != Type.TypeID.TIMESTAMP && type != Type.TypeID.DATE)) {
+      throw invalid(RETENTION_COLUMN + " must name a timestamp or date column, not '" + name + "'");
+    }
+    return Optional.of(
+        new MaxAge(column, Settings.number(properties, RETENTION_MS, 0, Long.MAX_VALUE)));
+  }
+
+  private static FirthException invalid(String message) {
+    return new FirthException(ErrorCode.INVALID, message);
+  }
+}

@@ -1,0 +1,21 @@
+package dev.firth.upkeep;
+
+import dev.firth.runtime.Loop;
+import dev.firth.store.Storage;
+import dev.firth.tables.Owners;
+import dev.firth.tables.TableFiles;
+import java.util.Map;
+
+/** What every part of upkeep is handed. */
+record Context(
+    Loop loop,
+    Storage storage,
+    TableFiles files,
+    Owners owners,
+    Pace pace,
+    Map<String, Long> counters) {
+
+  void count(String name, long amount) {
+    counters.merge(name, amount, Long::sum);
+  }
+}

@@ -1,0 +1,144 @@
+package dev.firth.upkeep;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.firth.runtime.Futures;
+import dev.firth.store.Storage;
+import dev.firth.tables.TableFiles.LiveFile;
+import dev.firth.tables.TableFiles.Version;
+import dev.firth.tables.manifest.Manifest;
+import dev.firth.tables.rules.UpkeepRules.MaxAge;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.types.Conversions;
+import org.apache.iceberg.types.Types.NestedField;
+
+/** Drops one table's files whose rows are all older than its properties allow. */
+final class Retention {
+  private static final String CLOCK_KEY = "upkeep/clock";
+  private static final int MANIFESTS_PER_PASS = 32;
+  private static final int FILES_PER_PASS = 10_000;
+  private static final long NEVER = Long.MAX_VALUE;
+
+  private final Context context;
+
+  /** For each manifest that has been read, the earliest time that is a whole file's newest. */
+  private final Map<String, Long> earliestMs = new HashMap<>();
+
+  private int columnId = -1;
+
+  Retention(Context context) {
+    this.context = context;
+  }
+
+  /** Answers whether there is more to look at. */
+  CompletableFuture<Boolean> pass(Version version, MaxAge age) {
+    if (columnId != age.column().fieldId()) {
+      columnId = age.column().fieldId();
+      earliestMs.clear();
+    }
+    earliestMs
+        .keySet()
+        .retainAll(version.manifests().stream().map(Manifest::uri).collect(Collectors.toSet()));
+    if (suspects(version, context.loop().wallMs() - age.ms()).isEmpty()) {
+      return completedFuture(false);
+    }
+    return trustedWallMs()
+        .thenCompose(
+            wallMs -> {
+              long cutoffMs = wallMs - age.ms();
+              List<Manifest> suspects = suspects(version, cutoffMs);
+              Iterator<Manifest> some = suspects.stream().limit(MANIFESTS_PER_PASS).iterator();
+              List<LiveFile> old = new ArrayList<>();
+              return find(version, some, age.column(), cutoffMs, old)
+                  .thenCompose(_ -> drop(version, old))
+                  .thenApply(
+                      dropped ->
+                          !dropped || some.hasNext() || suspects.size() > MANIFESTS_PER_PASS);
+            });
+  }
+
+  private List<Manifest> suspects(Version version, long cutoffMs) {
+    return version.manifests().stream()
+        .filter(
+            m -> m.liveFiles() > 0 && earliestMs.getOrDefault(m.uri(), Long.MIN_VALUE) < cutoffMs)
+        .sorted(Comparator.comparingLong(Manifest::minSequence))
+        .toList();
+  }
+
+  /** The earlier of this node's time and the store's, so that one clock's jump drops nothing. */
+  private CompletableFuture<Long> trustedWallMs() {
+    Storage storage = context.storage();
+    return storage
+        .put(CLOCK_KEY, new byte[0])
+        .thenCompose(_ -> storage.listPage(CLOCK_KEY, ""))
+        .thenApply(listed -> Math.min(context.loop().wallMs(), listed.getFirst().modifiedMs()));
+  }
+
+  private CompletableFuture<Void> find(
+      Version version,
+      Iterator<Manifest> manifests,
+      NestedField column,
+      long cutoffMs,
+      List<LiveFile> old) {
+    if (!manifests.hasNext() || old.size() >= FILES_PER_PASS) {
+      return Futures.done();
+    }
+    Manifest manifest = manifests.next();
+    return context
+        .files()
+        .read(version, manifest)
+        .thenCompose(
+            files -> {
+              long earliest = NEVER;
+              for (LiveFile live : files) {
+                long newestMs = newestMs(live.file(), column);
+                earliest = Math.min(earliest, newestMs);
+                if (newestMs < cutoffMs) {
+                  old.add(live.withoutMetrics());
+                }
+              }
+              earliestMs.put(manifest.uri(), earliest);
+              return find(version, manifests, column, cutoffMs, old);
+            });
+  }
+
+  /** A row with a null there has no age, and keeps its file. */
+  private static long newestMs(DataFile file, NestedField column) {
+    Map<Integer, ByteBuffer> bounds = file.upperBounds();
+    Map<Integer, Long> nulls = file.nullValueCounts();
+    ByteBuffer bound = bounds == null ? null : bounds.get(column.fieldId());
+    if (bound == null || nulls == null || nulls.getOrDefault(column.fieldId(), 1L) > 0) {
+      return NEVER;
+    }
+    return switch (Conversions.<Object>fromByteBuffer(column.type(), bound)) {
+      case Integer day -> TimeUnit.DAYS.toMillis(day + 1L) - 1;
+      case Long micros -> Math.floorDiv(micros, 1000);
+      default -> NEVER;
+    };
+  }
+
+  /** Answers false if one of the files has just left the table, as by a compaction. */
+  private CompletableFuture<Boolean> drop(Version version, List<LiveFile> old) {
+    if (old.isEmpty()) {
+      return completedFuture(true);
+    }
+    return context
+        .files()
+        .rewrite(version.table().ref(), old, List.of(), context.owners().incarnation())
+        .thenApply(
+            committed -> {
+              context.count("aged_out_files", committed ? old.size() : 0);
+              return committed;
+            });
+  }
+}

@@ -1,0 +1,106 @@
+package dev.firth.upkeep;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.firth.runtime.Futures;
+import dev.firth.tables.Definition;
+import dev.firth.tables.TableFiles.Version;
+import dev.firth.tables.rules.UpkeepRules;
+import dev.firth.upkeep.Upkeep.Standing;
+import dev.firth.wire.TableName;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** A table name that this node looks after: what to do at each visit, and when to come again. */
+final class TendedTable {
+  private final Context context;
+  private final TableName name;
+  private final Leftovers leftovers;
+  private final Compaction compaction;
+  private final Retention retention;
+  private final Function<String, CompletableFuture<Standing>> standingOf;
+  private long sequence = -1;
+  private long liveFiles;
+  private long visitedMs;
+  private long changedMs;
+  private long sweepDueMs;
+  private double filesPerMs;
+
+  TendedTable(
+      Context context,
+      TableName name,
+      Merger merger,
+      Leftovers leftovers,
+      Function<String, CompletableFuture<Standing>> standingOf) {
+    this.context = context;
+    this.name = name;
+    this.leftovers = leftovers;
+    this.compaction = new Compaction(context, merger, leftovers);
+    this.retention = new Retention(context);
+    this.standingOf = standingOf;
+    this.changedMs = context.loop().nowMs();
+    this.sweepDueMs = changedMs + context.loop().random().nextLong(context.pace().sweepMs());
+  }
+
+  /** Answers with how long the next visit can wait. */
+  CompletableFuture<Long> visit() {
+    return context
+        .files()
+        .current(name)
+        .thenCompose(
+            found ->
+                found
+                    .map(this::visit)
+                    .orElseGet(() -> completedFuture(context.pace().idleVisitMs())));
+  }
+
+  private CompletableFuture<Long> visit(Version version) {
+    observe(version);
+    Definition table = version.table();
+    UpkeepRules rules = UpkeepRules.of(table.properties(), table.schema());
+    boolean streams = !version.committed().isEmpty();
+    CompletableFuture<Long> compacted =
+        streams && rules.compacts() && !leftovers.full()
+            ? compaction.step(version, rules.compactAt()).thenApply(this::untilArrivalOf)
+            : completedFuture(context.pace().idleVisitMs());
+    if (context.loop().nowMs() < sweepDueMs) {
+      return compacted;
+    }
+    sweepDueMs = context.loop().nowMs() + context.pace().sweepMs();
+    return Futures.both(
+        compacted,
+        sweep(version, rules, streams),
+        (waitMs, more) -> {
+          sweepDueMs = more ? context.loop().nowMs() : sweepDueMs;
+          return completedFuture(more ? Pace.SHORTEST_MS : waitMs);
+        });
+  }
+
+  /** Answers whether there is more to look at. */
+  private CompletableFuture<Boolean> sweep(Version version, UpkeepRules rules, boolean streams) {
+    return Futures.both(
+        rules.maxAge().map(age -> retention.pass(version, age)).orElse(completedFuture(false)),
+        streams ? new Orphans(context, version.table(), standingOf).pass() : completedFuture(false),
+        (moreOld, moreOrphans) -> completedFuture(moreOld || moreOrphans));
+  }
+
+  private void observe(Version version) {
+    long nowMs = context.loop().nowMs();
+    long live = Compaction.liveFiles(version);
+    if (sequence >= 0 && live >= liveFiles) {
+      filesPerMs =
+          Math.max(filesPerMs / 2, (live - liveFiles) / (double) Math.max(1, nowMs - visitedMs));
+    }
+    changedMs = version.sequence() == sequence ? changedMs : nowMs;
+    sequence = version.sequence();
+    liveFiles = live;
+    visitedMs = nowMs;
+  }
+
+  private long untilArrivalOf(long files) {
+    Pace pace = context.pace();
+    boolean idle = context.loop().nowMs() - changedMs > 2 * pace.settleMs();
+    double waitMs = files == 0 ? 0 : files / filesPerMs;
+    return (long) Math.clamp(waitMs, Pace.SHORTEST_MS, idle ? pace.idleVisitMs() : pace.visitMs());
+  }
+}

@@ -1,0 +1,123 @@
+package dev.firth.upkeep;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.firth.runtime.Futures;
+import dev.firth.runtime.Gate;
+import dev.firth.runtime.Loop;
+import dev.firth.store.Storage;
+import dev.firth.tables.Owners;
+import dev.firth.tables.Tables;
+import dev.firth.wire.TableName;
+import io.netty.buffer.ByteBufAllocator;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Compacts small files, drops rows that are too old, and finds orphaned files, in the tables that
+ * this node tends. Nothing here is on the path of a write. Used on the loop.
+ */
+public final class Upkeep {
+  private static final Logger LOG = LoggerFactory.getLogger(Upkeep.class);
+  private static final int TABLES_AT_ONCE = 32;
+
+  /** Where an incarnation is in its life. A retired one's log has no row that the heads lack. */
+  public enum Standing {
+    LIVE,
+    FROZEN,
+    RETIRED
+  }
+
+  private final Context context;
+  private final Tables tables;
+  private final Function<String, CompletableFuture<Standing>> standingOf;
+  private final Merger merger;
+  private final Leftovers leftovers;
+  private final Gate visits = new Gate(TABLES_AT_ONCE);
+  private final Set<TableName> tended = new HashSet<>();
+  private boolean stopped;
+
+  /** The function reads an incarnation's standing from the store. */
+  public Upkeep(
+      Loop loop,
+      Storage storage,
+      Tables tables,
+      Owners owners,
+      Function<String, CompletableFuture<Standing>> standingOf,
+      ByteBufAllocator allocator,
+      long graceMs) {
+    this.context =
+        new Context(loop, storage, tables.files(), owners, Pace.of(graceMs), new TreeMap<>());
+    this.tables = tables;
+    this.standingOf = standingOf;
+    this.merger = new Merger(context, allocator);
+    this.leftovers = new Leftovers(context);
+  }
+
+  public void start() {
+    after(context.loop().random().nextLong(context.pace().visitMs()), this::discover);
+  }
+
+  /** For good. A visit that is under way runs to its end. */
+  public void stop() {
+    stopped = true;
+    leftovers.stop();
+  }
+
+  public Map<String, Long> counters() {
+    return new TreeMap<>(context.counters());
+  }
+
+  private void discover() {
+    Futures.logFailure(
+        tables
+            .names()
+            .thenAccept(names -> names.forEach(this::maybeAdopt))
+            .whenComplete((_, _) -> after(context.pace().visitMs(), this::discover)),
+        "Listing the tables to look after");
+  }
+
+  private void maybeAdopt(TableName name) {
+    if (tends(name) && tended.add(name)) {
+      TendedTable table = new TendedTable(context, name, merger, leftovers, standingOf);
+      after(
+          context.loop().random().nextLong(context.pace().visitMs() / 4), () -> visit(name, table));
+    }
+  }
+
+  private void visit(TableName name, TendedTable table) {
+    if (!tends(name)) {
+      tended.remove(name);
+      return;
+    }
+    Futures.on(
+        visits.run(1, () -> stopped ? completedFuture(0L) : table.visit()),
+        waitMs -> after(waitMs, () -> visit(name, table)),
+        error -> {
+          LOG.warn("Upkeep of {} failed, and will be tried again: {}", name, error.toString());
+          after(context.pace().visitMs(), () -> visit(name, table));
+        });
+  }
+
+  private boolean tends(TableName name) {
+    return context.owners().tends(name.toString());
+  }
+
+  private void after(long delayMs, Runnable task) {
+    context
+        .loop()
+        .schedule(
+            delayMs,
+            () -> {
+              if (!stopped) {
+                task.run();
+              }
+            });
+  }
+}
