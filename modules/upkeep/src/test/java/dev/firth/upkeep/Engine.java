@@ -1,0 +1,175 @@
+package dev.firth.upkeep;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.apache.iceberg.types.Types.NestedField.optional;
+import static org.apache.iceberg.types.Types.NestedField.required;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.firth.runtime.Json;
+import dev.firth.runtime.api.Access;
+import dev.firth.runtime.api.ApiRequest;
+import dev.firth.runtime.api.ApiResponse;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.LocationProviders;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.SchemaParser;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
+import org.apache.iceberg.TableOperations;
+import org.apache.iceberg.UpdateRequirements;
+import org.apache.iceberg.data.GenericRecord;
+import org.apache.iceberg.data.IcebergGenerics;
+import org.apache.iceberg.data.Record;
+import org.apache.iceberg.data.parquet.GenericParquetWriter;
+import org.apache.iceberg.deletes.EqualityDeleteWriter;
+import org.apache.iceberg.inmemory.InMemoryFileIO;
+import org.apache.iceberg.inmemory.InMemoryInputFile;
+import org.apache.iceberg.io.CloseableIterable;
+import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.io.InputFile;
+import org.apache.iceberg.io.LocationProvider;
+import org.apache.iceberg.parquet.Parquet;
+import org.apache.iceberg.rest.requests.UpdateTableRequest;
+import org.apache.iceberg.rest.requests.UpdateTableRequestParser;
+import org.apache.iceberg.types.Types;
+
+/** An outside engine: Iceberg's own library, reading and committing through the node's catalog. */
+final class Engine implements TableOperations {
+  private static final String TABLES = "v1/namespaces/fleet/tables";
+  private static final Schema SCHEMA =
+      new Schema(
+          required(1, "robot", Types.IntegerType.get()),
+          optional(2, "n", Types.IntegerType.get()),
+          optional(3, "ts", Types.TimestampType.withZone()),
+          optional(4, "note", Types.StringType.get()));
+
+  private final OneNode node;
+  private TableMetadata current;
+
+  /** Creates the table, with these properties and their values besides its bucket key. */
+  Engine(OneNode node, String... properties) {
+    this.node = node;
+    Map<String, String> all = new HashMap<>(Map.of("firth.bucket-key", "robot"));
+    for (int i = 0; i < properties.length; i += 2) {
+      all.put(properties[i], properties[i + 1]);
+    }
+    JsonNode schema = Json.read(SchemaParser.toJson(SCHEMA).getBytes(UTF_8), JsonNode.class);
+    call("POST", "v1/namespaces", Json.write(Map.of("namespace", List.of("fleet"))));
+    call("POST", TABLES, Json.write(Map.of("name", "events", "schema", schema, "properties", all)));
+  }
+
+  Table table() {
+    refresh();
+    return new BaseTable(this, "events");
+  }
+
+  List<Record> rows() {
+    try (CloseableIterable<Record> scan = IcebergGenerics.read(table()).build()) {
+      List<Record> rows = new ArrayList<>();
+      scan.forEach(rows::add);
+      return rows;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Every row's {@code n}, in order. */
+  List<Integer> numbers() {
+    return rows().stream().map(row -> ((Number) row.getField("n")).intValue()).sorted().toList();
+  }
+
+  List<DataFile> files() {
+    List<DataFile> files = new ArrayList<>();
+    table().newScan().planFiles().forEach(task -> files.add(task.file()));
+    return files;
+  }
+
+  /** Deletes a row with a delete file. */
+  void deleteOnRead(int n) {
+    Table table = table();
+    Schema matched = table.schema().select("n");
+    try {
+      EqualityDeleteWriter<Record> writer =
+          Parquet.writeDeletes(io().newOutputFile(table.location() + "/data/not-" + n + ".parquet"))
+              .createWriterFunc(GenericParquetWriter::create)
+              .withSpec(table.spec())
+              .rowSchema(matched)
+              .equalityFieldIds(matched.findField("n").fieldId())
+              .buildEqualityWriter();
+      try (writer) {
+        writer.write(GenericRecord.create(matched).copy("n", n));
+      }
+      table.newRowDelta().addDeletes(writer.toDeleteFile()).commit();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public TableMetadata current() {
+    return current;
+  }
+
+  @Override
+  public TableMetadata refresh() {
+    JsonNode loaded = call("GET", TABLES + "/events", new byte[0]);
+    current =
+        TableMetadataParser.fromJson(
+            loaded.get("metadata-location").asText(), loaded.get("metadata"));
+    return current;
+  }
+
+  @Override
+  public void commit(TableMetadata base, TableMetadata next) {
+    var request =
+        new UpdateTableRequest(
+            UpdateRequirements.forUpdateTable(base, next.changes()), next.changes());
+    call("POST", TABLES + "/events", UpdateTableRequestParser.toJson(request).getBytes(UTF_8));
+    refresh();
+  }
+
+  @Override
+  public String metadataFileLocation(String name) {
+    return current.location() + "/metadata/" + name;
+  }
+
+  @Override
+  public LocationProvider locationProvider() {
+    return LocationProviders.locationsFor(current.location(), Map.of());
+  }
+
+  @Override
+  public FileIO io() {
+    return new InMemoryFileIO() {
+      @Override
+      public void addFile(String uri, byte[] bytes) {
+        node.store.put(node.storage.key(uri).orElseThrow(), Unpooled.wrappedBuffer(bytes)).join();
+      }
+
+      @Override
+      public InputFile newInputFile(String uri) {
+        String key = node.storage.key(uri).orElseThrow();
+        return new InMemoryInputFile(uri, node.store.get(key).join().orElseThrow().bytes());
+      }
+    };
+  }
+
+  private JsonNode call(String method, String path, byte[] body) {
+    ApiRequest request =
+        new ApiRequest(method, List.of(path.split("/")), Map.of(), Map.of(), body, Access.OPEN);
+    ApiResponse response = node.loop.await(node.tables.catalog().handle(request));
+    if (response.status() != 200) {
+      throw new IllegalStateException(new String(response.body(), UTF_8));
+    }
+    return Json.read(response.body(), JsonNode.class);
+  }
+}

@@ -1,0 +1,171 @@
+package dev.firth.upkeep;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.firth.rows.BucketRows;
+import dev.firth.rows.EncodedFile;
+import dev.firth.rows.JsonRows;
+import dev.firth.rows.LoggedRows;
+import dev.firth.rows.ParquetEncoder;
+import dev.firth.rows.RowSchema;
+import dev.firth.runtime.Futures;
+import dev.firth.runtime.ManualLoop;
+import dev.firth.runtime.Peers;
+import dev.firth.store.Listed;
+import dev.firth.store.MemoryStore;
+import dev.firth.store.Storage;
+import dev.firth.tables.DataKey;
+import dev.firth.tables.Flush;
+import dev.firth.tables.Owners;
+import dev.firth.tables.StreamTable;
+import dev.firth.tables.Tables;
+import dev.firth.upkeep.Upkeep.Standing;
+import dev.firth.wire.Answer;
+import dev.firth.wire.Share;
+import dev.firth.wire.TableName;
+import dev.firth.wire.TableRef;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.UnpooledByteBufAllocator;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.apache.iceberg.DataFile;
+
+/** A node's tables and upkeep on a simulated clock, with the test standing in for its streams. */
+final class OneNode implements Owners, Peers {
+  static final TableName EVENTS = new TableName("fleet", "events");
+  static final String SELF = "self";
+
+  /** Iceberg's client refuses metadata from the future, so the simulated time starts well back. */
+  final ManualLoop loop = new ManualLoop(1, 1_700_000_000_000L);
+
+  final MemoryStore store = new MemoryStore(() -> loop.wallMs() + this.storeClockAheadMs);
+  final Storage storage = new Storage(loop, store);
+  final Map<String, Standing> standings = new HashMap<>();
+  final Tables tables;
+  final Upkeep upkeep;
+  long storeClockAheadMs;
+  long flushedBytes;
+
+  /** Runs once, when a compaction has uploaded its files and is about to commit them. */
+  Runnable beforeRewrite = () -> {};
+
+  private final ByteBufAllocator allocator = new UnpooledByteBufAllocator(false);
+
+  OneNode(long graceMs) {
+    tables = new Tables(loop, storage, this, this, Map.of(), graceMs);
+    upkeep =
+        new Upkeep(
+            loop, storage, tables, this, id -> completedFuture(standing(id)), allocator, graceMs);
+    tables.start();
+    upkeep.start();
+  }
+
+  StreamTable table() {
+    return loop.await(tables.streams().load(EVENTS));
+  }
+
+  /** Flushes and commits rows of JSON, in which single quotes stand for double ones. */
+  Flush write(String incarnation, String lines) {
+    Flush flush = upload(incarnation, lines);
+    loop.await(tables.streams().commit(table().ref(), List.of(flush)));
+    return flush;
+  }
+
+  Flush upload(String incarnation, String lines) {
+    StreamTable table = table();
+    RowSchema schema = RowSchema.of(table.layout(), table.layout().schemaId());
+    List<LoggedRows> shares = new ArrayList<>();
+    List<Flush.Range> ranges = new ArrayList<>();
+    for (BucketRows rows : JsonRows.parse(schema, lines.replace('\'', '"').getBytes(UTF_8), true)) {
+      long from = table.committed().get(rows.bucket());
+      shares.add(
+          new LoggedRows(rows.bucket(), from, rows.rowCount(), schema.schemaId(), rows.bytes()));
+      ranges.add(new Flush.Range(rows.bucket(), from, from + rows.rowCount()));
+    }
+    List<DataFile> files = new ArrayList<>();
+    for (EncodedFile file : ParquetEncoder.encode(table.layout(), shares, allocator)) {
+      String key = DataKey.fresh(table.dataPrefix(), loop, incarnation, false);
+      files.add(file.at(storage.uri(key)));
+      flushedBytes += file.bytes().readableBytes();
+      loop.await(storage.put(key, file.bytes()));
+    }
+    return new Flush(ranges, files, loop.wallMs(), loop.wallMs());
+  }
+
+  /** The data files on the store, whether or not the table has them. */
+  List<String> storedFiles() {
+    return loop.await(storage.list(table().dataPrefix())).stream()
+        .map(Listed::key)
+        .map(storage::uri)
+        .toList();
+  }
+
+  long liveFiles() {
+    return Compaction.liveFiles(loop.await(tables.files().current(EVENTS)).orElseThrow());
+  }
+
+  long count(String counter) {
+    return upkeep.counters().getOrDefault(counter, 0L);
+  }
+
+  private Standing standing(String incarnation) {
+    return standings.getOrDefault(incarnation, Standing.LIVE);
+  }
+
+  @Override
+  public CompletableFuture<Boolean> frozen(String incarnation) {
+    Runnable once = beforeRewrite;
+    beforeRewrite = () -> {};
+    return Futures.callOn(
+        Runnable::run,
+        () -> {
+          once.run();
+          return standing(incarnation) != Standing.LIVE;
+        });
+  }
+
+  @Override
+  public CompletableFuture<List<String>> committers(TableRef table, int buckets) {
+    return completedFuture(List.of());
+  }
+
+  @Override
+  public boolean soleOwner(TableRef table) {
+    return true;
+  }
+
+  @Override
+  public CompletableFuture<Void> close(TableRef table, int buckets) {
+    return Futures.done();
+  }
+
+  @Override
+  public boolean tends(String name) {
+    return true;
+  }
+
+  @Override
+  public String incarnation() {
+    return SELF;
+  }
+
+  @Override
+  public CompletableFuture<byte[]> call(String url, String operation, byte[] body, long limitMs) {
+    return failedFuture(new UnsupportedOperationException("There is no other node"));
+  }
+
+  @Override
+  public void serve(String operation, Function<byte[], CompletableFuture<byte[]>> handler) {}
+
+  @Override
+  public void forward(String url, Share share, Consumer<Answer> callback) {
+    throw new UnsupportedOperationException("There is no other node");
+  }
+}
