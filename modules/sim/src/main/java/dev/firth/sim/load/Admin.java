@@ -41,11 +41,12 @@ public final class Admin {
             ? "{\"source-id\": 2, \"field-id\": 1000, \"name\": \"run\", \"transform\": \"truncate[64]\"}"
             : "";
     String retention = forgetful ? SHORTEST_RETENTION : "";
+    String compaction = world.chance(0.6) ? ", \"firth.compaction.files\": \"8\"" : "";
     String table =
         """
         {"name": "%s", "schema": %s, "partition-spec": {"spec-id": 0, "fields": [%s]},
          "properties": {"firth.bucket-key": "key", "firth.buckets": "%d"%s}}"""
-            .formatted(name.name(), Rows.SCHEMA, spec, buckets, retention);
+            .formatted(name.name(), Rows.SCHEMA, spec, buckets, retention + compaction);
     api.catalog(
         "POST",
         "namespaces",
