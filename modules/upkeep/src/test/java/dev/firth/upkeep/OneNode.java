@@ -137,6 +137,11 @@ final class OneNode implements Owners, Peers {
   }
 
   @Override
+  public CompletableFuture<List<End>> ends(TableRef table, List<Integer> buckets) {
+    return completedFuture(List.of());
+  }
+
+  @Override
   public boolean soleOwner(TableRef table) {
     return true;
   }
