@@ -29,8 +29,10 @@ public record StandInSettings(
     Pattern together,
     int writesPerPrefix,
     @Nullable Tls tls) {
-  /** The folders that nodes list while a write waits, and which take few bytes. */
-  public static final String TOGETHER = ".*?(?<![^/])(?:joining|probes/[^/]+|holdings/[^/]+)/";
+  /** The folders that nodes list often. Logs, data and heads are too busy for one process. */
+  public static final String TOGETHER =
+      "(.*/)?(joining|catalog/(namespaces|purges)|imports/pending"
+          + "|(probes|holdings|imports/parts)/[^/]+|tables/[^/]+/(mail|meta))/";
 
   /** PEM files. The processes also trust this certificate in each other. */
   public record Tls(Path certificate, Path key) {}

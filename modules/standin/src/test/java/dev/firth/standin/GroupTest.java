@@ -18,6 +18,8 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
@@ -75,6 +77,22 @@ class GroupTest {
     running.remove(1).close();
     running.remove(2).close();
     assertThat(store.list(folder, "").join()).extracting(Listed::key).isEqualTo(keys);
+  }
+
+  @Test
+  void aPrefixsHolderHoldsEveryKeyUnderIt() {
+    List<String> names = List.of("tables", "joining", "meta", "ids", "holdings", "x");
+    SplittableRandom random = new SplittableRandom(1);
+    int held = 0;
+    for (int round = 0; round < 10_000; round++) {
+      String key = String.join("/", random.ints(5, 0, names.size()).mapToObj(names::get).toList());
+      Optional<Integer> holder = layout.holderOfAll(key.substring(0, random.nextInt(key.length())));
+      if (holder.isPresent()) {
+        assertThat(holder).as(key).contains(layout.holder(key));
+        held++;
+      }
+    }
+    assertThat(held).isPositive();
   }
 
   @Test

@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -43,14 +44,19 @@ final class Journal implements AutoCloseable {
     this.index = index;
     this.blocking = blocking;
     DurableFiles.createDirectories(folder);
+    Map<String, Entry> replayed = new HashMap<>();
     long end = 0;
     for (long number : numbers()) {
       if (end > 0 && end < Files.size(file(tailNumber))) {
         throw new IOException(file(tailNumber) + " is damaged at byte " + end);
       }
-      end = Frame.readAll(file(number), bodies, this::replay);
+      end = Frame.readAll(file(number), bodies, frame -> replay(frame, replayed));
       tailNumber = number;
     }
+    // In order, each insertion walks the path of the last, which is still in the cache.
+    replayed.entrySet().parallelStream()
+        .sorted(Map.Entry.comparingByKey())
+        .forEachOrdered(live -> index.put(live.getKey(), live.getValue()));
     tail = openTail();
     // After a kill, the last frame may be only in memory, and reads are about to rely on it.
     tail.truncate(end).force(true);
@@ -119,10 +125,10 @@ final class Journal implements AutoCloseable {
     }
   }
 
-  private void replay(Frame frame) {
+  private void replay(Frame frame, Map<String, Entry> into) {
     sequence = Math.max(sequence, frame.sequence());
     changesOnDisk += frame.changes().size();
-    frame.changes().forEach(change -> index.compute(change.name(), (_, _) -> change.entry()));
+    frame.changes().forEach(change -> into.compute(change.name(), (_, _) -> change.entry()));
   }
 
   private FileChannel openTail() throws IOException {

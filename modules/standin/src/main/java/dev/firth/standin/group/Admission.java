@@ -50,7 +50,10 @@ public final class Admission implements AutoCloseable {
     this.group = group;
     this.disk = disk;
     this.file = folder.resolve("identity.json");
-    String layout = group.size() + " processes, together " + group.layout().together();
+    String layout =
+        group.size() == 1
+            ? "1"
+            : group.size() + " processes, together " + group.layout().together();
     if (!Files.exists(file)) {
       save(new Identity(VERSION, UUID.randomUUID().toString(), group.self(), layout, false));
     }

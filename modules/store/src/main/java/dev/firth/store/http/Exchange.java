@@ -139,7 +139,9 @@ final class Exchange extends SimpleChannelInboundHandler<HttpObject> {
       byte[] bytes =
           receivedBytes == received.length ? received : Arrays.copyOf(received, receivedBytes);
       Reply reply = new Reply(response.status().code(), response.headers(), bytes);
-      end(ctx.channel(), sent && HttpUtil.isKeepAlive(response), () -> result.complete(reply));
+      // MinIO hangs up after a 412 without saying so, which would fail the next request.
+      boolean reusable = sent && HttpUtil.isKeepAlive(response) && reply.status() != 412;
+      end(ctx.channel(), reusable, () -> result.complete(reply));
     }
   }
 

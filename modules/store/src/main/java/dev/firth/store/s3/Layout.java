@@ -12,10 +12,10 @@ import java.util.zip.CRC32C;
 /**
  * Which process of a stand-in store holds each key.
  *
- * <p>A key is placed by a hash of its whole name. The exception is a key whose start matches {@code
- * together}: only the match is hashed, so that one process can answer a list of that folder.
+ * <p>A key is placed by a hash of its whole name. The exception is a key in a folder that matches
+ * {@code together}: only the outermost such folder is hashed, so that one process can list it.
  *
- * @param together a regular expression whose matches end in a slash
+ * @param together matches a folder's whole path, with its last slash
  */
 public record Layout(List<URI> endpoints, Pattern together) {
   /** The response header by which a store of several processes offers its layout. */
@@ -35,7 +35,12 @@ public record Layout(List<URI> endpoints, Pattern together) {
 
   private Optional<String> folder(String key) {
     Matcher match = together.matcher(key);
-    return match.lookingAt() ? Optional.of(match.group()) : Optional.empty();
+    for (int slash = key.indexOf('/'); slash >= 0; slash = key.indexOf('/', slash + 1)) {
+      if (match.region(0, slash + 1).matches()) {
+        return Optional.of(match.group());
+      }
+    }
+    return Optional.empty();
   }
 
   /** A CRC alone is linear, and spreads numbered keys unevenly, so its bits are mixed. */
