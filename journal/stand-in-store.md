@@ -15,7 +15,7 @@ We did not name files after keys: keys such as `a` and `a/b` collide, and a list
 3.1 CPU-s/GB, with fresh pages and a cold JVM; the next 5 s cost 0.8, and later runs 0.45 to 0.55. We did not separate the two causes.
 Reuse has a trap: after `sendfile` returns, the socket still points at the file's pages, so overwriting the file could change a reply in flight. A file that has been sent that way is never reused.
 
-**ETags.** MD5 would cost more than everything else together. CRC32C and CRC32 have to be computed anyway to check clients' checksums, and take 11% of the profile.
+**ETags.** We did not try MD5, which at under 1 GB/s a core would cost more than everything else together. CRC32C and CRC32 are the checksums that clients send, and the two take 11% of the profile.
 The ETag ends in `-1`, like that of a multipart upload, so that clients do not take it for an MD5.
 
 ## Reaching the right process
@@ -30,7 +30,7 @@ The ETag ends in `-1`, like that of a multipart upload, so that clients do not t
 Hashing whole keys spreads one hot table, but makes every list ask every process. Hashing folders makes lists cheap, but puts a node's whole log on one machine.
 So whole keys are hashed, except in the small folders that nodes list often. Lists of logs, heads and data files still ask everyone.
 
-The first rule for those folders took a regular expression's first match, and once the pattern grew, a longer key could match differently from its prefix, so that a list could have missed it.
+The first rule for those folders took a regular expression's first match. While adding folders we saw that a key could then match differently from its own prefix, and a list would miss it.
 The rule is now the shortest folder that matches, which is safe for any pattern.
 
 ## Lost disks
@@ -40,4 +40,5 @@ A new disk therefore needs everyone's word, once. The cost is that a new store s
 
 ## Start-up with many keys
 
-Two million keys took 67 s to open after a kill. OPENFIGS
+Two million keys took 67 s to open after a kill. We suspected inserting them into the skip list in the journal's random order. With the index alone (no body files),
+that took 35 s, and replaying into a hash map and inserting in sorted order took 10.5 s. The whole start-up was not measured again.
