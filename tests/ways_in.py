@@ -27,7 +27,8 @@ from pyarrow import flight
 from dev_cluster import Node, dev_cluster
 
 PROCESSES = 4
-WARM_UP_S = 25
+RAMP_S = 15
+WARM_UP_S = 35
 NUMBERS = ["x", "y", "speed", "battery", "motor_temp", "load_kg"]
 SCHEMA = pa.schema(
     [pa.field("robot", pa.string(), nullable=False), ("ts", pa.timestamp("us"))]
@@ -82,7 +83,7 @@ def over_http(
 def over_flight(
     nodes: list[Node], robots: list[str], options: argparse.Namespace, end: float
 ) -> Counter[str]:
-    """A connection and a stream for each robot. Results are read once the sending is over."""
+    """A connection and a stream for each robot. Nothing is sent again, so it starts gently."""
     table = flight.FlightDescriptor.for_path("load", "events")
     unshared = [("grpc.use_local_subchannel_pool", 1)]
     clients = [
@@ -90,9 +91,10 @@ def over_flight(
     ]
     streams = [client.do_put(table, SCHEMA) for client in clients]
     batches = [pa.RecordBatch.from_pylist(events(r, options.rows), SCHEMA) for r in robots]
-    start, sent = time.time(), 0
+    start, due, sent = time.time(), time.time(), 0
     while time.time() < end:
-        time.sleep(max(0, start + sent * PROCESSES / options.rate - time.time()))
+        due += PROCESSES / options.rate / min(1, 0.02 + ((due - start) / RAMP_S) ** 2)
+        time.sleep(max(0, due - time.time()))
         number, i = divmod(sent, len(robots))
         write_id = pa.py_buffer(f"{robots[i]}:{number}".encode())
         streams[i][0].write_with_metadata(batches[i], write_id)
