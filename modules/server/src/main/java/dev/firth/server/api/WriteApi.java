@@ -118,11 +118,12 @@ public final class WriteApi implements Router.Endpoint {
       return intake
           .convert(
               body.length,
-              () -> Write.checked(target, id, parser.apply(target.schema(), body), caller))
+              () -> Write.checked(target, id, parser.apply(target.schema(), body), caller),
+              io)
           .thenCompose(
               write ->
                   intake.submit(
-                      write.parts().stream().map(part -> write.share(part, null)).toList()))
+                      write.parts().stream().map(part -> write.share(part, null)).toList(), io))
           .handle(
               (answers, error) ->
                   error == null

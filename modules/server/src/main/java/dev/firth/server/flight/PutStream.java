@@ -116,7 +116,7 @@ final class PutStream extends ServerCall.Listener<byte[]> {
   private void convert(String id, Data data, boolean mayReload) {
     BatchReader current = requireNonNull(reader);
     then(
-        intake.convert(data.body().remaining(), () -> current.read(id, data)),
+        intake.convert(data.body().remaining(), () -> current.read(id, data), home),
         this::submit,
         error -> {
           FirthException refusal = Refusals.of(error);
@@ -164,7 +164,7 @@ final class PutStream extends ServerCall.Listener<byte[]> {
     }
     String id = write.id();
     try {
-      var answers = intake.submit(order.send(write));
+      var answers = intake.submit(order.send(write), home);
       List<Integer> buckets = write.parts().stream().map(BucketRows::bucket).toList();
       Results.Slot slot = results.reserve(write.bytes(), buckets.size());
       then(

@@ -5,23 +5,35 @@ import dev.firth.runtime.Futures;
 import dev.firth.runtime.Loop;
 import dev.firth.server.net.Refusals;
 import dev.firth.wire.Answer;
-import dev.firth.wire.FirthException;
 import dev.firth.wire.Share;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.Consumer;
+import java.util.concurrent.locks.LockSupport;
 
-/** What HTTP and Flight share: finding the table, converting a body, and handing in the shares. */
+/**
+ * What HTTP and Flight share: finding the table, converting a body, and handing in the shares.
+ * Methods that take an I/O thread are called on it, and their futures complete on it.
+ */
 public final class Intake {
   /** Converting more would delay the other connections of an I/O thread. */
   private static final int INLINE_BYTES = 256 << 10;
+
+  /** As in the stream protocol's relay: a nap after a light turn makes the next wake worth more. */
+  private static final long NAP_NS = 3_000_000;
+
+  private static final int LIGHT_TURN_BYTES = 256 << 10;
 
   private final Loop loop;
   private final Writes writes;
   private final Executor parsers;
   private final Targets targets;
+
+  /** What each I/O thread has submitted since it last waited for the network. */
+  @SuppressWarnings("ThreadLocalUsage") // The threads end with the node that this belongs to.
+  private final ThreadLocal<List<Submission>> turn = ThreadLocal.withInitial(ArrayList::new);
 
   public Intake(Loop loop, Writes writes, Executor parsers) {
     this.loop = loop;
@@ -34,55 +46,77 @@ public final class Intake {
     return targets;
   }
 
-  /** Converts a small body on the calling thread, which must not be the loop, or else on a pool. */
-  public CompletableFuture<Write> convert(int bodyBytes, Callable<Write> conversion) {
-    return Futures.callOn(bodyBytes <= INLINE_BYTES ? Runnable::run : parsers, conversion);
+  /** Converts a small body at once, and a large one on a pool. */
+  public CompletableFuture<Write> convert(int bodyBytes, Callable<Write> conversion, Executor io) {
+    return bodyBytes <= INLINE_BYTES
+        ? Futures.callOn(Runnable::run, conversion)
+        : Futures.callOn(parsers, conversion).whenCompleteAsync((_, _) -> {}, io);
   }
 
   /**
-   * Submits shares, in the order of one thread's calls. The future never fails, and completes with
+   * Submits shares, in the order of the thread's calls. The future never fails, and completes with
    * every share's answer, in order.
    */
-  public CompletableFuture<List<Answer>> submit(List<Share> shares) {
+  public CompletableFuture<List<Answer>> submit(List<Share> shares, Executor io) {
     if (shares.isEmpty()) {
       return CompletableFuture.completedFuture(List.of());
     }
-    Answers answers = new Answers(shares.size());
-    loop.execute(
-        () -> {
-          for (int i = 0; i < shares.size(); i++) {
-            submit(shares.get(i), answers.slot(i));
-          }
-        });
-    return answers.all;
+    List<Submission> batch = turn.get();
+    if (batch.isEmpty()) {
+      io.execute(this::endTurn);
+    }
+    batch.add(new Submission(shares, io));
+    return batch.getLast().result;
   }
 
-  private void submit(Share share, Consumer<Answer> callback) {
-    try {
-      writes.submit(share, callback);
-    } catch (RuntimeException e) {
-      FirthException refusal = Refusals.of(e);
-      callback.accept(new Answer.Refusal(refusal.code(), refusal.getMessage()));
+  /** Runs once the thread has read every connection that was ready. */
+  private void endTurn() {
+    List<Submission> batch = turn.get();
+    turn.set(new ArrayList<>());
+    long bytes = 0;
+    for (Submission submission : batch) {
+      for (Share share : submission.shares) {
+        bytes += share.rows().remaining();
+      }
+    }
+    loop.execute(() -> batch.forEach(Submission::handIn));
+    if (bytes < LIGHT_TURN_BYTES) {
+      LockSupport.parkNanos(NAP_NS);
     }
   }
 
-  private static final class Answers {
-    final CompletableFuture<List<Answer>> all = new CompletableFuture<>();
-    private final Answer[] slots;
+  private final class Submission {
+    final CompletableFuture<List<Answer>> result = new CompletableFuture<>();
+    private final Executor io;
+    private final Answer[] answers;
+    List<Share> shares;
     private int missing;
 
-    Answers(int count) {
-      slots = new Answer[count];
-      missing = count;
+    Submission(List<Share> shares, Executor io) {
+      this.shares = shares;
+      this.io = io;
+      answers = new Answer[shares.size()];
+      missing = answers.length;
     }
 
-    Consumer<Answer> slot(int index) {
-      return answer -> {
-        slots[index] = answer;
-        if (--missing == 0) {
-          all.complete(List.of(slots));
+    void handIn() {
+      for (int i = 0; i < answers.length; i++) {
+        int index = i;
+        try {
+          writes.submit(shares.get(i), answer -> answered(index, answer));
+        } catch (RuntimeException e) {
+          answered(index, Refusals.answer(e));
         }
-      };
+      }
+      // The log has its own copy, so these need not live until the answer.
+      shares = List.of();
+    }
+
+    private void answered(int index, Answer answer) {
+      answers[index] = answer;
+      if (--missing == 0) {
+        io.execute(() -> result.complete(List.of(answers)));
+      }
     }
   }
 }

@@ -1,6 +1,7 @@
 package dev.firth.server.net;
 
 import dev.firth.runtime.Futures;
+import dev.firth.wire.Answer;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import io.netty.util.NetUtil;
@@ -18,6 +19,11 @@ public final class Refusals {
   public static BindException cannotListen(InetSocketAddress address, Throwable cause) {
     return new BindException(
         "Cannot listen on " + NetUtil.toSocketAddressString(address) + ": " + cause.getMessage());
+  }
+
+  public static Answer.Refusal answer(Throwable error) {
+    FirthException shown = of(error);
+    return new Answer.Refusal(shown.code(), shown.getMessage());
   }
 
   /** The failure itself if it was written for users. Any other is logged, and not shown. */

@@ -5,8 +5,6 @@ import dev.firth.runtime.Futures;
 import dev.firth.server.auth.Caller;
 import dev.firth.server.net.BodyBudget;
 import dev.firth.server.net.Refusals;
-import dev.firth.wire.Answer;
-import dev.firth.wire.FirthException;
 import dev.firth.wire.Share;
 import dev.firth.wire.TableName;
 import java.util.ArrayDeque;
@@ -37,11 +35,6 @@ final class Admission {
     this.caller = caller;
     this.answers = answers;
     this.forwarded = forwarded;
-  }
-
-  static Answer.Refusal refusal(Throwable error) {
-    FirthException shown = Refusals.of(error);
-    return new Answer.Refusal(shown.code(), shown.getMessage());
   }
 
   /**
@@ -87,7 +80,7 @@ final class Admission {
       try {
         checkAndSubmit(next.share(), next.schema().join(), next.tag());
       } catch (RuntimeException e) {
-        answers.send(next.tag(), refusal(e));
+        answers.send(next.tag(), Refusals.answer(e));
       }
     }
     if (queue.isEmpty()) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.firth.cluster.Writes;
 import dev.firth.runtime.Loop;
+import dev.firth.server.net.Refusals;
 import dev.firth.wire.Answer;
 import dev.firth.wire.Share;
 import io.netty.buffer.ByteBuf;
@@ -143,7 +144,7 @@ final class Relay {
         writes.submit(share, trip);
       }
     } catch (RuntimeException e) {
-      trip.accept(Admission.refusal(e));
+      trip.accept(Refusals.answer(e));
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.firth.server.stream;
 
 import dev.firth.server.auth.Caller;
+import dev.firth.server.net.Refusals;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.Frames;
 import dev.firth.wire.Share;
@@ -46,7 +47,7 @@ final class StreamConnection extends ChannelInboundHandlerAdapter {
         readFrame(in);
       }
     } catch (FirthException e) {
-      answers.send(Frames.NO_TAG, Admission.refusal(e));
+      answers.send(Frames.NO_TAG, Refusals.answer(e));
       answers.flush();
       channel.close();
     } finally {
@@ -84,7 +85,7 @@ final class StreamConnection extends ChannelInboundHandlerAdapter {
       Share share = Frames.getShare(frame, server.schemas::table);
       admission.admit(share, tag);
     } catch (RuntimeException e) {
-      answers.send(tag, Admission.refusal(e));
+      answers.send(tag, Refusals.answer(e));
     }
   }
 

@@ -5,6 +5,7 @@ const IMPORTS_POLL_MS = 10000;
 const PROMISE_MS = 10000;
 const MOVED_FOR_MS = 60000;
 const HOT_FACTOR = 3;
+const HANDOFFS = 8;
 const NODES_PER_PAGE = 64;
 const HUES = [245, 165, 70, 315, 205, 125, 280, 40];
 
@@ -170,7 +171,7 @@ function showHandoffs({ handoffs }) {
       cell("number", handoff.buckets),
       cell("number", seconds(handoff.duration_ms)),
     );
-  fill("handoffs", handoffs.map(handoffRow), "None lately");
+  fill("handoffs", handoffs.slice(0, HANDOFFS).map(handoffRow), "None lately");
 }
 
 /** Writes 1, 2, 3, 7 as "1-3, 7". */
