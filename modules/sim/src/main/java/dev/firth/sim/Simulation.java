@@ -44,6 +44,10 @@ public final class Simulation {
 
   private final World world;
   private final Weather weather;
+
+  /** Whether the robots bring enough load for the balancer to move buckets. */
+  private final boolean busy;
+
   private final Rig rig;
   private final Nemesis nemesis;
   private final Admin admin;
@@ -58,10 +62,11 @@ public final class Simulation {
         world.chance(0.7)
             ? Weather.STORM
             : world.oneOf(Weather.ONE_FAULT, Weather.ONE_FAULT, Weather.SECOND_FAULT);
-    boolean storm = weather == Weather.STORM;
+    busy = world.chance(0.08);
+    boolean cramped = weather == Weather.STORM && !busy && world.chance(0.15);
     Rig.Budgets budgets =
         new Rig.Budgets(
-            storm && world.chance(0.15) ? world.between(8_000, 40_000) : 64 << 20,
+            cramped ? world.between(8_000, 40_000) : 64 << 20,
             world.oneOf(2_000, 20_000, 1 << 20),
             world.oneOf(0, 0, 3_000, 3_600_000));
     world.trace(() -> weather + " " + budgets);
@@ -108,11 +113,10 @@ public final class Simulation {
     return world.oneOf(1, 2, 2, 4, 4, 16);
   }
 
-  /** A busy robot brings enough load for the balancer to move buckets. */
   private void startLoad() {
-    long meanGapMs = world.chance(0.08) ? 15 : world.oneOf(150, 500, 2_500);
+    long meanGapMs = busy ? 15 : world.oneOf(150, 500, 2_500);
     for (TableName table : tables) {
-      for (int i = meanGapMs < 100 ? 2 : world.oneOf(1, 2, 3); i > 0; i--) {
+      for (int i = busy ? 2 : world.oneOf(1, 2, 3); i > 0; i--) {
         robots.add(new Robot(rig.clients(), "robot-" + robots.size(), table, meanGapMs));
       }
     }

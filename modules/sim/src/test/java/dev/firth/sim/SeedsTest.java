@@ -37,7 +37,9 @@ class SeedsTest {
             "a schema change succeeds",
             "a commit races an abort",
             "a worker reports after the commit",
+            "files are compacted",
             "a data file is collected",
+            "an orphan is collected",
             "write IDs are collected");
 
     Duration left =

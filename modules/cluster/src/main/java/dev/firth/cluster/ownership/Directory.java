@@ -141,8 +141,12 @@ public final class Directory {
     return retired(owner).thenCompose(is -> is ? assign(table, read) : completedFuture(read));
   }
 
+  /**
+   * A node off the roster may choose itself, and has no heirs, so its death would strand the
+   * bucket.
+   */
   private CompletableFuture<Read> assign(KnownTable table, Read read) {
-    if (context.life().over()) {
+    if (context.life().over() || !roster.contains(context.self())) {
       throw new FirthException(ErrorCode.UNAVAILABLE, "The node is rejoining");
     }
     Member chosen = place(table.ref(), table.buckets(), read.bucket());

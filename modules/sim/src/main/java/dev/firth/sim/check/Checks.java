@@ -2,7 +2,6 @@ package dev.firth.sim.check;
 
 import dev.firth.cluster.Member;
 import dev.firth.cluster.NodeStatus;
-import dev.firth.cluster.membership.NodeRecord;
 import dev.firth.sim.world.Host;
 import dev.firth.sim.world.Network;
 import dev.firth.sim.world.Request;
@@ -76,12 +75,11 @@ public final class Checks {
                 .formatted(host, host.bufferBytes(), status.bufferedBytes()));
       }
     }
-    return records.nodes().values().stream()
-        .filter(record -> record.state() != NodeRecord.State.RETIRED)
-        .map(record -> record.member().id())
-        .filter(id -> !live.contains(id) && logs.end(id) > 0)
+    return records
+        .unretiredOwners()
+        .filter(id -> !live.contains(id))
         .findFirst()
-        .map(id -> id + " has a log, and was never retired");
+        .map(id -> id + " is gone, but has a log or a bucket and was never retired");
   }
 
   private void changed(Request cause, String key, byte @Nullable [] old, byte @Nullable [] now) {
@@ -112,6 +110,8 @@ public final class Checks {
       records.bucketChanged(UUID.fromString(path[1]), Integer.parseInt(path[2]), bytes);
     } else if (HeadView.isHead(key)) {
       tables.headChanged(key, bytes);
+    } else if (key.endsWith(".metadata.json")) {
+      ledger.metadataStored(key);
     }
   }
 

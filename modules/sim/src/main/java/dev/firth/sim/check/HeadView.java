@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param table null while the name is free, or only reserved
  * @param committed the IDs of the imports that it marks as committed
  * @param checkpoint the key of a metadata file
+ * @param metadata the key of the file that readers are sent to
  * @param tail the snapshots since that file
  */
 record HeadView(
@@ -23,6 +24,7 @@ record HeadView(
     List<Long> offsets,
     List<String> committed,
     String checkpoint,
+    String metadata,
     List<JsonNode> tail) {
   private static final String PREFIX = "catalog/tables/";
 
@@ -45,6 +47,7 @@ record HeadView(
             .map(Map.Entry::getKey)
             .toList(),
         table.path("history").path("checkpoint").asText(),
+        table.path("history").path("metadata").asText(),
         table.path("history").path("tail").valueStream().toList());
   }
 }

@@ -24,6 +24,7 @@ public final class Ledger {
   private final Map<UUID, Long> versions = new HashMap<>();
   private final Set<UUID> dropped = new HashSet<>();
   private final Set<UUID> replaced = new HashSet<>();
+  private final Set<String> metadataFiles = new HashSet<>();
   private long writes;
 
   Ledger(World world) {
@@ -112,6 +113,14 @@ public final class Ledger {
 
   public boolean dropped(UUID table) {
     return dropped.contains(table);
+  }
+
+  public boolean metadataWasStored(String key) {
+    return metadataFiles.contains(key);
+  }
+
+  void metadataStored(String key) {
+    metadataFiles.add(key);
   }
 
   History history(UUID table, int bucket) {

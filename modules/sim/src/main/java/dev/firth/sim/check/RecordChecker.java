@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.stream.Stream;
 
 /** Checks each move of a node's record or a bucket's, and that what they name is on the store. */
 final class RecordChecker {
@@ -34,8 +35,14 @@ final class RecordChecker {
     this.logs = logs;
   }
 
-  Map<String, NodeRecord> nodes() {
-    return nodes;
+  /** The incarnations that have a log or own a bucket, and are not retired. */
+  Stream<String> unretiredOwners() {
+    return Stream.concat(
+            nodes.keySet().stream().filter(id -> logs.end(id) > 0),
+            recorded.keySet().stream().map(history -> history.owner).filter(id -> !id.isEmpty()))
+        .filter(
+            id ->
+                !(nodes.get(id) instanceof NodeRecord r && r.state() == NodeRecord.State.RETIRED));
   }
 
   void nodeChanged(Request cause, String id, byte[] bytes) {
@@ -64,7 +71,10 @@ final class RecordChecker {
   void bucketChanged(UUID table, int bucket, byte[] bytes) {
     BucketRecord next = Json.read(bytes, BucketRecord.class);
     History history = ledger.history(table, bucket);
-    if (next.epoch() != history.epoch + 1) {
+    if (next.owner() != null && !nodes.containsKey(next.owner().id())) {
+      world.fail(
+          "every owner has heirs", history + " went to " + next.owner() + ", which has no record");
+    } else if (next.epoch() != history.epoch + 1) {
       world.fail("P6 one owner", history + " went from epoch " + history.epoch + " to " + next);
     } else if (next.closed() && !ledger.dropped(table)) {
       world.fail("P2 not lost", history + " was closed, though its table lives");

@@ -27,6 +27,7 @@ final class TableChecker {
     final Map<Long, Version> versions = new TreeMap<>();
     final Set<Integer> imports = new TreeSet<>();
     String checkpoint = "";
+    String metadata = "";
     List<JsonNode> checkpointed = List.of();
 
     Table(Versions reader) {
@@ -84,7 +85,7 @@ final class TableChecker {
     if (key.contains("/rows/") && !ledger.dropped(uuid) && !table.reader.hasRead(key)) {
       world.mark("an orphan is collected");
     }
-    if (key.equals(table.checkpoint) && !ledger.dropped(uuid)) {
+    if ((key.equals(table.checkpoint) || key.equals(table.metadata)) && !ledger.dropped(uuid)) {
       world.fail("nothing needed is deleted", key + " is the head's metadata");
     }
     table.versions.forEach(
@@ -110,6 +111,7 @@ final class TableChecker {
       table.checkpointed =
           Json.read(metadata, JsonNode.class).path("snapshots").valueStream().toList();
     }
+    table.metadata = head.metadata();
     List<JsonNode> snapshots = new ArrayList<>(table.checkpointed);
     snapshots.addAll(head.tail());
     TreeSet<Long> retained = new TreeSet<>();

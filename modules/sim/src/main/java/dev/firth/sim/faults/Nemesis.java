@@ -33,6 +33,7 @@ public final class Nemesis {
     CRASH_ALL,
     PAUSE_ALL,
     CHAIN_OF_TAKEOVERS,
+    STALLED_TAKEOVER,
     STORE_OUTAGE,
     STORE_NOISE,
     STEP_FAILS,
@@ -118,6 +119,11 @@ public final class Nemesis {
       case CRASH_ALL -> running.forEach(each -> faults.crash(each, world.between(0, 3_000)));
       case PAUSE_ALL -> running.forEach(each -> faults.pause(each, world.between(ms / 2, ms)));
       case CHAIN_OF_TAKEOVERS -> chain(host, others, ms);
+      case STALLED_TAKEOVER -> {
+        Step step = world.oneOf(Step.SEAL, Step.HEAD, Step.CLAIM, Step.CLAIM, Step.RETIRE);
+        faults.hold(request -> Step.of(request) == step, 18_000);
+        stop(host, ms);
+      }
       case STORE_OUTAGE -> faults.cutFromStore(_ -> true, world.chance(0.2), 3 * ms);
       case STORE_NOISE -> faults.noise(world.oneOf(0.05, 0.2, 0.5), 4_000, ms);
       case STEP_FAILS -> failStep(host, world.oneOf(Step.values()), 3 * ms);

@@ -61,10 +61,8 @@ public final class Reader {
     } else if (before != null
         && (table.equals(before) ? version < least : !ledger.dropped(before))) {
       world.fail("P5 forward", "a reader got version " + version + " of " + name + " < " + least);
-    } else if (version == ledger.version(table)
-        && !ledger.dropped(table)
-        && clients.store().peek(location.substring(SimStore.ROOT.length())) == null) {
-      world.fail("P5 whole", "a reader was sent to " + location + ", which is missing");
+    } else if (!ledger.metadataWasStored(location.substring(SimStore.ROOT.length()))) {
+      world.fail("P5 whole", "a reader was sent to " + location + ", which was never stored");
     }
   }
 }
