@@ -101,7 +101,7 @@ public final class Routes {
   }
 
   private ApiResponse readiness() {
-    boolean ready = node.status().ready();
+    boolean ready = reports.latest().ready();
     return ApiResponse.json(ready ? 200 : 503, Map.of("ready", ready));
   }
 

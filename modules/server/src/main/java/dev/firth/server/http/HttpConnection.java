@@ -6,6 +6,7 @@ import dev.firth.runtime.api.ApiResponse;
 import dev.firth.server.auth.Caller;
 import dev.firth.server.auth.Gate;
 import dev.firth.server.net.BodyBudget;
+import dev.firth.server.net.Refusals;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import io.netty.channel.ChannelHandlerContext;
@@ -37,6 +38,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private final BodyBudget budget;
   private final ResponseQueue responses;
   private @Nullable Incoming incoming;
+  private boolean upgrading;
 
   HttpConnection(
       Router router, Upgrades upgrades, Gate gate, BodyBudget budget, ResponseQueue responses) {
@@ -49,7 +51,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
-    if (responses.isClosing()) {
+    if (upgrading || responses.isClosing()) {
       return;
     }
     HttpRequest head =
@@ -101,6 +103,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         throw new FirthException(ErrorCode.INVALID, "An upgrade cannot follow unanswered requests");
       }
       upgrades.start(context.channel(), head, gate.identify(authorization));
+      upgrading = true;
       return;
     }
     Router.Match route = router.find(head.method().name(), Uris.segments(head.uri()));
@@ -181,6 +184,6 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
-    context.close();
+    Refusals.hangUp(context, error);
   }
 }

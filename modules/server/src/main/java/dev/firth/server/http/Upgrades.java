@@ -81,8 +81,10 @@ public record Upgrades(Map<String, Upgrade> forAll, Map<String, Upgrade> forNode
         .set(HttpHeaderNames.CONNECTION, HttpHeaderValues.UPGRADE)
         .set(HttpHeaderNames.UPGRADE, protocol);
     channel.writeAndFlush(response).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
-    channel.pipeline().remove(HttpResponseEncoder.class);
-    channel.config().setAutoRead(true);
-    upgrade.accept().accept(channel, caller);
+    if (channel.isActive()) {
+      channel.pipeline().remove(HttpResponseEncoder.class);
+      channel.config().setAutoRead(true);
+      upgrade.accept().accept(channel, caller);
+    }
   }
 }

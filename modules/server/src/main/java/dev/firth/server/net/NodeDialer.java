@@ -28,14 +28,19 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Connects to other nodes, with TLS and a node's token if this node uses them. */
 public final class NodeDialer implements Dialer {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeDialer.class);
   private static final long LIMIT_MS = 3_000;
+  private static final long LOG_SPACING_MS = 30_000;
 
   private final NettyLoop loop;
   private final @Nullable Tls tls;
   private final @Nullable Tokens tokens;
+  private long quietUntilMs;
 
   public NodeDialer(NettyLoop loop, @Nullable Tls tls, @Nullable Tokens tokens) {
     this.loop = loop;
@@ -59,11 +64,20 @@ public final class NodeDialer implements Dialer {
         (channel, error) -> {
           timer.cancel();
           if (error != null) {
-            throw new FirthException(
-                ErrorCode.UNAVAILABLE, "Cannot reach " + url + ": " + error.getMessage(), error);
+            throw unreachable(url, error);
           }
           return channel;
         });
+  }
+
+  /** A wrong address, certificate or secret shows nowhere else, so it is logged now and then. */
+  private FirthException unreachable(String url, Throwable cause) {
+    String message = "Cannot reach " + url + ": " + cause.getMessage();
+    if (loop.nowMs() >= quietUntilMs) {
+      quietUntilMs = loop.nowMs() + LOG_SPACING_MS;
+      LOG.warn("{}", message);
+    }
+    return new FirthException(ErrorCode.UNAVAILABLE, message, cause);
   }
 
   private void connect(

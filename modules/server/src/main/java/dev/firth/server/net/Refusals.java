@@ -4,7 +4,10 @@ import dev.firth.runtime.Futures;
 import dev.firth.wire.Answer;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.DecoderException;
 import io.netty.util.NetUtil;
+import java.io.IOException;
 import java.net.BindException;
 import java.net.InetSocketAddress;
 import org.slf4j.Logger;
@@ -24,6 +27,14 @@ public final class Refusals {
   public static Answer.Refusal answer(Throwable error) {
     FirthException shown = of(error);
     return new Answer.Refusal(shown.code(), shown.getMessage());
+  }
+
+  /** Closes a connection that failed, and logs the failure unless the other end caused it. */
+  public static void hangUp(ChannelHandlerContext context, Throwable error) {
+    if (!(error instanceof IOException || error instanceof DecoderException)) {
+      LOG.error("A connection failed", error);
+    }
+    context.close();
   }
 
   /** The failure itself if it was written for users. Any other is logged, and not shown. */

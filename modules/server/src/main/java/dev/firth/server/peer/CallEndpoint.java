@@ -50,6 +50,6 @@ final class CallEndpoint extends SimpleChannelInboundHandler<Frame> {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
-    context.close();
+    Refusals.hangUp(context, error);
   }
 }

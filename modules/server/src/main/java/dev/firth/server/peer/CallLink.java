@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Loop;
+import dev.firth.server.net.Refusals;
 import dev.firth.server.peer.CallFrames.Frame;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
@@ -93,7 +94,7 @@ final class CallLink extends SimpleChannelInboundHandler<Frame> {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
-    channel.close();
+    Refusals.hangUp(context, error);
   }
 
   private FirthException unavailable(String why) {

@@ -25,6 +25,7 @@ public final class NodeReports {
   /** Half the promised 10 s. */
   private static final long LAGGING_MS = 5_000;
 
+  private static final long REUSED_MS = 100;
   private static final int SUMMARY_TABLES = 1_000;
 
   /** Tables that lag come first, and then the busiest. */
@@ -48,6 +49,7 @@ public final class NodeReports {
   private final OperatingSystemMXBean system =
       ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
   private NodeStatus latest;
+  private long latestAtMs;
   private long cpuNs;
   private long cpuAtNs = System.nanoTime();
   private double cores;
@@ -62,9 +64,13 @@ public final class NodeReports {
     scheduleSample();
   }
 
-  /** The node's status as last sampled, for those who ask too often to have a new one made. */
+  /** The node's status a moment ago, for those who may ask too often to have a new one made. */
   public NodeStatus latest() {
-    return latest.ready() ? latest : source.get();
+    if (loop.nowMs() - latestAtMs >= REUSED_MS) {
+      latest = source.get();
+      latestAtMs = loop.nowMs();
+    }
+    return latest;
   }
 
   private static void serve(Peers peers, String operation, Function<Question, Object> answer) {
@@ -81,8 +87,7 @@ public final class NodeReports {
 
   private void sample() {
     scheduleSample();
-    latest = source.get();
-    history.record(latest);
+    history.record(source.get());
     long usedNs = system.getProcessCpuTime();
     long nowNs = System.nanoTime();
     cores = (double) (100 * (usedNs - cpuNs) / (nowNs - cpuAtNs)) / 100;
