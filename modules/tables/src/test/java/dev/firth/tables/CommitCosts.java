@@ -1,7 +1,9 @@
 package dev.firth.tables;
 
+import dev.firth.runtime.ManualLoop;
 import dev.firth.tables.head.Keys;
 import java.lang.management.ManagementFactory;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.apache.iceberg.BaseTable;
@@ -18,21 +20,21 @@ public final class CommitCosts {
   public static void main(String[] arguments) {
     System.out.println(
         "commits  cpu ms  puts  gets  put KB  wait ms  load KB  cold commit ms  manifests  objects");
-    age(List.of(0, 500, 5_000, 50_000));
+    age(List.of(0, 500, 10_000, 50_000));
     System.out.println("links  conflicts/version  puts/flush  gets/flush  wait p50  p99  max ms");
     contend(false);
     contend(true);
   }
 
   private static void age(List<Integer> ages) {
-    TestCluster cluster = new TestCluster(1, 1);
+    TestCluster cluster = new TestCluster(new ManualLoop(1), 1, Duration.ofHours(2).toMillis());
     SlowStore store = cluster.store;
     StreamTable table = cluster.create(4);
     cluster.node(0).tables.start();
     int commits = 0;
     for (int age : ages) {
       cluster.trickle(table, age - commits);
-      // Sweeps run a few times an hour with the usual grace period, but all the time with this one.
+      // A sweep comes every 900 commits, so a sample would hold all or none of one.
       cluster.node(0).tables.stop();
       cluster.loop.advance(60_000);
       long puts = store.puts;
@@ -52,6 +54,7 @@ public final class CommitCosts {
           (store.putBytes - bytes) / 1e3 / SAMPLE,
           (cluster.loop.nowMs() - startMs) / SAMPLE);
       commits = age + SAMPLE;
+      BaseTable read = cluster.read();
       long coldMs = cluster.loop.nowMs();
       for (int i = 0; i < 32; i++, commits++) {
         StreamTables cold = new TestNode(cluster, 1).tables.streams();
@@ -59,7 +62,6 @@ public final class CommitCosts {
             cold.commitHere(table.ref(), List.of(cluster.flush(table, 0, commits, commits + 1))));
       }
       coldMs = (cluster.loop.nowMs() - coldMs) / 32;
-      BaseTable read = cluster.read();
       System.out.printf(
           " %8d %15d %10d %8d%n",
           cluster.node(0).load(Map.of()).body().length / 1000,
@@ -68,6 +70,12 @@ public final class CommitCosts {
           store.keys(Keys.meta(table.ref().uuid())).size());
       cluster.node(0).tables.start();
     }
+    long gets = store.gets;
+    long cpuNs = cpuNs();
+    cluster.trickle(table, 9_000);
+    System.out.printf(
+        "with sweeps: %.2f cpu ms and %.2f gets a commit%n",
+        (cpuNs() - cpuNs) / 9e9, (store.gets - gets) / 9e3);
   }
 
   private static void contend(boolean linksCut) {

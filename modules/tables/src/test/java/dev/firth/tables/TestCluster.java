@@ -42,6 +42,7 @@ final class TestCluster {
           NestedField.optional(3, "note", Types.StringType.get()));
 
   final ManualLoop loop;
+  final long graceMs;
   final SlowStore store;
   final List<TestNode> nodes = new ArrayList<>();
   final List<TableRef> closed = new ArrayList<>();
@@ -54,10 +55,11 @@ final class TestCluster {
   boolean closeFails;
 
   TestCluster(long seed, int size) {
-    this(new ManualLoop(seed), size);
+    this(new ManualLoop(seed), size, GRACE_MS);
   }
 
-  TestCluster(ManualLoop loop, int size) {
+  TestCluster(ManualLoop loop, int size, long graceMs) {
+    this.graceMs = graceMs;
     this.loop = loop;
     store = new SlowStore(loop);
     for (int i = 0; i < size; i++) {
@@ -67,7 +69,8 @@ final class TestCluster {
 
   /** A cluster whose wall clock starts now, as Iceberg's own client needs. */
   static TestCluster inRealTime(int size) {
-    TestCluster cluster = new TestCluster(new ManualLoop(1, System.currentTimeMillis()), size);
+    TestCluster cluster =
+        new TestCluster(new ManualLoop(1, System.currentTimeMillis()), size, GRACE_MS);
     cluster.store.latency = false;
     return cluster;
   }

@@ -38,8 +38,7 @@ final class TestNode implements Peers, Owners {
     this.index = index;
     Storage storage = new Storage(cluster.loop, cluster.store);
     tables =
-        new Tables(
-            cluster.loop, storage, this, this, Map.of("s3.region", "here"), TestCluster.GRACE_MS);
+        new Tables(cluster.loop, storage, this, this, Map.of("s3.region", "here"), cluster.graceMs);
   }
 
   ApiResponse call(String method, String path, Object body) {
