@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.UUID;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
-import org.apache.iceberg.SortOrder;
 import org.apache.iceberg.TableMetadata;
 
 /**
@@ -22,7 +21,6 @@ public record Definition(
     int schemaId,
     Map<Integer, PartitionSpec> specs,
     int specId,
-    SortOrder order,
     Map<String, String> properties) {
 
   public static Definition of(TableName name, TableMetadata table) {
@@ -32,7 +30,6 @@ public record Definition(
         table.currentSchemaId(),
         table.specsById(),
         table.defaultSpecId(),
-        table.sortOrder(),
         table.properties());
   }
 

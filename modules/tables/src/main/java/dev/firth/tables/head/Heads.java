@@ -101,11 +101,6 @@ public final class Heads {
     return known(name).checkpoint.get(key, () -> readObject(key, Metadata::parse));
   }
 
-  /** The table's whole metadata. */
-  public CompletableFuture<Metadata> metadata(TableName name, Head.Table table) {
-    return checkpoint(name, table).thenApply(base -> base.append(table.history().tail()));
-  }
-
   public CompletableFuture<Definition> definition(TableName name, Head.Table table) {
     return known(name)
         .definition
