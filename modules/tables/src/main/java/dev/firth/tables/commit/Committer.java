@@ -172,7 +172,8 @@ final class Committer {
       pacedUntilMs = loop.nowMs() + PACE_MS;
     }
     Futures.on(
-        Futures.done().thenCompose(_ -> swapper.swap(changes)),
+        Futures.done()
+            .thenCompose(_ -> swapper.swap(changes, batch.stream().anyMatch(Waiting::urgent))),
         outcomes -> {
           if (ofOutside) {
             holdFor(outcomes);

@@ -64,9 +64,13 @@ final class Swapper {
     return answeredMs;
   }
 
-  /** The outcomes, in the order of the changes. */
-  CompletableFuture<List<Outcome>> swap(List<Change> changes) {
-    return new Batch(changes).start();
+  /**
+   * The outcomes, in the order of the changes.
+   *
+   * @param warmed whether the caller has just read the head, so that the cached one is worth a try
+   */
+  CompletableFuture<List<Outcome>> swap(List<Change> changes, boolean warmed) {
+    return new Batch(changes).start(warmed);
   }
 
   private final class Batch {
@@ -79,12 +83,12 @@ final class Swapper {
       this.mailbox = new Mailbox(context, changes);
     }
 
-    CompletableFuture<List<Outcome>> start() {
+    CompletableFuture<List<Outcome>> start(boolean warmed) {
       StoredHead cached = context.heads().cached(name);
       CompletableFuture<List<Outcome>> outcomes;
       if (contended()) {
         outcomes = mailbox.exchange().thenCompose(_ -> readAndAttempt());
-      } else if (cached.blob() == null || cached.head().counter() != wonCounter) {
+      } else if (cached.blob() == null || (!warmed && cached.head().counter() != wonCounter)) {
         // Whoever wrote that head has probably written again.
         outcomes = readAndAttempt();
       } else {

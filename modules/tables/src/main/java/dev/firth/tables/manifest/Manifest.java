@@ -53,10 +53,6 @@ public record Manifest(
     return added.files() + existing.files();
   }
 
-  public long liveRows() {
-    return added.rows() + existing.rows();
-  }
-
   /** This manifest as part of the version that adds it. */
   public Manifest addedBy(long snapshot, long version) {
     long min = minSequence == UNASSIGNED ? version : minSequence;
