@@ -33,6 +33,12 @@ record Estate(TableRef table, List<Holdings.Bucket> held, List<Part> parts) {
     return List.copyOf(estates.values());
   }
 
+  int anyBucket() {
+    return parts.isEmpty()
+        ? held.getFirst().bucket()
+        : parts.getLast().entries().getLast().bucket();
+  }
+
   /** Every bucket that it may have written to, with that bucket's entries in the log. */
   Map<Integer, List<Entry>> entriesByBucket() {
     Map<Integer, List<Entry>> byBucket = new TreeMap<>();

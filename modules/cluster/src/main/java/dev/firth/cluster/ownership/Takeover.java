@@ -49,6 +49,7 @@ final class Takeover {
   /** How long an heir leaves a table to each heir before it that still seems well. */
   private static final long TURN_MS = 3_500;
 
+  private static final long LOOK_MS = 500;
   private static final long RETRY_MS = 1_000;
 
   /** The parts of an incarnation that takeovers work with. */
@@ -69,6 +70,7 @@ final class Takeover {
   private boolean stepping;
   private long startMs = -1;
   private long notBeforeMs = Long.MIN_VALUE;
+  private long nextLookMs = Long.MIN_VALUE;
   private int handedOn;
 
   Takeover(Tools tools, Watch watch) {
@@ -103,6 +105,7 @@ final class Takeover {
       step(seal(progress));
     } else if (finished.size() < estates.size()) {
       estates.stream().filter(this::ourTurn).toList().forEach(this::start);
+      maybeLookAtOthers();
     } else {
       long end = sealed.end();
       step(move(record, NodeRecord.State.RETIRED, new Progress(end, end, null, 0, false)));
@@ -154,9 +157,34 @@ final class Takeover {
 
   private boolean ourTurn(Estate estate) {
     TableRef table = estate.table();
-    return !running.contains(table)
-        && !finished.contains(table)
-        && context.loop().nowMs() - startMs >= rank(table) * TURN_MS;
+    return waiting(estate) && context.loop().nowMs() - startMs >= rank(table) * TURN_MS;
+  }
+
+  private boolean waiting(Estate estate) {
+    return !running.contains(estate.table()) && !finished.contains(estate.table());
+  }
+
+  /**
+   * Buckets that the dead node was given but never wrote to are in no estate, and are stuck until
+   * it is retired. So the first heir does not sit out its turns: it goes over each table as soon as
+   * another has begun to hand that on.
+   */
+  private void maybeLookAtOthers() {
+    boolean first = tools.watcher().heirs(dead).indexOf(context.self()) == 0;
+    if (!first || !running.isEmpty() || context.loop().nowMs() < nextLookMs) {
+      return;
+    }
+    nextLookMs = context.loop().nowMs() + LOOK_MS;
+    for (Estate estate : estates.stream().filter(this::waiting).toList()) {
+      Futures.on(
+          tools.directory().records().read(estate.table(), estate.anyBucket()),
+          read -> {
+            if (!read.record().ownedBy(dead) && waiting(estate) && sealed != null) {
+              start(estate);
+            }
+          },
+          _ -> {});
+    }
   }
 
   /** How many heirs come before this one for a table. */
@@ -187,17 +215,26 @@ final class Takeover {
         .thenCompose(
             all -> {
               List<Read> left = all.stream().filter(r -> r.record().ownedBy(dead)).toList();
-              List<WriteIds.Tail> tails =
-                  left.stream()
-                      .map(read -> estate.ids(read, requireNonNull(entries.get(read.bucket()))))
-                      .toList();
-              return Futures.both(
-                  tools.ids().extend(tails), rescued, (ids, head) -> handOn(left, ids, head));
+              // An owner that has heard of a drop stops keeping the table's write IDs, so these may
+              // fail.
+              CompletableFuture<List<IdSnapshot>> extended =
+                  Futures.done().thenCompose(_ -> tools.ids().extend(tails(estate, entries, left)));
+              return rescued.thenCompose(
+                  head ->
+                      head.isEmpty()
+                          ? Futures.each(left, records::close)
+                          : extended.thenCompose(ids -> handOn(left, ids, head.get())));
             });
   }
 
-  private CompletableFuture<Void> handOn(
-      List<Read> left, List<IdSnapshot> ids, Optional<StreamTable> head) {
+  private static List<WriteIds.Tail> tails(
+      Estate estate, Map<Integer, List<Entry>> entries, List<Read> left) {
+    return left.stream()
+        .map(read -> estate.ids(read, requireNonNull(entries.get(read.bucket()))))
+        .toList();
+  }
+
+  private CompletableFuture<Void> handOn(List<Read> left, List<IdSnapshot> ids, StreamTable head) {
     Directory directory = tools.directory();
     List<Integer> indexes = IntStream.range(0, left.size()).boxed().toList();
     return Futures.map(indexes, i -> handOn(left.get(i), ids.get(i), head))
@@ -208,18 +245,15 @@ final class Takeover {
             });
   }
 
-  private CompletableFuture<Read> handOn(Read read, IdSnapshot ids, Optional<StreamTable> head) {
+  private CompletableFuture<Read> handOn(Read read, IdSnapshot ids, StreamTable head) {
     Directory directory = tools.directory();
-    if (head.isEmpty()) {
-      return directory.records().close(read);
-    }
-    long committed = head.get().committed().get(read.bucket());
+    long committed = head.committed().get(read.bucket());
     if (committed < ids.through()) {
       throw new IllegalStateException(
           "Bucket %d of %s is committed to %d, short of %d"
               .formatted(read.bucket(), read.table(), committed, ids.through()));
     }
-    Member next = directory.place(read.table(), head.get().layout().buckets(), read.bucket());
+    Member next = directory.place(read.table(), head.layout().buckets(), read.bucket());
     return directory.records().handOver(read, next, ids);
   }
 
