@@ -13,6 +13,7 @@ from pyarrow import flight
 from pyiceberg.catalog.rest import RestCatalog
 from pyiceberg.exceptions import ForbiddenError
 
+import firth
 from browser import browser
 from dev_cluster import DevCluster, dev_cluster, eventually
 
@@ -119,3 +120,22 @@ def test_the_status_page_asks_for_a_token(secured: Secured) -> None:
             "node-0",
             "node-1",
         ]
+
+
+def test_the_python_client_uses_tls_and_its_token(secured: Secured) -> None:
+    def client(token: str) -> firth.Client:
+        return firth.Client(secured.cluster.url, token=token, tls_ca=secured.certificate)
+
+    client(secured.token("admin")).create_table("depot.events", SCHEMA, key="robot")
+    robot = client(secured.token("write", "--key", "r1")).writer("depot.events", name="r1")
+    reader = client(secured.token("read")).writer("depot.events")
+
+    robot.wait_visible(robot.write({"robot": "r1"}))
+
+    for writer in (robot, reader):
+        writer.write({"robot": "r2"})
+        with pytest.raises(firth.FirthError) as refusal:
+            writer.close()
+        assert refusal.value.code == "forbidden"
+    with pytest.raises(firth.FirthError, match="CERTIFICATE_VERIFY_FAILED"):
+        firth.Client(secured.cluster.url).writer("depot.events")
