@@ -26,9 +26,12 @@ public final class HttpServer extends ChannelInitializer<SocketChannel> {
   /** Room for a whole fleet that reconnects at once; the kernel may allow less. */
   private static final int BACKLOG = 65_535;
 
-  /** Large enough from the start that a typical write takes one system call. */
+  /**
+   * Large enough from the start that a typical write takes one system call. A busy connection gets
+   * many reads a turn, since a stream thread may nap between turns.
+   */
   private static final RecvByteBufAllocator READS =
-      new AdaptiveRecvByteBufAllocator(32 << 10, 32 << 10, 256 << 10);
+      new AdaptiveRecvByteBufAllocator(32 << 10, 32 << 10, 256 << 10).maxMessagesPerRead(32);
 
   private static final int IDLE_S = 120;
   private static final HttpDecoderConfig LIMITS =
