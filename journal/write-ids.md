@@ -40,7 +40,7 @@ The profile is mostly cache misses: the bucket's newest batch, the cache of writ
 
 ## What went wrong
 
-- The first version sorted each batch with a plain merge sort. A counting sort on the hash's top bits took checkpoints and merges from 934 to 454 ns for UUIDs.
+- The first version sorted each batch with a plain merge sort. A counting sort on the hash's top bits took checkpoints and merges from 934 to 454 ns for UUIDs, though the first run shared the machine with three others.
 - Tags in the batch's hash index, meant to spare a cache miss, made no difference that showed above the noise on the fleet's shape (772 ns before, 826 after).
   Huge pages showed none either, though that run was on a much busier machine.
 - Under a tiny budget, blocks were so small that their directories alone outgrew it. A test caught that; blocks now grow faster with their run.
