@@ -9,9 +9,12 @@ import dev.firth.bench.model.Scenario;
 import dev.firth.bench.workload.Fault;
 import dev.firth.client.Api;
 import dev.firth.local.ClusterInfo;
+import dev.firth.local.FirthProcess;
 import dev.firth.local.LocalCluster;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
@@ -27,6 +30,7 @@ public final class Saboteur {
   private final List<String> names;
   private final Health health;
   private final Victims victims;
+  private final Set<String> deaths = new ConcurrentSkipListSet<>();
 
   /** Two faults on one process take turns: a dead one cannot be paused. */
   private final List<? extends Lock> processLocks;
@@ -84,12 +88,26 @@ public final class Saboteur {
     return new Inflicted(fault.kind().text(), hit, start / 1e6, clock.now() / 1e6);
   }
 
+  /** The nodes that ended though no fault ended them. */
+  public List<String> deaths() {
+    IntStream.range(0, names.size()).forEach(this::noteIfDead);
+    return List.copyOf(deaths);
+  }
+
+  private void noteIfDead(int node) {
+    FirthProcess process = cluster.node(node);
+    if (!process.isAlive()) {
+      deaths.add(names.get(node) + " ended by itself, with code " + process.waitFor());
+    }
+  }
+
   private interface Step {
     void run() throws IOException, InterruptedException;
   }
 
   private void takeDown(int node, Step step) throws IOException, InterruptedException {
     processLocks.get(node).lock();
+    noteIfDead(node);
     health.changeNode(node, 1);
     try {
       step.run();
@@ -100,9 +118,13 @@ public final class Saboteur {
   }
 
   private void pause(int node, Fault fault) throws IOException, InterruptedException {
-    cluster.node(node).pause();
+    if (cluster.node(node).isAlive()) {
+      cluster.node(node).pause();
+    }
     last(fault);
-    cluster.node(node).resume();
+    if (cluster.node(node).isAlive()) {
+      cluster.node(node).resume();
+    }
   }
 
   private void kill(int node, Fault fault) throws IOException, InterruptedException {

@@ -49,7 +49,8 @@ public final class PartFiles {
         .createWriterFunc(InternalWriter::createWriter)
         .set("write.parquet.compression-codec", "zstd")
         .set("write.parquet.compression-level", "1")
-        .set("parquet.enable.dictionary", "false").build();
+        .set("parquet.enable.dictionary", "false")
+        .build();
   }
 
   /** The value, no longer sharing the scratch array. */

@@ -101,6 +101,7 @@ public final class Report {
     if (local == null) {
       return doubts;
     }
+    doubts.addAll(local.deaths());
     if (local.costs().machineCores() > BUSY_LIMIT * Runtime.getRuntime().availableProcessors()) {
       doubts.add("the machine had no idle cores");
     }

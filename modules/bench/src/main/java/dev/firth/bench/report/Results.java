@@ -28,5 +28,9 @@ public record Results(
     @Nullable Local local) {
 
   /** What can be known only of a cluster on this machine. */
-  public record Local(Meters.Costs costs, Waits storeLateness, List<Saboteur.Inflicted> faults) {}
+  public record Local(
+      Meters.Costs costs,
+      Waits storeLateness,
+      List<Saboteur.Inflicted> faults,
+      List<String> deaths) {}
 }

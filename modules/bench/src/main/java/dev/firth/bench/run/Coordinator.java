@@ -12,6 +12,7 @@ import dev.firth.bench.check.Figures;
 import dev.firth.bench.check.Outages;
 import dev.firth.bench.check.RunFacts;
 import dev.firth.bench.check.Violations;
+import dev.firth.bench.check.Waits;
 import dev.firth.bench.faults.Saboteur;
 import dev.firth.bench.faults.Testbed;
 import dev.firth.bench.imports.Planner;
@@ -198,9 +199,9 @@ final class Coordinator {
       Saboteur saboteur = new Saboteur(local, scenario, clients.newClient().api(), clock, events);
       List<Saboteur.Inflicted> faults = saboteur.run();
       long injected = RunClock.micros(scenario.workload().storeLatencyMs().max() / 1000);
+      Waits lateness = pace.get().lateness(injected, saboteur.outages());
       return new Observed(
-          new Results.Local(costs.get(), pace.get().lateness(injected, saboteur.outages()), faults),
-          saboteur.outages());
+          new Results.Local(costs.get(), lateness, faults, saboteur.deaths()), saboteur.outages());
     }
   }
 

@@ -21,6 +21,7 @@ final class Scratch implements AutoCloseable {
 
   private Scratch(Path parent) throws IOException {
     dir = Files.createTempDirectory(Files.createDirectories(parent), "firth-bench-");
+    Files.createDirectory(logs());
     Runtime.getRuntime().addShutdownHook(onExit);
   }
 
@@ -50,7 +51,7 @@ final class Scratch implements AutoCloseable {
 
   void copyLogsTo(Path target) throws IOException {
     Files.createDirectories(target);
-    try (Stream<Path> logs = Files.list(Files.createDirectories(logs()))) {
+    try (Stream<Path> logs = Files.list(logs())) {
       for (Path log : logs.toList()) {
         Files.write(target.resolve(log.getFileName()), Files.readAllBytes(log));
       }
@@ -69,7 +70,8 @@ final class Scratch implements AutoCloseable {
     children.forEach(ProcessHandle::destroyForcibly);
     children.forEach(child -> child.onExit().join());
     if (Files.exists(dir)) {
-      try (Stream<Path> files = Files.walk(dir)) {
+      // Moved first, since other threads may still be posting into it as the process exits.
+      try (Stream<Path> files = Files.walk(Files.move(dir, Path.of(dir + "-gone")))) {
         for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
           Files.deleteIfExists(file);
         }
