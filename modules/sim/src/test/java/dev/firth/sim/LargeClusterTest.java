@@ -1,0 +1,124 @@
+package dev.firth.sim;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.firth.runtime.Futures;
+import dev.firth.sim.load.Admin;
+import dev.firth.sim.load.Stream;
+import dev.firth.sim.world.Host;
+import dev.firth.sim.world.Request;
+import dev.firth.sim.world.World;
+import dev.firth.tables.StreamTable;
+import dev.firth.wire.TableName;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Compares a large cluster with a small one, at three tables a node. The property {@code
+ * firth.sim.nodes} sets the large one's size.
+ */
+class LargeClusterTest {
+  private static final int NODES = Integer.getInteger("firth.sim.nodes", 60);
+  private static final long MEASURED_MS = 30_000;
+
+  @Test
+  void requestsPerNodeAreFlatAndATenthMayDieAtOnce() {
+    double few = new Fleet(8).requestsPerNodeAndSecond();
+    Fleet large = new Fleet(NODES);
+    assertThat(large.requestsPerNodeAndSecond()).isLessThan(1.5 * few);
+    large.loseATenth();
+  }
+
+  private static final class Fleet {
+    private static final long WRITE_EVERY_MS = 2_000;
+
+    private final World world = new World(Long.getLong("firth.sim.seed", 1), null);
+    private final Rig rig = new Rig(world, new Rig.Budgets(64 << 20, 1 << 20, 3_600_000));
+    private final List<Host> hosts;
+    private boolean writing = true;
+    private int ids;
+
+    Fleet(int nodes) {
+      hosts = IntStream.range(0, nodes).mapToObj(i -> rig.start("node-" + i)).toList();
+      until(() -> hosts.stream().allMatch(Host::started));
+      System.out.printf("%d nodes joined in %d ms%n", nodes, world.nowMs());
+      List<TableName> names =
+          IntStream.range(0, 3 * nodes).mapToObj(i -> Admin.name("t" + i)).toList();
+      Admin admin = new Admin(rig.clients());
+      names.forEach(name -> admin.create(name, 4, false, false));
+      until(admin::idle);
+      var tables = Futures.map(names, n -> rig.clients().api().once(at -> at.writes().table(n)));
+      until(tables::isDone);
+      rig.ledger().deadlines().enforceAfter(0);
+      tables.join().forEach(this::startWriting);
+      world.run(MEASURED_MS);
+    }
+
+    double requestsPerNodeAndSecond() {
+      Map<String, Double> rates = new TreeMap<>();
+      double each = 1000.0 / MEASURED_MS / hosts.size();
+      Runnable stop =
+          rig.store()
+              .intercept(
+                  exchange -> {
+                    rates.merge(kind(exchange.request()), each, Double::sum);
+                    return false;
+                  });
+      world.run(MEASURED_MS);
+      stop.run();
+      double total = rates.values().stream().mapToDouble(rate -> rate).sum();
+      System.out.printf(
+          "%.1f requests a second from each: %s%n",
+          total,
+          rates.entrySet().stream()
+              .map(rate -> "%s %.3f".formatted(rate.getKey(), rate.getValue()))
+              .collect(joining(", ")));
+      return total;
+    }
+
+    void loseATenth() {
+      List<Host> victims = new ArrayList<>(hosts);
+      Collections.shuffle(victims, world.random());
+      victims.subList(0, hosts.size() / 10).forEach(h -> rig.faults().crash(h, 20_000));
+      world.run(25_000);
+      writing = false;
+      rig.healAndSettle(0);
+      System.out.printf(
+          "With a tenth lost, the slowest write was acknowledged in %d ms and visible in %d ms%n",
+          rig.ledger().deadlines().slowestAcknowledgedMs(),
+          rig.ledger().deadlines().slowestVisibleMs());
+    }
+
+    private void startWriting(StreamTable table) {
+      for (int bucket = 0; bucket < table.layout().buckets(); bucket++) {
+        writeLater(new Stream(rig.clients(), table, bucket, true));
+      }
+    }
+
+    private void writeLater(Stream stream) {
+      world.after(
+          world.between(0, 2 * WRITE_EVERY_MS),
+          () -> {
+            if (writing) {
+              stream.write("robot:" + ids++);
+              writeLater(stream);
+            }
+          });
+    }
+
+    private void until(BooleanSupplier condition) {
+      assertThat(world.runUntil(condition, 60_000)).as("it happens within a minute").isTrue();
+    }
+
+    private static String kind(Request request) {
+      return request.verb() + " " + request.key().split("/", 2)[0];
+    }
+  }
+}
