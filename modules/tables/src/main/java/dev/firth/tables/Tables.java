@@ -14,6 +14,7 @@ import dev.firth.tables.commit.Streams;
 import dev.firth.tables.garbage.Collector;
 import dev.firth.tables.head.Heads;
 import dev.firth.tables.head.Keys;
+import dev.firth.tables.head.NameList;
 import dev.firth.wire.TableName;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +30,7 @@ public final class Tables {
   private final StreamTables streams;
   private final ImportTables imports;
   private final TableFiles files;
+  private final NameList names;
   private final Collector collector;
   private Loop.Timer forgetting = () -> {};
 
@@ -51,7 +53,8 @@ public final class Tables {
     streams = new Streams(context, commits);
     imports = new ImportHeads(context, commits);
     files = new Rewrites(context, commits);
-    collector = new Collector(context, commits, graceMs);
+    names = new NameList(loop, storage, context.heads(), owners);
+    collector = new Collector(context, commits, names, graceMs);
   }
 
   public StreamTables streams() {
@@ -76,9 +79,9 @@ public final class Tables {
     return context.heads().names(Keys.HEADS, head -> head.visible().isPresent());
   }
 
-  /** Every name that a table has or once had. This only lists the heads. */
+  /** Every name that a table has or once had. The newest may be missing. */
   public CompletableFuture<List<TableName>> names() {
-    return context.heads().names(Keys.HEADS);
+    return names.read();
   }
 
   public Map<String, Long> counters() {

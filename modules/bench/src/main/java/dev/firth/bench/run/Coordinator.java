@@ -2,7 +2,6 @@ package dev.firth.bench.run;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.firth.bench.ClusterAccess;
 import dev.firth.bench.Mailbox;
 import dev.firth.bench.Meeting;
@@ -97,8 +96,7 @@ final class Coordinator {
     create(client, tables.getFirst());
     Parallel.map(tables.subList(1, tables.size()), CREATES_AT_ONCE, t -> create(client, t));
 
-    JsonNode members = client.api().get("/api/tables/" + tables.getFirst().name()).path("nodes");
-    List<String> nodes = testbed == null ? members.findValuesAsText("url") : access.client().urls();
+    List<String> nodes = testbed == null ? List.of() : access.client().urls();
     String workload = new String(Json.write(scenario.workload()), UTF_8);
     meeting.post(
         Messages.PLAN,

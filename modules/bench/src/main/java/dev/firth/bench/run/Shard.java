@@ -48,12 +48,22 @@ public final class Shard {
       if (plan.shards() != self.count()) {
         throw new IllegalArgumentException("The run has " + plan.shards() + " shards");
       }
-      new Shard(self, meeting, access.through(plan.nodes()), plan.scenario()).run();
+      Scenario scenario = plan.scenario();
+      List<String> nodes = plan.nodes().isEmpty() ? askForNodes(access, scenario) : plan.nodes();
+      new Shard(self, meeting, access.through(nodes), scenario).run();
     } catch (IOException | RuntimeException | ExecutionException e) {
       meeting.abandon("Shard " + self + " failed: " + e);
       throw new IllegalStateException("Shard " + self + " failed", e);
     }
     return meeting.await(Messages.VERDICT, Boolean.class);
+  }
+
+  /** Each shard asks for itself, since a large cluster names only some of its nodes each time. */
+  private static List<String> askForNodes(ClusterAccess access, Scenario scenario) {
+    try (ClientGroup clients = ClientGroup.open(access.client())) {
+      String path = "/api/tables/" + scenario.tables().getFirst().name();
+      return clients.newClient().api().get(path).path("nodes").findValuesAsText("url");
+    }
   }
 
   private void run() throws IOException, InterruptedException, ExecutionException {

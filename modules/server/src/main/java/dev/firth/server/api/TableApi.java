@@ -19,7 +19,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.apache.iceberg.SchemaParser;
 import org.apache.iceberg.expressions.Literal;
 import org.apache.iceberg.transforms.Transforms;
@@ -74,10 +76,17 @@ final class TableApi {
         layout.keyFieldId(),
         layout.schemaId(),
         SchemaParser.toJson(layout.schema()),
-        members.get().stream()
-            .limit(MAX_NODES)
-            .map(m -> new Address(m.url(), m.flightUrl()))
-            .toList());
+        someNodes());
+  }
+
+  /** Drawn anew for each caller, so that a large cluster's callers do not all use the same few. */
+  private List<Address> someNodes() {
+    List<Member> all = members.get();
+    int first = all.size() > MAX_NODES ? ThreadLocalRandom.current().nextInt(all.size()) : 0;
+    return IntStream.range(first, first + Math.min(MAX_NODES, all.size()))
+        .mapToObj(place -> all.get(place % all.size()))
+        .map(member -> new Address(member.url(), member.flightUrl()))
+        .toList();
   }
 
   CompletableFuture<?> buckets(ApiRequest request, Caller caller) {

@@ -10,6 +10,7 @@ import dev.firth.tables.commit.Context;
 import dev.firth.tables.head.Head;
 import dev.firth.tables.head.Keys;
 import dev.firth.tables.head.Metadata;
+import dev.firth.tables.head.NameList;
 import dev.firth.tables.head.Waves;
 import dev.firth.tables.rules.Expiry;
 import dev.firth.wire.TableName;
@@ -29,6 +30,7 @@ public final class Collector {
 
   private final Context context;
   private final Commits commits;
+  private final NameList nameList;
   private final Purger purger;
   private final long graceMs;
   private final long periodMs;
@@ -39,9 +41,10 @@ public final class Collector {
   /** The counter of the head at a table's last pass, and what the pass left. */
   private record Swept(long counter, Sweep.Left left) {}
 
-  public Collector(Context context, Commits commits, long graceMs) {
+  public Collector(Context context, Commits commits, NameList nameList, long graceMs) {
     this.context = context;
     this.commits = commits;
+    this.nameList = nameList;
     this.purger = new Purger(context, graceMs);
     this.graceMs = graceMs;
     this.periodMs = Math.max(MIN_PERIOD_MS, graceMs / PASSES_PER_GRACE);
@@ -66,9 +69,8 @@ public final class Collector {
 
   private void pass() {
     Futures.logFailure(
-        context
-            .heads()
-            .names(Keys.HEADS)
+        nameList
+            .read()
             .thenCompose(
                 names -> {
                   List<TableName> tended =
