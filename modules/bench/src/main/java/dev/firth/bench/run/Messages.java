@@ -48,7 +48,10 @@ final class Messages {
     }
   }
 
-  /** The run to make. {@code workload} is JSON, and {@code nodes} are URLs. */
+  /**
+   * The run to make. {@code workload} is JSON, and {@code nodes} are URLs, or none if each shard is
+   * to ask.
+   */
   record Plan(String workload, String namespace, double warmUpS, int shards, List<String> nodes) {
     Scenario scenario() {
       return new Scenario(WorkloadFile.parse(workload, "The run's plan"), namespace, warmUpS);
