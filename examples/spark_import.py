@@ -46,7 +46,7 @@ def import_frame(url: str, name: str, table: str, frame: DataFrame, parts: int) 
         return iter(())
 
     # A row's part must depend on the row alone. Round-robin could put it in two parts, or none.
-    spread = F.xxhash64(F.to_json(F.struct("*"), {"timeZone": "UTC"}))
+    spread = F.xxhash64(F.to_json(F.struct(*frame.columns), {"timeZone": "UTC"}))
     frame.repartition(parts, spread).mapInArrow(work, "unused int").collect()
     return call("POST", f"{path}/commit")
 

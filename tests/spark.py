@@ -4,6 +4,7 @@ import contextlib
 import os
 import subprocess
 from collections.abc import Iterator
+from pathlib import Path
 from typing import Any
 from unittest import mock
 
@@ -15,8 +16,18 @@ ICEBERG = "1.12.0"
 ARTIFACTS = ("iceberg-spark-runtime-4.1_2.13", "iceberg-aws-bundle")
 
 
+def supported_java() -> str | None:
+    """A JDK that Spark 4.1 supports. On 25 its SQL runs, but not its file systems or Arrow."""
+    found = [
+        jdk for v in (17, 21) for jdk in sorted(Path("/usr/lib/jvm").glob(f"*-{v}-*/bin/java"))
+    ]
+    return str(found[0].parent.parent) if found else None
+
+
 def java_home() -> str:
-    return subprocess.check_output([ROOT / "bin" / "find-java"], text=True).strip()
+    return (
+        supported_java() or subprocess.check_output([ROOT / "bin" / "find-java"], text=True).strip()
+    )
 
 
 def iceberg_jars() -> list[str]:
@@ -47,7 +58,7 @@ def spark_session(cluster: DevCluster) -> Iterator[Any]:
                 "org.apache.iceberg.spark.extensions.IcebergSparkSessionExtensions"
             ),
             # Iceberg's vectorized reader does not run on JDK 25.
-            "spark.sql.iceberg.vectorization.enabled": "false",
+            "spark.sql.iceberg.vectorization.enabled": str(supported_java() is not None).lower(),
             catalog: "org.apache.iceberg.spark.SparkCatalog",
             f"{catalog}.type": "rest",
             f"{catalog}.uri": f"{cluster.url}/iceberg",

@@ -10,7 +10,7 @@ import pytest
 import all_types
 from bulk import Bulk, parquet
 from dev_cluster import ROOT, DevCluster
-from spark import spark_session
+from spark import spark_session, supported_java
 
 HISTORY = """
     select id as n, cast(id % 3 as byte) as lane, timestamp_seconds(1800000000 + id) as at,
@@ -22,6 +22,8 @@ HISTORY = """
 
 @pytest.fixture(scope="module")
 def spark(cluster: DevCluster) -> Iterator[Any]:
+    if not supported_java():
+        pytest.skip("Spark needs JDK 17 or 21 for this")
     with spark_session(cluster) as session:
         yield session
 
