@@ -1,19 +1,17 @@
 """Measures imports on a cluster that it starts. See docs/performance.md.
 
-python tests/import_figures.py commit | streams | worker
+python tests/import_figures.py commit | streams | parquet | csv | jsonl
 """
 
 import json
 import os
 import resource
-import statistics
 import subprocess
 import sys
 import tempfile
 import threading
 import time
 import urllib.request
-from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -106,7 +104,7 @@ def ten_imports(cluster: DevCluster, table: str, waves: int) -> TenImports:
     return run
 
 
-def measure_streams(cluster: DevCluster, _: Path) -> None:
+def measure_streams(cluster: DevCluster) -> None:
     run = ten_imports(cluster, "figures.live", waves=10)
     assert sorted(cluster.read("figures.live", len(run.rows))["n"].to_pylist()) == sorted(run.rows)
     print(
@@ -194,39 +192,36 @@ def convert_with_pyarrow(folder: str, directory: str) -> None:
         pq.write_table(rows, target, filesystem=cluster.filesystem(), compression="zstd")
 
 
-def measure_worker(cluster: DevCluster, scratch: Path) -> None:
+def measure_worker(cluster: DevCluster, scratch: Path, kind: str) -> None:
     """Each process is held to one core, and its start counts."""
     one_core = ["taskset", "-c", str(max(os.sched_getaffinity(0)))]
-    writers: dict[str, tuple[int, int, Callable[[pa.Table, Path], object]]] = {
-        "parquet": (2_000_000, 60, pq.write_table),
-        "csv": (1_000_000, 30, pyarrow.csv.write_csv),
-        "jsonl": (500_000, 30, write_json_lines),
-    }
-    for kind, (rows, copies, write) in writers.items():
-        folder = scratch / kind
-        folder.mkdir()
-        write(telemetry(0, rows), folder / f"0.{kind}")
-        for n in range(1, copies):
-            os.link(folder / f"0.{kind}", folder / f"{n}.{kind}")
-        megabytes = copies * (folder / f"0.{kind}").stat().st_size / 1e6
-        runs: dict[str, list[tuple[float, float]]] = {}
-        for repeat in range(REPEATS):
-            name = f"figures.{kind}_{repeat}"
-            cluster.firth("import", "plan", name, str(folder), "--id", name, "--parts", "4")
-            work = [*one_core, FIRTH, "import", "work", name]
-            runs.setdefault("firth", []).append(command(cluster, work))
-            committed = json.loads(cluster.firth("import", "commit", name, "--json").stdout)
-            assert committed["rows"] == rows * copies
-            if kind != "parquet":
-                peer = [*one_core, sys.executable, __file__, str(folder), str(cluster.directory)]
-                runs.setdefault("pyarrow", []).append(command(cluster, peer))
-        for program, times in runs.items():
-            wall, cpu = ([round(megabytes / run[i]) for run in times] for i in (0, 1))
-            print(
-                f"{kind}, {megabytes:.0f} MB, {program}:",
-                f"{statistics.median(cpu)} MB per CPU second",
-                f"{cpu}, {statistics.median(wall)} MB per second {wall}",
-            )
+    rows, copies, write = {
+        "parquet": (2_000_000, 100, pq.write_table),
+        "csv": (1_000_000, 40, pyarrow.csv.write_csv),
+        "jsonl": (500_000, 48, write_json_lines),
+    }[kind]
+    folder = scratch / kind
+    folder.mkdir()
+    write(telemetry(0, rows), folder / f"0.{kind}")
+    for n in range(1, copies):
+        os.link(folder / f"0.{kind}", folder / f"{n}.{kind}")
+    megabytes = copies * (folder / f"0.{kind}").stat().st_size / 1e6
+
+    def measure(program: str, *arguments: str) -> None:
+        wall, cpu = command(cluster, [*one_core, *arguments])
+        print(
+            f"{program}, {megabytes:.0f} MB of {kind}:",
+            f"{megabytes / cpu:.0f} MB per CPU second, {megabytes / wall:.0f} MB per second",
+        )
+
+    for repeat in range(REPEATS):
+        name = f"figures.{kind}_{repeat}"
+        cluster.firth("import", "plan", name, str(folder), "--id", name, "--parts", "4")
+        measure("firth", FIRTH, "import", "work", name)
+        committed = json.loads(cluster.firth("import", "commit", name, "--json").stdout)
+        assert committed["rows"] == rows * copies
+        if kind != "parquet":
+            measure("pyarrow", sys.executable, __file__, str(folder), str(cluster.directory))
 
 
 def write_json_lines(rows: pa.Table, file: Path) -> None:
@@ -236,13 +231,17 @@ def write_json_lines(rows: pa.Table, file: Path) -> None:
 
 
 def main(what: str) -> None:
-    measure = {"commit": measure_commit, "streams": measure_streams, "worker": measure_worker}[what]
     with (
         tempfile.TemporaryDirectory() as scratch,
         dev_cluster(Path(scratch), nodes=3, latency="50-200") as cluster,
     ):
         cluster.catalog().create_namespace("figures")
-        measure(cluster, Path(scratch))
+        if what == "streams":
+            measure_streams(cluster)
+        elif what == "commit":
+            measure_commit(cluster, Path(scratch))
+        else:
+            measure_worker(cluster, Path(scratch), what)
 
 
 if __name__ == "__main__":

@@ -114,6 +114,13 @@ def test_a_bad_row_deep_in_a_split_file_is_named(
     assert not cluster.catalog().table_exists(table)
 
 
+def test_a_column_that_is_only_in_folder_names_is_not_dropped(
+    cluster: DevCluster, table: str, tmp_path: Path
+) -> None:
+    pq.write_to_dataset(pa.table({"n": [1], "depot": ["north"]}), tmp_path, ["depot"])
+    assert "Column 'depot'" in failure(cluster, "import", table, str(tmp_path))
+
+
 def test_steps_and_a_changed_input(cluster: DevCluster, table: str, tmp_path: Path) -> None:
     for n in range(4):
         (tmp_path / f"{n}.csv").write_text(f"n\n{n}\n")

@@ -5,6 +5,7 @@ import dev.firth.client.BulkImport.Attempt;
 import dev.firth.importer.input.ObjectStores;
 import dev.firth.importer.input.Range;
 import dev.firth.importer.input.RowFeed;
+import dev.firth.importer.parquet.CopiedFile;
 import dev.firth.importer.parquet.ParquetRows;
 import dev.firth.importer.parquet.ParquetSlice;
 import dev.firth.rows.EncodedFile;
@@ -80,13 +81,9 @@ final class PartWriter {
       convert(slice.bytes(), 2 * slice.bytes(), feed -> ParquetRows.read(slice, feed));
       return;
     }
-    try (var _ = memory.reserve(slice.bytes())) {
-      ByteBuf copy = slice.copy(ByteBufAllocator.DEFAULT);
-      try {
-        upload(copy, Map.of());
-      } finally {
-        copy.release();
-      }
+    try (var _ = memory.reserve(slice.bytes());
+        CopiedFile copy = slice.copy()) {
+      upload(copy.bytes(), Map.of());
     }
   }
 
@@ -99,6 +96,7 @@ final class PartWriter {
     long rowBytes = Math.min(batchBytes, EXPANSION * inputBytes);
     try (var _ = memory.reserve(heldBytes + CONVERSION_COPIES * rowBytes)) {
       RowFeed feed = new RowFeed(RowSchema.unkeyed(spec.schema(), spec), batchBytes, this::encode);
+      feed.reserve((int) Math.min(batchBytes, inputBytes));
       source.readInto(feed);
       feed.flush();
     }

@@ -17,8 +17,8 @@ public record Progress(int partsDone, int parts, long bytesDone, long bytes, Dur
             "%d of %d parts, %s of %s, %s/s",
             partsDone,
             parts,
-            size(bytesDone),
-            size(bytes),
+            size((double) bytesDone),
+            size((double) bytes),
             size(perSecond));
     if (bytesDone == 0 || partsDone == parts) {
       return line;
@@ -27,7 +27,7 @@ public record Progress(int partsDone, int parts, long bytesDone, long bytes, Dur
     return line + ", %d:%02d:%02d left".formatted(left / 3600, left / 60 % 60, left % 60);
   }
 
-  public static String size(double bytes) {
+  private static String size(double bytes) {
     String[] units = {"kB", "MB", "GB", "TB"};
     int unit = Math.clamp((long) (Math.log10(Math.max(1, bytes)) / 3) - 1, 0, units.length - 1);
     return String.format(Locale.ROOT, "%.1f %s", bytes / Math.pow(1000, unit + 1), units[unit]);

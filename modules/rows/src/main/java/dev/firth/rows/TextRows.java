@@ -34,6 +34,12 @@ public final class TextRows {
     void encode(RowParser parser, Bytes out) throws E;
   }
 
+  /** Makes room for this many bytes of rows at once, to save growing by steps. */
+  public void reserve(int bytes) {
+    out.truncate(kept);
+    out.extend(bytes);
+  }
+
   /** The columns that rows have. */
   public Field row() {
     return schema.row();

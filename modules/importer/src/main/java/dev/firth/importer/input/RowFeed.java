@@ -24,6 +24,10 @@ public final class RowFeed {
     this.drain = drain;
   }
 
+  public void reserve(int bytes) {
+    rows.reserve(bytes);
+  }
+
   /** The table's columns. */
   public Field row() {
     return rows.row();

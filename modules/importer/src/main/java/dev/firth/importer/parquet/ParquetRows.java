@@ -9,8 +9,6 @@ import dev.firth.imports.footer.Misfit;
 import dev.firth.rows.format.BadValue;
 import dev.firth.rows.format.Field;
 import dev.firth.rows.format.Kind;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
 import java.util.Locale;
 import org.apache.parquet.ParquetReadOptions;
@@ -37,9 +35,9 @@ public final class ParquetRows {
   public static void read(ParquetSlice slice, RowFeed feed) throws IOException {
     ParquetReadOptions options =
         ParquetReadOptions.builder(new PlainParquetConfiguration()).build();
-    ByteBuf file = slice.copy(ByteBufAllocator.DEFAULT);
     long number = slice.rowsBefore();
-    try (ParquetFileReader reader = ParquetFileReader.open(new BufferFile(file), options)) {
+    try (CopiedFile file = slice.copy();
+        ParquetFileReader reader = ParquetFileReader.open(new BufferFile(file.bytes()), options)) {
       MessageType schema = reader.getFileMetaData().getSchema();
       for (PageReadStore pages; (pages = reader.readNextRowGroup()) != null; ) {
         RecordReader<Group> records =
@@ -55,8 +53,6 @@ public final class ParquetRows {
       throw bad.in(slice.file().uri() + ", row " + number);
     } catch (ParquetRuntimeException e) {
       throw new Misfit("it cannot be decoded (%s)", e.getMessage()).of(slice.file().uri());
-    } finally {
-      file.release();
     }
   }
 

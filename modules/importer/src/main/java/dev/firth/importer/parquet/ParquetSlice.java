@@ -1,5 +1,6 @@
 package dev.firth.importer.parquet;
 
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.firth.importer.input.InputFile;
@@ -8,10 +9,9 @@ import dev.firth.importer.input.Range;
 import dev.firth.imports.footer.FileCheck;
 import dev.firth.imports.footer.Footers;
 import dev.firth.imports.footer.Misfit;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -98,22 +98,17 @@ public final class ParquetSlice {
     }
   }
 
-  /** A file of these row groups, byte for byte, under a new footer. The caller releases it. */
-  public ByteBuf copy(ByteBufAllocator allocator) throws IOException {
+  /** A file of these row groups, byte for byte, under a new footer. */
+  public CopiedFile copy() throws IOException {
     if (bytes() > MAX_COPY_BYTES) {
       throw new Misfit("its row groups are too large to hold: %d bytes", bytes()).of(file().uri());
     }
     ByteArrayOutputStream moved = new ByteArrayOutputStream();
     Util.writeFileMetaData(movedFooter(), moved);
-    int length = (int) bytes();
-    ByteBuf file = allocator.directBuffer(length + moved.size() + 2 * MAGIC.length + Integer.BYTES);
-    try {
-      inputs.read(range.file(), start, file.writeBytes(MAGIC).nioBuffer(MAGIC.length, length));
-      file.writerIndex(MAGIC.length + length).writeBytes(moved.toByteArray());
-      return file.writeIntLE(moved.size()).writeBytes(MAGIC).retain();
-    } finally {
-      file.release();
-    }
+    moved.write(
+        ByteBuffer.allocate(Integer.BYTES).order(LITTLE_ENDIAN).putInt(moved.size()).array());
+    moved.write(MAGIC);
+    return new CopiedFile(MAGIC, inputs, new Range(file(), start, end), moved.toByteArray());
   }
 
   /** Page indexes and Bloom filters lie outside the row groups, and are left behind. */

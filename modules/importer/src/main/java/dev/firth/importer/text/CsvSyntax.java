@@ -73,7 +73,11 @@ record CsvSyntax(char delimiter, boolean padded) {
   }
 
   static long filled(CsvRecord record) {
-    return record.getFields().stream().filter(cell -> !cell.isBlank()).count();
+    long filled = 0;
+    for (int i = 0; i < record.getFieldCount(); i++) {
+      filled += record.getField(i).isBlank() ? 0 : 1;
+    }
+    return filled;
   }
 
   private static Fit fit(char delimiter, TextHead head) {

@@ -12,6 +12,7 @@ import dev.firth.rows.format.BadValue;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.apache.iceberg.types.Type;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 final class Spelling {
   private static final Set<String> NULL_WORDS =
       Set.of("", "NULL", "null", "Null", "NA", "N/A", "n/a", "#N/A", "\\N", "None", "NaT");
+
+  private static final Pattern YEAR_FIRST = Pattern.compile("\\d{4}");
 
   private @Nullable DateOrder order;
   private @Nullable DecimalMark mark;
@@ -47,7 +50,7 @@ final class Spelling {
     String text = cell.strip();
     if (mark == null && isNumber(type) && (text.contains(".") || text.contains(","))) {
       mark = only(Numbers.read(text, POINT), POINT, Numbers.read(text, COMMA), COMMA);
-    } else if (order == null && isDated(type) && !startsWithYear(text)) {
+    } else if (order == null && isDated(type) && !YEAR_FIRST.matcher(text).lookingAt()) {
       order = only(Moment.read(text, DMY), DMY, Moment.read(text, MDY), MDY);
     }
   }
@@ -140,10 +143,6 @@ final class Spelling {
 
   private static boolean isDated(Type type) {
     return type.typeId() == Type.TypeID.DATE || type.typeId() == Type.TypeID.TIMESTAMP;
-  }
-
-  private static boolean startsWithYear(String text) {
-    return text.length() > 4 && text.chars().limit(4).allMatch(Character::isDigit);
   }
 
   private static @Nullable String iso(@Nullable Moment moment) {

@@ -12,33 +12,38 @@ import java.time.ZoneOffset;
 final class IsoTimes {
   private static final long SECOND_MICROS = 1_000_000;
   private static final long DAY_MICROS = 86_400 * SECOND_MICROS;
+  private static final int MICRO_PLACES = 6;
 
-  private final String text;
+  private final char[] text;
+  private final int end;
   private int at;
 
-  private IsoTimes(String text) {
+  IsoTimes(char[] text, int from, int length) {
     this.text = text;
+    this.at = from;
+    this.end = from + length;
   }
 
-  static int epochDay(String text) {
-    IsoTimes parser = new IsoTimes(text);
-    return (int) parser.ended(parser.date());
+  IsoTimes(String text) {
+    this(text.toCharArray(), 0, text.length());
   }
 
-  static long microOfDay(String text) {
-    IsoTimes parser = new IsoTimes(text);
-    return parser.ended(parser.time());
+  int epochDay() {
+    return (int) ended(date());
+  }
+
+  long microOfDay() {
+    return ended(time());
   }
 
   /** Text without an offset is in UTC, and a date alone is its midnight. */
-  static long epochMicros(String text) {
-    IsoTimes parser = new IsoTimes(text);
-    long micros = parser.date() * DAY_MICROS;
-    if (parser.take('T') || parser.take(' ') || parser.take('t')) {
-      micros += parser.time();
-      micros -= parser.offsetSeconds() * SECOND_MICROS;
+  long epochMicros() {
+    long micros = date() * DAY_MICROS;
+    if (take('T') || take(' ') || take('t')) {
+      micros += time();
+      micros -= offsetSeconds() * SECOND_MICROS;
     }
-    return parser.ended(micros);
+    return ended(micros);
   }
 
   private long date() {
@@ -58,20 +63,23 @@ final class IsoTimes {
 
   private long fraction() {
     long micros = 0;
-    long unit = SECOND_MICROS;
+    int places = 0;
     do {
-      unit /= 10;
       int digit = digits(1);
-      if (unit == 0 && digit != 0) {
+      if (places++ < MICRO_PLACES) {
+        micros = micros * 10 + digit;
+      } else if (digit != 0) {
         throw new DateTimeException("it is finer than a microsecond");
       }
-      micros += digit * unit;
     } while (atDigit());
+    for (; places < MICRO_PLACES; places++) {
+      micros *= 10;
+    }
     return micros;
   }
 
   private int offsetSeconds() {
-    if (at == text.length() || take('Z') || take('z')) {
+    if (at == end || take('Z') || take('z')) {
       return 0;
     }
     int sign = take('-') ? -1 : 1;
@@ -86,17 +94,17 @@ final class IsoTimes {
       if (!atDigit()) {
         throw malformed();
       }
-      value = value * 10 + text.charAt(at++) - '0';
+      value = value * 10 + text[at++] - '0';
     }
     return value;
   }
 
   private boolean atDigit() {
-    return at < text.length() && text.charAt(at) >= '0' && text.charAt(at) <= '9';
+    return at < end && text[at] >= '0' && text[at] <= '9';
   }
 
   private boolean take(char expected) {
-    boolean found = at < text.length() && text.charAt(at) == expected;
+    boolean found = at < end && text[at] == expected;
     at += found ? 1 : 0;
     return found;
   }
@@ -109,7 +117,7 @@ final class IsoTimes {
   }
 
   private long ended(long value) {
-    if (at < text.length()) {
+    if (at < end) {
       throw malformed();
     }
     return value;

@@ -21,6 +21,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.apache.iceberg.types.Types;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -111,7 +112,8 @@ public final class RowParser {
   }
 
   private void string(Field field, JsonParser json) throws IOException {
-    if (field.kind == Kind.STRING && plain(field, json)) {
+    if ((field.kind == Kind.STRING || field.type instanceof Types.TimestampType)
+        && plain(field, json)) {
       return;
     }
     String text = json.getText();
@@ -163,8 +165,7 @@ public final class RowParser {
 
   private void struct(Field struct, JsonParser json) throws IOException {
     StructBuilder builder = begin(struct);
-    for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
-      Field field = builder.field(name);
+    for (Field field = builder.next(json); field != null; field = builder.next(json)) {
       if (json.nextToken() != JsonToken.VALUE_NULL) {
         value(field, json);
         builder.filled();

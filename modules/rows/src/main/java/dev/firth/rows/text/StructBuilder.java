@@ -1,15 +1,21 @@
 package dev.firth.rows.text;
 
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.io.SerializedString;
 import dev.firth.rows.format.BadValue;
 import dev.firth.rows.format.Bytes;
 import dev.firth.rows.format.Field;
 import dev.firth.rows.format.RowBytes;
+import java.io.IOException;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes structs of one type whose fields arrive by name, in any order. */
 final class StructBuilder {
   private final Field struct;
   private final Bytes out;
+  private final SerializedString[] names;
   private final int[] starts;
   private final int[] ends;
 
@@ -24,6 +30,10 @@ final class StructBuilder {
   StructBuilder(Field struct, Bytes out) {
     this.struct = struct;
     this.out = out;
+    this.names =
+        Arrays.stream(struct.children)
+            .map(child -> new SerializedString(child.name))
+            .toArray(SerializedString[]::new);
     this.starts = new int[struct.children.length];
     this.ends = new int[struct.children.length];
     this.namedIn = new long[struct.children.length];
@@ -42,6 +52,21 @@ final class StructBuilder {
     if (index < 0) {
       throw BadValue.unknownColumn(struct, name);
     }
+    return field(index);
+  }
+
+  /**
+   * Starts the field that the parser names next, which mostly follows the last. Null at the end.
+   */
+  @Nullable Field next(JsonParser json) throws IOException {
+    int expected = Math.min(lastNamed + 1, names.length - 1);
+    if (json.nextFieldName(names[expected])) {
+      return field(expected);
+    }
+    return json.hasToken(JsonToken.FIELD_NAME) ? field(json.currentName()) : null;
+  }
+
+  private Field field(int index) {
     if (namedIn[index] == number) {
       throw new BadValue(struct.children[index], "it is given twice");
     }

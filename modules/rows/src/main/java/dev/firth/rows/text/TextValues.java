@@ -32,9 +32,9 @@ public final class TextValues {
         case BOOLEAN -> out.putByte(truth(field, text));
         case INTEGER, LONG, DECIMAL -> exact(field, text, out);
         case FLOAT, DOUBLE -> floating(field, text, out);
-        case DATE -> out.putInt(IsoTimes.epochDay(text));
-        case TIME -> out.putLong(IsoTimes.microOfDay(text));
-        case TIMESTAMP -> out.putLong(IsoTimes.epochMicros(text));
+        case DATE -> out.putInt(new IsoTimes(text).epochDay());
+        case TIME -> out.putLong(new IsoTimes(text).microOfDay());
+        case TIMESTAMP -> out.putLong(new IsoTimes(text).epochMicros());
         default -> {
           byte[] bytes = bytes(field, text);
           Values.putLength(field, bytes.length, out);
