@@ -14,7 +14,8 @@ The rule became "accept what every reader reads alike". What shaped it:
   then failed on the whole table, because pyarrow restores the type from `ARROW:schema`. Trying other types showed that it also rejects zones
   other than UTC, durations, list views and decimals that are not 128 bits wide. Those are refused. Dictionaries are refused only in streaming
   tables, where the mix is certain; refusing them everywhere would turn away every pandas categorical, though such a table reads well.
-- **Milliseconds.** MILLIS_RESULT
+- **Milliseconds.** These are refused as a precaution: we believe that Iceberg's Java reader compares their row-group statistics with
+  microsecond literals, and so would skip matching rows. That is not confirmed by a run. `firth import` converts them.
 - **INT96**, Spark's default, has no usable bounds but reads right in Spark and PyIceberg, so it is accepted.
 - **`bucket` partitions** cannot be proved from bounds. Reading the column on the node was the alternative. The worker states the value, and
   only the two ends are checked.
