@@ -4,6 +4,7 @@ import csv
 import datetime as dt
 import gzip
 import json
+import random
 import subprocess
 from pathlib import Path
 
@@ -32,7 +33,9 @@ def test_parquet_that_fits_is_split_and_copied(
 ) -> None:
     source = tmp_path / "all.parquet"
     options = {"row_group_size": 500, "write_page_index": True, "use_dictionary": ["robot"]}
-    pq.write_table(all_types.table(range(9000)), source, compression="gzip", **options)
+    noise = [[random.randbytes(100) for _ in range(9000)]]
+    rows = all_types.table(range(9000)).append_column("noise", noise)
+    pq.write_table(rows, source, compression="gzip", **options)
     with source.open("rb") as content:
         original = pq.read_metadata(content)
 

@@ -108,7 +108,9 @@ public final class ParquetTypes {
     };
   }
 
-  /** Iceberg's Java reader prunes row groups as if every timestamp were in microseconds. */
+  /**
+   * Iceberg's format 2 has only microseconds, and what readers do with other units is unspecified.
+   */
   private static @Nullable PrimitiveType timestamp(SchemaElement leaf, TimestampType timestamp) {
     PrimitiveType type =
         timestamp.isIsAdjustedToUTC()
