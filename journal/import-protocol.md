@@ -18,8 +18,8 @@ ten imports closing together cost an open a retry at worst.
 **Pinned inputs** for 100,000 files are about 15 MB. In the plan, every call would have read them. They are one object, and an attempt's answer
 carries its part's range of it, which also gives workers in any language their task.
 
-**A refused plan must not use up its ID.** The first version stored the plan and then found that the bucket key was no column, after which the
-corrected plan was "another plan". The table's rules now run before anything is stored.
+**A refused plan must not use up its ID.** The first version stored the plan before the table's rules had run, so after a misspelt bucket key the
+corrected plan would have been "another plan". They now run before anything is stored.
 
 **Collection** never goes by age. A worker that wakes after the first look can still write, so there is a second a day later, and a late
 report asks for another. Files written later than that by a worker that never reports stay until the table is purged.
