@@ -34,7 +34,7 @@ final class Relay {
    * Waking a thread costs about as much as a small write does. After a small batch the thread naps,
    * so that the next wake finds many connections ready.
    */
-  private static final long NAP_NS = 3_000_000;
+  private static final long NAP_NS = 6_000_000;
 
   private static final int SMALL_BATCH_KB = 6 << 10;
 
