@@ -153,6 +153,8 @@ def main() -> None:
         time.sleep(options.seconds)
         ticks, writes = cpu_ticks(cluster.nodes) - ticks, accepted(cluster.nodes) - writes
         print(dict(sum((sender.result() for sender in senders), Counter[str]())))
+    if not writes:
+        raise SystemExit("The nodes took no writes while they were timed")
     us = {name: n * 1e6 / os.sysconf("SC_CLK_TCK") / writes for name, n in ticks.most_common()}
     cost = sum(us.values())
     print(f"{writes / options.seconds:.0f} writes/s, {cost:.0f} us of CPU each", end=", ")

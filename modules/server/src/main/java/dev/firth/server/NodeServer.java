@@ -61,7 +61,9 @@ public final class NodeServer implements AutoCloseable {
 
   /** Checks the store, listens, and returns once the node has joined its cluster. */
   public void start() throws IOException {
-    Futures.enter(loop, () -> StoreProbe.check(loop, environment.store())).join();
+    var probe = Futures.enter(loop, () -> StoreProbe.check(loop, environment.store()));
+    Rehearsal.run(environment.allocator());
+    probe.join();
     Node started = onLoop(() -> node = new Node(environment, settings.node()));
     listen(started);
     Futures.enter(loop, started::start).join();
