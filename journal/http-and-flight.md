@@ -1,0 +1,66 @@
+# HTTP and Flight: threads, order and memory
+
+All figures are from `tests/ways_in.py` (10,000 writes/s of 20 rows) on a 32-vCPU machine with a load
+average of 30 to 100. Only runs made side by side can be compared.
+
+## Where a write is converted
+
+The protocol loop is one thread, and commits depend on it. A JSON write takes 38 µs to parse, so
+26,000 of them a second would fill it, and so would a fleet's TLS handshakes. HTTP and Flight
+therefore live on I/O threads, which convert bodies of up to 256 KB and pass larger ones to a pool.
+That pool is not the one that encodes Parquet, because clients decide how much work it gets.
+
+The first version handed each write to the loop as it came. In a CPU profile of Flight, 22% of the
+I/O threads' time and 36% of the loop's was in waking and sleeping. Now a thread hands over all that
+it read in one turn, and naps for 3 ms after a light turn.
+
+| µs of node CPU for each write | One at a time | A turn at a time |
+|---|---|---|
+| HTTP with JSON | 174 | 147 |
+| Flight | 159 | 132 |
+
+Forwarding was expected to be the worst gap. It was not: with half the writes forwarded, HTTP cost
+the same within the noise. What is left is one read and one send for each write, the parse, and about
+10 µs of garbage collection because an HTTP body is kept until its answer. It is kept so that a write
+to a name that was dropped and created again succeeds, instead of getting a 503.
+
+## A new node that called itself overloaded
+
+Several Flight runs ended with about 1,400 writes acknowledged, one refusal on each stream, and
+400,000 `out_of_order`. The rate was then only a few hundred a second. The first guess was a start too
+sudden for a cold JIT, but a 15 s ramp did not cure it. A node sheds load when a file has waited a
+second for its encoder, and a process's first file took 835 ms against 5 ms for the second, all of it
+loading classes and zstd. A node now encodes one row while it probes the store. Both runs after that
+were clean, which is too few to be sure. A stock client that never retries still loses its stream's
+bucket to any single refusal, as the ordering rule requires.
+
+## Order on a Flight stream
+
+Each share names the stream's previous unacknowledged write to its bucket. Two cases needed more.
+
+- A write refused before it is converted has no known buckets, so nothing can be chained behind it.
+  Such a refusal, if it is one to retry, ends the stream.
+- A write W is acknowledged in bucket 1 and refused in bucket 0. A later write Y to both is blocked
+  behind it. When W comes again, its share for bucket 1 looks new and queues behind Y, and each waits
+  for the other. This was found by reading the first draft, which tracked shares alone. The stream now
+  remembers a write's acknowledged shares until the whole write is settled.
+
+## Memory
+
+gRPC gathers a whole message before it shows any of it, so 32 MB could be held for each stream with
+nothing counting it. A stream tracer is told of bytes as they arrive, and charges them to the same
+budget as HTTP bodies. Charging the announced length instead would let a few idle senders hold it all.
+What gRPC has received for a stream that is paused is not counted, and is up to 1 MB a connection.
+
+The first version stopped reading from a sender with 1 MB of unread results. That is ordinary flow
+control, but the plainest pyarrow program writes everything and then reads, and would have hung for
+good. Unread results are now charged to the budget, and past it the stream ends with a message.
+
+## Tokens
+
+Tokens are signed with one shared secret, because nodes must also prove themselves to each other and
+that needs no second mechanism. The price is that every node can make any token.
+
+A robot's token must not be able to use up another's IDs. "The ID starts with the key and a colon"
+fails for keys that hold colons, as MAC addresses do: `aa` would own `aa:bb:7`. So an ID belongs to
+what precedes its last colon, cut at the first slash, and such a key may hold no slash.
