@@ -1,5 +1,7 @@
 package dev.firth.sim.faults;
 
+import dev.firth.sim.world.Request;
+import java.util.function.Predicate;
 import dev.firth.sim.Rig;
 import dev.firth.sim.world.Host;
 import dev.firth.sim.world.Network;
@@ -34,6 +36,8 @@ public final class Nemesis {
     PAUSE_ALL,
     CHAIN_OF_TAKEOVERS,
     STALLED_TAKEOVER,
+    SLOW_JOIN,
+    SLEEPING_COMPACTOR,
     STORE_OUTAGE,
     STORE_NOISE,
     STEP_FAILS,
@@ -124,6 +128,8 @@ public final class Nemesis {
         faults.hold(request -> Step.of(request) == step, 18_000);
         stop(host, ms);
       }
+      case SLOW_JOIN -> slowJoin(host, ms);
+      case SLEEPING_COMPACTOR -> sleepingCompactor();
       case STORE_OUTAGE -> faults.cutFromStore(_ -> true, world.chance(0.2), 3 * ms);
       case STORE_NOISE -> faults.noise(world.oneOf(0.05, 0.2, 0.5), 4_000, ms);
       case STEP_FAILS -> failStep(host, world.oneOf(Step.values()), 3 * ms);
@@ -187,6 +193,39 @@ public final class Nemesis {
           world.oneOf(Mishap.CRASH_AFTER, Mishap.CRASH_AND_LANDS_LATE, Mishap.PAUSE_BEFORE),
           world.between(0, ms));
     }
+  }
+
+  /** The node comes straight back, and answers its peers, but cannot create its record. */
+  private void slowJoin(Host host, long ms) {
+    faults.crash(host, 0);
+    faults.cutFromStore(
+        r -> r.from() != null && r.from().name().equals(host.name()) && Step.of(r) == Step.HEARTBEAT,
+        false,
+        ms);
+  }
+
+  /**
+   * A node sleeps with a compaction half done, for long enough that its files count as orphans.
+   * Nobody else can compact meanwhile, so the compaction still applies when it wakes.
+   */
+  private void sleepingCompactor() {
+    Step step = world.oneOf(Step.DATA, Step.MANIFEST);
+    Predicate<Request> readsData = r -> !r.writes() && r.key().contains("/rows/") && r.key().endsWith(".parquet");
+    List<Host> compactors = new ArrayList<>();
+    faults.trap(
+        request -> {
+          if (readsData.test(request)) {
+            compactors.add(request.from());
+          }
+          if (Step.of(request) != step || !compactors.contains(request.from())) {
+            return false;
+          }
+          faults.cutFromStore(readsData, false, 20_000);
+          world.after(4_000, () -> world.skip(200_000));
+          return true;
+        },
+        Mishap.PAUSE_AFTER,
+        13_000);
   }
 
   private void failStep(Host host, Step step, long ms) {
