@@ -1,15 +1,15 @@
 package dev.firth.sim.faults;
 
-import dev.firth.sim.world.Request;
-import java.util.function.Predicate;
 import dev.firth.sim.Rig;
 import dev.firth.sim.world.Host;
 import dev.firth.sim.world.Network;
+import dev.firth.sim.world.Request;
 import dev.firth.sim.world.World;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** Draws faults. Each seed draws from a few kinds only, so that each kind gets to dominate some. */
 public final class Nemesis {
@@ -199,7 +199,8 @@ public final class Nemesis {
   private void slowJoin(Host host, long ms) {
     faults.crash(host, 0);
     faults.cutFromStore(
-        r -> r.from() != null && r.from().name().equals(host.name()) && Step.of(r) == Step.HEARTBEAT,
+        r ->
+            r.from() != null && r.from().name().equals(host.name()) && Step.of(r) == Step.HEARTBEAT,
         false,
         ms);
   }
@@ -210,7 +211,8 @@ public final class Nemesis {
    */
   private void sleepingCompactor() {
     Step step = world.oneOf(Step.DATA, Step.MANIFEST);
-    Predicate<Request> readsData = r -> !r.writes() && r.key().contains("/rows/") && r.key().endsWith(".parquet");
+    Predicate<Request> readsData =
+        r -> !r.writes() && r.key().contains("/rows/") && r.key().endsWith(".parquet");
     List<Host> compactors = new ArrayList<>();
     faults.trap(
         request -> {

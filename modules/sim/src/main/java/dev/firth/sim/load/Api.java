@@ -60,12 +60,17 @@ public final class Api {
     return world.pick(running.isEmpty() ? network.hosts() : running).name();
   }
 
-  /** Where a client turns after a failure: to another node that answers pings, if there is one. */
-  String otherNode(String failed) {
+  /**
+   * Where a client turns after a failure: to another node that answers pings, the owner if it may.
+   */
+  String otherNode(String failed, String owner) {
     List<Host> others =
         network.hosts().stream()
             .filter(h -> network.answers(h) && !h.name().equals(failed))
             .toList();
+    if (others.stream().anyMatch(host -> host.name().equals(owner))) {
+      return owner;
+    }
     return others.isEmpty() ? failed : world.pick(others).name();
   }
 

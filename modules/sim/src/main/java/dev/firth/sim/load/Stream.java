@@ -31,6 +31,7 @@ public final class Stream {
   private final List<Write> acknowledged = new ArrayList<>();
   private StreamTable table;
   private String node;
+  private String owner = "";
   private @Nullable Write last;
   private int sent;
   private int connection;
@@ -157,6 +158,7 @@ public final class Stream {
       queue.remove(place);
       sent -= place < sent ? 1 : 0;
       acknowledged.add(queued.write());
+      owner = "";
       node = seeksOwner ? ack.owner() : node;
     } else if (answer instanceof Answer.Refusal refusal && sentOn == connection && !dropped()) {
       resend(refusal.code() != ErrorCode.OVERLOADED && refusal.code() != ErrorCode.OUT_OF_ORDER);
@@ -167,10 +169,17 @@ public final class Stream {
     connection++;
     sent = 0;
     backingOff = true;
+    if (elsewhere) {
+      Futures.on(
+          clients.api().once(any -> any.buckets(table.ref().name())),
+          map ->
+              owner = map.uuid().equals(table.ref().uuid()) ? map.buckets().get(bucket).url() : "",
+          _ -> {});
+    }
     world.after(
         world.between(0, 300),
         () -> {
-          node = elsewhere ? clients.api().otherNode(node) : node;
+          node = elsewhere ? clients.api().otherNode(node, owner) : node;
           backingOff = false;
           pump();
         });
