@@ -44,8 +44,12 @@ Each of these was the simulation's own mistake.
 - Between a drop and the closing of its buckets, nodes that have not heard of it may log anything, even at offset 0 again. Nothing reads that. What matters, and is checked, is that none does so once the name is used again.
 - A schema change makes a new metadata file for the same version, so with no grace period the old one may go while its version is current.
 - Clients that reconnected at random kept choosing paused nodes, and took 15 s over a handoff of 4. They now avoid a node that would fail a ping.
+- Clients that were refused for overload stayed with one forwarder, which had room for five writes, while the owner sat idle. They now look up the owner.
 
 ## Removing safeguards
 
 The first run of `bin/remove-safeguards` caught 32 of 33 removals, each within the first 50 seeds. Three of them were stopped by a node's own check, before the simulation's saw any harm.
 It missed the rule that write IDs are not collected during a takeover, in 1,500 seeds: another heir always finished before the collector came by. A fault that holds one step for all heirs was added for it.
+
+Four more entries followed. Two of them needed faults of their own: a slow join, and a compactor that sleeps until its files are orphans. One removal has never been caught, in 1,200 seeds, and is not in the list:
+the fence by which a search for orphans stops rewrites that are under way. We did not find out whether other rules cover it or the seeds miss it.

@@ -169,17 +169,14 @@ public final class Stream {
     connection++;
     sent = 0;
     backingOff = true;
-    if (elsewhere) {
-      Futures.on(
-          clients.api().once(any -> any.buckets(table.ref().name())),
-          map ->
-              owner = map.uuid().equals(table.ref().uuid()) ? map.buckets().get(bucket).url() : "",
-          _ -> {});
-    }
+    Futures.on(
+        clients.api().once(any -> any.buckets(table.ref().name())),
+        map -> owner = map.uuid().equals(table.ref().uuid()) ? map.buckets().get(bucket).url() : "",
+        _ -> {});
     world.after(
         world.between(0, 300),
         () -> {
-          node = elsewhere ? clients.api().otherNode(node, owner) : node;
+          node = elsewhere ? clients.api().otherNode(node, owner) : owner.isEmpty() ? node : owner;
           backingOff = false;
           pump();
         });
