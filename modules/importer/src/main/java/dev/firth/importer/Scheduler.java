@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -48,7 +49,7 @@ final class Scheduler {
   private final int parts;
   private final long bytes;
   private final Deque<Integer> waiting;
-  private final Map<Future<?>, Running> running = new HashMap<>();
+  private final IdentityHashMap<Future<?>, Running> running = new IdentityHashMap<>();
   private final Map<Integer, Integer> started = new HashMap<>();
   private final Set<Integer> done = new HashSet<>();
   private final List<Long> tookNanos = new ArrayList<>();

@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.firth.server.TestCluster.Reply;
 import dev.firth.wire.Limits;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -225,7 +226,7 @@ class HttpTest {
   }
 
   private static Socket connect() throws IOException {
-    Socket socket = new Socket("127.0.0.1", cluster.port(0));
+    Socket socket = new Socket(InetAddress.ofLiteral("127.0.0.1"), cluster.port(0));
     socket.setSoTimeout(20_000);
     return socket;
   }

@@ -16,6 +16,7 @@ import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
 import java.io.IOException;
 import java.net.BindException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
@@ -204,8 +205,8 @@ final class TestCluster implements AutoCloseable {
         new NodeServer(
             new ServerSettings(
                 new NodeSettings(name, urlOf(port), "", 128 << 20, 16 << 20, Map.of(), 60_000),
-                new InetSocketAddress("127.0.0.1", port),
-                new InetSocketAddress("127.0.0.1", port + 1),
+                new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), port),
+                new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), port + 1),
                 BODY_BYTES,
                 tls,
                 tokens,

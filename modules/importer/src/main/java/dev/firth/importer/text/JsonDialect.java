@@ -20,7 +20,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReference;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
 
@@ -47,9 +46,9 @@ final class JsonDialect implements Dialect {
 
   @Override
   public Type rowType() throws IOException {
-    AtomicReference<Type> row = new AtomicReference<>(Widening.NOTHING);
-    eachSampled(json -> row.set(Widening.merge(row.get(), typeOf(json, ""), "", false)));
-    return row.get().equals(Widening.NOTHING) ? firstRowType() : row.get();
+    Type[] row = {Widening.NOTHING};
+    eachSampled(json -> row[0] = Widening.merge(row[0], typeOf(json, ""), "", false));
+    return row[0].equals(Widening.NOTHING) ? firstRowType() : row[0];
   }
 
   @Override

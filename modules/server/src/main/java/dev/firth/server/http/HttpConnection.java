@@ -173,7 +173,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof IdleStateEvent && responses.isEmpty()) {
-      context.close();
+      var _ = context.close();
     }
   }
 

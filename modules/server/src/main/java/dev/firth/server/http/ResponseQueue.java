@@ -72,11 +72,19 @@ final class ResponseQueue {
   private void linger() {
     SslHandler tls = channel.pipeline().get(SslHandler.class);
     if (tls == null) {
-      channel.shutdownOutput();
+      var _ = channel.shutdownOutput();
     } else {
-      tls.closeOutbound();
+      var _ = tls.closeOutbound();
     }
-    var timer = channel.eventLoop().schedule((Runnable) channel::close, LINGER_S, TimeUnit.SECONDS);
+    var timer =
+        channel
+            .eventLoop()
+            .schedule(
+                () -> {
+                  var _ = channel.close();
+                },
+                LINGER_S,
+                TimeUnit.SECONDS);
     channel.closeFuture().addListener(_ -> timer.cancel(false));
   }
 }

@@ -106,7 +106,12 @@ public final class NodeDialer implements Dialer {
                 })
             .connect(address);
     Channel channel = connected.channel();
-    Futures.on(upgraded, _ -> {}, _ -> channel.close());
+    Futures.on(
+        upgraded,
+        _ -> {},
+        _ -> {
+          var _ = channel.close();
+        });
     connected.addListener(
         attempt -> {
           if (attempt.isSuccess()) {

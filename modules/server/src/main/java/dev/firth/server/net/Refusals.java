@@ -34,7 +34,7 @@ public final class Refusals {
     if (!(error instanceof IOException || error instanceof DecoderException)) {
       LOG.error("A connection failed", error);
     }
-    context.close();
+    var _ = context.close();
   }
 
   /** The failure itself if it was written for users. Any other is logged, and not shown. */

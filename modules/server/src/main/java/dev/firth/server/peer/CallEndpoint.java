@@ -44,7 +44,7 @@ final class CallEndpoint extends SimpleChannelInboundHandler<Frame> {
   /** A caller that has stopped reading loses its answers, as {@code Peers} allows. */
   private static void answer(ChannelHandlerContext context, Frame answer) {
     if (context.channel().isWritable()) {
-      context.writeAndFlush(answer, context.voidPromise());
+      var _ = context.writeAndFlush(answer, context.voidPromise());
     }
   }
 

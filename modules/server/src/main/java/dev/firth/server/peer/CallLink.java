@@ -54,12 +54,12 @@ final class CallLink extends SimpleChannelInboundHandler<Frame> {
     int tag = nextTag++;
     calls.put(tag, result);
     Futures.on(result, _ -> {}, _ -> abandon(tag));
-    channel.writeAndFlush(new Frame(tag, operation, request), channel.voidPromise());
+    var _ = channel.writeAndFlush(new Frame(tag, operation, request), channel.voidPromise());
   }
 
   private void abandon(int tag) {
     if (calls.remove(tag) != null && awaitingAnswer && loop.nowMs() - silentSinceMs > SILENCE_MS) {
-      channel.close();
+      var _ = channel.close();
     }
   }
 
@@ -81,7 +81,7 @@ final class CallLink extends SimpleChannelInboundHandler<Frame> {
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof IdleStateEvent && calls.isEmpty()) {
-      channel.close();
+      var _ = channel.close();
     }
   }
 

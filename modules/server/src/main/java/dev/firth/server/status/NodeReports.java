@@ -90,7 +90,8 @@ public final class NodeReports {
     history.record(source.get());
     long usedNs = system.getProcessCpuTime();
     long nowNs = System.nanoTime();
-    cores = (double) (100 * (usedNs - cpuNs) / (nowNs - cpuAtNs)) / 100;
+    long hundredths = 100 * (usedNs - cpuNs) / (nowNs - cpuAtNs);
+    cores = (double) hundredths / 100;
     cpuNs = usedNs;
     cpuAtNs = nowNs;
   }

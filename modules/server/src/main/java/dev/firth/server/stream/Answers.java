@@ -36,7 +36,7 @@ final class Answers {
     ByteBuf bytes = gathered;
     gathered = null;
     if (bytes != null && channel.isActive()) {
-      channel.writeAndFlush(bytes, channel.voidPromise());
+      var _ = channel.writeAndFlush(bytes, channel.voidPromise());
     } else if (bytes != null) {
       bytes.release();
     }

@@ -60,7 +60,7 @@ final class ForwardLink extends SimpleChannelInboundHandler<ByteBuf> {
 
   void connected(Channel opened) {
     if (ended || !opened.isActive()) {
-      opened.close();
+      var _ = opened.close();
       fail(url + " closed the connection");
       return;
     }
@@ -94,7 +94,7 @@ final class ForwardLink extends SimpleChannelInboundHandler<ByteBuf> {
     ended = true;
     onEnd.run();
     if (channel != null) {
-      channel.close();
+      var _ = channel.close();
     }
     List<Sent> lost = List.copyOf(unanswered.values());
     unanswered.clear();
@@ -119,7 +119,7 @@ final class ForwardLink extends SimpleChannelInboundHandler<ByteBuf> {
     }
     batch.clear();
     batchBytes = 0;
-    channel.writeAndFlush(out, channel.voidPromise());
+    var _ = channel.writeAndFlush(out, channel.voidPromise());
   }
 
   private void check() {

@@ -49,7 +49,7 @@ final class StreamConnection extends ChannelInboundHandlerAdapter {
     } catch (FirthException e) {
       answers.send(Frames.NO_TAG, Refusals.answer(e));
       answers.flush();
-      channel.close();
+      var _ = channel.close();
     } finally {
       server.relay.release(in);
     }
@@ -102,7 +102,7 @@ final class StreamConnection extends ChannelInboundHandlerAdapter {
     sinceFrameMs += elapsedMs;
     boolean holdsMemory = partial != null || !channel.isWritable();
     if (sinceFrameMs > IDLE_MS || (holdsMemory && sinceBytesMs > STALLED_MS)) {
-      channel.close();
+      var _ = channel.close();
     }
   }
 
@@ -123,6 +123,6 @@ final class StreamConnection extends ChannelInboundHandlerAdapter {
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
     LOG.debug("A stream from {} failed", channel.remoteAddress(), error);
-    channel.close();
+    var _ = channel.close();
   }
 }
