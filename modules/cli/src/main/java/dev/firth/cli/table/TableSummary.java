@@ -83,8 +83,10 @@ public record TableSummary(
     owners.forEach((node, count) -> facts.add(List.of("Owner", node + " (" + count + ")")));
     partitioning.forEach(field -> facts.add(List.of("Partitioned by", field)));
     facts.add(List.of("Version", version));
-    String size = "%,d rows, %,d files, %,.1f MB";
-    facts.add(List.of("Size", String.format(Locale.ROOT, size, rows, files, (double) bytes / 1e6)));
+    double megabytes = (double) bytes / 1e6;
+    String size =
+        String.format(Locale.ROOT, "%,d rows, %,d files, %,.1f MB", rows, files, megabytes);
+    facts.add(List.of("Size", size));
     facts.add(List.of("Location", location));
     properties.forEach((property, value) -> facts.add(List.of("Property", property + "=" + value)));
     return facts;
