@@ -17,7 +17,7 @@ public final class Bytes {
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
   private static final VarHandle LONG =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-  private static final int SLACK = Long.BYTES;
+  private static final int SLACK = 2 * Long.BYTES;
 
   private final int limit;
   private byte[] array;
@@ -46,7 +46,13 @@ public final class Bytes {
     size = newSize;
   }
 
-  /** Adds bytes of no particular value, and returns the index of the first. */
+  /** Empties it, and puts zeros where the contents were. */
+  public void wipe() {
+    Arrays.fill(array, 0, size, (byte) 0);
+    size = 0;
+  }
+
+  /** Adds bytes as they happen to be, zeros if never written, and returns the first one's index. */
   public int extend(int length) {
     int at = size;
     if (length > array.length - SLACK - at) {
@@ -81,6 +87,12 @@ public final class Bytes {
     LONG.set(array, at, value);
   }
 
+  /** The low bytes of a long. */
+  public void putPrefix(long value, int length) {
+    int at = extend(length);
+    LONG.set(array, at, value);
+  }
+
   public void putInt128(BigInteger value) {
     putLong(value.longValue());
     putLong(value.shiftRight(64).longValue());
@@ -104,13 +116,31 @@ public final class Bytes {
     System.arraycopy(source, from, array, at, length);
   }
 
+  /** Most values are short, and a few moves cost less than a call that copies. */
+  public void put(Bytes source, int from, int length) {
+    int at = extend(length);
+    if (length > 3 * Long.BYTES) {
+      System.arraycopy(source.array, from, array, at, length);
+      return;
+    }
+    for (int i = 0; i < length; i += Long.BYTES) {
+      LONG.set(array, at + i, source.getLong(from + i));
+    }
+  }
+
   public void put(Bytes source) {
     put(source.array, 0, source.size);
   }
 
+  /** The source must be little-endian. */
   public void put(ByteBuffer source, int from, int length) {
     int at = extend(length);
-    source.get(from, array, at, length);
+    if (length <= 2 * Long.BYTES && source.limit() - from >= 2 * Long.BYTES) {
+      LONG.set(array, at, source.getLong(from));
+      LONG.set(array, at + Long.BYTES, source.getLong(from + Long.BYTES));
+    } else {
+      source.get(from, array, at, length);
+    }
   }
 
   /** Moves everything from {@code at} onward up, to make room for the source. */

@@ -5,7 +5,6 @@ import dev.firth.rows.parquet.Leaf.Physical;
 import dev.firth.rows.parquet.Page.Role;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -57,8 +56,13 @@ final class Chunk {
   void addPage(Column column, boolean last) {
     int count = column.defs.size();
     Bytes page = workspace.page();
-    writeLevels(column.reps, leaf.maxRep(), page);
-    int values = writeLevels(column.defs, leaf.maxDef(), page);
+    if (leaf.maxRep() > 0) {
+      Levels.write(column.reps, leaf.maxRep(), page);
+    }
+    if (leaf.maxDef() > 0) {
+      Levels.write(column.defs, leaf.maxDef(), page);
+    }
+    int values = Levels.countHighest(column.defs, 0, count, leaf.maxDef());
     if (present + values == 0) {
       pages.add(new Page(Role.VALUES, count, page.size(), Parts.of(page.toArray())));
     } else if (writeIndexes(column, values, last, page)) {
@@ -104,30 +108,6 @@ final class Chunk {
         bounds);
   }
 
-  /** Returns how many of the levels are the highest. */
-  private int writeLevels(Bytes levelBytes, int highest, Bytes page) {
-    int count = levelBytes.size();
-    if (highest == 0) {
-      return count;
-    }
-    byte[] bytes = levelBytes.array();
-    int length = page.extend(Integer.BYTES);
-    int highestCount = 0;
-    if (Arrays.mismatch(bytes, 0, count - 1, bytes, 1, count) < 0) {
-      Hybrid.writeRun(bytes[0], count, Hybrid.bitWidth(highest), page);
-      highestCount = bytes[0] == highest ? count : 0;
-    } else {
-      int[] ints = workspace.ints(count);
-      for (int i = 0; i < count; i++) {
-        ints[i] = bytes[i];
-        highestCount += (highest - 1 - bytes[i]) >>> 31;
-      }
-      Hybrid.write(ints, count, Hybrid.bitWidth(highest), page);
-    }
-    page.setInt(length, page.size() - length - Integer.BYTES);
-    return highestCount;
-  }
-
   /** Once this has failed, the rest of the chunk is plain. */
   private boolean writeIndexes(Column column, int count, boolean last, Bytes page) {
     plain |= !column.tails.isEmpty();
@@ -171,7 +151,7 @@ final class Chunk {
 
   private Page plainPage(Column column, int count, Bytes page) {
     if (leaf.physical() == Physical.BOOLEAN) {
-      packBooleans(column.values, page);
+      Levels.packGroups(column.values, 0, column.values.size(), 1, page);
       return numbers(Role.VALUES, count, page);
     }
     int valuesAt = page.size();
@@ -214,12 +194,5 @@ final class Chunk {
       middles.add(tail.bytes().getLong(tail.bytes().limit() / 2));
     }
     return middles.size() < tails.size() - tails.size() / 12;
-  }
-
-  private static void packBooleans(Bytes values, Bytes page) {
-    for (int at = 0; at < values.size(); at += Long.BYTES) {
-      page.putByte(
-          (int) Long.compress(values.getPrefix(at, values.size() - at), 0x0101010101010101L));
-    }
   }
 }

@@ -38,15 +38,17 @@ final class Column {
     this.reps = new Bytes(0);
   }
 
+  /** Adds a row's first level. */
+  void firstLevel(int row, int def) {
+    fillTo(row + 1);
+    defs.array()[defs.size() - 1] = (byte) def;
+  }
+
   void level(int row, int rep, int def) {
     if (rep == 0) {
-      if (rows != row) {
-        fillTo(row);
-      }
-      rows++;
-    }
-    defs.putByte(def);
-    if (repeated) {
+      firstLevel(row, def);
+    } else {
+      defs.putByte(def);
       reps.putByte(rep);
     }
   }
@@ -57,10 +59,11 @@ final class Column {
     reps.fill(rep, count);
   }
 
+  /** Gives the rows before this one that have no level a null. The bytes are zeros already. */
   void fillTo(int row) {
-    defs.putZeros(row - rows);
+    defs.extend(row - rows);
     if (repeated) {
-      reps.putZeros(row - rows);
+      reps.extend(row - rows);
     }
     rows = row;
   }
@@ -89,8 +92,8 @@ final class Column {
 
   void clear() {
     values.truncate(0);
-    defs.truncate(0);
-    reps.truncate(0);
+    defs.wipe();
+    reps.wipe();
     tails.clear();
     tailBytes = 0;
   }

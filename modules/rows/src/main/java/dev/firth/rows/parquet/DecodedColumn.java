@@ -104,20 +104,20 @@ final class DecodedColumn {
 
   private void readPage(ByteBuffer page, int levels, boolean indexed) {
     if (leaf.maxRep() > 0) {
-      readLevels(page, levels, leaf.maxRep(), reps);
+      Levels.read(page, leaf.maxRep(), levels, reps);
     }
-    int present = levels;
     if (leaf.maxDef() > 0) {
-      present = readLevels(page, levels, leaf.maxDef(), defs);
+      Levels.read(page, leaf.maxDef(), levels, defs);
     } else {
       defs.putZeros(levels);
     }
+    int present = Levels.countHighest(defs, defs.size() - levels, defs.size(), leaf.maxDef());
     if (indexed) {
       int[] indexes = workspace.ints(present + Hybrid.GROUP);
       Hybrid.read(page, page.get(), present, indexes);
       for (int i = 0; i < present; i++) {
         int from = entryStarts[indexes[i]];
-        values.put(dictionary.array(), from, entryStarts[indexes[i] + 1] - from);
+        values.put(dictionary, from, entryStarts[indexes[i] + 1] - from);
       }
     } else if (leaf.physical() == Physical.BOOLEAN) {
       for (int i = 0; i < present; i++) {
@@ -126,22 +126,6 @@ final class DecodedColumn {
     } else {
       values.put(page, page.position(), page.remaining());
     }
-  }
-
-  /** Returns how many of the levels are the highest. */
-  private int readLevels(ByteBuffer page, int count, int highest, Bytes into) {
-    int end = page.getInt() + page.position();
-    int[] levels = workspace.ints(count + Hybrid.GROUP);
-    Hybrid.read(page, Hybrid.bitWidth(highest), count, levels);
-    page.position(end);
-    int at = into.extend(count);
-    byte[] bytes = into.array();
-    int highestCount = 0;
-    for (int i = 0; i < count; i++) {
-      bytes[at + i] = (byte) levels[i];
-      highestCount += (highest - 1 - levels[i]) >>> 31;
-    }
-    return highestCount;
   }
 
   private static PageHeader header(ByteArrayInputStream in) {

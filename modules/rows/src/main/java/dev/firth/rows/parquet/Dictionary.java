@@ -70,13 +70,18 @@ final class Dictionary {
 
   private boolean lookUpAll(Bytes values, int count, int trial, int[] indexes) {
     int at = 0;
+    int index = -1;
     for (int i = 0; i < count; i++) {
       if ((i == trial && size == i) || entries.size() > MAX_BYTES) {
         return false;
       }
       int length = width > 0 ? width : Integer.BYTES + values.getInt(at);
-      long key = exactKeys ? values.getPrefix(at, length) : hash(values, at, length);
-      indexes[i] = lookUp(key, values, at, length);
+      // The rows of one write repeat their key and their bucket.
+      if (index < 0 || !holds(index, values, at, length)) {
+        long key = exactKeys ? values.getPrefix(at, length) : hash(values, at, length);
+        index = lookUp(key, values, at, length);
+      }
+      indexes[i] = index;
       at += length;
     }
     return true;
@@ -93,7 +98,7 @@ final class Dictionary {
     }
     keys[size] = key;
     starts[size] = entries.size();
-    entries.put(values.array(), at, length);
+    entries.put(values, at, length);
     slots[slot] = ++size;
     if (size == keys.length) {
       grow();
@@ -101,10 +106,15 @@ final class Dictionary {
     return size - 1;
   }
 
+  /** A value starts with its length, so one that differs in length differs in its first long. */
   private boolean holds(int index, Bytes values, int at, int length) {
     int start = starts[index];
-    return start + length <= entries.size()
-        && Arrays.equals(entries.array(), start, start + length, values.array(), at, at + length);
+    for (int i = 0; i < length; i += Long.BYTES) {
+      if (entries.getPrefix(start + i, length - i) != values.getPrefix(at + i, length - i)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private void grow() {

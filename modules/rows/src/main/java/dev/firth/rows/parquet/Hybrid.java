@@ -5,7 +5,7 @@ import dev.firth.wire.Counts;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
-/** Parquet's hybrid of run-length encoding and bit packing, for levels and dictionary indexes. */
+/** Parquet's hybrid of run-length encoding and bit packing, for dictionary indexes. */
 final class Hybrid {
   static final int GROUP = 8;
 

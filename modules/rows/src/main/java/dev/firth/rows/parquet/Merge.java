@@ -81,14 +81,14 @@ public final class Merge {
 
   private void copyRun(DecodedColumn source, ByteBuffer values, int run, Column column) {
     int levels = levelStarts[run + 1] - levelStarts[run];
-    column.defs.put(source.defs.array(), levelStarts[run], levels);
+    column.defs.put(source.defs, levelStarts[run], levels);
     if (source.leaf.maxRep() > 0) {
-      column.reps.put(source.reps.array(), levelStarts[run], levels);
+      column.reps.put(source.reps, levelStarts[run], levels);
     }
     int from = valueStarts[run];
     int to = valueStarts[run + 1];
     if (source.leaf.width() > 0 || to - from < Column.LONG_VALUE) {
-      column.values.put(source.values.array(), from, to - from);
+      column.values.put(source.values, from, to - from);
       return;
     }
     for (int at = from; at < to; at = source.endOfValue(at)) {
@@ -97,15 +97,13 @@ public final class Merge {
   }
 
   private void findStarts(DecodedColumn source) {
-    byte[] defs = source.defs.array();
+
     int level = 0;
     int value = 0;
     for (int run = 0; run < order.runs().length; run++) {
       int end = endOfRows(source, level, order.rows(run));
-      int present = 0;
-      for (; level < end; level++) {
-        present += (source.leaf.maxDef() - 1 - defs[level]) >>> 31;
-      }
+      int present = Levels.countHighest(source.defs, level, end, source.leaf.maxDef());
+      level = end;
       value += present * source.leaf.width();
       for (int i = 0; i < present && source.leaf.width() == 0; i++) {
         value = source.endOfValue(value);

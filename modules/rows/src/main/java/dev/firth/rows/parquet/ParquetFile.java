@@ -36,7 +36,7 @@ public final class ParquetFile implements AutoCloseable {
   /** Gives the next row a value in an int or long column that its own bytes lack. */
   public void set(int columnIndex, long value) {
     Column column = columns[columnIndex];
-    column.level(rows, 0, column.leaf.maxDef());
+    column.firstLevel(rows, column.leaf.maxDef());
     if (column.leaf.width() == Integer.BYTES) {
       column.values.putInt((int) value);
     } else {

@@ -45,7 +45,8 @@ final class Parts {
     int left = most;
     for (int i = 0; i < parts.size() && left > 0; i++) {
       int length = Math.min(left, parts.get(i).limit());
-      out.put(parts.get(i), 0, length);
+      int at = out.extend(length);
+      parts.get(i).get(0, out.array(), at, length);
       left -= length;
     }
   }

@@ -68,7 +68,14 @@ final class Shredder {
     for (int first = 0; first < fields.length; first += 8) {
       int present = littleEndian.get(bitmap + (first >>> 3)) & 0xFF;
       for (; present != 0; present &= present - 1) {
-        at = value(fields[first + Integer.numberOfTrailingZeros(present)], at, 0);
+        Node field = fields[first + Integer.numberOfTrailingZeros(present)];
+        Column column = field.column;
+        if (column == null) {
+          at = nested(field, at, 0);
+        } else {
+          column.firstLevel(rowNumber, field.def);
+          at = primitive(field, column, at);
+        }
       }
     }
     return at;
@@ -87,6 +94,10 @@ final class Shredder {
       return nested(node, at, rep);
     }
     column.level(row, rep, node.def);
+    return primitive(node, column, at);
+  }
+
+  private int primitive(Node node, Column column, int at) {
     Bytes values = column.values;
     switch (node.step) {
       case COPY_8 -> values.putLong(rows.getLong(at));
