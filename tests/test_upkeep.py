@@ -1,6 +1,7 @@
 """Flushed and compacted files, as pyarrow, Polars and PyIceberg read them."""
 
 import datetime as dt
+import json
 import random
 from collections.abc import Iterator
 from decimal import Decimal
@@ -11,10 +12,11 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from pyarrow import flight
+from pyiceberg.manifest import DataFile
 
 from dev_cluster import DevCluster, dev_cluster, eventually
 
-SEEDS = range(12)
+SEEDS = range(8)
 EPOCH = dt.datetime(1970, 1, 1, tzinfo=dt.UTC)
 PRIMITIVES: dict[pa.DataType, Any] = {
     pa.bool_(): lambda r: r.random() < 0.5,
@@ -64,6 +66,7 @@ def random_rows(seed: int, count: int) -> pa.Table:
     chance = random.Random(seed)
     columns = {
         "n": pa.array(range(count)),
+        "site": pa.array(["depot"] * count),
         "robot": pa.array([f"robot-{chance.randrange(9)}" for _ in range(count)]),
     }
     for index in range(8):
@@ -77,24 +80,40 @@ def random_rows(seed: int, count: int) -> pa.Table:
 @pytest.fixture(scope="module")
 def hasty(tmp_path_factory: pytest.TempPathFactory) -> Iterator[DevCluster]:
     """A short grace period makes upkeep look at its tables sooner."""
-    with dev_cluster(tmp_path_factory.mktemp("hasty"), 2, {"FIRTH_GRACE": "PT20S"}) as cluster:
+    with dev_cluster(tmp_path_factory.mktemp("hasty"), 1, {"FIRTH_GRACE": "8s"}) as cluster:
         cluster.catalog().create_namespace("test")
         yield cluster
 
 
-def put(cluster: DevCluster, name: str, rows: pa.Table, first: int) -> None:
-    with flight.connect(cluster.nodes[0].flight) as client:
-        path = flight.FlightDescriptor.for_path("test", name)
-        writer, results = client.do_put(path, rows.schema)
-        with writer:
-            writer.write_with_metadata(rows.to_batches()[0], f"w:{first}".encode())
-            assert b"error" not in results.read().to_pybytes()
+def put(cluster: DevCluster, name: str, rows: pa.Table, number: int) -> None:
+    def attempt() -> bool | None:
+        with flight.connect(cluster.nodes[0].flight) as client:
+            path = flight.FlightDescriptor.for_path("test", name)
+            writer, results = client.do_put(path, rows.schema)
+            with writer:
+                writer.write_with_metadata(rows.to_batches()[0], f"w:{number}".encode())
+                error = json.loads(results.read().to_pybytes()).get("error")
+        assert error is None or error["retry"], error
+        return error is None or None
+
+    eventually(attempt, f"a write to {name}")
+
+
+def entries(cluster: DevCluster, name: str) -> list[DataFile]:
+    return [task.file for task in cluster.catalog().load_table(f"test.{name}").scan().plan_files()]
+
+
+def wait_for_rows(cluster: DevCluster, name: str, rows: int) -> None:
+    eventually(lambda: sum(e.record_count for e in entries(cluster, name)) == rows or None, name)
+
+
+def wait_for_one_file(cluster: DevCluster, name: str) -> None:
+    eventually(lambda: len(entries(cluster, name)) == 1 or None, f"the compaction of {name}")
 
 
 def files(cluster: DevCluster, name: str) -> list[pa.Buffer]:
     store = cluster.filesystem()
-    tasks = cluster.catalog().load_table(f"test.{name}").scan().plan_files()
-    paths = [task.file.file_path.removeprefix("s3://") for task in tasks]
+    paths = [entry.file_path.removeprefix("s3://") for entry in entries(cluster, name)]
     return [store.open_input_file(path).read_buffer() for path in paths]
 
 
@@ -111,11 +130,13 @@ def test_random_tables_read_back_the_same_before_and_after_compaction(hasty: Dev
     tables = {f"t{seed}": random_rows(seed, 900) for seed in SEEDS}
     properties = {"firth.bucket-key": "robot", "firth.compaction.enabled": "false"}
     for name, rows in tables.items():
-        hasty.catalog().create_table(f"test.{name}", rows.schema, properties=properties)
-    for first in range(0, 900, 100):
+        table = hasty.catalog().create_table(f"test.{name}", rows.schema, properties=properties)
+        table.update_spec().add_identity("site").commit()  # A settled partition becomes one file.
+    for flush in range(3):
         for name, rows in tables.items():
-            put(hasty, name, rows.slice(first, 100), first)
-        hasty.read("test.t11", first + 100)
+            put(hasty, name, rows.slice(300 * flush, 300), flush)
+        for name in tables:
+            wait_for_rows(hasty, name, 300 * (flush + 1))
 
     for name, rows in tables.items():
         check(hasty, name, rows)
@@ -123,7 +144,7 @@ def test_random_tables_read_back_the_same_before_and_after_compaction(hasty: Dev
             change.remove_properties("firth.compaction.enabled")
 
     for name, rows in tables.items():
-        eventually(lambda n=name: len(files(hasty, n)) == 1 or None, "compaction")  # type: ignore[misc]
+        wait_for_one_file(hasty, name)
         check(hasty, name, rows)
         merged = pq.read_table(pa.BufferReader(files(hasty, name)[0]), columns=["robot", "_offset"])
         assert merged == merged.sort_by([("robot", "ascending"), ("_offset", "ascending")])

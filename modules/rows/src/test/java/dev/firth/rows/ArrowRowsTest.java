@@ -98,12 +98,12 @@ class ArrowRowsTest {
   @Test
   void refusesWhatWouldLoseSomething() {
     assertThatThrownBy(() -> ArrowRows.parseStream(SCHEMA, resource("nanoseconds.arrows")))
-        .hasMessage("Row 3, column 'at': 1 nanoseconds does not fit a timestamptz");
+        .hasMessage("Row 3, column 'at': 1 nanoseconds does not fit the type timestamptz");
     assertThatThrownBy(() -> ArrowRows.parseStream(Layouts.of(), resource("nanoseconds.arrows")))
         .hasMessageStartingWith("Arrow schema, column 'at': the table has no such column");
     RowSchema textual = Layouts.of(optional(2, "at", Types.StringType.get()));
     assertThatThrownBy(() -> ArrowRows.parseStream(textual, resource("nanoseconds.arrows")))
-        .hasMessage("Arrow schema, column 'at': Arrow's Timestamp cannot fill a string");
+        .hasMessage("Arrow schema, column 'at': Arrow's Timestamp cannot fill the type string");
   }
 
   @Test

@@ -135,7 +135,7 @@ class JsonRowsTest {
       quoteCharacter = '"',
       textBlock =
           """
-          int          | 2147483648                     | 'v': 2147483648 does not fit a int
+          int          | 2147483648                     | 'v': 2147483648 does not fit the type int
           long         | 9223372036854775808            | 'v': 9223372036854775808 does not fit
           long         | 1.5                            | 'v': 1.5 does not fit
           long         | 1e999999999                    | 'v': 1E+999999999 does not fit
@@ -151,7 +151,7 @@ class JsonRowsTest {
           timestamp    | 1767225600000                  | 'v': 1767225600000 is not plainly microseconds
           uuid         | '1-1-1-1-1'                    | 'v': '1-1-1-1-1' is not a uuid
           binary       | '**'                           | 'v': binary must be in base64
-          fixed[2]     | 'AA=='                         | 'v': 1 bytes do not fit a fixed[2]
+          fixed[2]     | 'AA=='                         | 'v': 1 bytes do not fit the type fixed[2]
           int          | null,'v':1                     | 'v': it is given twice
           int          | 1,'w':1                        | 'w': the table has no such column
           """)

@@ -79,6 +79,19 @@ class RowSchemaTest {
   }
 
   @Test
+  void refusesAWriteOfMoreNullElementsThanAFlushShouldWaitFor() {
+    RowWriter rows = new RowWriter(10 << 20);
+    for (int i = 0; i < 9; i++) {
+      rows.putRaw(hex("03 0161"), 0, 3);
+      rows.putCount(8_000_000);
+      rows.putBitmap(8_000_000);
+    }
+    RowSchema schema = Layouts.of(Types.ListType.ofOptional(3, Types.IntegerType.get()));
+
+    assertThatThrownBy(() -> schema.check(rows.bytes(), 9, 0)).hasMessageStartingWith("Row 9, ");
+  }
+
+  @Test
   void tellsWhetherEveryKeyIsTheGivenOne() {
     assertThat(Layouts.of().allKeysEqual(hex("010161 010161"), 2, "a")).isTrue();
     assertThat(Layouts.of().allKeysEqual(hex("010161 010162"), 2, "a")).isFalse();

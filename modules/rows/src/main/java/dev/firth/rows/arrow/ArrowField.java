@@ -27,6 +27,6 @@ record ArrowField(org.apache.arrow.flatbuf.Field table) {
 
   BadValue cannotFill(Field column) {
     String type = Type.name(type()).replace("_", "");
-    return new BadValue(column, "Arrow's " + type + " cannot fill a " + column.type);
+    return new BadValue(column, "Arrow's " + type + " cannot fill the type " + column.type);
   }
 }

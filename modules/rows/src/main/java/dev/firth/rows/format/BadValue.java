@@ -25,7 +25,7 @@ public final class BadValue extends RuntimeException {
   }
 
   public static BadValue doesNotFit(Field field, Object value) {
-    return new BadValue(field, shorten(value.toString()) + " does not fit a " + field.type);
+    return new BadValue(field, shorten(value.toString()) + " does not fit the type " + field.type);
   }
 
   /** The sender's text, cut to a length that suits a message. */

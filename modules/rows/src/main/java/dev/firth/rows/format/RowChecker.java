@@ -10,10 +10,14 @@ public final class RowChecker {
   /** A null item is one bit here but a level in each of its Parquet columns, held in memory. */
   private static final int NESTED_VALUES_PER_ROW = 1 << 23;
 
+  /** Bounds how long one write can hold up a flush. */
+  private static final int NESTED_VALUES_PER_WRITE = 1 << 26;
+
   private final Field row;
   private final ByteBuffer bytes;
   private final int end;
   private long nestedValues;
+  private long beforeThisRow;
 
   public RowChecker(Field row, ByteBuffer littleEndian) {
     this.row = row;
@@ -23,7 +27,7 @@ public final class RowChecker {
 
   /** Returns the end of the row that starts at the given index, or throws {@link BadValue}. */
   public int check(int at) {
-    nestedValues = 0;
+    beforeThisRow = nestedValues;
     return struct(row, at);
   }
 
@@ -52,6 +56,7 @@ public final class RowChecker {
       return next;
     }
     if (field.kind == Kind.STRUCT) {
+      addNestedValues(field, field.leaves - field.children.length);
       return struct(field, at);
     }
     int count = count(field, at);
@@ -82,16 +87,23 @@ public final class RowChecker {
   }
 
   private int collection(Field field, int start, int count) {
-    nestedValues += (long) Math.max(1, count) * field.leaves;
-    if (nestedValues > NESTED_VALUES_PER_ROW) {
-      throw new BadValue(
-          field, "a row's lists and maps hold at most " + NESTED_VALUES_PER_ROW + " values");
-    }
+    addNestedValues(field, (long) Math.max(1, count) * field.leaves);
     int at = start;
     for (Field item : field.children) {
       at = items(item, at, count);
     }
     return at;
+  }
+
+  private void addNestedValues(Field field, long count) {
+    nestedValues += count;
+    if (nestedValues - beforeThisRow > NESTED_VALUES_PER_ROW
+        || nestedValues > NESTED_VALUES_PER_WRITE) {
+      throw new BadValue(
+          field,
+          "nested columns hold at most %d values in a row and %d in a write, nulls included"
+              .formatted(NESTED_VALUES_PER_ROW, NESTED_VALUES_PER_WRITE));
+    }
   }
 
   private int items(Field item, int start, int count) {

@@ -53,7 +53,7 @@ public final class Values {
     if (field.width == 0) {
       out.putVarint(length);
     } else if (length != field.width) {
-      throw new BadValue(field, length + " bytes do not fit a " + field.type);
+      throw new BadValue(field, length + " bytes do not fit the type " + field.type);
     }
   }
 }

@@ -20,6 +20,11 @@ import org.apache.parquet.format.Util;
  * the encodings that {@link Chunk} writes.
  */
 final class DecodedColumn {
+  /** Well above what a merge should need. A file that claims more is refused, not believed. */
+  private static final int MAX_BYTES = 128 << 20;
+
+  private static final int MAX_LEVELS = 48 << 20;
+
   final Leaf leaf;
   final Bytes values;
   final Bytes defs;
@@ -48,9 +53,9 @@ final class DecodedColumn {
     }
     this.leaf = leaf;
     this.workspace = workspace;
-    this.values = new Bytes(Math.toIntExact(valueBytes));
-    this.defs = new Bytes(Math.toIntExact(levels));
-    this.reps = new Bytes(leaf.maxRep() > 0 ? (int) levels : 0);
+    this.values = new Bytes(within(valueBytes, MAX_BYTES), MAX_BYTES);
+    this.defs = new Bytes(within(levels, MAX_LEVELS), (int) levels);
+    this.reps = new Bytes(leaf.maxRep() > 0 ? (int) levels : 0, (int) levels);
     for (int i = 0; i < chunks.size(); i++) {
       readChunk(holders.get(i), chunks.get(i));
     }
@@ -76,10 +81,11 @@ final class DecodedColumn {
       ByteArrayInputStream in = new ByteArrayInputStream(file, at, end - at);
       PageHeader header = header(in);
       at = end - in.available();
-      int stored = header.getCompressed_page_size();
+      int stored = within(header.getCompressed_page_size(), end - at);
       ByteBuffer page =
           chunk.getCodec() == CompressionCodec.ZSTD
-              ? workspace.decompress(file, at, stored, header.getUncompressed_page_size())
+              ? workspace.decompress(
+                  file, at, stored, within(header.getUncompressed_page_size(), MAX_BYTES))
               : RowBytes.littleEndian(ByteBuffer.wrap(file, at, stored));
       if (header.isSetDictionary_page_header()) {
         readDictionary(page, header.getDictionary_page_header().getNum_values());
@@ -94,7 +100,7 @@ final class DecodedColumn {
   private void readDictionary(ByteBuffer page, int entries) {
     dictionary.truncate(0);
     dictionary.put(page, page.position(), page.remaining());
-    entryStarts = new int[entries + 1];
+    entryStarts = new int[within(entries, dictionary.size()) + 1];
     for (int i = 0; i < entries; i++) {
       int at = entryStarts[i];
       entryStarts[i + 1] =
@@ -126,6 +132,13 @@ final class DecodedColumn {
     } else {
       values.put(page, page.position(), page.remaining());
     }
+  }
+
+  private int within(long size, int most) {
+    if (size < 0 || size > most) {
+      throw new IllegalArgumentException("Column " + leaf.path() + " claims a size of " + size);
+    }
+    return (int) size;
   }
 
   private static PageHeader header(ByteArrayInputStream in) {
