@@ -17,6 +17,9 @@
 A write's rows share a key, so the sort is over runs, and a run is one copy of levels and one of values whatever the nesting. Merging
 costs about what flushing does; zstd, both ways, is 60% of it. The price is that inputs must share a schema, so a schema change leaves one more file behind.
 
+On two real nodes taking 8 MB/s into 16 tables, the background threads used 0.05 cores, manifest merging included, and every promise
+held. That was one run on an overloaded machine; in proportion, the fleet's quiet tables would take 0.4 cores.
+
 ## Which files
 
 A file of 4 MiB counts as large. The fleet's busy event tables should flush about 5 to 15 MB from each of six nodes, and a higher limit would
@@ -43,4 +46,5 @@ file is named after the dead incarnation, whose retirement proves that the heads
 ## A test that was wrong
 
 The first test with stock readers made nine writes to each table and waited for one file. In one table, writes shared flushes and made only seven files, and an
-unpartitioned table rightly leaves fewer than eight alone. The test now waits for each flush.
+unpartitioned table rightly leaves fewer than eight alone. Its next form waited for one more file after each write, and failed on a loaded machine,
+where one write's buckets went into two flushes and another write was told to retry. It now waits for rows, and retries as a client must.

@@ -100,7 +100,7 @@ final class TendedTable {
   private long untilArrivalOf(long files) {
     Pace pace = context.pace();
     boolean idle = context.loop().nowMs() - changedMs > 2 * pace.settleMs();
-    double waitMs = files == 0 ? 0 : files / filesPerMs;
-    return (long) Math.clamp(waitMs, Pace.SHORTEST_MS, idle ? pace.idleVisitMs() : pace.visitMs());
+    double waitMs = files == 0 ? 0 : (double) files / filesPerMs;
+    return Math.clamp((long) waitMs, Pace.SHORTEST_MS, idle ? pace.idleVisitMs() : pace.visitMs());
   }
 }

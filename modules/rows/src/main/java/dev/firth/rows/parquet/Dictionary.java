@@ -140,10 +140,10 @@ final class Dictionary {
   }
 
   private static int spread(long key) {
-    return (int) (mix(key ^ MIXER) * GOLDEN >>> Integer.SIZE);
+    return (int) ((mix(key ^ MIXER) * GOLDEN) >>> Integer.SIZE);
   }
 
   private static long mix(long value) {
-    return value * GOLDEN ^ Math.multiplyHigh(value, GOLDEN);
+    return (value * GOLDEN) ^ Math.multiplyHigh(value, GOLDEN);
   }
 }

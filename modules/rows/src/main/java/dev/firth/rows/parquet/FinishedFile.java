@@ -30,7 +30,7 @@ public final class FinishedFile {
         file.add(chunk.bytes());
       }
     }
-    file.add(Footer.write(row, groups));
+    file.add(Parts.of(Footer.write(row, groups)));
     return file.toByteBuf(allocator);
   }
 }

@@ -6,7 +6,6 @@ import dev.firth.rows.format.Bytes;
 import dev.firth.rows.format.Field;
 import dev.firth.rows.format.Kind;
 import dev.firth.rows.parquet.Leaf.Physical;
-import java.nio.ByteBuffer;
 import java.util.List;
 import org.apache.iceberg.types.Types;
 
@@ -29,7 +28,7 @@ final class Footer {
   }
 
   /** Everything that follows the row groups, which lie back to back after the opening magic. */
-  static ByteBuffer write(Field row, List<RowGroup> rowGroups) {
+  static byte[] write(Field row, List<RowGroup> rowGroups) {
     Bytes out = new Bytes(128 * row.leaves * rowGroups.size());
     Thrift thrift = new Thrift(out);
     thrift.i32(1, 1).list(2, Thrift.STRUCT, elements(row));
@@ -53,7 +52,7 @@ final class Footer {
     thrift.end();
     out.putInt(out.size());
     out.put(magic());
-    return out.view();
+    return out.toArray();
   }
 
   private static int elements(Field field) {

@@ -65,7 +65,7 @@ final class Levels {
     long toCarry = (0x80 - highest) * ONES;
     int count = 0;
     for (int at = from; at < to; at += GROUP) {
-      count += Long.bitCount((levels.getPrefix(at, to - at) + toCarry) & 0x80 * ONES);
+      count += Long.bitCount((levels.getPrefix(at, to - at) + toCarry) & (ONES << 7));
     }
     return count;
   }

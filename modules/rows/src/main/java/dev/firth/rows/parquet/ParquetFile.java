@@ -5,7 +5,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 
 /** Writes rows as one row group. Their buffers must not change until the file has been copied. */
 public final class ParquetFile implements AutoCloseable {
@@ -18,7 +17,7 @@ public final class ParquetFile implements AutoCloseable {
   private final Workspace workspace = Workspace.borrow();
   private final Column[] columns;
   private final Chunk[] chunks;
-  private final Map<Field, Shredder> shredders = new IdentityHashMap<>(2);
+  private final IdentityHashMap<Field, Shredder> shredders = new IdentityHashMap<>(2);
   private int rows;
   private long sinceStride;
 

@@ -60,9 +60,7 @@ final class Shredder {
 
   /** Deals out the row that starts at the given index, and returns its end. */
   int shred(ByteBuffer littleEndian, int bitmap, int rowNumber) {
-    if (rows != littleEndian) {
-      rows = littleEndian;
-    }
+    rows = littleEndian;
     row = rowNumber;
     int at = bitmap + RowBytes.bitmapBytes(fields.length);
     for (int first = 0; first < fields.length; first += 8) {

@@ -19,7 +19,7 @@ public final class StoredFile {
   /** Throws {@link IllegalArgumentException} for a file of any other writer or version. */
   public StoredFile(byte[] bytes) {
     this.bytes = bytes;
-    this.footer = footer(ByteBuffer.wrap(bytes));
+    this.footer = footer(bytes);
     if (!Footer.CREATED_BY.equals(footer.getCreated_by())) {
       throw new IllegalArgumentException("The file was written by " + footer.getCreated_by());
     }
@@ -46,14 +46,14 @@ public final class StoredFile {
         .sum();
   }
 
-  private static FileMetaData footer(ByteBuffer file) {
-    int end = file.limit() - TRAILER_BYTES;
-    int length = end < 0 ? -1 : RowBytes.littleEndian(file).getInt(end);
+  private static FileMetaData footer(byte[] file) {
+    int end = file.length - TRAILER_BYTES;
+    int length = end < 0 ? -1 : RowBytes.littleEndian(ByteBuffer.wrap(file)).getInt(end);
     if (length < 0 || length > end) {
       throw new IllegalArgumentException("The file has no Parquet footer");
     }
     try {
-      return Util.readFileMetaData(new ByteArrayInputStream(file.array(), end - length, length));
+      return Util.readFileMetaData(new ByteArrayInputStream(file, end - length, length));
     } catch (IOException malformed) {
       throw new IllegalArgumentException("The file's footer is malformed", malformed);
     }

@@ -19,7 +19,6 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import org.apache.iceberg.types.Types;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +42,7 @@ public final class RowParser {
 
   private final Field row;
   private final Bytes out;
-  private final Map<Field, StructBuilder> builders = new IdentityHashMap<>(2);
+  private final IdentityHashMap<Field, StructBuilder> builders = new IdentityHashMap<>(2);
 
   public RowParser(Field row, Bytes out) {
     this.row = row;
