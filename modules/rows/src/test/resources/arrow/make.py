@@ -74,9 +74,7 @@ write(
         scan=pa.large_list(pa.float64()),
     ).set_column(8, "id", pa.array([None, str(ID), None])),
 )
-write(
-    "views", table(key=pa.string_view(), blob=pa.binary_view(), scan=pa.list_view(pa.float64()))
-)
+write("views", table(key=pa.string_view(), blob=pa.binary_view(), scan=pa.list_view(pa.float64())))
 
 keys = pa.array(ROWS["key"][:2])
 growing = pa.chunked_array(
