@@ -40,7 +40,8 @@ a word among noise made it worse (0.58 for 0.5). The cost is really per run of n
   the table's row count reached the acknowledged rows, but writes that clients had given up on were
   in the table too and made up the number. They now count toward what the readers wait for.
 - The first `failures` run shared 32 cores with a load average of 100. Acknowledgements took 10 s at
-  the median, and nothing in the report but the generator's lag said why. The report now gives the
-  whole machine's CPU, and a run on a saturated machine does not count.
+  the median, and nothing in the report but the generator's lag said why. A limit of 95% on the whole
+  machine's CPU did not catch the next starved run, which averaged 28 of 32 cores. The report now
+  takes the time that node threads spent in the run queue, which measures the harm itself.
 - The summary first printed the first 20 violations. Those were 20 tables' late writes, and hid the
   one line that said "lost". It now shows every kind.

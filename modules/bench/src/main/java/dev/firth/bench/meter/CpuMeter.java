@@ -25,17 +25,25 @@ public final class CpuMeter {
   private final Map<Path, ThreadCpu> cpuOfThread = new HashMap<>();
   private long peakKb;
 
-  private record ThreadCpu(String name, double userS, double kernelS) {}
+  private record ThreadCpu(String name, double userS, double kernelS, double starvedS) {}
 
-  /** CPU seconds, or cores: in all, in the kernel, and by thread name without its number. */
-  public record Usage(double total, double kernel, Map<String, Double> byThread) {
+  /**
+   * CPU seconds, or cores.
+   *
+   * @param starved what threads spent ready to run, with no core free for them
+   * @param byThread by name, without its number
+   */
+  public record Usage(double total, double kernel, double starved, Map<String, Double> byThread) {
     /** Cores, over the time since an earlier reading. */
     public Usage coresSince(Usage start, double elapsedS) {
       Map<String, Double> threads = new TreeMap<>();
       byThread.forEach(
           (name, s) -> threads.put(name, (s - start.byThread.getOrDefault(name, 0.0)) / elapsedS));
       return new Usage(
-          (total - start.total) / elapsedS, (kernel - start.kernel) / elapsedS, threads);
+          (total - start.total) / elapsedS,
+          (kernel - start.kernel) / elapsedS,
+          (starved - start.starved) / elapsedS,
+          threads);
     }
   }
 
@@ -68,6 +76,7 @@ public final class CpuMeter {
     return new Usage(
         cpuOfProcess.values().stream().mapToDouble(cpu -> cpu.toMillis() / 1e3).sum(),
         cpuOfThread.values().stream().mapToDouble(ThreadCpu::kernelS).sum(),
+        cpuOfThread.values().stream().mapToDouble(ThreadCpu::starvedS).sum(),
         byThread);
   }
 
@@ -96,7 +105,10 @@ public final class CpuMeter {
       String name = stat.substring(stat.indexOf('(') + 1, nameEnd).replaceAll("[-#\\d ]+$", "");
       String[] fields = stat.substring(nameEnd + 2).split(" ", -1);
       double userS = Long.parseLong(fields[11]) / TICKS_PER_S;
-      cpuOfThread.put(thread, new ThreadCpu(name, userS, Long.parseLong(fields[12]) / TICKS_PER_S));
+      double kernelS = Long.parseLong(fields[12]) / TICKS_PER_S;
+      String[] scheduling = Files.readString(thread.resolve("schedstat")).split(" ", -1);
+      cpuOfThread.put(
+          thread, new ThreadCpu(name, userS, kernelS, Long.parseLong(scheduling[1]) / 1e9));
     } catch (IOException _) {
       // The thread has ended.
     }

@@ -7,6 +7,7 @@ import dev.firth.bench.check.Violation;
 import dev.firth.bench.check.Waits;
 import dev.firth.bench.faults.Saboteur;
 import dev.firth.bench.imports.Planner;
+import dev.firth.bench.meter.CpuMeter;
 import dev.firth.bench.meter.Meters;
 import dev.firth.bench.workload.Group;
 import dev.firth.runtime.Json;
@@ -22,7 +23,6 @@ import java.util.function.ToLongFunction;
 public final class Report {
   private static final double LAG_LIMIT_P99_S = 0.25;
   private static final double STORE_LATE_LIMIT_P90_S = 0.1;
-  private static final double BUSY_LIMIT = 0.95;
 
   /** A write that a fault delays is answered, and seen, within this long of the fault's end. */
   private static final int FAULT_ECHO_S = 5;
@@ -102,8 +102,9 @@ public final class Report {
       return doubts;
     }
     doubts.addAll(local.deaths());
-    if (local.costs().machineCores() > BUSY_LIMIT * Runtime.getRuntime().availableProcessors()) {
-      doubts.add("the machine had no idle cores");
+    CpuMeter.Usage nodes = local.costs().nodeCores();
+    if (nodes.starved() > nodes.total()) {
+      doubts.add("the nodes waited longer for a free core than they ran");
     }
     double late = local.storeLateness().seconds(90);
     if (late > STORE_LATE_LIMIT_P90_S) {
@@ -154,6 +155,7 @@ public final class Report {
       json.put("commit_conflicts", count(costs, Meters.CONFLICTS));
     }
     put(json, "node_peak_mb", costs.nodePeakMb());
+    put(json, "node_starved_cores", costs.nodeCores().starved());
     put(json, "node_kernel_cores", costs.nodeCores().kernel());
     ObjectNode threads = json.putObject("node_cores_by_thread");
     costs.nodeCores().byThread().entrySet().stream()
