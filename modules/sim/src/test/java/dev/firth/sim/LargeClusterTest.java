@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.firth.runtime.Futures;
+import dev.firth.sim.faults.Faults;
 import dev.firth.sim.load.Admin;
 import dev.firth.sim.load.Stream;
 import dev.firth.sim.world.Host;
@@ -30,7 +31,9 @@ class LargeClusterTest {
 
   @Test
   void requestsPerNodeAreFlatAndATenthMayDieAtOnce() {
-    double few = new Fleet(8).requestsPerNodeAndSecond();
+    Fleet small = new Fleet(8);
+    double few = small.requestsPerNodeAndSecond();
+    small.settle();
     Fleet large = new Fleet(NODES);
     assertThat(large.requestsPerNodeAndSecond()).isLessThan(1.5 * few);
     large.loseATenth();
@@ -86,14 +89,27 @@ class LargeClusterTest {
     void loseATenth() {
       List<Host> victims = new ArrayList<>(hosts);
       Collections.shuffle(victims, world.random());
-      victims.subList(0, hosts.size() / 10).forEach(h -> rig.faults().crash(h, 20_000));
-      world.run(25_000);
-      writing = false;
-      rig.healAndSettle(0);
+      victims
+          .subList(0, hosts.size() / 10)
+          .forEach(h -> rig.faults().crash(h, Faults.UNTIL_HEALED));
+      long lostMs = world.nowMs();
+      Host witness = victims.getLast();
+      while (witness.node().status().members().size() > hosts.size() - hosts.size() / 10) {
+        assertThat(world.nowMs() - lostMs).as("the dead's time on the roster").isLessThan(40_000);
+        world.run(100);
+      }
+      System.out.printf("The dead left the roster in %d ms%n", world.nowMs() - lostMs);
+      world.run(10_000);
+      settle();
       System.out.printf(
           "With a tenth lost, the slowest write was acknowledged in %d ms and visible in %d ms%n",
           rig.ledger().deadlines().slowestAcknowledgedMs(),
           rig.ledger().deadlines().slowestVisibleMs());
+    }
+
+    void settle() {
+      writing = false;
+      rig.healAndSettle(0);
     }
 
     private void startWriting(StreamTable table) {
