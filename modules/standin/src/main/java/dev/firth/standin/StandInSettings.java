@@ -31,7 +31,7 @@ public record StandInSettings(
     @Nullable Tls tls) {
   /** The folders that nodes list often. Logs, data and heads are too busy for one process. */
   public static final String TOGETHER =
-      "(.*/)?(joining|catalog/(namespaces|purges)|imports/pending"
+      "(.*/)?(joining|leaving|catalog/(namespaces|purges)|imports/pending"
           + "|(probes|holdings|imports/parts)/[^/]+|tables/[^/]+/(mail|meta))/";
 
   /** PEM files. The processes also trust this certificate in each other. */

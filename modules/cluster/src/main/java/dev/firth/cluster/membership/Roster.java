@@ -11,6 +11,7 @@ import dev.firth.store.Listed;
 import dev.firth.store.Storage;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -27,6 +28,7 @@ import java.util.stream.Stream;
 public final class Roster {
   private static final String KEY = "roster";
   private static final String JOINING = "joining/";
+  private static final String LEAVING = "leaving/";
   private static final long REFRESH_MS = 800;
   private static final long MAX_BACKOFF_MS = 8_000;
   private static final Comparator<Member> BY_NAME =
@@ -56,16 +58,17 @@ public final class Roster {
         .thenRun(() -> context.life().repeat(REFRESH_MS, "Reading the roster", this::refresh));
   }
 
-  /** Tries once to take retired incarnations off the list. */
+  /**
+   * Tries once to take retired incarnations off the list. It leaves a marker for each, and takes
+   * off all that are marked, so a hundred deaths need a few swaps, not a hundred.
+   */
   public CompletableFuture<Void> remove(List<Member> retired) {
-    Set<String> gone = retired.stream().map(Member::id).collect(Collectors.toSet());
-    return context
-        .storage()
-        .delete(retired.stream().map(Roster::marker).toList())
-        .thenCompose(_ -> refresh())
+    Storage storage = context.storage();
+    return CompletableFuture.allOf(
+            storage.delete(retired.stream().map(Roster::marker).toList()),
+            Futures.each(retired, member -> storage.put(LEAVING + member.id(), new byte[0])))
         .thenCompose(
-            _ ->
-                retired.stream().anyMatch(this::contains) ? swap(List.of(), gone) : Futures.done());
+            _ -> Futures.both(storage.list(LEAVING), refresh(), (found, _) -> swapOut(found)));
   }
 
   /** The members by name, so that a restarted node keeps its place. */
@@ -120,6 +123,15 @@ public final class Roster {
               }
               return swap(marked, Set.of());
             });
+  }
+
+  private CompletableFuture<Void> swapOut(List<Listed> markers) {
+    List<String> keys = markers.stream().map(Listed::key).toList();
+    Set<String> gone =
+        keys.stream().map(key -> key.substring(LEAVING.length())).collect(Collectors.toSet());
+    return (Collections.disjoint(ids, gone) ? Futures.done() : swap(List.of(), gone))
+        .thenCompose(
+            _ -> Collections.disjoint(ids, gone) ? context.storage().delete(keys) : Futures.done());
   }
 
   private CompletableFuture<Void> swap(List<Member> added, Set<String> removed) {

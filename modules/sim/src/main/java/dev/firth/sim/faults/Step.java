@@ -47,7 +47,7 @@ public enum Step {
         String record = new String(request.body(), ISO_8859_1);
         yield record.contains("FROZEN") ? FREEZE : record.contains("RETIRED") ? RETIRE : HEARTBEAT;
       }
-      case "roster", "joining" -> ROSTER;
+      case "roster", "joining", "leaving" -> ROSTER;
       case "buckets" -> CLAIM;
       case "catalog" -> HEAD;
       case "tables" -> request.key().endsWith(".parquet") ? DATA : MANIFEST;
