@@ -1,9 +1,13 @@
+import os
 import re
 from collections.abc import Iterator
 
 import pytest
 
 from dev_cluster import DevCluster, dev_cluster
+
+# These JVMs end before optimised code would pay for its compiling.
+os.environ.setdefault("FIRTH_JAVA_OPTS", "-XX:TieredStopAtLevel=1")
 
 
 @pytest.fixture(scope="session")

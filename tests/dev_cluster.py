@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import re
 import signal
 import subprocess
 import time
@@ -125,7 +126,7 @@ def eventually(probe: Callable[[], T | None], what: str, limit_s: float = 60) ->
 
 def clean_environment() -> dict[str, str]:
     """This environment, with nothing that could lead a test to a real cluster or store."""
-    kept = {k: v for k, v in os.environ.items() if not k.startswith(("FIRTH_", "AWS_"))}
+    kept = {k: v for k, v in os.environ.items() if not re.match("AWS_|FIRTH_(?!JAVA_OPTS)", k)}
     return {**kept, "AWS_EC2_METADATA_DISABLED": "true"}
 
 

@@ -167,7 +167,10 @@ def test_order_survives_a_paused_owner_and_a_killed_one(tmp_path: Path) -> None:
             return next(node for node in own.nodes if node.name == name)
 
         epochs = [write_some().parts[0].epoch]
-        with owner().paused():
+        paused = owner()
+        # A node that has just woken is rejoining, and may not answer.
+        own.url = next(node.http for node in own.nodes if node != paused)
+        with paused.paused():
             epochs.append(write_some().parts[0].epoch)
         killed = owner()
         os.kill(killed.pid, signal.SIGKILL)
