@@ -22,8 +22,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /**
- * Compares a large cluster with a small one, at three tables a node. The property {@code
- * firth.sim.nodes} sets the large one's size.
+ * Runs a large cluster, whose size the property {@code firth.sim.nodes} sets.
  */
 class LargeClusterTest {
   private static final int NODES = Integer.getInteger("firth.sim.nodes", 60);
@@ -31,12 +30,20 @@ class LargeClusterTest {
 
   @Test
   void requestsPerNodeAreFlatAndATenthMayDieAtOnce() {
-    Fleet small = new Fleet(8);
+    Fleet small = new Fleet(8, 3 * 8, 4);
     double few = small.requestsPerNodeAndSecond();
     small.settle();
-    Fleet large = new Fleet(NODES);
+    Fleet large = new Fleet(NODES, 3 * NODES, 4);
     assertThat(large.requestsPerNodeAndSecond()).isLessThan(1.5 * few);
     large.loseATenth();
+  }
+
+  @Test
+  void oneTableMaySpanEveryNode() {
+    Fleet fleet = new Fleet(NODES, 1, NODES);
+    assertThat(fleet.requestsPerNodeAndSecond()).isLessThan(40);
+    assertThat(fleet.total("commit_conflicts")).isLessThan(fleet.total("commits") / 4);
+    fleet.loseATenth();
   }
 
   private static final class Fleet {
@@ -48,14 +55,14 @@ class LargeClusterTest {
     private boolean writing = true;
     private int ids;
 
-    Fleet(int nodes) {
+    Fleet(int nodes, int tableCount, int buckets) {
       hosts = IntStream.range(0, nodes).mapToObj(i -> rig.start("node-" + i)).toList();
       until(() -> hosts.stream().allMatch(Host::started));
       System.out.printf("%d nodes joined in %d ms%n", nodes, world.nowMs());
       List<TableName> names =
-          IntStream.range(0, 3 * nodes).mapToObj(i -> Admin.name("t" + i)).toList();
+          IntStream.range(0, tableCount).mapToObj(i -> Admin.name("t" + i)).toList();
       Admin admin = new Admin(rig.clients());
-      names.forEach(name -> admin.create(name, 4, false, false));
+      names.forEach(name -> admin.create(name, buckets, false, false));
       until(admin::idle);
       var tables = Futures.map(names, n -> rig.clients().api().once(at -> at.writes().table(n)));
       until(tables::isDone);
@@ -86,6 +93,10 @@ class LargeClusterTest {
       return total;
     }
 
+    long total(String counter) {
+      return hosts.stream().mapToLong(h -> h.node().status().counters().get(counter)).sum();
+    }
+
     void loseATenth() {
       List<Host> victims = new ArrayList<>(hosts);
       Collections.shuffle(victims, world.random());
@@ -101,6 +112,7 @@ class LargeClusterTest {
       System.out.printf("The dead left the roster in %d ms%n", world.nowMs() - lostMs);
       world.run(10_000);
       settle();
+      System.out.printf("%d commits, %d conflicts%n", total("commits"), total("commit_conflicts"));
       System.out.printf(
           "With a tenth lost, the slowest write was acknowledged in %d ms and visible in %d ms%n",
           rig.ledger().deadlines().slowestAcknowledgedMs(),
