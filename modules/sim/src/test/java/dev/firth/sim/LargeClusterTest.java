@@ -3,6 +3,7 @@ package dev.firth.sim;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.firth.cluster.BucketMap;
 import dev.firth.runtime.Futures;
 import dev.firth.sim.faults.Faults;
 import dev.firth.sim.load.Admin;
@@ -19,11 +20,10 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-/**
- * Runs a large cluster, whose size the property {@code firth.sim.nodes} sets.
- */
+/** Runs a large cluster, whose size the property {@code firth.sim.nodes} sets. */
 class LargeClusterTest {
   private static final int NODES = Integer.getInteger("firth.sim.nodes", 60);
   private static final long MEASURED_MS = 30_000;
@@ -46,12 +46,26 @@ class LargeClusterTest {
     fleet.loseATenth();
   }
 
+  @Test
+  void wideTablesShareOwnersButNotCommitters() {
+    Fleet fleet = new Fleet(20, 12, 16);
+    List<BucketMap> maps = fleet.maps();
+    fleet.settle();
+    for (int bucket = 0; bucket < 16; bucket++) {
+      int number = bucket;
+      assertThat(maps.stream().map(map -> map.buckets().get(number).node()).distinct())
+          .hasSizeLessThanOrEqualTo(2);
+    }
+    assertThat(fleet.counts("commits").max().orElseThrow()).isLessThan(fleet.total("commits") / 2);
+  }
+
   private static final class Fleet {
     private static final long WRITE_EVERY_MS = 2_000;
 
     private final World world = new World(Long.getLong("firth.sim.seed", 1), null);
     private final Rig rig = new Rig(world, new Rig.Budgets(64 << 20, 1 << 20, 3_600_000));
     private final List<Host> hosts;
+    private final List<TableName> names;
     private boolean writing = true;
     private int ids;
 
@@ -59,8 +73,7 @@ class LargeClusterTest {
       hosts = IntStream.range(0, nodes).mapToObj(i -> rig.start("node-" + i)).toList();
       until(() -> hosts.stream().allMatch(Host::started));
       System.out.printf("%d nodes joined in %d ms%n", nodes, world.nowMs());
-      List<TableName> names =
-          IntStream.range(0, tableCount).mapToObj(i -> Admin.name("t" + i)).toList();
+      names = IntStream.range(0, tableCount).mapToObj(i -> Admin.name("t" + i)).toList();
       Admin admin = new Admin(rig.clients());
       names.forEach(name -> admin.create(name, buckets, false, false));
       until(admin::idle);
@@ -94,7 +107,17 @@ class LargeClusterTest {
     }
 
     long total(String counter) {
-      return hosts.stream().mapToLong(h -> h.node().status().counters().get(counter)).sum();
+      return counts(counter).sum();
+    }
+
+    LongStream counts(String counter) {
+      return hosts.stream().mapToLong(host -> host.node().status().counters().get(counter));
+    }
+
+    List<BucketMap> maps() {
+      var maps = Futures.map(names, name -> rig.clients().api().once(at -> at.buckets(name)));
+      until(maps::isDone);
+      return maps.join();
     }
 
     void loseATenth() {

@@ -7,7 +7,7 @@ import java.util.concurrent.CompletableFuture;
 /** What tables need to know of bucket ownership. Used on the loop. */
 public interface Owners {
   /**
-   * The URLs of the other nodes to offer a change to, best first: the owner of bucket 0, then a
+   * The URLs of the other nodes to offer a change to, best first: one fixed bucket's owner, then a
    * deputy. The list stops short of this node, so it is empty on the committer. It is only advice.
    */
   CompletableFuture<List<String>> committers(TableRef table, int buckets);

@@ -8,7 +8,7 @@ import java.util.List;
  * Where a bucket goes when it has no owner. This is advice: the balancer corrects it by measured
  * load, and nothing's safety rests on it.
  */
-final class Placement {
+public final class Placement {
   /** A table with fewer buckets is taken to be quiet, and starts on one node. */
   private static final int SPREAD_FROM_BUCKETS = 16;
 
@@ -16,18 +16,27 @@ final class Placement {
 
   /**
    * Chooses among members, which are in name order. A key hashes alike in every table, so keeping
-   * same-numbered buckets together lets a robot reach most of its owners over one connection.
+   * same-numbered buckets together lets a robot reach most of its owners over one connection. With
+   * more nodes than buckets, each number has a few nodes, and the tables share those out.
    */
   static Member choose(TableRef table, int buckets, int bucket, List<Member> members) {
-    int place;
+    int size = members.size();
     if (!spreads(buckets)) {
-      place = table.hashCode();
-    } else if (members.size() <= buckets) {
-      place = bucket;
-    } else {
-      place = Math.floorMod(table.hashCode(), members.size()) + bucket;
+      return members.get(Math.floorMod(table.hashCode(), size));
     }
-    return members.get(Math.floorMod(place, members.size()));
+    if (size <= buckets) {
+      return members.get(bucket % size);
+    }
+    int choices = Math.ceilDiv(size - bucket, buckets);
+    return members.get(bucket + buckets * Math.floorMod(table.hashCode(), choices));
+  }
+
+  /**
+   * The bucket whose owner is the table's committer. It differs among spread tables, or the node
+   * that holds that number would commit for them all.
+   */
+  public static int committerBucket(TableRef table, int buckets) {
+    return spreads(buckets) ? Math.floorMod(table.uuid().hashCode(), buckets) : 0;
   }
 
   static boolean spreads(int buckets) {

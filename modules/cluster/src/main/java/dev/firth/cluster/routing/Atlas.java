@@ -10,6 +10,7 @@ import dev.firth.cluster.ingest.Ingest;
 import dev.firth.cluster.membership.Watcher;
 import dev.firth.cluster.ownership.BucketRecords;
 import dev.firth.cluster.ownership.Directory;
+import dev.firth.cluster.ownership.Placement;
 import dev.firth.runtime.Futures;
 import dev.firth.tables.StreamTable;
 import dev.firth.wire.TableRef;
@@ -60,14 +61,18 @@ public final class Atlas {
 
   /** See {@link Owners#committers}. A stale answer is given while a fresh one is read. */
   public CompletableFuture<List<String>> committers(TableRef table, int buckets) {
-    if (ingest.accepting(table, 0) != null) {
+    int first = Placement.committerBucket(table, buckets);
+    if (ingest.accepting(table, first) != null) {
       return completedFuture(List.of());
     }
     Cached known = candidates.get(table);
     if (known != null && !stale(known, COMMITTER_FRESH_MS)) {
       return known.reads().thenApply(this::urls);
     }
-    Cached fresh = read(Math.min(buckets, CANDIDATE_BUCKETS), bucket -> candidate(table, bucket));
+    Cached fresh =
+        read(
+            Math.min(buckets, CANDIDATE_BUCKETS),
+            rank -> candidate(table, (first + rank) % buckets, rank == 0));
     if (known == null || stale(known, COMMITTER_USABLE_MS)) {
       candidates.put(table, fresh);
       return fresh.reads().thenApply(this::urls);
@@ -77,13 +82,14 @@ public final class Atlas {
     return known.reads().thenApply(this::urls);
   }
 
-  /** Bucket 0 is given an owner if it has none, so that all nodes agree on one committer. */
-  private CompletableFuture<BucketRecords.Read> candidate(TableRef table, int bucket) {
+  /** The first is given an owner if it has none, so that all nodes agree on one committer. */
+  private CompletableFuture<BucketRecords.Read> candidate(
+      TableRef table, int bucket, boolean first) {
     return directory
         .peek(table, bucket)
         .thenCompose(
             read ->
-                bucket == 0 && read.record().owner() == null
+                first && read.record().owner() == null
                     ? directory.locate(table, bucket)
                     : completedFuture(read));
   }
@@ -108,7 +114,8 @@ public final class Atlas {
           new BucketMap.Entry(
               read.bucket(), read.record().epoch(), owner.name(), owner.url(), committed));
     }
-    return new BucketMap(table.ref().uuid(), entries.getFirst().node(), entries);
+    String committer = entries.get(Placement.committerBucket(table.ref(), entries.size())).node();
+    return new BucketMap(table.ref().uuid(), committer, entries);
   }
 
   private Cached read(int buckets, Function<Integer, CompletableFuture<BucketRecords.Read>> read) {
