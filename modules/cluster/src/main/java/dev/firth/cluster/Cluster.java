@@ -162,10 +162,15 @@ public final class Cluster implements Writes, Owners {
   }
 
   private void route(Share share, boolean mayForward, Consumer<Answer> callback) {
-    if (current.serving()) {
-      current.router.submit(share, mayForward, callback);
-    } else {
+    if (!current.serving()) {
       callback.accept(new Answer.Refusal(ErrorCode.UNAVAILABLE, notServing()));
+    } else if (!current.reachesStore()) {
+      // Its buckets may have heirs already. Were it to answer "overloaded" as its rows aged,
+      // senders would take it for a live owner and wait for it until the cut healed.
+      callback.accept(
+          new Answer.Refusal(ErrorCode.UNAVAILABLE, settings.name() + " cannot reach the store"));
+    } else {
+      current.router.submit(share, mayForward, callback);
     }
   }
 

@@ -90,6 +90,10 @@ final class Incarnation {
     return joined && !context.life().over();
   }
 
+  boolean reachesStore() {
+    return pulse.landing();
+  }
+
   NodeStatus status() {
     List<NodeStatus.Table> tables =
         ingest.tables().stream()
