@@ -1,0 +1,96 @@
+"""Records stock clients while a cluster is harmed, and checks the record against every promise.
+
+Exits with 0 if all held, 1 if one broke, and 3 if the run never reached something that it is for.
+"""
+
+import argparse
+import os
+import shutil
+import signal
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+from audit.checks.verdict import judge
+from audit.cluster.faults import KINDS, Faults
+from audit.cluster.local import local_cluster
+from audit.cluster.target import Node, Store, Target
+from audit.record import Record, Recorder, Run
+from audit.workload import workload
+
+
+def _arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="python -m audit", description=__doc__)
+    add = parser.add_argument
+    add("--seed", type=int, default=1, help="picks rows, faults and victims (1)")
+    add("--seconds", type=float, default=240, help="the least time under load (240)")
+    add("--dir", type=Path, help="a new folder for the record and logs (a temporary one)")
+    add("--grace", type=int, default=20, help="the nodes' --grace in seconds (20)")
+    add("--judge", type=Path, metavar="DIR", help="only check an earlier run's record")
+    add = parser.add_argument_group("a new cluster").add_argument
+    add("--nodes", type=int, default=4, help="at least 3 (4)")
+    add("--faults", nargs="+", choices=KINDS, default=KINDS, metavar="KIND", help=" ".join(KINDS))
+    add = parser.add_argument_group(
+        "a running cluster, which you harm yourself",
+        "Store keys come from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY.",
+    ).add_argument
+    add("--node", nargs=2, action="append", metavar=("URL", "FLIGHT_URL"), help="for each node")
+    add("--endpoint", help="the store's URL")
+    add("--region", default="us-east-1")
+    add("--tls-ca")
+    add("--token-secret-file", type=Path)
+    arguments = parser.parse_args()
+    keys = {"AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"}
+    if arguments.node and not (arguments.endpoint and keys <= os.environ.keys()):
+        parser.error("--node needs --endpoint and the store's keys")
+    if arguments.nodes < 3:
+        parser.error("--nodes must be at least 3, so that one outlives kill-two")
+    if arguments.dir and (arguments.dir / "record").exists():
+        parser.error(f"{arguments.dir} already holds a record")
+    return arguments
+
+
+def _running_cluster(arguments: argparse.Namespace) -> Target:
+    keys = os.environ["AWS_ACCESS_KEY_ID"], os.environ["AWS_SECRET_ACCESS_KEY"]
+    store = Store(arguments.endpoint, arguments.region, *keys)
+    secret = arguments.token_secret_file and arguments.token_secret_file.read_text().strip()
+    return Target([Node(*urls) for urls in arguments.node], store, arguments.tls_ca, secret)
+
+
+def _record(arguments: argparse.Namespace, folder: Path) -> None:
+    seed, record = arguments.seed, folder / "record"
+    recorder = Recorder(record)
+    clock_error = 1.0 if arguments.node else 0.01
+    recorder.add(Run(seed, arguments.grace, time.time() - time.monotonic(), clock_error))
+    if arguments.node:
+        with workload(_running_cluster(arguments), seed, record):
+            time.sleep(arguments.seconds)
+        return
+    with (
+        local_cluster(folder, arguments.nodes, arguments.grace) as cluster,
+        workload(cluster.target, seed, record),
+    ):
+        Faults(cluster, recorder, seed).run(arguments.faults, time.monotonic() + arguments.seconds)
+
+
+def main() -> int:
+    arguments = _arguments()
+    os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    folder = arguments.judge or arguments.dir or Path(tempfile.mkdtemp(prefix="firth-audit-"))
+    if not arguments.judge:
+        print(f"Seed {arguments.seed}, recording in {folder}", flush=True)
+        _record(arguments, folder.resolve())
+    verdict = judge(Record.read(folder / "record"))
+    print(verdict)
+    if verdict.violations:
+        print(f"The record and the logs are in {folder}")
+        return 1
+    if not arguments.judge and not arguments.dir:
+        shutil.rmtree(folder)
+    return 3 if verdict.never_reached else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,91 @@
+"""Checks the answers to writes against each other."""
+
+import math
+import re
+from collections import Counter
+from collections.abc import Iterator
+
+from audit.checks.facts import Facts, Violation, grouped
+from audit.record import Delivery, Owner, Try, Write
+
+HANDOFF_LIMIT = 15.0
+RECENT = 30.0
+"""Well inside the minute for which an ID is recent."""
+
+
+def check_answers(facts: Facts) -> Iterator[Violation]:
+    originals = {(w.table, w.id): w for w in facts.writes.values() if w.kind == "good"}
+    for each in facts.record.all(Try):
+        write = facts.writes[each.tag]
+        if each.echoed_id not in (None, write.id):
+            yield Violation("P3", "an answer is out of turn", str(each))
+        if each.outcome not in ("ack", "refused"):
+            continue
+        if write.kind == "good":
+            yield from _good(facts, write, each)
+        elif write.kind == "reused":
+            yield from _reused(facts, originals[write.table, write.id], each)
+        elif write.kind == "bad" and not _names_the_cause(write, each):
+            yield Violation("W1", "a bad write is not refused by row and column", str(each))
+        elif write.kind == "forbidden" and each.code not in ("unauthenticated", "forbidden"):
+            yield Violation("S1", "a wrong token is not refused", str(each))
+    yield from _handoffs(facts)
+
+
+def longest_wait(facts: Facts) -> tuple[float, Delivery | None]:
+    waits = ((facts.waited(x.began, x.ended), x) for x in facts.record.all(Delivery))
+    return max(waits, key=lambda pair: pair[0], default=(0, None))
+
+
+def _good(facts: Facts, write: Write, answer: Try) -> Iterator[Violation]:
+    if answer.outcome == "refused":
+        if answer.code != "not_found" or not _may_have_been_absent(facts, write, answer):
+            yield Violation("W3", "a good write is refused", f"{facts.when(answer.sent)} {answer}")
+    elif not facts.lives_during(answer):
+        yield Violation("D1", "a dropped table acknowledged a write", str(answer))
+    elif sorted((part.bucket, part.rows) for part in answer.parts) != sorted(
+        Counter(row.bucket for row in write.rows).items()
+    ):
+        yield Violation("P2", "an acknowledgement names other buckets or rows", str(answer))
+    elif any(part.offset is None and not part.duplicate for part in answer.parts):
+        yield Violation("P3", "a first acknowledgement has no offset", str(answer))
+
+
+def _may_have_been_absent(facts: Facts, write: Write, answer: Try) -> bool:
+    """Whether the try overlaps the time from a drop's request to the next create's answer."""
+    lives = (life for life in facts.lives.values() if life.table == write.table)
+    return not any(x.sure_from <= answer.sent and answer.answered <= x.sure_until for x in lives)
+
+
+def _reused(facts: Facts, original: Write, answer: Try) -> Iterator[Violation]:
+    age = answer.answered - facts.first_sent(original.tag)
+    if answer.code != "id_reused" and (age < RECENT or answer.outcome == "refused"):
+        firsts = [each for each in facts.tries[original.tag] if each.outcome == "ack"]
+        detail = f"{facts.when(answer.sent)}, {age:.1f} s after {firsts[:1]}: {answer}"
+        yield Violation("W2", "other rows under a recent ID are not refused", detail)
+
+
+def _names_the_cause(write: Write, answer: Try) -> bool:
+    row = re.search(r"\b(row|line) \d+", answer.message, re.IGNORECASE)
+    return answer.code == "invalid" and write.culprit in answer.message and row is not None
+
+
+def _handoffs(facts: Facts) -> Iterator[Violation]:
+    wait, delivery = longest_wait(facts)
+    if delivery and wait > HANDOFF_LIMIT:
+        detail = f"{delivery.tag} waited {wait:.1f} s, from {facts.when(delivery.began)}"
+        yield Violation("P6", "a write waited over 15 s", detail)
+    for owners in grouped(facts.record.all(Owner), lambda x: (x.uuid, x.bucket, x.epoch)).values():
+        if len({owner.node for owner in owners}) > 1:
+            yield Violation("P6", "an epoch has two owners", str(owners))
+    for acks in facts.acks.values():
+        firsts = [(part, each) for each in acks for part in each.parts if not part.duplicate]
+        for (tag, _), same in grouped(firsts, lambda x: (x[1].tag, x[0].bucket)).items():
+            if len(same) > 1:
+                yield Violation("P2", "a share was acknowledged as new twice", f"{tag}: {same}")
+        for shares in grouped(firsts, lambda x: x[0].bucket).values():
+            highest = -math.inf
+            for part, each in sorted(shares, key=lambda x: (x[0].offset or 0, -x[0].epoch)):
+                if part.epoch < highest:
+                    yield Violation("P6", "an old owner accepted after its heir", str(each))
+                highest = max(highest, part.epoch)

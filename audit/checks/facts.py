@@ -1,0 +1,86 @@
+"""The record, indexed for the checks."""
+
+import math
+from collections import defaultdict
+from collections.abc import Callable, Hashable, Iterable
+from dataclasses import dataclass
+from typing import TypeVar
+
+from audit.record import Created, Dropped, Fault, Record, Run, Try, Write
+
+T = TypeVar("T")
+K = TypeVar("K", bound=Hashable)
+
+
+@dataclass(frozen=True)
+class Violation:
+    promise: str
+    kind: str
+    detail: str
+
+
+@dataclass(frozen=True)
+class Life:
+    """When a name can have meant this table, and the narrower time in which it surely did."""
+
+    table: str
+    uuid: str
+    began: float
+    sure_from: float
+    sure_until: float
+    ended: float
+
+    @property
+    def dropped(self) -> bool:
+        return self.ended < math.inf
+
+
+def grouped(items: Iterable[T], key: Callable[[T], K]) -> dict[K, list[T]]:
+    groups: dict[K, list[T]] = defaultdict(list)
+    for item in items:
+        groups[key(item)].append(item)
+    return groups
+
+
+class Facts:
+    def __init__(self, record: Record) -> None:
+        self.record = record
+        (self.run,) = record.all(Run)
+        self.writes = {write.tag: write for write in record.all(Write)}
+        self.tries = grouped(record.all(Try), lambda each: each.tag)
+        drops = {drop.uuid: (drop.sent, drop.answered) for drop in record.all(Dropped)}
+        never = math.inf, math.inf
+        self.lives = {
+            x.uuid: Life(x.table, x.uuid, x.sent, x.answered, *drops.get(x.uuid, never))
+            for x in record.all(Created)
+        }
+        self._lives_by_name = grouped(self.lives.values(), lambda life: life.table)
+        self._outages = [fault for fault in record.all(Fault) if fault.outage]
+        self.acks: dict[str, list[Try]] = defaultdict(list)
+        """By table UUID. An answer that may have come from either side of a drop is left out."""
+        for each in record.all(Try):
+            if each.outcome == "ack" and len(lives := self.lives_during(each)) == 1:
+                self.acks[lives[0].uuid].append(each)
+
+    def lives_during(self, attempt: Try) -> list[Life]:
+        lives = self._lives_by_name[self.writes[attempt.tag].table]
+        return [x for x in lives if x.began <= attempt.answered and attempt.sent <= x.ended]
+
+    def first_sent(self, tag: str) -> float:
+        return min((each.sent for each in self.tries[tag]), default=math.inf)
+
+    def waited(self, began: float, ended: float) -> float:
+        """The seconds between two times, without outages."""
+        overlaps = (min(ended, x.ended) - max(began, x.began) for x in self._outages)
+        return ended - began - sum(max(0, overlap) for overlap in overlaps)
+
+    def when(self, moment: float) -> str:
+        """A time, and the latest fault that had begun by then."""
+        earlier = [fault for fault in self.record.all(Fault) if fault.began <= moment]
+        if not earlier:
+            return f"at {moment:.2f}"
+        fault = earlier[-1]
+        return (
+            f"at {moment:.2f} ({moment - fault.began:.1f} s from the start of"
+            f" {fault.kind} {' '.join(fault.victims)})"
+        )

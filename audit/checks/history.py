@@ -1,0 +1,107 @@
+"""Replays a table's versions, and checks what each adds against what was sent."""
+
+from collections import Counter, defaultdict
+from dataclasses import dataclass
+
+from audit.checks.facts import Facts, Violation, grouped
+from audit.record import Attempt, File, Row, Version
+
+
+@dataclass(frozen=True)
+class Placed:
+    """A share as the table holds it, from the first version that was read with it."""
+
+    tag: str
+    bucket: int
+    offset: int
+    version: int
+
+
+class History:
+    def __init__(self, facts: Facts, versions: list[Version]) -> None:
+        self.violations: list[Violation] = []
+        self.shares: dict[tuple[str, int], Placed] = {}
+        self.imported: dict[str, int] = {}
+        """For each attempt whose rows came, the first version that was read with them."""
+        self.totals = {0: (0, 0)}
+        """For each version that was read, its number of rows and the sum of their digests."""
+        self._facts = facts
+        self._files = {file.path: file.rows for file in facts.record.all(File)}
+        self._attempts = {attempt.tag: attempt for attempt in facts.record.all(Attempt)}
+        self._ends: dict[int, int] = defaultdict(int)
+        self._ids: dict[tuple[str, int], str] = {}
+        previous = Version("", 0, [], {})
+        for version in sorted(versions, key=lambda each: each.number):
+            self._step(previous, version)
+            previous = version
+
+    def _step(self, previous: Version, version: Version) -> None:
+        old, new = Counter(previous.files), Counter(version.files)
+        came, went = self._rows(new - old), self._rows(old - new)
+        added, removed = list((came - went).elements()), list((went - came).elements())
+        if removed:
+            self._broke("P5", "a row left the table", version, removed[0])
+        count, digest = self.totals[previous.number]
+        digest += sum(row.digest for row in added) - sum(row.digest for row in removed)
+        self.totals[version.number] = count + len(added) - len(removed), digest
+        self._check_offsets(version, added)
+        for (tag, bucket), rows in grouped(added, lambda row: (row.tag, row.bucket)).items():
+            if tag in self._attempts:
+                self._add_attempt(version, self._attempts[tag], rows)
+            elif tag in self._facts.writes and bucket is not None:
+                self._add_share(version, tag, bucket, rows)
+            else:
+                self._broke("P2", "a row that nobody sent", version, rows[0])
+
+    def _rows(self, files: Counter[str]) -> Counter[Row]:
+        return Counter(row for path in files.elements() for row in self._files[path])
+
+    def _check_offsets(self, version: Version, added: list[Row]) -> None:
+        for bucket, rows in grouped(added, lambda row: row.bucket).items():
+            if bucket is None:
+                continue
+            offsets = sorted(-1 if row.offset is None else row.offset for row in rows)
+            start = self._ends[bucket]
+            if offsets != list(range(start, start + len(rows))):
+                detail = f"bucket {bucket} went from {start} to {offsets[:20]}"
+                self._broke("P5", "offsets have a gap or a repeat", version, detail)
+            self._ends[bucket] = max(start, offsets[-1] + 1)
+        if stated := version.summary.get("firth.offsets"):
+            ends = [int(end) for end in stated.split(",")]
+            if ends != [self._ends[bucket] for bucket in range(len(ends))]:
+                self._broke("R1", "firth.offsets differs from the rows", version, stated)
+
+    def _add_share(self, version: Version, tag: str, bucket: int, rows: list[Row]) -> None:
+        write = self._facts.writes[tag]
+        rows.sort(key=lambda row: row.offset or 0)
+        sent = {n: row.digest for n, row in enumerate(write.rows) if row.bucket == bucket}
+        places, first = [row.n for row in rows], rows[0].offset or 0
+        life = self._facts.lives.get(version.uuid)
+        if write.kind in ("bad", "forbidden"):
+            promise = "W1" if write.kind == "bad" else "S1"
+            self._broke(promise, f"a {write.kind} write is in the table", version, tag)
+        elif not any(life in self._facts.lives_during(each) for each in self._facts.tries[tag]):
+            self._broke("D1", "a row that was not sent to this table", version, tag)
+        elif (tag, bucket) in self.shares or len(set(places)) < len(places):
+            self._broke("P2", "a write is doubled", version, rows)
+        elif any(sent.get(row.n) != row.digest for row in rows):
+            self._broke("P2", "a row is altered or in the wrong bucket", version, rows)
+        elif len(rows) < len(sent):
+            self._broke("P5", "a version has part of a share", version, rows)
+        elif places != list(sent) or rows[-1].offset != first + len(rows) - 1:
+            self._broke("P3", "a share's rows are out of order", version, rows)
+        elif self._ids.setdefault((write.id, bucket), tag) != tag:
+            self._broke("P2", "an ID added rows twice", version, f"{write.id} by {tag}")
+        self.shares.setdefault((tag, bucket), Placed(tag, bucket, first, version.number))
+
+    def _add_attempt(self, version: Version, attempt: Attempt, rows: list[Row]) -> None:
+        written = [
+            Row(attempt.tag, n, row.digest, None, None) for n, row in enumerate(attempt.rows)
+        ]
+        if attempt.tag in self.imported or Counter(rows) != Counter(written):
+            self._broke("P4", "a part is not there exactly once", version, attempt.tag)
+        self.imported.setdefault(attempt.tag, version.number)
+
+    def _broke(self, promise: str, kind: str, version: Version, detail: object) -> None:
+        where = f"version {version.number} of {version.uuid}"
+        self.violations.append(Violation(promise, kind, f"{where}: {detail}"))

@@ -1,0 +1,103 @@
+"""Checks the acknowledgements of one streaming table against its versions."""
+
+import bisect
+import math
+from collections.abc import Iterator
+from itertools import accumulate, pairwise
+
+from audit.checks.facts import Facts, Life, Violation, grouped
+from audit.checks.history import History
+from audit.record import Load, Question, Try, Version
+
+VISIBILITY_LIMIT = 10.0
+
+
+class Streams:
+    def __init__(self, facts: Facts, life: Life, history: History) -> None:
+        self._facts = facts
+        self._life = life
+        self._history = history
+        self._acks = [x for x in facts.acks[life.uuid] if facts.writes[x.tag].kind == "good"]
+        self._first_ack: dict[str, Try] = {}
+        for ack in sorted(self._acks, key=lambda each: each.answered):
+            self._first_ack.setdefault(ack.tag, ack)
+        loads = [x for x in facts.record.all(Load) if x.uuid == life.uuid]
+        loads = [x for x in loads if x.version in history.totals]
+        self._loads = sorted(loads, key=lambda load: load.version)
+        self._last_sent = list(accumulate((load.sent for load in self._loads), max))
+
+    def check(self) -> Iterator[Violation]:
+        yield from self._presence()
+        yield from self._order()
+        yield from self._completeness()
+        yield from self._questions()
+        late, ack = self.longest_invisible()
+        if ack and late > VISIBILITY_LIMIT:
+            detail = f"{ack.tag} was missing {late:.1f} s after {self._facts.when(ack.answered)}"
+            yield Violation("P1", "a write was invisible for over 10 s", detail)
+
+    def longest_invisible(self) -> tuple[float, Try | None]:
+        """The longest time from an acknowledgement to the start of a load that lacked the write."""
+        worst: tuple[float, Try | None] = 0, None
+        for ack in self._first_ack.values():
+            version = self._version_with(ack)
+            if stale := bisect.bisect_left(self._loads, version, key=lambda load: load.version):
+                wait = self._facts.waited(ack.answered, self._last_sent[stale - 1])
+                worst = max(worst, (wait, ack), key=lambda pair: pair[0])
+        return worst
+
+    def _version_with(self, ack: Try) -> float:
+        shares = [self._history.shares.get((ack.tag, part.bucket)) for part in ack.parts]
+        return max((share.version if share else math.inf for share in shares), default=0)
+
+    def _presence(self) -> Iterator[Violation]:
+        for ack in self._acks:
+            for part in ack.parts:
+                share = self._history.shares.get((ack.tag, part.bucket))
+                if share is None and not self._life.dropped:
+                    detail = f"{self._facts.when(ack.answered)} {ack}"
+                    yield Violation("P2", "an acknowledged write is lost", detail)
+                elif share and part.offset not in (None, share.offset):
+                    yield Violation("P3", "an acknowledged offset is wrong", f"{share}, {ack}")
+
+    def _order(self) -> Iterator[Violation]:
+        writes = self._facts.writes
+        for shares in grouped(self._history.shares.values(), lambda x: x.bucket).values():
+            shares.sort(key=lambda share: share.offset)
+            latest, ahead = -math.inf, None
+            for share in shares:
+                if (ack := self._first_ack.get(share.tag)) and ack.answered < latest:
+                    detail = f"{share} was acknowledged before {ahead} was sent"
+                    yield Violation("P3", "a later write is ahead of an earlier one", detail)
+                if (sent := self._facts.first_sent(share.tag)) > latest:
+                    latest, ahead = sent, share
+            for stream, its in grouped(shares, lambda share: writes[share.tag].stream).items():
+                for one, other in pairwise(its if stream else []):
+                    if writes[one.tag].seq > writes[other.tag].seq:
+                        yield Violation("P3", "a stream's order is broken", f"{one}, {other}")
+
+    def _completeness(self) -> Iterator[Violation]:
+        run, acks = self._facts.run, list(self._first_ack.values())
+        needed = list(accumulate(map(self._version_with, acks), max))
+        for version in self._facts.record.all(Version):
+            stated = version.summary.get("firth.complete-through-ms")
+            if version.uuid == self._life.uuid and stated:
+                through = int(stated) / 1000 - run.wall_minus_monotonic - run.clock_error
+                count = bisect.bisect_left(acks, through, key=lambda ack: ack.answered)
+                if count and needed[count - 1] > version.number:
+                    missing = acks[bisect.bisect_right(needed, version.number)]
+                    detail = (
+                        f"version {version.number} is complete to {self._facts.when(through)}"
+                        f" but lacks {missing}"
+                    )
+                    yield Violation("R2", "firth.complete-through-ms is too late", detail)
+
+    def _questions(self) -> Iterator[Violation]:
+        for question in self._facts.record.all(Question):
+            if self._facts.writes[question.tag].table != self._life.table:
+                continue
+            ack = self._first_ack.get(question.tag)
+            if question.written and (question.tag, question.bucket) not in self._history.shares:
+                yield Violation("W4", "an absent write is said to be written", str(question))
+            if not question.written and ack and ack.answered < question.sent:
+                yield Violation("W4", "an acknowledged write is said to be absent", str(question))

@@ -1,0 +1,62 @@
+"""Runs every check on a record."""
+
+from collections import defaultdict
+from dataclasses import dataclass
+
+from audit.checks.answers import check_answers, longest_wait
+from audit.checks.facts import Facts, Violation, grouped
+from audit.checks.history import History
+from audit.checks.imports import ImportCheck
+from audit.checks.reach import reached
+from audit.checks.reads import check_reads
+from audit.checks.streams import Streams
+from audit.record import Crash, Import, Record, Unreadable, Version
+
+
+@dataclass(frozen=True)
+class Verdict:
+    violations: list[Violation]
+    reached: dict[str, int]
+    longest_invisible: float
+    longest_wait: float
+    unread: int
+    """Versions that were collected, as is allowed, before a reader got to them."""
+
+    @property
+    def never_reached(self) -> list[str]:
+        return [what for what, count in self.reached.items() if not count]
+
+    def __str__(self) -> str:
+        lines = [f"{count:>9,}  {what}" for what, count in self.reached.items()]
+        lines.append(f"{self.unread:>9,}  versions collected before they were read")
+        lines.append(f"{self.longest_invisible:>7.1f} s  longest invisible after acknowledgement")
+        lines.append(f"{self.longest_wait:>7.1f} s  longest wait for a final answer")
+        for (promise, kind), same in grouped(
+            self.violations, lambda x: (x.promise, x.kind)
+        ).items():
+            lines.append(f"BROKEN {promise}: {kind}, {len(same)} times")
+            lines += [f"    {each.detail[:2000]}" for each in same[:3]]
+        if self.never_reached:
+            lines.append("NEVER REACHED: " + ", ".join(self.never_reached))
+        if not self.violations:
+            lines.append("No promise was broken.")
+        return "\n".join(lines)
+
+
+def judge(record: Record) -> Verdict:
+    facts = Facts(record)
+    histories: dict[str, History] = defaultdict(lambda: History(facts, []))
+    for uuid, versions in grouped(record.all(Version), lambda version: version.uuid).items():
+        histories[uuid] = History(facts, versions)
+    tables = [Streams(facts, life, histories[uuid]) for uuid, life in facts.lives.items()]
+    violations = [Violation("run", f"{x.who} failed", x.message) for x in record.all(Crash)]
+    for history in histories.values():
+        violations += history.violations
+    for table in tables:
+        violations += table.check()
+    for plan in record.all(Import):
+        violations += ImportCheck(facts, plan, histories).check()
+    violations += [*check_answers(facts), *check_reads(facts, histories)]
+    invisible = max(table.longest_invisible()[0] for table in tables)
+    unread = len(record.all(Unreadable))
+    return Verdict(violations, reached(facts), invisible, longest_wait(facts)[0], unread)

@@ -1,0 +1,95 @@
+"""Creates tables, changes their schemas, and drops and creates them again."""
+
+import itertools
+import time
+from collections.abc import Callable
+from typing import Any
+
+from pyiceberg.exceptions import CommitFailedException, RESTError
+from pyiceberg.table.update.schema import UpdateSchema
+from pyiceberg.types import LongType
+
+from audit.clients.context import Context
+from audit.clients.http import PAST_ANY_PAUSE, Reply
+from audit.clients.http_writer import JSON, HttpWriter
+from audit.clients.rows import ICEBERG_SCHEMA, Table
+from audit.record import Created, Dropped, Note
+
+BUSY_UPKEEP = {
+    "firth.recent-snapshots": "8",
+    "history.expire.max-snapshot-age-ms": "10000",
+    "firth.compaction.files": "8",
+}
+
+
+class Admin:
+    def __init__(self, context: Context, table: Table) -> None:
+        self._context = context
+        self._table = table
+        self._namespace, self._name = table.name.split(".")
+        self._path = f"namespaces/{self._namespace}/tables/{self._name}"
+        self._draw = context.draws(f"{table.name}/admin")
+
+    def create(self) -> None:
+        self._call("POST", "namespaces", {"namespace": [self._namespace]}, (200, 409))
+        stream = {"firth.bucket-key": "robot", "firth.buckets": str(self._table.buckets)}
+        body = {"name": self._name, "schema": ICEBERG_SCHEMA, "properties": stream | BUSY_UPKEEP}
+        sent = time.monotonic()
+        reply = self._call("POST", f"namespaces/{self._namespace}/tables", body, (200, 409))
+        self._context.recorder.add(Created(self._table.name, self._uuid(), sent, reply.answered))
+
+    def drop_and_create_now_and_then(self) -> None:
+        while self._context.writing(after=self._draw.uniform(8, 25)):
+            uuid, sent = self._uuid(), time.monotonic()
+            reply = self._call("DELETE", self._path + "?purgeRequested=true", None, (204, 404))
+            self._context.recorder.add(Dropped(uuid, sent, reply.answered))
+            time.sleep(self._draw.choice([0, 1]))
+            self.create()
+
+    def alter_now_and_then(self) -> None:
+        """Other writers go on with the first schema. A new column is used at once."""
+        writer = HttpWriter(self._context, self._table, "new-firmware")
+        for step in itertools.count():
+            if not self._context.writing(after=self._draw.uniform(3, 12)):
+                return
+            self._alter(f"extra{step}", _change(step))
+            self._context.recorder.add(Note("schema changes"))
+            writer.submit(writer.batch(**{f"extra{step}": step}), JSON)
+
+    def _alter(self, new_column: str, change: Callable[[UpdateSchema], object]) -> None:
+        for node in self._context.nodes_in_turn(self._draw):
+            try:
+                table = self._context.catalog(node).load_table(self._table.name)
+                if new_column not in table.schema().column_names:
+                    with table.update_schema() as update:
+                        change(update.add_column(new_column, LongType()))
+                return
+            except (OSError, RESTError, CommitFailedException):
+                continue
+
+    def _uuid(self) -> str:
+        return str(self._call("GET", self._path, None, (200,)).json()["metadata"]["table-uuid"])
+
+    def _call(
+        self, method: str, path: str, body: dict[str, Any] | None, expected: tuple[int, ...]
+    ) -> Reply:
+        """Waits for a paused node, since a drop left there would strike the name's next table."""
+        replies = (
+            self._context.http.call(
+                method, f"{node.url}/iceberg/v1/{path}", body, timeout=PAST_ANY_PAUSE
+            )
+            for node in self._context.nodes_in_turn(self._draw)
+        )
+        reply = next(reply for reply in replies if reply.final)
+        if reply.status not in expected:
+            raise ValueError(f"{method} {path}: {reply}")
+        return reply
+
+
+def _change(step: int) -> Callable[[UpdateSchema], object]:
+    if step == 1:
+        return lambda update: update.update_column("reading", LongType())
+    label = f"label_v{step - 2}" if step else "label"
+    if step % 2 == 0:
+        return lambda update: update.rename_column(label, f"label_v{step}")
+    return lambda update: update.move_first(f"extra{step - 1}")

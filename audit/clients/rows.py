@@ -1,0 +1,120 @@
+"""The tables' columns, and rows that say which write they came from."""
+
+import base64
+import json
+import random
+import re
+import zlib
+from dataclasses import dataclass
+from typing import Any
+
+import pyarrow as pa
+from pyiceberg.transforms import BucketTransform
+from pyiceberg.types import StringType
+
+from audit.record import Part, Row, SentRow, Try, Write
+
+Values = dict[str, Any]
+
+_COLUMNS = [
+    ("robot", "string", pa.string()),
+    ("tag", "string", pa.string()),
+    ("n", "int", pa.int32()),
+    ("reading", "int", pa.int32()),
+    ("charge", "double", pa.float64()),
+    ("label", "string", pa.string()),
+    ("frame", "binary", pa.binary()),
+]
+ARROW_SCHEMA = pa.schema([(name, arrow) for name, _, arrow in _COLUMNS])
+REQUIRED_ARROW_SCHEMA = ARROW_SCHEMA.set(0, ARROW_SCHEMA.field(0).with_nullable(False))
+ICEBERG_SCHEMA = {
+    "type": "struct",
+    "fields": [
+        {"id": index + 1, "name": name, "type": kind, "required": name == "robot"}
+        for index, (name, kind, _) in enumerate(_COLUMNS)
+    ],
+}
+_RENAMED = re.compile(r"_v\d+$")
+
+
+@dataclass(frozen=True)
+class Table:
+    name: str
+    buckets: int
+
+    def bucket_of(self, robot: str) -> int | None:
+        return BucketTransform(self.buckets).transform(StringType())(robot)
+
+
+@dataclass(frozen=True)
+class Batch:
+    """A write, with the values that it carries."""
+
+    write: Write
+    values: list[Values]
+
+    def arrow(self) -> Any:
+        return pa.RecordBatch.from_pylist(self.values, ARROW_SCHEMA)
+
+    def body(self, media_type: str) -> bytes:
+        if media_type == "application/json":
+            return _json(self.values)
+        if media_type == "application/x-ndjson":
+            return b"\n".join(map(_json, self.values))
+        sink = pa.BufferOutputStream()
+        with pa.ipc.new_stream(sink, ARROW_SCHEMA) as stream:
+            stream.write_batch(self.arrow())
+        return bytes(sink.getvalue())
+
+    def answer(self, node: str, sent: float, answered: float, body: dict[str, Any]) -> Try:
+        """Reads the JSON that HTTP and Flight both answer with."""
+        tag, echoed = self.write.tag, body.get("id")
+        if error := body.get("error"):
+            code, message = error["code"], error["message"]
+            if error["retry"]:
+                return Try(tag, node, sent, answered, "retry", (), code, message, echoed)
+            return Try(tag, node, sent, answered, "refused", (), code, message, echoed)
+        parts = tuple(Part(**part) for part in body["parts"])
+        return Try(tag, node, sent, answered, "ack", parts, echoed_id=echoed)
+
+
+def make_values(draw: random.Random, tag: str, robots: list[str], frame: int = 40) -> list[Values]:
+    return [
+        {
+            "robot": robot,
+            "tag": tag,
+            "n": n,
+            "reading": draw.randint(-(2**31), 2**31 - 1),
+            "charge": draw.choice([None, 0.0, draw.random(), draw.uniform(-1e300, 1e300)]),
+            "label": draw.choice([None, "", "dock", 'é"\\\n\x00🤖', str(draw.random())]),
+            "frame": draw.randbytes(draw.randint(0, frame)),
+        }
+        for n, robot in enumerate(robots)
+    ]
+
+
+def draw_robots(draw: random.Random) -> list[str]:
+    """A key for each row of a write. A third of the writes have several, and one key is hot."""
+    keys = [f"robot-{max(0, draw.randrange(-40, 200))}" for _ in range(draw.choice([1, 1, 4]))]
+    return draw.choices(keys, k=draw.randint(1, 6))
+
+
+def sent_rows(table: Table, values: list[Values]) -> list[SentRow]:
+    return [SentRow(table.bucket_of(row["robot"]), digest(row)) for row in values]
+
+
+def read_rows(data: Any) -> list[Row]:
+    return [
+        Row(row["tag"], row["n"], digest(row), row.get("_bucket"), row.get("_offset"))
+        for row in data.to_pylist()
+    ]
+
+
+def digest(row: Values) -> int:
+    """The same under every schema: nulls are left out, and `label_v2` counts as `label`."""
+    cells = [(_RENAMED.sub("", k), v) for k, v in row.items() if v is not None and k[0] != "_"]
+    return zlib.crc32(repr(sorted(cells)).encode())
+
+
+def _json(value: object) -> bytes:
+    return json.dumps(value, default=lambda data: base64.b64encode(data).decode()).encode()

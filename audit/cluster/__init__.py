@@ -1,0 +1,1 @@
+"""The cluster under test: its addresses, its processes and their faults."""

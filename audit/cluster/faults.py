@@ -1,0 +1,107 @@
+"""Harms a local cluster, one fault at a time."""
+
+import itertools
+import random
+import re
+import signal
+import time
+from collections.abc import Callable, Sequence
+
+from audit.clients.http import Http
+from audit.cluster.local import LocalCluster, Process
+from audit.record import Crash, Fault, Note, Recorder
+
+KINDS = (
+    "kill", "pause", "long-pause", "cut-store", "cut-peers", "drain", "store-errors",
+    "kill-two", "kill-all", "kill-store",
+)  # fmt: skip
+
+
+class Faults:
+    def __init__(self, cluster: LocalCluster, recorder: Recorder, seed: int) -> None:
+        self._cluster = cluster
+        self._recorder = recorder
+        self._random = random.Random(f"{seed}/faults")
+        self._http = Http(cluster.target)
+
+    def run(self, kinds: Sequence[str], until: float) -> None:
+        """Goes through `kinds` in a shuffled order, each at least once, and ends healed."""
+        order = self._random.sample(kinds, len(kinds))
+        for done, kind in enumerate(itertools.cycle(order)):
+            time.sleep(self._random.uniform(4, 9))
+            self._inspect()
+            if done >= len(order) and time.monotonic() > until:
+                return
+            self._inflict(kind)
+
+    def _inflict(self, kind: str) -> None:
+        cluster, draw = self._cluster, self._random
+        one = draw.sample(cluster.nodes, 1)
+        plans: dict[str, tuple[Callable[[list[Process], float], None], list[Process], float]] = {
+            "kill": (self._kill, one, draw.uniform(0, 6)),
+            "pause": (self._pause, one, draw.uniform(1.5, 6)),
+            "long-pause": (self._pause, one, 30),
+            "cut-store": (self._cut_store, one, draw.uniform(3, 18)),
+            "cut-peers": (self._cut_peers, one, draw.uniform(3, 18)),
+            "drain": (self._drain, one, 0),
+            "store-errors": (self._store_errors, cluster.nodes, 10),
+            "kill-two": (self._kill, draw.sample(cluster.nodes, 2), draw.uniform(0, 6)),
+            "kill-all": (self._kill, cluster.nodes, 0),
+            "kill-store": (self._kill, [cluster.store], draw.uniform(0, 4)),
+        }
+        harm, victims, seconds = plans[kind]
+        names, began = [victim.name for victim in victims], time.monotonic()
+        print(f"{time.strftime('%X')} {kind} {' '.join(names)}, {seconds:.1f} s", flush=True)
+        harm(victims, seconds)
+        outage = kind in ("kill-all", "kill-store")
+        self._recorder.add(Fault(kind, names, began, time.monotonic(), outage))
+        cluster.await_ready(cluster.nodes)
+
+    def _kill(self, victims: list[Process], seconds: float) -> None:
+        for victim in victims:
+            victim.kill()
+        time.sleep(seconds)
+        self._cluster.start(victims)
+
+    def _pause(self, victims: list[Process], seconds: float) -> None:
+        victims[0].signal(signal.SIGSTOP)
+        time.sleep(seconds)
+        victims[0].signal(signal.SIGCONT)
+
+    def _drain(self, victims: list[Process], seconds: float) -> None:
+        victims[0].signal(signal.SIGTERM)
+        if status := victims[0].wait():
+            self._recorder.add(Crash(victims[0].name, f"exited with {status} after SIGTERM"))
+        self._kill(victims, seconds)
+
+    def _cut_peers(self, victims: list[Process], seconds: float) -> None:
+        flowing = self._cluster.relays[victims[0].name].flowing
+        flowing.clear()
+        time.sleep(seconds)
+        flowing.set()
+
+    def _cut_store(self, victims: list[Process], seconds: float) -> None:
+        self._strike(victims, seconds, [{"kind": "CUT", "fraction": 1}])
+
+    def _store_errors(self, victims: list[Process], seconds: float) -> None:
+        kinds = {"SLOW_DOWN": 0, "CONFLICT": 0, "LOST_REPLY": 0, "LATE": 3000, "SLOW": 1000}
+        faults = [{"kind": k, "fraction": 0.02, "delay_ms": delay} for k, delay in kinds.items()]
+        self._strike(victims, seconds, faults)
+
+    def _strike(
+        self, victims: list[Process], seconds: float, faults: list[dict[str, object]]
+    ) -> None:
+        self._cluster.set_store_faults(
+            [fault | {"access_key": victim.name} for victim in victims for fault in faults]
+        )
+        time.sleep(seconds)
+        self._cluster.set_store_faults([])
+
+    def _inspect(self) -> None:
+        """Between faults no node drains, so the buckets that it has moved were rebalanced."""
+        for process, node in zip(self._cluster.nodes, self._cluster.target.nodes, strict=True):
+            if not process.running():
+                raise RuntimeError(f"{process.name} ended unasked; see its log")
+            metrics = self._http.call("GET", node.url + "/metrics").body.decode()
+            if re.search(r"^firth_buckets_moved_total\S* [1-9]", metrics, re.MULTILINE):
+                self._recorder.add(Note("rebalancing"))

@@ -1,0 +1,269 @@
+"""Everything that clients sent and got back. Times are seconds of one machine's monotonic clock.
+
+A `sent` is read before the request leaves and an `answered` after its reply has come, so a slow
+client can only widen the interval in which something happened.
+"""
+
+import os
+import threading
+from collections import defaultdict
+from collections.abc import Iterable
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, Literal, NamedTuple, TypeVar, get_args
+
+from pydantic import TypeAdapter
+
+
+class SentRow(NamedTuple):
+    bucket: int | None
+    digest: int
+
+
+class Row(NamedTuple):
+    """A row as read. `tag` and `n` are columns that name its write and its place there."""
+
+    tag: str
+    n: int
+    digest: int
+    bucket: int | None
+    offset: int | None
+
+
+@dataclass(frozen=True)
+class Run:
+    seed: int
+    grace: float
+    wall_minus_monotonic: float
+    clock_error: float
+
+
+@dataclass(frozen=True)
+class Fault:
+    """In an `outage` the store or every node is down, and the promises' clocks stop."""
+
+    kind: str
+    victims: list[str]
+    began: float
+    ended: float
+    outage: bool = False
+
+
+@dataclass(frozen=True)
+class Created:
+    table: str
+    uuid: str
+    sent: float
+    answered: float
+
+
+@dataclass(frozen=True)
+class Dropped:
+    uuid: str
+    sent: float
+    answered: float
+
+
+@dataclass(frozen=True)
+class Write:
+    """Some rows under an ID. Writes with the same `stream` were sent in the order of `seq`."""
+
+    table: str
+    tag: str
+    id: str
+    kind: Literal["good", "reused", "bad", "forbidden"]
+    rows: list[SentRow]
+    stream: str | None = None
+    seq: int = 0
+    culprit: str = ""
+
+
+@dataclass(frozen=True)
+class Part:
+    bucket: int
+    epoch: int
+    rows: int
+    duplicate: bool
+    offset: int | None = None
+
+
+@dataclass(frozen=True)
+class Try:
+    """One sending of a write. `silent` means that no answer came."""
+
+    tag: str
+    node: str
+    sent: float
+    answered: float
+    outcome: Literal["ack", "retry", "refused", "silent"]
+    parts: tuple[Part, ...] = ()
+    code: str = ""
+    message: str = ""
+    echoed_id: str | None = None
+
+
+@dataclass(frozen=True)
+class Delivery:
+    """How long a client that kept trying, on one node after another, waited for a final answer."""
+
+    tag: str
+    began: float
+    ended: float
+
+
+@dataclass(frozen=True)
+class Question:
+    """The answer of `/written` for one write's ID in one bucket."""
+
+    tag: str
+    bucket: int
+    sent: float
+    written: bool
+
+
+@dataclass(frozen=True)
+class Load:
+    """The catalog's answer. No `uuid` means no such table, and version 0 an empty one."""
+
+    table: str
+    node: str
+    sent: float
+    answered: float
+    uuid: str | None
+    version: int = 0
+    snapshot: int | None = None
+    retained: int = 0
+
+
+@dataclass(frozen=True)
+class Owner:
+    uuid: str
+    bucket: int
+    epoch: int
+    node: str
+
+
+@dataclass(frozen=True)
+class File:
+    path: str
+    rows: list[Row]
+
+
+@dataclass(frozen=True)
+class Version:
+    uuid: str
+    number: int
+    files: list[str]
+    summary: dict[str, str]
+
+
+@dataclass(frozen=True)
+class Unreadable:
+    """A file was missing from a version that a load, sent at `listed`, had offered."""
+
+    uuid: str
+    number: int
+    listed: float
+    failed: float
+    message: str
+
+
+@dataclass(frozen=True)
+class Scan:
+    """What PyIceberg's own scan gave: the number of rows and the sum of their digests."""
+
+    uuid: str
+    number: int
+    rows: int
+    digest: int
+
+
+@dataclass(frozen=True)
+class Import:
+    id: str
+    table: str
+    parts: int
+    creates: bool
+
+
+@dataclass(frozen=True)
+class Attempt:
+    """The rows that one worker wrote for one part."""
+
+    import_id: str
+    part: int
+    tag: str
+    rows: list[SentRow]
+
+
+@dataclass(frozen=True)
+class ImportCall:
+    """`status` is 0 if no answer came. A report has its attempt's `tag`."""
+
+    import_id: str
+    verb: Literal["plan", "attempt", "report", "commit", "abort", "status"]
+    node: str
+    sent: float
+    answered: float
+    status: int
+    body: dict[str, Any]
+    tag: str | None = None
+
+
+@dataclass(frozen=True)
+class Note:
+    """Something that happened, to show what a run exercised."""
+
+    what: str
+
+
+@dataclass(frozen=True)
+class Crash:
+    """A client or a node that ended unasked."""
+
+    who: str
+    message: str
+
+
+Event = (
+    Run | Fault | Created | Dropped | Write | Try | Delivery | Question | Load | Owner | File
+    | Version | Unreadable | Scan | Import | Attempt | ImportCall | Note | Crash
+)  # fmt: skip
+E = TypeVar("E", bound=Event)
+_ADAPTERS: dict[str, TypeAdapter[Any]] = {k.__name__: TypeAdapter(k) for k in get_args(Event)}
+
+
+class Recorder:
+    """Appends events to this process's own file, one to a line. Threads may share it."""
+
+    def __init__(self, folder: Path) -> None:
+        folder.mkdir(parents=True, exist_ok=True)
+        self._file = (folder / f"{os.getpid()}.events").open("ab")
+        self._lock = threading.Lock()
+
+    def add(self, event: Event) -> None:
+        name = type(event).__name__
+        line = name.encode() + b" " + _ADAPTERS[name].dump_json(event) + b"\n"
+        with self._lock:
+            self._file.write(line)
+            self._file.flush()
+
+    def stop(self) -> None:
+        """Lets no thread begin a line, so that the process can end without tearing one."""
+        self._lock.acquire()
+
+
+class Record:
+    def __init__(self, events: Iterable[Event]) -> None:
+        self._events: dict[type, list[Any]] = defaultdict(list)
+        for event in events:
+            self._events[type(event)].append(event)
+
+    @classmethod
+    def read(cls, folder: Path) -> "Record":
+        files = sorted(folder.glob("*.events"))
+        lines = (line.split(b" ", 1) for file in files for line in file.read_bytes().splitlines())
+        return cls(_ADAPTERS[name.decode()].validate_json(body) for name, body in lines)
+
+    def all(self, kind: type[E]) -> list[E]:
+        return self._events[kind]
