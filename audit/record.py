@@ -40,7 +40,7 @@ class Run:
 
 @dataclass(frozen=True)
 class Fault:
-    """In an `outage` the store or every node is down, and the promises' clocks stop."""
+    """In an `outage` the store or every node fails, and the promises' clocks stop."""
 
     kind: str
     victims: list[str]

@@ -181,6 +181,11 @@ PLANTED: list[tuple[str, str, Changes]] = [
         "other rows under a recent ID are not refused",
         edit("try_reused", outcome="ack", code=""),
     ),
+    (
+        "W2",
+        "other rows under a recent ID are not refused after a handoff",
+        {"try_reused": ack("reused", 4, Part(0, 2, 1, True))},
+    ),
     ("W3", "a good write is refused", {"x": refusal("a", 9, "id_reused")}),
     ("W3", "a good write is refused", {"x": refusal("a", 9, "not_found")}),
     ("W4", "an acknowledged write is said to be absent", edit("question", written=False)),

@@ -1,4 +1,4 @@
-"""Harms a local cluster, one fault at a time."""
+"""Harms a local cluster. Only in a storm do faults overlap."""
 
 import itertools
 import random
@@ -6,6 +6,7 @@ import re
 import signal
 import time
 from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
 
 from audit.clients.http import Http
 from audit.cluster.local import LocalCluster, Process
@@ -13,7 +14,7 @@ from audit.record import Crash, Fault, Note, Recorder
 
 KINDS = (
     "kill", "pause", "long-pause", "cut-store", "cut-peers", "drain", "store-errors",
-    "kill-two", "kill-all", "kill-store",
+    "kill-two", "kill-all", "kill-store", "storm",
 )  # fmt: skip
 
 
@@ -48,12 +49,13 @@ class Faults:
             "kill-two": (self._kill, draw.sample(cluster.nodes, 2), draw.uniform(0, 6)),
             "kill-all": (self._kill, cluster.nodes, 0),
             "kill-store": (self._kill, [cluster.store], draw.uniform(0, 4)),
+            "storm": (self._storm, cluster.nodes, 25),
         }
         harm, victims, seconds = plans[kind]
         names, began = [victim.name for victim in victims], time.monotonic()
         print(f"{time.strftime('%X')} {kind} {' '.join(names)}, {seconds:.1f} s", flush=True)
         harm(victims, seconds)
-        outage = kind in ("kill-all", "kill-store")
+        outage = kind in ("kill-all", "kill-store", "storm")
         self._recorder.add(Fault(kind, names, began, time.monotonic(), outage))
         cluster.await_ready(cluster.nodes)
 
@@ -96,6 +98,26 @@ class Faults:
         )
         time.sleep(seconds)
         self._cluster.set_store_faults([])
+
+    def _storm(self, victims: list[Process], seconds: float) -> None:
+        """Every node fails again and again, so that heirs and drains are themselves interrupted."""
+        until = time.monotonic() + seconds
+        draws = [random.Random(self._random.random()) for _ in victims]
+        with ThreadPoolExecutor(len(victims)) as pool:
+            harassed = pool.map(self._harass, victims, draws, itertools.repeat(until))
+            self._store_errors(victims, seconds)
+            list(harassed)
+
+    def _harass(self, victim: Process, draw: random.Random, until: float) -> None:
+        harms = [self._pause, self._pause, self._cut_peers, self._kill, self._kill_while_draining]
+        while time.monotonic() < until:
+            time.sleep(draw.uniform(0, 5))
+            draw.choice(harms)([victim], draw.uniform(0.5, 4))
+
+    def _kill_while_draining(self, victims: list[Process], seconds: float) -> None:
+        victims[0].signal(signal.SIGTERM)
+        time.sleep(seconds)
+        self._kill(victims, 0)
 
     def _inspect(self) -> None:
         """Between faults no node drains, so the buckets that it has moved were rebalanced."""
