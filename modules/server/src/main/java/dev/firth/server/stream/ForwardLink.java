@@ -144,7 +144,11 @@ final class ForwardLink extends SimpleChannelInboundHandler<ByteBuf> {
   protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) {
     ByteBuffer frame = bytes.nioBuffer();
     Answer answer = Frames.getAnswer(frame, lastOwner);
-    heardAtMs = loop.nowMs();
+    // A node that has lost the store refuses new shares, and never answers those that it has
+    // logged.
+    if (!(answer instanceof Answer.Refusal refusal && refusal.code() == ErrorCode.UNAVAILABLE)) {
+      heardAtMs = loop.nowMs();
+    }
     if (answer instanceof Answer.Ack ack) {
       lastOwner = ack.owner();
     }
