@@ -20,7 +20,7 @@ import java.util.function.IntFunction;
  */
 final class Generator {
   /** Writes that are due this close together are sent together, to save on wake-ups. */
-  private static final long TICK_MICROS = 1000;
+  private static final long TICK_MICROS = 4000;
 
   private final Scenario scenario;
   private final Slice connections;

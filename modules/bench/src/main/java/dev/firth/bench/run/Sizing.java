@@ -1,9 +1,10 @@
 package dev.firth.bench.run;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.firth.bench.load.Load;
 import dev.firth.bench.model.Scenario;
 import java.util.List;
-import static java.util.Objects.requireNonNullElse;
 
 /** The processes and memory that a run on one machine gets unless it is told otherwise. */
 record Sizing(Scenario scenario) {
@@ -49,8 +50,12 @@ record Sizing(Scenario scenario) {
     long heapMb = 1024 + (long) (Math.max(2 * backlog, records) / shards / 1e6);
     int gcThreads = Math.clamp(Runtime.getRuntime().availableProcessors() / shards, 1, 8);
     return List.of(
-        "-Xmx" + heapMb + "m", "-Xms" + heapMb / 2 + "m", "-Xmn" + Math.min(768, heapMb / 4) + "m", "-XX:ParallelGCThreads=" + gcThreads,
-  // Thousands of old clients that each point at young writes cost G1 a quarter of the CPU.
-  "-XX:-UseG1GC", "-XX:+UseParallelGC");
+        "-Xmx" + heapMb + "m",
+        "-Xms" + heapMb / 2 + "m",
+        "-Xmn" + Math.min(2048, heapMb / 4) + "m",
+        "-XX:ParallelGCThreads=" + gcThreads,
+        // Thousands of old clients that each point at young writes cost G1 a quarter of the CPU.
+        "-XX:-UseG1GC",
+        "-XX:+UseParallelGC");
   }
 }

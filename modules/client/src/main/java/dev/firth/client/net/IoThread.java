@@ -20,8 +20,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 public final class IoThread extends Thread {
   private static final System.Logger LOG = System.getLogger(IoThread.class.getName());
   private static final long TICK_MS = 100;
- private static final long SLOWEST_TICK_MS = 300;
- private static final long TICKS_PER_MS = 10;
+  private static final long SLOWEST_TICK_MS = 300;
+  private static final long TICKS_PER_MS = 10;
   private static final int TASKS_PER_TURN = 4096;
   private static final int SEND_BYTES = 256 << 10;
   private static final int RECEIVE_BYTES = 64 << 10;
@@ -68,7 +68,10 @@ public final class IoThread extends Thread {
     }
   }
 
-  /** Runs a task every tenth of a second, or up to three on a thread with thousands of clients. Ticks stand in for timers, which would cost per write. */
+  /**
+   * Runs a task every tenth of a second, or up to three on a thread with thousands of clients.
+   * Ticks stand in for timers, which would cost per write.
+   */
   public void startTicks(Runnable ticker) {
     tickers.add(ticker);
   }
@@ -95,7 +98,8 @@ public final class IoThread extends Thread {
         runSome(tasks, TASKS_PER_TURN);
         if (Node.nowMs() >= tickAtMs) {
           tickers.forEach(IoThread::runSafely);
-          tickAtMs = Node.nowMs() + Math.min(TICK_MS + tickers.size() / TICKS_PER_MS, SLOWEST_TICK_MS);
+          tickAtMs =
+              Node.nowMs() + Math.min(TICK_MS + tickers.size() / TICKS_PER_MS, SLOWEST_TICK_MS);
         }
         runSome(endOfTurn, Integer.MAX_VALUE);
       }

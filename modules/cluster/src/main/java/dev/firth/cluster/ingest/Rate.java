@@ -2,7 +2,7 @@ package dev.firth.cluster.ingest;
 
 /** A rate averaged over the last several seconds, or over all of a shorter life. */
 final class Rate {
-  private static final long MEMORY_MS = 6_000;
+  private static final long MEMORY_MS = 4_000;
 
   private long pending;
   private long ageMs;

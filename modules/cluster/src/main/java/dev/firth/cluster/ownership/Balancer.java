@@ -27,7 +27,7 @@ import java.util.stream.Stream;
  * and what has just moved stays put, so buckets do not flap.
  */
 public final class Balancer {
-  private static final long PAUSE_MS = 2_000;
+  private static final long PAUSE_MS = 1_500;
   private static final int SAMPLE = 8;
   private static final double TOLERANCE = 1.15;
 
@@ -50,6 +50,7 @@ public final class Balancer {
   private final Ingest ingest;
   private final Watcher watcher;
   private final Mover mover;
+  private long lastLoad;
 
   public Balancer(Context context, Ingest ingest, Watcher watcher, Mover mover) {
     this.context = context;
@@ -65,7 +66,11 @@ public final class Balancer {
 
   private CompletableFuture<Void> balance() {
     boolean recovering = watcher.watches().stream().anyMatch(w -> watcher.suspect(w.member()));
-    if (ingest.load() < MIN_LOAD || ingest.draining() || recovering) {
+    boolean steady = Math.abs(ingest.load() - lastLoad) <= lastLoad * (TOLERANCE - 1);
+    lastLoad = ingest.load();
+    // The others' figures are a second older than ours, so while load climbs each seems the
+    // busiest.
+    if (ingest.load() < MIN_LOAD || !steady || ingest.draining() || recovering) {
       return Futures.done();
     }
     List<Member> others = new ArrayList<>(watcher.healthy());
