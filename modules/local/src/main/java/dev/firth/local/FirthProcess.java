@@ -78,7 +78,8 @@ public final class FirthProcess {
 
   /** Waits for the process to end, and gives its exit code. */
   public int waitFor() {
-    return process.onExit().join().exitValue();
+    // Once a process has been reaped, onExit waits for whatever has its ID now.
+    return (process.isAlive() ? process.onExit().join() : process).exitValue();
   }
 
   /** Sends SIGKILL, and waits for the end. */
