@@ -31,6 +31,18 @@ class Node:
     flight: str
     pid: int
 
+    def is_ready(self) -> bool:
+        try:
+            urllib.request.urlopen(self.http + "/ready", timeout=10).close()
+        except OSError:
+            return False
+        return True
+
+    def stop(self) -> None:
+        """Sends SIGTERM, and waits for the process to end."""
+        os.kill(self.pid, signal.SIGTERM)
+        await_exit(self.pid)
+
     @contextlib.contextmanager
     def paused(self) -> Iterator[None]:
         os.kill(self.pid, signal.SIGSTOP)
@@ -67,6 +79,31 @@ class DevCluster:
         )
         assert not check or done.returncode == 0, done.stderr
         return done
+
+    @contextlib.contextmanager
+    def serving(self, name: str, port: int) -> Iterator[None]:
+        """Runs `firth serve` on this store, in the place of any node of that name."""
+        store = ["--store", f"s3://{self.store['bucket']}", "--region", self.store["region"]]
+        command = [FIRTH, "serve", *store, "--name", name, "--port", str(port), "--memory", "1g"]
+        environment = clean_environment() | self.environment()
+        with (
+            (self.directory / "logs" / f"{name}.log").open("a") as log,
+            subprocess.Popen(command, env=environment, stdout=log, stderr=log) as process,
+        ):
+            try:
+                addresses = f"http://127.0.0.1:{port}", f"grpc://127.0.0.1:{port + 1}"
+                node = Node(name, *addresses, process.pid)
+                eventually(lambda: node.is_ready() or None, f"{name} to be ready")
+                self.nodes = [*(n for n in self.nodes if n.name != name), node]
+                yield
+            finally:
+                process.kill()
+
+    @contextlib.contextmanager
+    def restarted(self, node: Node) -> Iterator[None]:
+        node.stop()
+        with self.serving(node.name, int(node.http.rpartition(":")[2])):
+            yield
 
     def request(
         self,
@@ -122,6 +159,14 @@ def eventually(probe: Callable[[], T | None], what: str, limit_s: float = 60) ->
         assert time.monotonic() < deadline, f"Waited {limit_s} s for {what}"
         time.sleep(0.2)
     return found
+
+
+def await_exit(pid: int) -> None:
+    def gone() -> bool | None:
+        state = subprocess.run(["ps", "-o", "stat=", "-p", str(pid)], capture_output=True).stdout
+        return not state.strip() or state.strip().startswith(b"Z") or None
+
+    eventually(gone, f"process {pid} to end")
 
 
 def clean_environment() -> dict[str, str]:

@@ -1,5 +1,7 @@
 """What an operator does: start, look, drain, stop, and install."""
 
+import contextlib
+import http.client
 import json
 import os
 import re
@@ -16,7 +18,16 @@ import pytest
 from pyarrow import flight
 
 from browser import browser
-from dev_cluster import FIRTH, ROOT, DevCluster, clean_environment, dev_cluster, eventually
+from dev_cluster import (
+    FIRTH,
+    ROOT,
+    DevCluster,
+    await_exit,
+    clean_environment,
+    dev_cluster,
+    eventually,
+)
+from plain_clients import ROWS, PlainClients
 
 SCHEMA = pa.schema([pa.field("robot", pa.string(), nullable=False)])
 
@@ -34,14 +45,6 @@ def write(url: str, table: str, write_id: str) -> Any:
     return json.load(urllib.request.urlopen(request))
 
 
-def await_exit(pid: int) -> None:
-    def gone() -> bool | None:
-        state = subprocess.run(["ps", "-o", "stat=", "-p", str(pid)], capture_output=True).stdout
-        return not state.strip() or state.strip().startswith(b"Z") or None
-
-    eventually(gone, f"process {pid} to end")
-
-
 def test_drained_nodes_hand_over_and_a_restart_finds_the_data(tmp_path: Path) -> None:
     with dev_cluster(tmp_path, nodes=3) as cluster:
         create(cluster, "test.kept")
@@ -51,8 +54,7 @@ def test_drained_nodes_hand_over_and_a_restart_finds_the_data(tmp_path: Path) ->
 
         assert cluster.firth("drain", "--url", drained.http).stdout == f"Drained {owner}\n"
         await_exit(drained.pid)
-        os.kill(signalled.pid, signal.SIGTERM)
-        await_exit(signalled.pid)
+        signalled.stop()
 
         assert "Drained" in (tmp_path / "logs" / f"{signalled.name}.log").read_text()
         assert all(part["duplicate"] for part in write(last.http, "test.kept", "w:1")["parts"])
@@ -63,6 +65,35 @@ def test_drained_nodes_hand_over_and_a_restart_finds_the_data(tmp_path: Path) ->
 
     with dev_cluster(tmp_path, nodes=1) as reopened:
         assert reopened.read("test.kept", rows=40).num_rows == 40
+
+
+def test_a_rolling_restart_shows_clients_behind_a_load_balancer_no_error(tmp_path: Path) -> None:
+    with dev_cluster(tmp_path, nodes=2) as cluster, contextlib.ExitStack() as restarted:
+        cluster.catalog().create_namespace("test")
+        clients = PlainClients(cluster, "test.rolled")
+        with clients.writing():
+            for node in cluster.nodes:
+                restarted.enter_context(cluster.restarted(node))
+
+        assert not clients.errors
+        rows = (len(clients.waits_s) + 1) * len(ROWS)
+        assert cluster.read("test.rolled", rows).num_rows == rows
+
+
+def test_a_leaving_node_takes_writes_but_closes_its_connections(tmp_path: Path) -> None:
+    with dev_cluster(tmp_path, nodes=1) as cluster:
+        create(cluster, "test.late")
+        write(cluster.url, "test.late", "w:1")
+        (node,) = cluster.nodes
+        assert node.is_ready()
+        os.kill(node.pid, signal.SIGTERM)
+        eventually(lambda: not node.is_ready() or None, "the node to give notice")
+
+        connection = http.client.HTTPConnection(node.http.removeprefix("http://"))
+        headers = {"Idempotency-Key": "w:2", "Content-Type": "application/json"}
+        connection.request("POST", "/api/tables/test.late/writes", '{"robot": "r"}', headers)
+        with connection.getresponse() as answer:
+            assert (answer.status, answer.getheader("Connection")) == (200, "close")
 
 
 def test_a_flight_client_may_read_its_results_only_at_the_end(

@@ -3,6 +3,7 @@ package dev.firth.server;
 import dev.firth.node.Environment;
 import dev.firth.node.Node;
 import dev.firth.runtime.Futures;
+import dev.firth.server.api.Notice;
 import dev.firth.server.api.Routes;
 import dev.firth.server.auth.Gate;
 import dev.firth.server.flight.FlightServer;
@@ -38,6 +39,7 @@ public final class NodeServer implements AutoCloseable {
   private final ServerSettings settings;
   private final Threads threads = new Threads();
   private final NettyLoop loop = threads.protocol();
+  private final Notice notice = new Notice(loop);
   private final NettyPeers peers;
   private final Environment environment;
   private final CompletableFuture<Void> left = new CompletableFuture<>();
@@ -75,7 +77,7 @@ public final class NodeServer implements AutoCloseable {
         loop,
         () -> {
           if (draining == null) {
-            draining = node == null ? Futures.done() : node.drain();
+            draining = node == null ? Futures.done() : leave(node);
             Futures.pipe(draining.thenCompose(_ -> loop.sleep(LINGER_MS)), left);
           }
           return draining;
@@ -96,14 +98,29 @@ public final class NodeServer implements AutoCloseable {
     threads.close();
   }
 
+  private CompletableFuture<Void> leave(Node served) {
+    return notice
+        .give()
+        .thenCompose(
+            _ -> {
+              if (flight != null) {
+                // Open calls go on, and their connections take the next ones elsewhere.
+                threads.parsers().execute(flight::shutdown);
+              }
+              return served.drain();
+            });
+  }
+
   private void listen(Node served) throws IOException {
     Gate gate = new Gate(settings.tokens(), settings.http().getAddress().isLoopbackAddress());
     BodyBudget bodies = new BodyBudget(settings.bodyBytes());
     Intake intake = onLoop(() -> new Intake(loop, served.writes(), threads.parsers()));
     Routes routes =
-        onLoop(() -> new Routes(loop, served, peers, intake, new Metrics(bodies), this::drain));
+        onLoop(
+            () ->
+                new Routes(loop, served, peers, intake, new Metrics(bodies), notice, this::drain));
     Upgrades upgrades = onLoop(() -> upgrades(served, intake, bodies));
-    new HttpServer(routes.router(), upgrades, gate, bodies, settings.tls())
+    new HttpServer(routes.router(), upgrades, gate, bodies, notice::given, settings.tls())
         .listen(settings.http(), threads.io());
     flight =
         new FlightServer(threads, intake, gate, bodies).listen(settings.flight(), settings.tls());

@@ -30,6 +30,7 @@ public final class Routes {
   private final Loop loop;
   private final Node node;
   private final NodeReports reports;
+  private final Notice notice;
 
   /** Call it on the loop. */
   public Routes(
@@ -38,9 +39,11 @@ public final class Routes {
       Peers peers,
       Intake intake,
       Metrics metrics,
+      Notice notice,
       Supplier<CompletableFuture<Void>> drain) {
     this.loop = loop;
     this.node = node;
+    this.notice = notice;
     reports = new NodeReports(loop, peers, node::status);
     addTables(intake);
     mount("/iceberg/**", node::catalog);
@@ -101,7 +104,7 @@ public final class Routes {
   }
 
   private ApiResponse readiness() {
-    boolean ready = reports.latest().ready();
+    boolean ready = notice.answerProbe(reports.latest().ready());
     return ApiResponse.json(ready ? 200 : 503, Map.of("ready", ready));
   }
 

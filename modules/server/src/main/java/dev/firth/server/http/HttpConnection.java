@@ -25,6 +25,7 @@ import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one connection's requests. Whatever the headers can refuse is refused before the body. */
@@ -36,16 +37,23 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private final Upgrades upgrades;
   private final Gate gate;
   private final BodyBudget budget;
+  private final BooleanSupplier leaving;
   private final ResponseQueue responses;
   private @Nullable Incoming incoming;
   private boolean upgrading;
 
   HttpConnection(
-      Router router, Upgrades upgrades, Gate gate, BodyBudget budget, ResponseQueue responses) {
+      Router router,
+      Upgrades upgrades,
+      Gate gate,
+      BodyBudget budget,
+      BooleanSupplier leaving,
+      ResponseQueue responses) {
     this.router = router;
     this.upgrades = upgrades;
     this.gate = gate;
     this.budget = budget;
+    this.leaving = leaving;
     this.responses = responses;
   }
 
@@ -124,6 +132,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   private void dispatch(ChannelHandlerContext context, Incoming request) {
     HttpRequest head = request.head();
+    if (leaving.getAsBoolean()) {
+      HttpUtil.setKeepAlive(head, false);
+    }
     ApiRequest parsed =
         new ApiRequest(
             head.method().name(),

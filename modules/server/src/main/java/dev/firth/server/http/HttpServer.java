@@ -19,6 +19,7 @@ import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A node's HTTP port. It closes with its threads. */
@@ -44,14 +45,22 @@ public final class HttpServer extends ChannelInitializer<SocketChannel> {
   private final Upgrades upgrades;
   private final Gate gate;
   private final BodyBudget budget;
+  private final BooleanSupplier leaving;
   private final @Nullable Tls tls;
 
+  /** Once the node is {@code leaving}, each connection closes after its next response. */
   public HttpServer(
-      Router router, Upgrades upgrades, Gate gate, BodyBudget budget, @Nullable Tls tls) {
+      Router router,
+      Upgrades upgrades,
+      Gate gate,
+      BodyBudget budget,
+      BooleanSupplier leaving,
+      @Nullable Tls tls) {
     this.router = router;
     this.upgrades = upgrades;
     this.gate = gate;
     this.budget = budget;
+    this.leaving = leaving;
     this.tls = tls;
   }
 
@@ -82,6 +91,7 @@ public final class HttpServer extends ChannelInitializer<SocketChannel> {
             new IdleStateHandler(0, 0, IDLE_S),
             new HttpResponseEncoder(),
             new HttpRequestDecoder(LIMITS),
-            new HttpConnection(router, upgrades, gate, budget, new ResponseQueue(channel)));
+            new HttpConnection(
+                router, upgrades, gate, budget, leaving, new ResponseQueue(channel)));
   }
 }
