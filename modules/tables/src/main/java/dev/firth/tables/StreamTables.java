@@ -28,6 +28,9 @@ public interface StreamTables {
    */
   CompletableFuture<Optional<StreamTable>> commit(TableRef table, List<Flush> flushes);
 
+  /** As {@link #commit}, but the committer does not wait for other flushes: writers are waiting. */
+  CompletableFuture<Optional<StreamTable>> commitUrgently(TableRef table, List<Flush> flushes);
+
   /** As {@link #commit}, but at once and on this node, for rows that are already late. */
   CompletableFuture<Optional<StreamTable>> commitHere(TableRef table, List<Flush> flushes);
 

@@ -41,6 +41,7 @@ public final class TableFlusher {
     final long oldestAckWallMs;
     long bytes;
     boolean due;
+    boolean urgent;
     @Nullable Flush uploaded;
 
     Job(long firstSlot, long sinceMs, long oldestAckWallMs) {
@@ -108,9 +109,8 @@ public final class TableFlusher {
   /** Flushes without waiting for the tick. Completes when a head covers all rows added so far. */
   public CompletableFuture<Void> flushNow() {
     CompletableFuture<Void> all = jobs.isEmpty() ? Futures.done() : jobs.getLast().committed;
-    cut();
-    jobs.forEach(job -> job.due = true);
-    maybeCommit();
+    jobs.forEach(job -> job.urgent = true);
+    flush();
     return all;
   }
 
@@ -160,7 +160,13 @@ public final class TableFlusher {
     bytesSinceTick = 0;
     lastTickMs = nowMs;
     tickSet = false;
-    var _ = flushNow();
+    flush();
+  }
+
+  private void flush() {
+    cut();
+    jobs.forEach(job -> job.due = true);
+    maybeCommit();
   }
 
   private void cut() {
@@ -216,7 +222,9 @@ public final class TableFlusher {
     committing = true;
     List<Flush> flushes = ready.stream().map(job -> requireNonNull(job.uploaded)).toList();
     Futures.on(
-        context.streams().commit(table.ref(), flushes),
+        ready.getFirst().urgent
+            ? context.streams().commitUrgently(table.ref(), flushes)
+            : context.streams().commit(table.ref(), flushes),
         head -> {
           committing = false;
           table.learn(head);

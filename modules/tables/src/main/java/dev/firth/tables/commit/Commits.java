@@ -46,7 +46,7 @@ public final class Commits {
   private static final long IDLE_MS = 120_000;
 
   /** An offer. One that repeats a ticket asks after the first. */
-  private record Offer(String ticket, TableName table, Change change) {}
+  private record Offer(String ticket, TableName table, Change change, boolean urgent) {}
 
   /** An answer to an offer, with no outcome while the work goes on. */
   private record Reply(@Nullable Outcome outcome, boolean worthWaiting) {}
@@ -74,12 +74,16 @@ public final class Commits {
 
   /** Makes a change, and answers with a head that holds it. A refusal fails the future. */
   public CompletableFuture<Head> submit(TableName name, Change change) {
+    return submit(name, change, false);
+  }
+
+  CompletableFuture<Head> submit(TableName name, Change change, boolean urgent) {
     StoredHead cached = context.heads().cached(name);
     CompletableFuture<StoredHead> known =
         cached.head().visible().isPresent() ? completedFuture(cached) : context.heads().read(name);
     return known
         .thenCompose(stored -> committersOf(name, stored.head()))
-        .thenCompose(urls -> route(urls.iterator(), new Offer(loop.nonce(), name, change)))
+        .thenCompose(urls -> route(urls.iterator(), new Offer(loop.nonce(), name, change, urgent)))
         .thenApply(Outcome::orThrow);
   }
 
@@ -125,7 +129,7 @@ public final class Commits {
 
   private CompletableFuture<Outcome> route(Iterator<String> urls, Offer offer) {
     if (!urls.hasNext()) {
-      return committer(offer.table()).submit(offer.change(), false);
+      return committer(offer.table()).submit(offer.change(), offer.urgent());
     }
     String url = urls.next();
     if (shunned.passOver(url)) {
@@ -167,7 +171,7 @@ public final class Commits {
     Committer committer = committer(offer.table());
     CompletableFuture<Outcome> outcome = tickets.get(offer.ticket());
     if (outcome == null) {
-      outcome = committer.submit(offer.change(), false);
+      outcome = committer.submit(offer.change(), offer.urgent());
       tickets.put(offer.ticket(), outcome);
       var _ =
           outcome.whenComplete(

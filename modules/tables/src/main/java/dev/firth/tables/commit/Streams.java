@@ -52,6 +52,12 @@ public final class Streams implements StreamTables {
   }
 
   @Override
+  public CompletableFuture<Optional<StreamTable>> commitUrgently(
+      TableRef table, List<Flush> flushes) {
+    return offer(table, flushes, (name, change) -> commits.submit(name, change, true));
+  }
+
+  @Override
   public CompletableFuture<Optional<StreamTable>> commitHere(TableRef table, List<Flush> flushes) {
     return offer(table, flushes, commits::submitHere);
   }
