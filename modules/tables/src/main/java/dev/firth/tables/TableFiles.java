@@ -27,6 +27,13 @@ public interface TableFiles {
       TableRef table, List<LiveFile> removed, List<DataFile> added, String writer);
 
   /**
+   * Merges manifests in a version of their own, for a table that has no flushes to carry a merge.
+   * Answers whether it did. It never follows an outside engine's commit: that engine may be about
+   * to build on its own version, and not all of them retry.
+   */
+  CompletableFuture<Boolean> mergeManifests(TableName name);
+
+  /**
    * Stops every rewrite that is under way, and then deletes, after the grace period, those of the
    * keys that no retained version reaches. Nobody may still be able to commit them in any other
    * way: their writer is frozen, and the head has passed all that it flushed.

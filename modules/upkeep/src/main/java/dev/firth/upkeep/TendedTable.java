@@ -13,6 +13,9 @@ import java.util.function.Function;
 
 /** A table name that this node looks after: what to do at each visit, and when to come again. */
 final class TendedTable {
+  /** Without streams, a merge of manifests costs a version, so fewer than this are left alone. */
+  private static final int MERGE_MANIFESTS_FROM = 50;
+
   private final Context context;
   private final TableName name;
   private final Leftovers leftovers;
@@ -59,10 +62,7 @@ final class TendedTable {
     Definition table = version.table();
     UpkeepRules rules = UpkeepRules.of(table.properties(), table.schema());
     boolean streams = !version.committed().isEmpty();
-    CompletableFuture<Long> compacted =
-        streams && rules.compacts() && !leftovers.full()
-            ? compaction.step(version, rules.compactAt()).thenApply(this::untilArrivalOf)
-            : completedFuture(context.pace().idleVisitMs());
+    CompletableFuture<Long> compacted = streams ? compact(version, rules) : mergeManifests(version);
     if (context.loop().nowMs() < sweepDueMs) {
       return compacted;
     }
@@ -74,6 +74,19 @@ final class TendedTable {
           sweepDueMs = more ? context.loop().nowMs() : sweepDueMs;
           return completedFuture(more ? Pace.SHORTEST_MS : waitMs);
         });
+  }
+
+  private CompletableFuture<Long> compact(Version version, UpkeepRules rules) {
+    return rules.compacts() && !leftovers.full()
+        ? compaction.step(version, rules.compactAt()).thenApply(this::untilArrivalOf)
+        : completedFuture(context.pace().idleVisitMs());
+  }
+
+  private CompletableFuture<Long> mergeManifests(Version version) {
+    long idleMs = context.pace().idleVisitMs();
+    return version.manifests().size() < MERGE_MANIFESTS_FROM
+        ? completedFuture(idleMs)
+        : context.files().mergeManifests(name).thenApply(did -> did ? Pace.SHORTEST_MS : idleMs);
   }
 
   /** Answers whether there is more to look at. */

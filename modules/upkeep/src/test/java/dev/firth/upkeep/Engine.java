@@ -57,14 +57,22 @@ final class Engine implements TableOperations {
 
   /** Creates the table, with these properties and their values besides its bucket key. */
   Engine(OneNode node, String... properties) {
+    this(node, streaming(properties));
+  }
+
+  Engine(OneNode node, Map<String, String> all) {
     this.node = node;
+    JsonNode schema = Json.read(SchemaParser.toJson(SCHEMA).getBytes(UTF_8), JsonNode.class);
+    call("POST", "v1/namespaces", Json.write(Map.of("namespace", List.of("fleet"))));
+    call("POST", TABLES, Json.write(Map.of("name", "events", "schema", schema, "properties", all)));
+  }
+
+  private static Map<String, String> streaming(String... properties) {
     Map<String, String> all = new HashMap<>(Map.of("firth.bucket-key", "robot"));
     for (int i = 0; i < properties.length; i += 2) {
       all.put(properties[i], properties[i + 1]);
     }
-    JsonNode schema = Json.read(SchemaParser.toJson(SCHEMA).getBytes(UTF_8), JsonNode.class);
-    call("POST", "v1/namespaces", Json.write(Map.of("namespace", List.of("fleet"))));
-    call("POST", TABLES, Json.write(Map.of("name", "events", "schema", schema, "properties", all)));
+    return all;
   }
 
   Table table() {

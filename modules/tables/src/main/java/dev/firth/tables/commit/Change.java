@@ -42,7 +42,7 @@ public sealed interface Change {
   /** An Iceberg engine's commit, as the REST catalog received it. */
   record Outside(Once once, UUID table, String request) implements Change {}
 
-  /** A version in which some files have been replaced or dropped. */
+  /** A version in which some manifests or files have been replaced, or files dropped. */
   record Rewrite(
       Once once,
       UUID table,

@@ -32,6 +32,10 @@ final class ManifestCopier {
     this.deadline = deadline;
   }
 
+  long deadline() {
+    return deadline;
+  }
+
   /** Splits manifests into runs that each make one manifest. */
   static List<List<Manifest>> split(List<Manifest> manifests) {
     List<List<Manifest>> runs = new ArrayList<>();
@@ -58,6 +62,17 @@ final class ManifestCopier {
     return Waves.flatMap(
             run, Waves.RECORDS, m -> context.heads().bytes(m.uri()).thenApply(List::of))
         .thenCompose(files -> write(run, files, removed, added));
+  }
+
+  /** Writes one manifest in the place of each run. */
+  CompletableFuture<Replacement> merge(List<List<Manifest>> runs) {
+    return Waves.flatMap(runs, 1, run -> copy(run, Set.of(), List.of()).thenApply(List::of))
+        .thenApply(
+            merged -> {
+              context.counters().add(Counters.Event.MANIFEST_MERGES, merged.size());
+              List<String> uris = runs.stream().flatMap(List::stream).map(Manifest::uri).toList();
+              return new Replacement(uris, merged, deadline);
+            });
   }
 
   private CompletableFuture<Manifest> write(

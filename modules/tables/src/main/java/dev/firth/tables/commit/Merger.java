@@ -3,14 +3,12 @@ package dev.firth.tables.commit;
 import dev.firth.runtime.Futures;
 import dev.firth.tables.Definition;
 import dev.firth.tables.head.Keys;
-import dev.firth.tables.head.Waves;
 import dev.firth.tables.manifest.Manifest;
 import dev.firth.wire.TableName;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,21 +54,15 @@ final class Merger {
     long deadline = counter + Keys.LEASE;
     ManifestCopier copier = new ManifestCopier(context, table, deadline, Manifest.UNASSIGNED);
     Futures.logFailure(
-        Waves.flatMap(
-                groups, 1, group -> copier.copy(group, Set.of(), List.of()).thenApply(List::of))
-            .thenAccept(
-                merged -> {
-                  List<String> uris =
-                      groups.stream().flatMap(List::stream).map(Manifest::uri).toList();
-                  ready = new Replacement(uris, merged, deadline);
-                  context.counters().add(Counters.Event.MANIFEST_MERGES, merged.size());
-                })
+        copier
+            .merge(groups)
+            .thenAccept(merged -> ready = merged)
             .whenComplete((_, _) -> merging = false),
         "Merging the manifests of " + name);
   }
 
   /** The oldest manifests of each full tier, oldest first. */
-  private List<List<Manifest>> choose(List<Manifest> manifests) {
+  static List<List<Manifest>> choose(List<Manifest> manifests) {
     if (manifests.size() < FAN_IN) {
       return List.of();
     }

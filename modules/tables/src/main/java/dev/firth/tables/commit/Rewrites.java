@@ -80,8 +80,49 @@ public final class Rewrites implements TableFiles {
   }
 
   @Override
+  public CompletableFuture<Boolean> mergeManifests(TableName name) {
+    return heads
+        .read(name)
+        .thenCompose(
+            stored ->
+                stored
+                    .head()
+                    .visible()
+                    .filter(
+                        table ->
+                            table.history().manifestList() instanceof String list
+                                && Keys.isMeta(list))
+                    .map(table -> version(name, table).thenCompose(v -> merge(v, stored.head())))
+                    .orElseGet(() -> completedFuture(false)));
+  }
+
+  @Override
   public CompletableFuture<Void> discard(TableRef table, List<String> keys) {
     return release(table, keys.stream().map(context.storage()::uri).toList());
+  }
+
+  private CompletableFuture<Boolean> merge(Version version, Head head) {
+    List<List<Manifest>> runs = Merger.choose(version.manifests());
+    if (runs.isEmpty()) {
+      return completedFuture(false);
+    }
+    TableRef table = version.table().ref();
+    return copier(version, head)
+        .merge(runs)
+        .thenApply(
+            merged -> new Change.Rewrite(once(head), table.uuid(), merged, 0, 0, Long.MAX_VALUE))
+        .thenCompose(change -> commits.submit(table.name(), change))
+        .thenApply(_ -> true);
+  }
+
+  /** Writes manifests for a version that follows this head within the lease. */
+  private ManifestCopier copier(Version version, Head head) {
+    long snapshotId = context.loop().random().nextLong(1, Long.MAX_VALUE);
+    return new ManifestCopier(context, version.table(), head.counter() + Keys.LEASE, snapshotId);
+  }
+
+  private Change.Once once(Head head) {
+    return new Change.Once(context.loop().nonce(), head.applied().count());
   }
 
   /** The note's deadline is past that of every rewrite under way, and the fence brings it on. */
@@ -188,7 +229,7 @@ public final class Rewrites implements TableFiles {
     private CompletableFuture<Boolean> commit(Head head, Replacement replacement, int left) {
       Change change =
           new Change.Rewrite(
-              new Change.Once(context.loop().nonce(), head.applied().count()),
+              once(head),
               table.uuid(),
               replacement,
               added.stream().mapToLong(DataFile::fileSizeInBytes).sum(),
@@ -208,13 +249,7 @@ public final class Rewrites implements TableFiles {
       if (version.lastDeleteSequence() >= oldestCopied) {
         return completedFuture(Optional.empty());
       }
-      long deadline = head.counter() + Keys.LEASE;
-      ManifestCopier copier =
-          new ManifestCopier(
-              context,
-              version.table(),
-              deadline,
-              context.loop().random().nextLong(1, Long.MAX_VALUE));
+      ManifestCopier copier = copier(version, head);
       NavigableSet<Long> sequences =
           removed.stream().map(LiveFile::sequence).collect(Collectors.toCollection(TreeSet::new));
       List<Manifest> suspects =
@@ -242,7 +277,7 @@ public final class Rewrites implements TableFiles {
                 int found = manifests.stream().mapToInt(m -> m.deleted().files()).sum();
                 List<String> uris = suspects.stream().map(Manifest::uri).toList();
                 return found == removed.size()
-                    ? Optional.of(new Replacement(uris, manifests, deadline))
+                    ? Optional.of(new Replacement(uris, manifests, copier.deadline()))
                     : Optional.empty();
               });
     }

@@ -165,7 +165,8 @@ final class TableDraft {
         || Manifest.lastDeleteSequence(current) >= rewrite.oldestCopied()) {
       throw new FirthException(ErrorCode.CONFLICT, "The table changed during the rewrite");
     }
-    String operation = rewrite.addedBytes() > 0 ? DataOperations.REPLACE : DataOperations.DELETE;
+    boolean drops = rewrite.addedBytes() == 0 && rewrite.removedBytes() > 0;
+    String operation = drops ? DataOperations.DELETE : DataOperations.REPLACE;
     addSnapshot(
         new Summary(
             operation,
