@@ -18,8 +18,9 @@ def reached(table: Table) -> set[str]:
     for snapshot in table.snapshots():
         uris.add(snapshot.manifest_list)
         for manifest in snapshot.manifests(table.io):
-            uris.add(manifest.manifest_path)
-            uris.update(e.data_file.file_path for e in manifest.fetch_manifest_entry(table.io))
+            if manifest.manifest_path not in uris:
+                uris.add(manifest.manifest_path)
+                uris.update(e.data_file.file_path for e in manifest.fetch_manifest_entry(table.io))
     return uris
 
 
