@@ -35,6 +35,7 @@ class Reader:
         self._versions: dict[tuple[str, int], threading.Thread] = {}
         self._fetched: dict[str, Future[Any]] = {}
         self._pool = ThreadPoolExecutor(16)
+        self._owed_a_last_load = set(context.target.nodes)
 
     def run(self) -> None:
         """Reads until `stop`, which waits for at most the seconds that it is given."""
@@ -45,9 +46,11 @@ class Reader:
         self._look_for_first_file()
 
     def _poll(self, node: Node) -> None:
-        draw, last = self._context.draws(f"{self._table}/poll/{node.url}"), False
-        while not last:
-            last = self._stop(draw.uniform(0, 0.2 * len(self._context.target.nodes)))
+        """Goes on until every node has had its last load, so that a paused one leaves no gap."""
+        draw = self._context.draws(f"{self._table}/poll/{node.url}")
+        while self._owed_a_last_load:
+            time.sleep(draw.uniform(0, 0.2 * len(self._context.target.nodes)))
+            last = self._stop(0)
             url = self._context.table_url(node, self._table)
             reply = self._context.http.call("GET", url, timeout=PAST_ANY_PAUSE)
             if reply.status == 404:
@@ -55,6 +58,8 @@ class Reader:
                 self._context.recorder.add(absent)
             elif reply.final:
                 self._loaded(node, reply.sent, reply.answered, reply.json()["metadata"])
+            if last:
+                self._owed_a_last_load.discard(node)
 
     def _loaded(self, node: Node, sent: float, answered: float, metadata: dict[str, Any]) -> None:
         uuid, current = metadata["table-uuid"], metadata.get("current-snapshot-id")

@@ -1,0 +1,32 @@
+# A second checker that shares nothing
+
+## The problem
+
+The simulation and `firth bench` were written beside the nodes, and bench writes through our own client. A promise that all three
+misread the same way would pass everywhere. So `audit/` was written from the requirements and the manual, without reading the
+implementation, in another language and with stock clients.
+
+## Choices
+
+- **Record, then judge.** Clients only append events. A kept record can be judged again after the checker changes, and the checks are tested
+  on a record of 40 events, with one planted mistake at a time.
+- **Lateness is proved, not estimated.** Bench times a write until a reader has it. Python on a busy machine is too slow for that, so here a write is
+  late only if a load *began* over 10 s after its acknowledgement and lacked it. The figure is thus a lower bound, short by about the gap between loads.
+  A separate check fails if no load is answered for 10 s.
+- **Versions are read as they appear.** With a grace of 20 s and compaction every few seconds, reading them afterwards would find the files gone.
+- **A run says what it reached**, and fails if it never saw a compaction, an expiry, a rebalancing and so on.
+
+## What it found
+
+All runs were on a machine with a load of 40 to 100 on 32 cores.
+
+Other rows under an ID a few seconds old were answered as a duplicate, where the manual promised `id_reused`. In the first full run that was
+55 of about 570 tries. The first short run showed it only after handoffs, so that looked like the whole cause. Splitting the count by epoch
+showed 22 after a handoff, and 33 at the same owner, all on the table whose schema was changing.
+
+## Mistakes of its own
+
+- In the first run PyIceberg never connected, and the errors were retried as if a node were down. The counts of what was reached showed no scans and no schema
+  changes. `REQUESTS_CA_BUNDLE` was set, and overrides PyIceberg's `ssl.cabundle`.
+- Seed 2 reported that no node would load a table for 22 s. The record showed that nobody had asked: the import was over and three pollers had stopped,
+  while the fourth still waited on a paused node. Pollers now stop together. The check was left as it was.
