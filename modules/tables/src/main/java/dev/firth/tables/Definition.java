@@ -10,6 +10,8 @@ import java.util.UUID;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.util.PropertyUtil;
 
 /**
  * The part of a table's metadata that commits of data leave alone. Immutable, and safe for any
@@ -43,6 +45,11 @@ public record Definition(
 
   public PartitionSpec spec(int id) {
     return requireNonNull(specs.get(id));
+  }
+
+  /** Whether the table's files may be deleted. */
+  public boolean collectsGarbage() {
+    return PropertyUtil.propertyAsBoolean(properties, TableProperties.GC_ENABLED, true);
   }
 
   /** The key prefix of the table's files. Only files under it are ever collected. */

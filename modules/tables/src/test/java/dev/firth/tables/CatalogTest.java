@@ -2,6 +2,7 @@ package dev.firth.tables;
 
 import static dev.firth.tables.TestCluster.EVENTS;
 import static dev.firth.tables.TestCluster.creation;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -21,6 +22,22 @@ final class CatalogTest {
 
   private final TestCluster cluster = new TestCluster(1, 2);
   private final TestNode node = cluster.node(1);
+
+  @Test
+  void aCommitOfUnknownOutcomeGetsTheStatusThatNoClientRetriesOrCleansUpAfter() {
+    cluster.create(1);
+    cluster.store.refuse = key -> key.startsWith("catalog/");
+    Object update = Map.of("action", "set-properties", "updates", Map.of("a", "b"));
+
+    ApiResponse answer =
+        node.call(
+            "POST",
+            TABLES + "/events",
+            Map.of("requirements", List.of(), "updates", List.of(update)));
+
+    assertThat(answer.status()).isEqualTo(500);
+    assertThat(new String(answer.body(), UTF_8)).contains("CommitStateUnknownException");
+  }
 
   @Test
   void aLoadOnAnyNodeSeesEveryCommitBeforeIt() {

@@ -2,9 +2,6 @@ package dev.firth.tables;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.firth.runtime.Json;
-import dev.firth.tables.head.Head;
-import dev.firth.tables.head.Keys;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Set;
@@ -61,14 +58,7 @@ final class Reachable {
     assertThat(missing).isEmpty();
   }
 
-  /** The head also reaches its checkpoint, which the metadata file does not name. */
   static void checkNothingElseIsLeft(TestCluster cluster) {
-    Set<String> reached = keys(cluster);
-    Head head =
-        Json.read(
-            cluster.store.memory.get(Keys.head(TestCluster.EVENTS)).join().orElseThrow().bytes(),
-            Head.class);
-    reached.add(head.table().history().checkpoint());
-    assertThat(new TreeSet<>(cluster.store.keys("tables/"))).isEqualTo(reached);
+    assertThat(new TreeSet<>(cluster.store.keys("tables/"))).isEqualTo(keys(cluster));
   }
 }

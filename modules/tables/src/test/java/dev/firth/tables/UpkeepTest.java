@@ -10,6 +10,7 @@ import dev.firth.runtime.api.Access;
 import dev.firth.runtime.api.ApiRequest;
 import dev.firth.tables.TableFiles.LiveFile;
 import dev.firth.wire.FirthException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -22,6 +23,7 @@ import org.apache.iceberg.util.SnapshotUtil;
 import org.junit.jupiter.api.Test;
 
 final class UpkeepTest {
+  private static final String TABLE = "v1/namespaces/fleet/tables/events";
   private static final String[] SHORT_HISTORY = {
     "firth.recent-snapshots", "4", "history.expire.max-snapshot-age-ms", "20000"
   };
@@ -174,20 +176,83 @@ final class UpkeepTest {
     TestNode node = cluster.node(0);
     node.tables.start();
     cluster.trickle(cluster.create(1), 2);
-    node.call("DELETE", "v1/namespaces/fleet/tables/events", "");
+    node.call("DELETE", TABLE, "");
     List<String> kept = cluster.store.keys("tables/");
     StreamTable purged = cluster.create(1);
     cluster.trickle(purged, 2);
-    List<String> path = List.of("v1", "namespaces", "fleet", "tables", "events");
-    node.handle(
-        new ApiRequest(
-            "DELETE", path, Map.of("purgeRequested", "True"), Map.of(), new byte[0], Access.OPEN));
+    purge(node);
 
     cluster.loop.advance(GRACE_MS - 1_000);
     assertThat(cluster.store.keys(purged.dataPrefix())).hasSize(2);
     cluster.loop.advance(GRACE_MS);
     assertThat(cluster.store.keys("tables/")).isEqualTo(kept);
     assertThat(cluster.store.keys("catalog/purges/")).isEmpty();
+  }
+
+  @Test
+  void aTableWhoseFilesMustStayCannotBePurged() {
+    TestCluster cluster = new TestCluster(1, 1);
+    cluster.node(0).tables.start();
+    cluster.trickle(cluster.create(1, "gc.enabled", "false"), 2);
+
+    assertThat(purge(cluster.node(0))).isEqualTo(400);
+    cluster.loop.advance(3 * GRACE_MS);
+    Reachable.checkNothingIsMissing(cluster);
+  }
+
+  @Test
+  void anEnginesSearchForOrphansLeavesAllThatNodesNeed() {
+    TestCluster cluster = new TestCluster(1, 1);
+    StreamTable table = cluster.create(1);
+    cluster.trickle(table, 3);
+    List<String> orphans = cluster.store.keys("tables/");
+    orphans.removeAll(Reachable.keys(cluster));
+    cluster.store.memory.delete(orphans).join();
+
+    cluster.nodes.set(0, new TestNode(cluster, 0));
+    cluster.trickle(table, 1);
+    assertThat(files(cluster.read().newScan())).hasSize(4);
+  }
+
+  @Test
+  void branchesKeepAsMuchAsTheyAskFor() {
+    TestCluster cluster = new TestCluster(1, 1);
+    StreamTable table = cluster.create(1, SHORT_HISTORY);
+    cluster.node(0).tables.start();
+    cluster.trickle(table, 3);
+    branch(cluster, "aged", "max-snapshot-age-ms", 3_600_000);
+    cluster.trickle(table, 4);
+    branch(cluster, "counted", "min-snapshots-to-keep", 2);
+    cluster.trickle(table, 5);
+    branch(cluster, "main", "min-snapshots-to-keep", 3);
+
+    cluster.loop.advance(4 * GRACE_MS);
+    assertThat(cluster.read().snapshots())
+        .extracting(Snapshot::sequenceNumber)
+        .containsExactly(1L, 2L, 3L, 6L, 7L, 10L, 11L, 12L);
+    Reachable.checkNothingElseIsLeft(cluster);
+
+    cluster.loop.advance(3_600_000);
+    assertThat(cluster.read().snapshots())
+        .extracting(Snapshot::sequenceNumber)
+        .containsExactly(3L, 6L, 7L, 10L, 11L, 12L);
+    Reachable.checkNothingElseIsLeft(cluster);
+  }
+
+  private static void branch(TestCluster cluster, String name, String setting, int value) {
+    Map<String, Object> update =
+        new HashMap<>(Map.of("action", "set-snapshot-ref", "ref-name", name, "type", "branch"));
+    update.put("snapshot-id", cluster.read().currentSnapshot().snapshotId());
+    update.put(setting, value);
+    Object commit = Map.of("requirements", List.of(), "updates", List.of(update));
+    assertThat(cluster.node(0).call("POST", TABLE, commit).status()).isEqualTo(200);
+  }
+
+  private static int purge(TestNode node) {
+    List<String> path = List.of(TABLE.split("/"));
+    Map<String, String> query = Map.of("purgeRequested", "True");
+    return node.handle(new ApiRequest("DELETE", path, query, Map.of(), new byte[0], Access.OPEN))
+        .status();
   }
 
   static List<LiveFile> live(TestCluster cluster) {

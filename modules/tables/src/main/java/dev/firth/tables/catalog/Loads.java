@@ -107,12 +107,15 @@ final class Loads {
 
   private CompletableFuture<byte[]> render(
       TableName name, Head.Table table, Function<Metadata, byte[]> renderer) {
+    String uri = context.storage().uri(table.history().checkpoint());
     return context
         .heads()
         .checkpoint(name, table)
         .thenCompose(
             base ->
-                context.loop().compute(() -> renderer.apply(base.append(table.history().tail()))));
+                context
+                    .loop()
+                    .compute(() -> renderer.apply(base.publish(uri, table.history().tail()))));
   }
 
   private byte[] body(@Nullable String location, Metadata metadata) {

@@ -106,6 +106,12 @@ public final class RestCatalog implements ApiHandler {
 
   private static ApiResponse error(ApiRequest request, Throwable thrown) {
     Throwable error = Futures.cause(thrown);
+    if (error instanceof FirthException e
+        && e.code().retry()
+        && matches(Endpoint.V1_UPDATE_TABLE, request)) {
+      // On 429 or 503, Iceberg before 1.10 sends a commit again, and then deletes its files.
+      return problem(500, "CommitStateUnknownException", error);
+    }
     int status =
         switch (error) {
           case FirthException e -> e.code().httpStatus();
@@ -122,6 +128,10 @@ public final class RestCatalog implements ApiHandler {
         error instanceof FirthException e
             ? type(e.code(), request)
             : error.getClass().getSimpleName();
+    return problem(status, type, error);
+  }
+
+  private static ApiResponse problem(int status, String type, Throwable error) {
     return ApiResponse.json(
         status, Map.of("error", new Problem(String.valueOf(error.getMessage()), type, status)));
   }

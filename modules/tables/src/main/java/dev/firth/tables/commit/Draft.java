@@ -73,7 +73,7 @@ final class Draft {
         switch (change) {
           case Change.Flushes offer -> gather(offer);
           case Change.Create create -> create(create, false);
-          case Change.Drop drop -> find(drop.table()).isPresent() && drop(drop.purge());
+          case Change.Drop drop -> dropVisible(drop);
           case Change.Outside outside ->
               once(
                   outside.once(),
@@ -163,6 +163,16 @@ final class Draft {
     dropped = null;
     generation++;
     return true;
+  }
+
+  private boolean dropVisible(Change.Drop drop) {
+    TableDraft found = find(drop.table()).orElse(null);
+    if (found != null && drop.purge() && !found.definition().collectsGarbage()) {
+      throw new FirthException(
+          ErrorCode.INVALID,
+          name + " cannot be purged while gc.enabled is false: other tables may use its files");
+    }
+    return found != null && drop(drop.purge());
   }
 
   private boolean drop(boolean purge) {

@@ -217,7 +217,7 @@ final class TableDraft {
     } else {
       String key = uploads.name(uuid(), Keys.METADATA);
       if (publish) {
-        uploads.add(key, checkpoint.append(tail).toJson());
+        uploads.add(key, checkpoint.publish(uploads.root() + stored.checkpoint(), tail).toJson());
       }
       String list = tail.getLast().manifestList();
       history = new Head.History(stored.checkpoint(), List.copyOf(tail), list, key, publish);

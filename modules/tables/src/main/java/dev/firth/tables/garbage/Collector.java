@@ -19,8 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import org.apache.iceberg.TableProperties;
-import org.apache.iceberg.util.PropertyUtil;
 
 /** Sweeps the tables that this node tends, a few times in each grace period. */
 public final class Collector {
@@ -107,7 +105,7 @@ public final class Collector {
         .thenCompose(
             contents -> {
               Map<String, String> properties = contents.definition().properties();
-              if (!PropertyUtil.propertyAsBoolean(properties, TableProperties.GC_ENABLED, true)) {
+              if (!contents.definition().collectsGarbage()) {
                 return Futures.done();
               }
               Metadata metadata = contents.checkpoint().append(table.history().tail());

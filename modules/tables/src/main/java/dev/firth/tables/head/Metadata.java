@@ -158,6 +158,19 @@ public record Metadata(
         rest, last.sequence(), last.timestampMs(), newRefs, newSnapshots, newLog, previous);
   }
 
+  /**
+   * The file that readers get for this checkpoint and a tail. Its log names the checkpoint, which
+   * an engine's search for orphans would otherwise delete from under the head.
+   */
+  public Metadata publish(String checkpointUri, List<Snap> tail) {
+    if (tail.isEmpty()) {
+      return this;
+    }
+    List<Previous> newPrevious = new ArrayList<>(previous);
+    newPrevious.add(new Previous(updatedMs, checkpointUri));
+    return withLogs(updatedMs, log, newPrevious).append(tail);
+  }
+
   /** With only these snapshots, and only the log entries and statistics that concern them. */
   public Metadata retain(Set<Long> ids) {
     ObjectNode newRest = Json.MAPPER.createObjectNode().setAll(rest);
