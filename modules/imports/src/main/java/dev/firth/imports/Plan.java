@@ -21,9 +21,12 @@ record Plan(
     @Nullable PinnedInputs inputs)
     implements Versioned {
 
-  /** The key prefix of everything that the import writes into a table's folder. */
+  /**
+   * The key prefix of everything that the import writes into a table's folder. The underscore hides
+   * it from Iceberg's search for orphans, which would take the files of an open import.
+   */
   String folder(UUID table) {
-    return "tables/" + table + "/imports/" + nonce + "/";
+    return "tables/" + table + "/_imports/" + nonce + "/";
   }
 
   /** The key prefix of a part's attempts and manifests. */

@@ -181,7 +181,7 @@ class ImportsTest {
     put(loser.files().getFirst());
     loop.advance(2 * DAY_MS);
     assertThat(dataFiles()).isEqualTo(winner.files());
-    assertThat(keys("tables/")).filteredOn(key -> key.contains("/imports/")).hasSize(3);
+    assertThat(keys("tables/")).filteredOn(key -> key.contains("/_imports/")).hasSize(3);
     assertThat(keys("imports/pending/")).isEmpty();
 
     put(loser.files().getFirst());
@@ -204,7 +204,7 @@ class ImportsTest {
     assertThat(b.ask("PUT other", creating(1)).path("state").asText()).isEqualTo("open");
     assertThat(a.ask("PUT night", creating(2)).path("state").asText()).isEqualTo("aborted");
     loop.advance(2 * GRACE_MS);
-    assertThat(keys("tables/")).noneMatch(key -> key.contains("/imports/"));
+    assertThat(keys("tables/")).noneMatch(key -> key.contains("/_imports/"));
   }
 
   @Test
