@@ -3,14 +3,20 @@
 import contextlib
 import threading
 import time
+import uuid
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 
 import pyarrow as pa
 import pytest
 from pyiceberg.exceptions import BadRequestError, CommitFailedException
+from pyiceberg.expressions.parser import parse
+from pyiceberg.expressions.visitors import manifest_evaluator
+from pyiceberg.partitioning import PartitionField, PartitionSpec
+from pyiceberg.schema import Schema
 from pyiceberg.table import Table
-from pyiceberg.types import LongType, StringType
+from pyiceberg.transforms import IdentityTransform
+from pyiceberg.types import LongType, NestedField, StringType, UUIDType
 
 import firth
 from dev_cluster import DevCluster, eventually
@@ -101,6 +107,24 @@ def test_old_and_new_firmware_write_side_by_side(cluster: DevCluster, table: str
     rows = cluster.read(table, 1)
     assert rows["robot_id"].null_count == 0
     assert rows["firmware"].drop_null().to_pylist() == ["2.0"]
+
+
+def test_no_manifest_of_uuid_partitions_is_wrongly_skipped(cluster: DevCluster, table: str) -> None:
+    ids = [uuid.UUID(f"{digit}0000000-0000-4000-8000-000000000000") for digit in "19f"]
+    live = cluster.catalog().create_table(
+        table,
+        Schema(NestedField(1, "robot", UUIDType(), required=True)),
+        partition_spec=PartitionSpec(PartitionField(1, 1000, IdentityTransform(), "robot")),
+        properties={"firth.bucket-key": "robot", "firth.buckets": "1"},
+    )
+    with firth.Client(cluster.url) as client, client.writer(table) as writer:
+        writer.write([{"robot": robot} for robot in ids])
+    [manifest] = eventually(lambda: live.refresh().current_snapshot(), "rows").manifests(live.io)
+
+    # A whole scan cannot show it: PyIceberg 0.11 matches no UUID partition value to any filter.
+    for robot in ids:
+        wanted = parse(f"robot = '{robot}'")
+        assert manifest_evaluator(live.spec(), live.schema(), wanted)(manifest)
 
 
 def test_spark_creates_inserts_and_deletes(cluster: DevCluster, table: str) -> None:

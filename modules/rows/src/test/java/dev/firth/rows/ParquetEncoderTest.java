@@ -228,9 +228,11 @@ class ParquetEncoderTest {
     assertThat(entry.nullValueCounts().get(id)).isEqualTo(Collections.frequency(all, null));
     assertThat(entry.nanValueCounts().getOrDefault(id, 0L))
         .isEqualTo(all.stream().filter(NaNUtil::isNaN).count());
-    assertThat(entry.lowerBounds().containsKey(id)).isEqualTo(!ordered.isEmpty());
-    if (ordered.isEmpty() || column.type().typeId() == Type.TypeID.UUID) {
-      return; // Iceberg's Java library orders UUIDs as signed numbers, against its own spec.
+    if (column.type().typeId() != Type.TypeID.UUID || ordered.stream().distinct().count() < 2) {
+      assertThat(entry.lowerBounds().containsKey(id)).isEqualTo(!ordered.isEmpty());
+    }
+    if (ordered.isEmpty()) {
+      return;
     }
     Comparator<Object> order = Comparators.forType(column.type().asPrimitiveType());
     Object least = Collections.min(ordered, order);

@@ -3,6 +3,7 @@ package dev.firth.rows.parquet;
 import dev.firth.rows.format.Bytes;
 import dev.firth.rows.format.Kind;
 import java.util.Arrays;
+import org.apache.iceberg.types.Type.TypeID;
 
 /** The least and the greatest of a column's values, and how many are NaN. */
 final class Bounds {
@@ -15,9 +16,13 @@ final class Bounds {
   private final boolean numeric;
 
   private final boolean signed;
+  private final boolean uuid;
 
   private boolean empty = true;
   private long nans;
+
+  /** A bit for each pair of signs that the halves of a UUID have had. */
+  private int uuidSigns;
 
   /** Integers, the bits of doubles in an order-keeping form, or the first eight bytes of others. */
   private long least = Long.MAX_VALUE;
@@ -30,6 +35,7 @@ final class Bounds {
     this.leaf = leaf;
     this.numeric = leaf.physical().code < Leaf.Physical.BYTE_ARRAY.code;
     this.signed = leaf.field().kind == Kind.DECIMAL;
+    this.uuid = leaf.field().type.typeId() == TypeID.UUID;
   }
 
   /** The first eight bytes of a value, as a long that orders as they do. A decimal is signed. */
@@ -37,8 +43,13 @@ final class Bounds {
     return Long.reverseBytes(values.getPrefix(at, length)) ^ (signed ? 0 : Long.MIN_VALUE);
   }
 
-  boolean isEmpty() {
-    return numeric ? least > greatest : empty;
+  /**
+   * Whether there are bounds, and every reader orders the values as they do. Parquet orders UUIDs
+   * as bytes, and Iceberg's Java library as two signed numbers. They agree only on values whose
+   * signs are alike; on others, that library would skip files that hold the rows it looks for.
+   */
+  boolean publishable() {
+    return numeric ? least <= greatest : !empty && Integer.bitCount(uuidSigns) <= 1;
   }
 
   /** Whether repeats of a value change nothing. */
@@ -70,6 +81,7 @@ final class Bounds {
 
   void add(Bounds other) {
     nans += other.nans;
+    uuidSigns |= other.uuidSigns;
     if (numeric) {
       least = Math.min(least, other.least);
       greatest = Math.max(greatest, other.greatest);
@@ -125,6 +137,10 @@ final class Bounds {
         length = values.getInt(at);
         length = length >= longValue ? PREFIX_BYTES : length;
         at += Integer.BYTES;
+      }
+      if (uuid) {
+        byte[] bytes = values.array();
+        uuidSigns |= 1 << ((bytes[at] < 0 ? 2 : 0) + (bytes[at + Long.BYTES] < 0 ? 1 : 0));
       }
       addByteArray(values, at, Math.min(length, PREFIX_BYTES));
       at += length;

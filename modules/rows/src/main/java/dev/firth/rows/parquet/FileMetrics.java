@@ -87,7 +87,7 @@ final class FileMetrics {
     if (field.kind == Kind.FLOAT || field.kind == Kind.DOUBLE) {
       nans.put(id, bounds.nans());
     }
-    if (!bounds.isEmpty()) {
+    if (bounds.publishable()) {
       lower.put(id, ByteBuffer.wrap(shortLowerBound(field, serialized(leaf, bounds.least()))));
       byte[] greatest = shortUpperBound(field, serialized(leaf, bounds.greatest()));
       if (greatest != null) {

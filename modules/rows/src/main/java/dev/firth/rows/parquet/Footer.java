@@ -11,9 +11,6 @@ import org.apache.iceberg.types.Types;
 
 /** Writes a file's metadata. The numbers are the field IDs and enum values of parquet.thrift. */
 final class Footer {
-  /** The version changes when Firth's own reader could no longer read what is written. */
-  static final String CREATED_BY = "firth version 1";
-
   /** The key of how much memory the file's columns take once decoded. */
   static final String PLAIN_BYTES = "firth.plain-bytes";
 
@@ -45,7 +42,7 @@ final class Footer {
     }
     thrift.list(5, Thrift.STRUCT, 1).structItem();
     thrift.text(1, PLAIN_BYTES).text(2, Long.toString(plainBytes)).end();
-    thrift.text(6, CREATED_BY).list(7, Thrift.STRUCT, row.leaves);
+    thrift.text(6, ParquetFile.CREATED_BY).list(7, Thrift.STRUCT, row.leaves);
     for (int i = 0; i < row.leaves; i++) {
       thrift.structItem().struct(1).end().end(); // bounds follow the order of the column's type
     }
@@ -160,7 +157,7 @@ final class Footer {
   private static void statistics(Chunk.Written chunk, Thrift thrift) {
     thrift.i64(3, chunk.nulls());
     Bounds bounds = chunk.bounds();
-    if (bounds.isEmpty() || bounds.nans() > 0 || chunk.leaf().width() > EXACT_BOUND_BYTES) {
+    if (!bounds.publishable() || bounds.nans() > 0 || chunk.leaf().width() > EXACT_BOUND_BYTES) {
       return;
     }
     Field field = chunk.leaf().field();

@@ -8,6 +8,9 @@ import java.util.List;
 
 /** Writes rows as one row group. Their buffers must not change until the file has been copied. */
 public final class ParquetFile implements AutoCloseable {
+  /** The version changes when Firth's own reader could no longer read what is written. */
+  public static final String CREATED_BY = "firth version 1";
+
   /** Columns are asked whether their page is full after this many bytes or levels. */
   private static final int STRIDE = 64 << 10;
 

@@ -20,7 +20,7 @@ public final class StoredFile {
   public StoredFile(byte[] bytes) {
     this.bytes = bytes;
     this.footer = footer(bytes);
-    if (!Footer.CREATED_BY.equals(footer.getCreated_by())) {
+    if (!ParquetFile.CREATED_BY.equals(footer.getCreated_by())) {
       throw new IllegalArgumentException("The file was written by " + footer.getCreated_by());
     }
   }

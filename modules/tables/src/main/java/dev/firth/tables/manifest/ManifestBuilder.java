@@ -6,10 +6,12 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.firth.runtime.Json;
 import dev.firth.tables.manifest.Manifest.Count;
 import java.io.ByteArrayOutputStream;
+import java.util.List;
 import java.util.Map;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.PartitionSpecParser;
 import org.apache.iceberg.SchemaParser;
+import org.apache.iceberg.types.Type.TypeID;
 
 /**
  * Builds a manifest of data files in memory.
@@ -85,8 +87,15 @@ public final class ManifestBuilder {
             added,
             existing,
             deleted,
-            ranges.bounds());
+            partitionBounds());
     return new Built(manifest, file);
+  }
+
+  /** Iceberg's libraries order UUIDs in two ways, so no range of them is right for all readers. */
+  private List<Manifest.Bounds> partitionBounds() {
+    boolean byUuid =
+        spec.partitionType().fields().stream().anyMatch(f -> f.type().typeId() == TypeID.UUID);
+    return byUuid ? List.of() : ranges.bounds();
   }
 
   private void copy(int status, long snapshot, Entry entry) {
