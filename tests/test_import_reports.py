@@ -1,15 +1,17 @@
 """What a node makes of files from a stock Parquet writer."""
 
 import datetime as dt
+import math
 from decimal import Decimal
 from typing import Any
 
 import pyarrow as pa
 import pytest
+from pyiceberg.exceptions import BadRequestError
 from pyiceberg.io.pyarrow import schema_to_pyarrow
 from pyiceberg.schema import Schema
 from pyiceberg.transforms import BucketTransform
-from pyiceberg.types import LongType
+from pyiceberg.types import LongType, StringType
 
 import all_types
 from bulk import Bulk, parquet
@@ -150,7 +152,7 @@ def test_bounds_cover_every_row_group(cluster: DevCluster, table: str) -> None:
         "n": (-7, 9, 1, 4),
         "price": (Decimal("-1.50"), Decimal("20"), 2, 4),
         "text": ("a" * 16, "é" * 15 + "ê", 1, 4),
-        "wide": (-2.5, 1.5, 1, 4),
+        "wide": (None, None, 1, 4),
         "at": (NOON - DAY, NOON + DAY, 1, 4),
     }
 
@@ -220,3 +222,39 @@ def test_a_column_renamed_during_an_import_keeps_its_values(
     bulk.commit()
 
     assert sorted(cluster.read(table, 0)["label"].to_pylist()) == ["after", "before"]
+
+
+def test_a_delete_by_range_spares_rows_of_nan(cluster: DevCluster, table: str) -> None:
+    rows = pa.table({"x": [1.0, math.nan, 2.0]})
+    bulk = Bulk(cluster, table, 1, rows.schema)
+    bulk.work(0, parquet(rows))
+    bulk.commit()
+
+    cluster.catalog().load_table(table).delete("x < 100")
+
+    assert [math.isnan(x) for x in cluster.read(table, 0)["x"].to_pylist()] == [True]
+
+
+@pytest.mark.parametrize("with_ids", [False, True])
+def test_a_new_column_never_shows_a_dropped_ones_values(
+    cluster: DevCluster, table: str, with_ids: bool
+) -> None:
+    live = cluster.catalog().create_table(table, SCHEMA)
+    fields = [with_id("n", pa.int64(), 1), with_id("name", pa.string(), 3)]
+    rows = pa.table({"n": [1], "name": ["secret"]}, pa.schema(fields) if with_ids else None)
+    bulk = Bulk(cluster, table, 1)
+    bulk.work(0, parquet(rows))
+    live.update_schema().delete_column("name").commit()
+
+    def add_again() -> None:
+        live.refresh().update_schema().add_column("name", StringType()).commit()
+
+    with pytest.raises(BadRequestError, match="has had the name 'name'"):
+        add_again()
+    bulk.commit()
+    if with_ids:
+        add_again()
+        assert cluster.read(table, 0)["name"].to_pylist() == [None]
+    else:
+        with pytest.raises(BadRequestError, match="has had the name 'name'"):
+            add_again()

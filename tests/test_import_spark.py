@@ -56,6 +56,29 @@ def test_sparks_own_files_are_taken_as_they_are(
     assert cluster.read(table, 0).sort_by("n").to_pylist() == history.toArrow().to_pylist()
 
 
+def test_sparks_search_for_orphans_spares_the_checkpoint_and_an_open_import(
+    cluster: DevCluster, table: str, spark: Any
+) -> None:
+    rows = spark.range(1).toArrow()
+    first = Bulk(cluster, table, 1, rows.schema)
+    first.work(0, parquet(rows))
+    first.commit()
+    second = Bulk(cluster, table, 1)
+    second.work(0, parquet(rows))
+    stray = cluster.catalog().load_table(table).location() + "/data/stray.parquet"
+    cluster.filesystem().open_output_stream(stray.removeprefix("s3://")).close()
+
+    spark.conf.set("spark.testing", "true")  # Or Spark spares whatever is under a day old.
+    removed = spark.sql(
+        f"CALL firth.system.remove_orphan_files(table => '{table}', prefix_listing => true,"
+        " older_than => TIMESTAMP '2999-01-01 00:00:00')"
+    ).collect()
+
+    assert [row[0] for row in removed] == [stray]
+    second.commit()
+    assert cluster.read(table, 0).num_rows == 2
+
+
 def test_spark_reads_pyarrows_files(cluster: DevCluster, table: str, spark: Any) -> None:
     # Spark has no type for a time of day.
     rows = all_types.table(range(9)).drop_columns("clock")

@@ -16,7 +16,6 @@ import dev.firth.wire.FirthException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import org.apache.iceberg.DataFile;
 import org.apache.iceberg.PartitionSpec;
 
 /**
@@ -44,7 +43,7 @@ final class Inspector {
   }
 
   /** The entries of a report's files. Fails at the first that does not fit, and reads no more. */
-  CompletableFuture<List<DataFile>> inspect(Report report, PartitionSpec spec) {
+  CompletableFuture<List<FileCheck.Entry>> inspect(Report report, PartitionSpec spec) {
     int count = report.files().size();
     if (waitingFiles + count > MAX_WAITING_FILES) {
       throw new FirthException(
@@ -52,8 +51,8 @@ final class Inspector {
           "This node has " + waitingFiles + " files to check. Report again, here or on another");
     }
     waitingFiles += count;
-    CompletableFuture<List<DataFile>> result = new CompletableFuture<>();
-    Function<String, CompletableFuture<DataFile>> checkInTurn =
+    CompletableFuture<List<FileCheck.Entry>> result = new CompletableFuture<>();
+    Function<String, CompletableFuture<FileCheck.Entry>> checkInTurn =
         file ->
             reads
                 .run(
@@ -75,9 +74,9 @@ final class Inspector {
     return result;
   }
 
-  private CompletableFuture<DataFile> entry(String file, Report report, PartitionSpec spec) {
+  private CompletableFuture<FileCheck.Entry> entry(String file, Report report, PartitionSpec spec) {
     String key = storage.key(file).orElseThrow();
-    Function<Blob, DataFile> check =
+    Function<Blob, FileCheck.Entry> check =
         tail ->
             FileCheck.entry(
                 file,

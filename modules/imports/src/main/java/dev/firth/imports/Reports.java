@@ -3,6 +3,7 @@ package dev.firth.imports;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.firth.imports.footer.FileCheck;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
 import dev.firth.runtime.Loop;
@@ -90,9 +91,14 @@ final class Reports {
 
   /** Writes the manifest and the list of files, and answers with the record that names them. */
   private CompletableFuture<PartRecord> describe(
-      Plan plan, Definition table, String folder, Report report, List<DataFile> reported) {
+      Plan plan, Definition table, String folder, Report report, List<FileCheck.Entry> reported) {
     String nonce = loop.nonce();
-    List<DataFile> files = reported.stream().filter(file -> file.recordCount() > 0).toList();
+    List<DataFile> files =
+        reported.stream()
+            .map(FileCheck.Entry::file)
+            .filter(file -> file.recordCount() > 0)
+            .toList();
+    boolean byName = reported.stream().anyMatch(FileCheck.Entry::byName);
     int nameStart = storage.uri(folder + report.attempt() + "/").length();
     List<String> names = files.stream().map(file -> file.location().substring(nameStart)).toList();
     CompletableFuture<Void> list =
@@ -103,7 +109,7 @@ final class Reports {
         files.isEmpty()
             ? completedFuture(null)
             : tables.writeManifest(
-                table, PartRecord.manifestKey(folder, nonce), plan.snapshotId(), files);
+                table, PartRecord.manifestKey(folder, nonce), plan.snapshotId(), files, byName);
     long rows = files.stream().mapToLong(DataFile::recordCount).sum();
     return manifest.thenCombine(
         list,

@@ -51,12 +51,13 @@ public interface ImportTables {
    *
    * @param snapshotId the ID that the import's snapshot will have: positive, random, and the same
    *     for all its parts
+   * @param byName whether any of the files lacks field IDs
    */
   CompletableFuture<Part> writeManifest(
-      Definition table, String key, long snapshotId, List<DataFile> files);
+      Definition table, String key, long snapshotId, List<DataFile> files, boolean byName);
 
   /** A manifest that waits for its commit, and the size of its files. It can be stored as JSON. */
-  record Part(Manifest manifest, long bytes) {}
+  record Part(Manifest manifest, long bytes, boolean byName) {}
 
   /** What a new table is made from. Its field IDs are assigned afresh. */
   record NewTable(Schema schema, PartitionSpec spec, Map<String, String> properties) {}

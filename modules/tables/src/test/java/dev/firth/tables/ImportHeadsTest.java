@@ -127,7 +127,9 @@ final class ImportHeadsTest {
         imports.commit(
             EVENTS,
             "night",
-            List.of(await(imports.writeManifest(table, table.prefix() + "part.avro", 7, added)))));
+            List.of(
+                await(
+                    imports.writeManifest(table, table.prefix() + "part.avro", 7, added, false)))));
 
     List<TableFiles.LiveFile> last = UpkeepTest.live(cluster).subList(2, 3);
     assertThat(
@@ -162,7 +164,8 @@ final class ImportHeadsTest {
             .limit(files)
             .toList();
     return await(
-        imports.writeManifest(table, table.prefix() + cluster.loop.nonce() + ".avro", 7, added));
+        imports.writeManifest(
+            table, table.prefix() + cluster.loop.nonce() + ".avro", 7, added, false));
   }
 
   private <T> T await(CompletableFuture<T> future) {

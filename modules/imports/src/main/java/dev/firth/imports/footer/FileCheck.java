@@ -9,6 +9,7 @@ import static org.apache.parquet.format.CompressionCodec.UNCOMPRESSED;
 import static org.apache.parquet.format.CompressionCodec.ZSTD;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.firth.rows.parquet.ParquetFile;
 import java.nio.ByteBuffer;
 import java.util.EnumSet;
 import java.util.List;
@@ -45,6 +46,13 @@ public final class FileCheck {
   private final SchemaMatch match;
   private final Map<Integer, ColumnSummary> columns = new TreeMap<>();
 
+  /**
+   * A file that fits.
+   *
+   * @param byName whether it lacks field IDs, so that readers find its columns by their names
+   */
+  public record Entry(DataFile file, boolean byName) {}
+
   private FileCheck(FileMetaData footer, PartitionSpec spec) {
     this.spec = spec;
     this.footer = footer;
@@ -57,7 +65,7 @@ public final class FileCheck {
    *
    * @param partition the partition values that the file's writer states, if any, by field name
    */
-  public static DataFile entry(
+  public static Entry entry(
       String uri,
       long size,
       FileMetaData footer,
@@ -77,7 +85,7 @@ public final class FileCheck {
     if (!spec.fields().isEmpty() || !partition.isEmpty()) {
       entry.withPartition(FilePartition.of(spec, check.columns, partition));
     }
-    return entry.build();
+    return new Entry(entry.build(), !check.match.hasIds());
   }
 
   private void summarize() {
@@ -149,8 +157,8 @@ public final class FileCheck {
             nulls.put(id, column.nulls());
           }
           ColumnSummary.Bounds bounds = column.bounds();
-          if (bounds != null) {
-            Type type = spec.schema().findType(id);
+          Type type = spec.schema().findType(id);
+          if (bounds != null && !mayHideNan(type)) {
             lower.put(id, Conversions.toByteBuffer(type, cutLower(type, bounds.lower())));
             Object cut = cutUpper(type, bounds.upper());
             if (cut != null) {
@@ -159,6 +167,16 @@ public final class FileCheck {
           }
         });
     return new Metrics(footer.getNum_rows(), sizes, values, nulls, null, lower, upper);
+  }
+
+  /**
+   * Most writers leave NaN out of their bounds, and do not count it. Iceberg takes a missing count
+   * for none, so a delete whose condition covered the bounds would drop the file, NaN rows and all.
+   * Firth's own writer gives no bounds where there is a NaN.
+   */
+  private boolean mayHideNan(Type type) {
+    return (type.typeId() == Type.TypeID.FLOAT || type.typeId() == Type.TypeID.DOUBLE)
+        && !ParquetFile.CREATED_BY.equals(footer.getCreated_by());
   }
 
   private static Object cutLower(Type type, Object value) {

@@ -47,6 +47,10 @@ final class SchemaMatch {
     struct(next(), table.asStruct(), new Place("", 0, false));
   }
 
+  boolean hasIds() {
+    return hasIds;
+  }
+
   List<Leaf> leaves() {
     return leaves;
   }

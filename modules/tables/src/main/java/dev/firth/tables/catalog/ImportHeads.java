@@ -81,7 +81,7 @@ public final class ImportHeads implements ImportTables {
 
   @Override
   public CompletableFuture<Part> writeManifest(
-      Definition table, String key, long snapshotId, List<DataFile> files) {
+      Definition table, String key, long snapshotId, List<DataFile> files, boolean byName) {
     PartitionSpec spec = files.isEmpty() ? table.spec() : table.spec(files.getFirst().specId());
     String uri = context.storage().uri(key);
     long bytes = files.stream().mapToLong(DataFile::fileSizeInBytes).sum();
@@ -94,7 +94,7 @@ public final class ImportHeads implements ImportTables {
                 context
                     .storage()
                     .put(key, built.file())
-                    .thenApply(_ -> new Part(built.manifest(), bytes)));
+                    .thenApply(_ -> new Part(built.manifest(), bytes, byName)));
   }
 
   private CompletableFuture<Change.Create> creation(TableName name, NewTable table) {

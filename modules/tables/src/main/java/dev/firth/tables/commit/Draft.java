@@ -78,7 +78,7 @@ final class Draft {
               once(
                   outside.once(),
                   outside.table(),
-                  found -> found.commitOutside(new OutsideCommit(outside.request())));
+                  found -> found.commitOutside(new OutsideCommit(outside.request()), anyOpen()));
           case Change.Rewrite rewrite ->
               once(rewrite.once(), rewrite.table(), found -> found.rewrite(rewrite));
           case Change.Fence fence -> fence(fence.table());
@@ -238,6 +238,10 @@ final class Draft {
     }
     cleared++;
     return true;
+  }
+
+  private boolean anyOpen() {
+    return imports.keySet().stream().anyMatch(this::isOpen);
   }
 
   private boolean isOpen(String id) {

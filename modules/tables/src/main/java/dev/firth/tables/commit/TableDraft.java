@@ -19,6 +19,7 @@ import dev.firth.tables.manifest.Manifest;
 import dev.firth.tables.manifest.ManifestBuilder;
 import dev.firth.tables.manifest.ManifestList;
 import dev.firth.tables.rules.Expiry;
+import dev.firth.tables.rules.NameMappings;
 import dev.firth.tables.rules.OutsideCommit;
 import dev.firth.tables.rules.StreamRules;
 import dev.firth.wire.ErrorCode;
@@ -55,6 +56,7 @@ final class TableDraft {
   private Metadata checkpoint;
   private Progress progress;
   private boolean reserved;
+  private boolean byName;
   private boolean mustCheckpoint;
 
   /** Null after an outside commit, which is why those are never batched with other changes. */
@@ -74,6 +76,7 @@ final class TableDraft {
     manifests = contents.manifests();
     progress = table.progress();
     reserved = table.reserved();
+    byName = table.byName();
   }
 
   /** A new table. */
@@ -155,6 +158,7 @@ final class TableDraft {
     long bytes = parts.stream().mapToLong(ImportTables.Part::bytes).sum();
     addSnapshot(new Summary(DataOperations.APPEND, added, List.of(), bytes, 0));
     reserved = false;
+    byName |= parts.stream().anyMatch(ImportTables.Part::byName);
     return tail.getLast().sequence();
   }
 
@@ -176,11 +180,15 @@ final class TableDraft {
             rewrite.removedBytes()));
   }
 
-  void commitOutside(OutsideCommit commit) {
+  void commitOutside(OutsideCommit commit, boolean importOpen) {
     TableName name = definition.ref().name();
     Metadata before = checkpoint.append(tail);
     Metadata after = commit.apply(name, uploads.root(), before, progress, nowMs);
-    definition = after.definition(name);
+    Definition next = after.definition(name);
+    if (byName || importOpen) {
+      NameMappings.refuseReuse(definition, next.schema());
+    }
+    definition = next;
     definitionCounter = uploads.counter();
     if (progress.buckets() == 0) {
       progress = Progress.start(StreamRules.buckets(definition.properties()), nowMs);
@@ -222,7 +230,7 @@ final class TableDraft {
       String list = tail.getLast().manifestList();
       history = new Head.History(stored.checkpoint(), List.copyOf(tail), list, key, publish);
     }
-    return new Head.Table(uuid(), reserved, definitionCounter, progress, history);
+    return new Head.Table(uuid(), reserved, byName, definitionCounter, progress, history);
   }
 
   private Head.History writeCheckpoint() {

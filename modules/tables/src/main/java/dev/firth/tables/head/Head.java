@@ -44,10 +44,16 @@ public record Head(
    * A table.
    *
    * @param reserved whether it waits for its import, unseen by readers
+   * @param byName whether it has taken an import of files without field IDs
    * @param definition the counter of the last head that may have changed schemas or properties
    */
   public record Table(
-      UUID uuid, boolean reserved, long definition, Progress progress, History history) {}
+      UUID uuid,
+      boolean reserved,
+      boolean byName,
+      long definition,
+      Progress progress,
+      History history) {}
 
   /**
    * A table's versions: those of a metadata file, and Firth's own snapshots since.
