@@ -82,6 +82,7 @@ final class ServeCommand implements Callable<Integer> {
     // gRPC would otherwise print a stack trace for every client that disconnects abruptly.
     SLF4JBridgeHandler.removeHandlersForRootLogger();
     SLF4JBridgeHandler.install();
+    store.followEnvironment(System.getenv());
     ServerSettings settings = settings();
     S3Settings s3 = store.settings(location);
     NodeServer server = new NodeServer(settings, threads -> new S3Store(s3, threads));

@@ -1,6 +1,5 @@
 package dev.firth.cli;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.firth.client.FirthClient;
 import dev.firth.importer.input.ObjectStores;
 import dev.firth.store.s3.S3Store;
@@ -28,10 +27,8 @@ final class WorkerAccess {
   /** Without {@code --endpoint}, the store is where the catalog tells readers that it is. */
   void locateStore(FirthClient client) {
     if (store.endpoint == null) {
-      JsonNode config = client.api().get("/iceberg/v1/config").path("defaults");
-      store.endpoint =
-          config.has("s3.endpoint") ? URI.create(config.get("s3.endpoint").asText()) : null;
-      store.region = config.path("s3.region").asText(store.region);
+      store.followCatalog(client.api().get("/iceberg/v1/config").path("defaults"));
+      store.followEnvironment(System.getenv());
     }
   }
 
