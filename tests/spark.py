@@ -46,10 +46,11 @@ def iceberg_jars() -> list[str]:
 def spark_session(cluster: DevCluster) -> Iterator[Any]:
     builder = pytest.importorskip("pyspark.sql").SparkSession.builder
     environment = {**clean_environment(), **cluster.environment(), "JAVA_HOME": java_home()}
+    jars = iceberg_jars()  # Maven does not start on Spark's JDK.
     catalog = "spark.sql.catalog.firth"
     with mock.patch.dict(os.environ, {**environment, "SPARK_LOCAL_IP": "127.0.0.1"}, clear=True):
         settings = {
-            "spark.driver.extraClassPath": os.pathsep.join(iceberg_jars()),
+            "spark.driver.extraClassPath": os.pathsep.join(jars),
             "spark.driver.extraJavaOptions": "-XX:TieredStopAtLevel=1",
             "spark.ui.enabled": "false",
             "spark.sql.shuffle.partitions": "2",
