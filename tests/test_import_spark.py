@@ -68,13 +68,12 @@ def test_sparks_search_for_orphans_spares_the_checkpoint_and_an_open_import(
     stray = cluster.catalog().load_table(table).location() + "/data/stray.parquet"
     cluster.filesystem().open_output_stream(stray.removeprefix("s3://")).close()
 
-    spark.conf.set("spark.testing", "true")  # Or Spark spares whatever is under a day old.
-    removed = spark.sql(
-        f"CALL firth.system.remove_orphan_files(table => '{table}', prefix_listing => true,"
-        " older_than => TIMESTAMP '2999-01-01 00:00:00')"
-    ).collect()
+    # The SQL procedure would spare whatever is under a day old.
+    iceberg = spark._jvm.org.apache.iceberg.spark
+    loaded = iceberg.Spark3Util.loadIcebergTable(spark._jsparkSession, f"firth.{table}")
+    search = iceberg.actions.SparkActions.get().deleteOrphanFiles(loaded).usePrefixListing(True)
 
-    assert [row[0] for row in removed] == [stray]
+    assert list(search.olderThan(2**42).execute().orphanFileLocations()) == [stray]
     second.commit()
     assert cluster.read(table, 0).num_rows == 2
 

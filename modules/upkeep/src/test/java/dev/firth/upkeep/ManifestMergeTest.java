@@ -69,7 +69,7 @@ class ManifestMergeTest {
     List<ImportTables.Part> written =
         Stream.generate(() -> table.prefix() + node.loop.nonce() + ".avro")
             .limit(parts)
-            .map(key -> imports.writeManifest(table, key, snapshotId, List.of(file())))
+            .map(key -> imports.writeManifest(table, key, snapshotId, List.of(file()), false))
             .map(node.loop::await)
             .toList();
     node.loop.await(imports.commit(EVENTS, id, written));
