@@ -1,6 +1,9 @@
 package dev.firth.ids;
 
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +32,33 @@ final class Batch {
   Batch(int expected) {
     entries = new long[(expected + expected / 8 + 1) * STRIDE];
     index = indexFor(entries);
+  }
+
+  static byte[] encode(List<Batch> batches) {
+    ByteBuffer out =
+        ByteBuffer.allocate(batches.stream().mapToInt(b -> 12 + 8 * STRIDE * b.size).sum());
+    for (Batch batch : batches) {
+      out.putInt(batch.size).putLong(batch.endOffset);
+      out.asLongBuffer().put(batch.entries, 0, batch.size * STRIDE);
+      out.position(out.position() + 8 * STRIDE * batch.size);
+    }
+    return out.array();
+  }
+
+  static List<Batch> decode(byte[] bytes) {
+    List<Batch> batches = new ArrayList<>();
+    for (ByteBuffer in = ByteBuffer.wrap(bytes); in.hasRemaining(); ) {
+      int count = in.getInt();
+      Batch batch = new Batch(count);
+      batch.endOffset = in.getLong();
+      in.asLongBuffer().get(batch.entries, 0, count * STRIDE);
+      in.position(in.position() + 8 * STRIDE * count);
+      while (batch.size < count) {
+        batch.link(batch.size++);
+      }
+      batches.add(batch);
+    }
+    return batches;
   }
 
   int size() {

@@ -6,7 +6,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One open bucket: batches that are not yet stored, runs that are, and recent batches' details. */
@@ -14,13 +16,18 @@ final class HeldIds implements BucketIds {
   private static final long VERDICT_LIFE_MS = 5_000;
 
   /** All of the bucket's IDs below an offset, and no others. */
-  record Cut(long through, List<IdSnapshot.Run> stored, List<Batch> batches) {}
+  record Cut(
+      long through,
+      List<IdSnapshot.Run> stored,
+      List<IdSnapshot.Details> recent,
+      List<Batch> batches) {}
 
   private final Loop loop;
   private final PackReader reader;
   private final Memory memory;
   private final Ceilings ceilings;
   private final long salt;
+  private final Inheritance inherited;
   private final List<SortedRun> runs = new ArrayList<>();
   private final List<Batch> unstored = new ArrayList<>();
   private final List<Batch> recent = new ArrayList<>();
@@ -32,6 +39,7 @@ final class HeldIds implements BucketIds {
   private int lastBatchSize;
   private long through;
   private List<IdSnapshot.Run> runNames = List.of();
+  private List<IdSnapshot.Details> details;
   private boolean closed;
 
   /** The ID that was last found to be new, which is nearly always the next to be added. */
@@ -39,13 +47,18 @@ final class HeldIds implements BucketIds {
 
   private IdKey newKey = IdKey.of("");
 
-  HeldIds(Loop loop, PackReader reader, Memory memory, long through, List<SortedRun> stored) {
+  HeldIds(
+      Loop loop, PackReader reader, Memory memory, IdSnapshot snapshot, List<SortedRun> stored) {
     this.loop = loop;
     this.reader = reader;
     this.memory = memory;
     this.ceilings = memory.ceilings();
     this.salt = loop.random().nextLong();
-    this.through = through;
+    this.through = snapshot.through();
+    this.details = snapshot.recent();
+    this.inherited =
+        new Inheritance(
+            loop, reader, details, batch -> memory.remember(recent, batch, loop.nowMs()));
     stored.forEach(this::addRun);
   }
 
@@ -67,7 +80,14 @@ final class HeldIds implements BucketIds {
       newId = id;
       newKey = key;
     }
-    return sighting;
+    return sighting instanceof Sighting.LongAgo ? withDetails(key) : sighting;
+  }
+
+  private Sighting withDetails(IdKey key) {
+    Sighting pending = inherited.pending();
+    return pending != null
+        ? pending
+        : Objects.requireNonNullElse(findIn(recent, key), Sighting.LONG_AGO);
   }
 
   @Override
@@ -115,11 +135,12 @@ final class HeldIds implements BucketIds {
       lastBatchSize = filling.size();
       filling = null;
     }
-    return new Cut(through, runNames, List.copyOf(unstored));
+    details = Inheritance.current(details, loop.wallMs());
+    return new Cut(through, runNames, details, List.copyOf(unstored));
   }
 
   /** Takes the run that holds a cut's batches, unless another checkpoint stored them first. */
-  void stored(Cut cut, SortedRun run) {
+  void stored(Cut cut, SortedRun run, IdSnapshot.Details written) {
     if (!unstored.contains(cut.batches().getLast())) {
       return;
     }
@@ -130,6 +151,7 @@ final class HeldIds implements BucketIds {
         memory.remember(recent, batch, loop.nowMs());
       }
     }
+    details = Stream.concat(details.stream(), Stream.of(written)).toList();
     memory.adopt(run.blocks());
     addRun(run);
   }
@@ -193,9 +215,8 @@ final class HeldIds implements BucketIds {
     Sighting pending = new Sighting.Pending(ready);
     verdicts.put(key, pending);
     Futures.on(
-        Futures.map(unread, run -> readAndFind(run, key)),
-        found -> {
-          Sighting verdict = found.contains(true) ? Sighting.LONG_AGO : Sighting.NEVER;
+        Futures.map(unread, run -> readAndFind(run, key)).thenCompose(this::verdict),
+        verdict -> {
           verdicts.put(key, verdict);
           loop.schedule(VERDICT_LIFE_MS, () -> verdicts.remove(key, verdict));
           ready.complete(null);
@@ -205,6 +226,15 @@ final class HeldIds implements BucketIds {
           ready.completeExceptionally(error);
         });
     return pending;
+  }
+
+  /** A known ID also waits for any inherited details, so that the next answer is final. */
+  private CompletableFuture<Sighting> verdict(List<Boolean> found) {
+    if (!found.contains(true)) {
+      return CompletableFuture.completedFuture(Sighting.NEVER);
+    }
+    Sighting.Pending pending = inherited.pending();
+    return (pending == null ? Futures.done() : pending.ready()).thenApply(_ -> Sighting.LONG_AGO);
   }
 
   private CompletableFuture<Boolean> readAndFind(SortedRun run, IdKey key) {

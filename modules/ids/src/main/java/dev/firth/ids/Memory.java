@@ -12,7 +12,7 @@ import java.util.SequencedSet;
  * Directories, and IDs that are not yet stored, count but cannot go.
  */
 final class Memory {
-  private static final long RECENT_MS = 60_000;
+  static final long RECENT_MS = 60_000;
 
   private record Remembered(List<Batch> home, Batch batch, long sinceMs) {}
 

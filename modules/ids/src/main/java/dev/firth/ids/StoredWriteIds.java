@@ -6,6 +6,7 @@ import dev.firth.runtime.Futures;
 import dev.firth.runtime.Loop;
 import dev.firth.store.Storage;
 import dev.firth.wire.TableRef;
+import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -13,11 +14,13 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.stream.Stream;
 
 /** Write IDs as sorted runs on the store, with their filters in memory. One for an incarnation. */
 public final class StoredWriteIds implements WriteIds, AutoCloseable {
-  private record Built(String key, byte[] bytes, List<SortedRun> runs) {}
+  /** What a pack holds for one cut. */
+  private record Added(SortedRun run, IdSnapshot.Details details) {}
+
+  private record Built(String key, byte[] bytes, List<Added> runs) {}
 
   private final Loop loop;
   private final Storage storage;
@@ -44,7 +47,7 @@ public final class StoredWriteIds implements WriteIds, AutoCloseable {
     return Futures.map(snapshot.runs(), this::readDirectory)
         .thenCompose(
             runs -> {
-              HeldIds ids = new HeldIds(loop, reader, memory, snapshot.through(), runs);
+              HeldIds ids = new HeldIds(loop, reader, memory, snapshot, runs);
               return Futures.each(runs, run -> Futures.each(run.blocks(), b -> readFilter(run, b)))
                   .whenComplete(
                       (_, error) -> {
@@ -65,10 +68,11 @@ public final class StoredWriteIds implements WriteIds, AutoCloseable {
     return store(
         cuts,
         runs -> {
-          Iterator<SortedRun> next = runs.iterator();
+          Iterator<Added> next = runs.iterator();
           for (int i = 0; i < cuts.size(); i++) {
             if (!cuts.get(i).batches().isEmpty()) {
-              open.get(i).stored(cuts.get(i), next.next());
+              Added added = next.next();
+              open.get(i).stored(cuts.get(i), added.run(), added.details());
             }
           }
           memory.trim(loop.nowMs());
@@ -123,15 +127,16 @@ public final class StoredWriteIds implements WriteIds, AutoCloseable {
   }
 
   /** Writes one pack, with a run for each cut that has batches. */
-  private <T> CompletableFuture<T> store(List<HeldIds.Cut> cuts, Function<List<SortedRun>, T> use) {
+  private <T> CompletableFuture<T> store(List<HeldIds.Cut> cuts, Function<List<Added>, T> use) {
     List<HeldIds.Cut> changed = cuts.stream().filter(cut -> !cut.batches().isEmpty()).toList();
     if (changed.isEmpty()) {
       return completedFuture(use.apply(List.of()));
     }
     int blockBytes = memory.blockBytes(0);
+    long wallMs = loop.wallMs();
     return withNewPack(
         pack ->
-            loop.compute(() -> build(pack, changed, blockBytes))
+            loop.compute(() -> build(pack, changed, blockBytes, wallMs))
                 .thenCompose(
                     built ->
                         storage
@@ -146,7 +151,7 @@ public final class StoredWriteIds implements WriteIds, AutoCloseable {
         .whenComplete((_, _) -> unsettled.remove(number));
   }
 
-  private static Built build(String pack, List<HeldIds.Cut> cuts, int blockBytes) {
+  private static Built build(String pack, List<HeldIds.Cut> cuts, int blockBytes, long wallMs) {
     List<List<byte[]>> encoded = new ArrayList<>();
     for (HeldIds.Cut cut : cuts) {
       List<Cursor> sorted = cut.batches().stream().map(Batch::sorted).toList();
@@ -154,18 +159,33 @@ public final class StoredWriteIds implements WriteIds, AutoCloseable {
     }
     PackPart part = new PackPart(pack, 0, encoded);
     List<SortedRun> runs = part.blocks().stream().map(part::addDirectory).toList();
-    return new Built(part.key(), part.bytes(), runs);
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    out.writeBytes(part.bytes());
+    List<Added> added = new ArrayList<>();
+    for (int i = 0; i < cuts.size(); i++) {
+      byte[] bytes = Batch.encode(cuts.get(i).batches());
+      int checksum = Extent.checksum(bytes, bytes.length);
+      added.add(
+          new Added(
+              runs.get(i),
+              new IdSnapshot.Details(part.key(), out.size(), bytes.length, checksum, wallMs)));
+      out.writeBytes(bytes);
+    }
+    return new Built(part.key(), out.toByteArray(), added);
   }
 
-  private static List<IdSnapshot> snapshots(List<HeldIds.Cut> cuts, List<SortedRun> added) {
-    Iterator<SortedRun> next = added.iterator();
+  private static List<IdSnapshot> snapshots(List<HeldIds.Cut> cuts, List<Added> added) {
+    Iterator<Added> next = added.iterator();
     List<IdSnapshot> snapshots = new ArrayList<>(cuts.size());
     for (HeldIds.Cut cut : cuts) {
-      List<IdSnapshot.Run> runs =
-          cut.batches().isEmpty()
-              ? cut.stored()
-              : Stream.concat(cut.stored().stream(), Stream.of(next.next().name())).toList();
-      snapshots.add(new IdSnapshot(cut.through(), runs));
+      List<IdSnapshot.Run> runs = new ArrayList<>(cut.stored());
+      List<IdSnapshot.Details> recent = new ArrayList<>(cut.recent());
+      if (!cut.batches().isEmpty()) {
+        Added latest = next.next();
+        runs.add(latest.run().name());
+        recent.add(latest.details());
+      }
+      snapshots.add(new IdSnapshot(cut.through(), runs, recent));
     }
     return snapshots;
   }
@@ -183,7 +203,10 @@ public final class StoredWriteIds implements WriteIds, AutoCloseable {
       through += logged.write().rowCount();
     }
     return new HeldIds.Cut(
-        through, tail.snapshot().runs(), batch.size() == 0 ? List.of() : List.of(batch));
+        through,
+        tail.snapshot().runs(),
+        tail.snapshot().recent(),
+        batch.size() == 0 ? List.of() : List.of(batch));
   }
 
   private void maybeMerge() {

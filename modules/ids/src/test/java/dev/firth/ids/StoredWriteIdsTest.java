@@ -39,6 +39,26 @@ class StoredWriteIdsTest {
   }
 
   @Test
+  void detailsSurviveTwoHandoffsAndThenExpire() {
+    Rig rig = new Rig(1, 1, ROOMY);
+    Sighting.Recent first = new Sighting.Recent(0, 7, 2, -5);
+    Sighting.Recent second = new Sighting.Recent(7, 1, 3, 9);
+    rig.buckets.getFirst().add("a", first);
+    rig.takeOver(rig.checkpoint());
+    rig.buckets.getFirst().add("robot:1", second);
+    List<IdSnapshot> snapshots = rig.checkpoint();
+
+    rig.takeOver(snapshots);
+    assertThat(rig.find(0, "a")).isEqualTo(first);
+    assertThat(rig.find(0, "robot:1")).isEqualTo(second);
+
+    rig.loop.advance(60_000);
+    rig.takeOver(snapshots);
+    assertThat(rig.find(0, "a")).isEqualTo(Sighting.LONG_AGO);
+    assertThat(rig.checkpoint().getFirst().recent()).isEmpty();
+  }
+
+  @Test
   void manyBucketsShareRequestsAndNewIdsNeedNone() {
     Rig rig = new Rig(1, 300, ROOMY);
     long number = 0;
@@ -92,14 +112,15 @@ class StoredWriteIdsTest {
 
   @Test
   void everyCorruptByteIsAnErrorAndNeverAnAnswer() {
-    Rig rig = new Rig(1, 1, ROOMY);
-    rig.write(0, "robot:1");
-    rig.write(0, "free");
-    List<IdSnapshot> snapshots = rig.checkpoint();
-    String key = snapshots.getFirst().runs().getFirst().key();
-    byte[] good = rig.store.memory.get(key).join().orElseThrow().bytes();
-    for (int at = 0; at < good.length; at++) {
-      byte[] bad = good.clone();
+    for (int at = 0, length = 1; at < length; at++) {
+      // A new rig each time, since details are read only while they are recent.
+      Rig rig = new Rig(1, 1, ROOMY);
+      rig.write(0, "robot:1");
+      rig.write(0, "free");
+      List<IdSnapshot> snapshots = rig.checkpoint();
+      String key = snapshots.getFirst().runs().getFirst().key();
+      byte[] bad = rig.store.memory.get(key).join().orElseThrow().bytes().clone();
+      length = bad.length;
       bad[at] ^= 4;
       rig.store.memory.put(key, Unpooled.wrappedBuffer(bad)).join();
       assertThatThrownBy(

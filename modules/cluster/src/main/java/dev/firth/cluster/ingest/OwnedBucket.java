@@ -94,6 +94,9 @@ public final class OwnedBucket {
     if (seen instanceof Sighting.Pending pending) {
       return pending.ready();
     }
+    if (seen instanceof Sighting.Recent first && table.mayLackSchema(first.schemaId())) {
+      return table.reload();
+    }
     String after = share.after();
     Sighting previous = after == null ? Sighting.LONG_AGO : ids.find(after);
     if (previous instanceof Sighting.Pending pending) {
@@ -166,12 +169,13 @@ public final class OwnedBucket {
     table.log().answer(ack(offset, rowCount, false), callback);
   }
 
-  /** Equal rows have equal bytes only within one schema, so only there can they be compared. */
   private Answer repeat(Share share, Sighting.Recent first) {
     boolean differs =
         share.rowCount() != first.rowCount()
-            || (share.schemaId() == first.schemaId()
-                && Entry.digestOf(share.rows()) != first.digest());
+            || table
+                .encodedAs(share, first.schemaId())
+                .filter(rows -> Entry.digestOf(rows) != first.digest())
+                .isPresent();
     return differs
         ? new Answer.Refusal(
             ErrorCode.ID_REUSED,

@@ -133,7 +133,7 @@ public final class IdCollector {
   }
 
   private void name(IdSnapshot ids) {
-    ids.runs().forEach(run -> named.add(Packs.of(run.key())));
+    ids.keys().map(Packs::of).forEach(named::add);
   }
 
   private CompletableFuture<List<String>> keys(String prefix) {
