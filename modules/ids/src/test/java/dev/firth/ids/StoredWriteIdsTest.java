@@ -127,6 +127,9 @@ class StoredWriteIdsTest {
               () -> {
                 rig.takeOver(snapshots);
                 rig.find(0, "robot:1");
+                rig.loop.advance(60_000);
+                rig.takeOver(snapshots);
+                rig.find(0, "robot:1");
                 rig.find(0, "free");
               })
           .isInstanceOf(FirthException.class)
