@@ -6,6 +6,7 @@ import dev.firth.wire.BucketHash;
 import dev.firth.wire.RowWriter;
 import java.nio.ByteBuffer;
 import java.util.List;
+import org.apache.iceberg.Schema;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
 
@@ -20,7 +21,8 @@ final class Rows {
 
   private Rows() {}
 
-  static ByteBuffer encode(StreamLayout layout, int bucket, Write write) {
+  /** A retry carries the same rows, so a column added since the {@code first} try stays null. */
+  static ByteBuffer encode(StreamLayout layout, Schema first, int bucket, Write write) {
     List<Types.NestedField> columns =
         layout.schema().columns().stream().filter(c -> !c.name().startsWith("_")).toList();
     long key = write.value(0);
@@ -31,6 +33,9 @@ final class Rows {
     for (int row = 0; row < write.rowCount(); row++) {
       int bitmap = out.putBitmap(columns.size());
       for (int i = 0; i < columns.size(); i++) {
+        if (first.findField(columns.get(i).fieldId()) == null) {
+          continue;
+        }
         long cell =
             switch (columns.get(i).name()) {
               case "key" -> key;

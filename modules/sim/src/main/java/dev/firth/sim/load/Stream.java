@@ -9,8 +9,11 @@ import dev.firth.wire.Answer;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.Share;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
+import org.apache.iceberg.Schema;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +31,7 @@ public final class Stream {
   private final int bucket;
   private final boolean seeksOwner;
   private final List<Queued> queue = new ArrayList<>();
+  private final Map<String, Schema> firstSchemas = new HashMap<>();
   private final List<Write> acknowledged = new ArrayList<>();
   private StreamTable table;
   private String node;
@@ -92,6 +96,7 @@ public final class Stream {
   }
 
   private Share share(Write write) {
+    Schema first = firstSchemas.computeIfAbsent(write.id(), _ -> table.layout().schema());
     return new Share(
         table.ref(),
         bucket,
@@ -99,7 +104,7 @@ public final class Stream {
         null,
         table.layout().schemaId(),
         write.rowCount(),
-        Rows.encode(table.layout(), bucket, write));
+        Rows.encode(table.layout(), first, bucket, write));
   }
 
   private void pump() {
