@@ -40,6 +40,12 @@ class BalanceTest {
     rig.start("node-3");
     settles(SETTLING_MS);
 
+    // The two hot buckets together now outweigh a node's share by half, and must part.
+    rig.start("node-4");
+    world.run(WINDOW_MS);
+    rig.start("node-5");
+    settles(SETTLING_MS);
+
     writing = false;
     rig.healAndSettle(0);
     assertThat(total("takeovers")).isZero();

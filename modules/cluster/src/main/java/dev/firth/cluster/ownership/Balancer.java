@@ -108,15 +108,35 @@ public final class Balancer {
       Unit parcel = take(units, Math.min(excess + mean / 24, ceiling - peer.load()), mean / 50);
       excess -= parcel.load();
       if (parcel.load() > 0) {
-        moves.add(give(parcel, peer.member(), ceiling));
+        moves.add(give(parcel, peer.member(), ceiling, 0));
       }
     }
-    return Futures.each(moves, move -> move);
+    return moves.isEmpty() && own > mean * TOLERANCE
+        ? makeRoom(lightestFirst, mean)
+        : Futures.each(moves, move -> move);
   }
 
-  private CompletableFuture<Void> give(Unit parcel, Member to, long ceiling) {
+  /**
+   * Parts hot buckets that no peer has room for. One goes to a peer whose own hot buckets leave
+   * room, and that peer then sheds light ones. So it need never move on.
+   */
+  private CompletableFuture<Void> makeRoom(List<Peer> peers, long mean) {
+    long lightLoad = mean / 4;
+    List<OwnedBucket> hot =
+        movable().stream()
+            .filter(bucket -> bucket.load() >= lightLoad)
+            .sorted(Comparator.comparingLong(OwnedBucket::load))
+            .toList();
+    if (hot.size() < 2 || new Unit(hot).load() <= mean * TOLERANCE) {
+      return Futures.done();
+    }
+    Member peer = peers.get(context.loop().random().nextInt(peers.size())).member();
+    return give(new Unit(List.of(hot.getFirst())), peer, mean, lightLoad);
+  }
+
+  private CompletableFuture<Void> give(Unit parcel, Member to, long ceiling, long lightLoad) {
     return mover
-        .offer(to, parcel.load(), ceiling)
+        .offer(to, parcel.load(), ceiling, lightLoad)
         .thenCompose(
             willing ->
                 willing
@@ -140,13 +160,25 @@ public final class Balancer {
     return new Unit(taken);
   }
 
-  /** What may move, heaviest first. A unit too heavy for any one node is split into its buckets. */
+  private List<OwnedBucket> movable() {
+    long nowMs = context.loop().nowMs();
+    return ingest.buckets().stream()
+        .filter(bucket -> bucket.accepting() && nowMs - bucket.adoptedMs() >= SETTLE_MS)
+        .toList();
+  }
+
+  /**
+   * What may move, heaviest first. A unit too heavy for any one node is split into its buckets. A
+   * spread table keeps its committer, since a change makes commits collide until every owner has
+   * heard.
+   */
   private List<Unit> units(long mean) {
     Map<Object, List<OwnedBucket>> groups = new LinkedHashMap<>();
-    for (OwnedBucket bucket : ingest.buckets()) {
-      if (bucket.accepting() && context.loop().nowMs() - bucket.adoptedMs() >= SETTLE_MS) {
-        KnownTable table = bucket.table().known();
-        Object group = Placement.spreads(table.buckets()) ? bucket.number() : table.ref();
+    for (OwnedBucket bucket : movable()) {
+      KnownTable table = bucket.table().known();
+      boolean spread = Placement.spreads(table.buckets());
+      if (!spread || bucket.number() != Placement.committerBucket(table.ref(), table.buckets())) {
+        Object group = spread ? bucket.number() : table.ref();
         groups.computeIfAbsent(group, _ -> new ArrayList<>()).add(bucket);
       }
     }

@@ -41,8 +41,9 @@ public final class Mover {
    * Asks an incarnation to take on load.
    *
    * @param ceiling the load past which it should say no
+   * @param lightLoad its buckets that are lighter than this do not count, as it can pass them on
    */
-  record Offer(String incarnation, long load, long ceiling) {}
+  record Offer(String incarnation, long load, long ceiling, long lightLoad) {}
 
   private final Context context;
   private final Ingest ingest;
@@ -68,7 +69,7 @@ public final class Mover {
     Collections.shuffle(others, context.loop().random());
     List<Member> asked =
         others.stream().limit(32).sorted(Comparator.comparing(Member::name)).toList();
-    return Futures.map(asked, member -> offer(member, 0, Long.MAX_VALUE))
+    return Futures.map(asked, member -> offer(member, 0, Long.MAX_VALUE, 0))
         .thenCompose(
             answers -> {
               List<Member> willing =
@@ -82,8 +83,8 @@ public final class Mover {
   }
 
   /** Whether the member is up and will take this much more load. */
-  CompletableFuture<Boolean> offer(Member member, long load, long ceiling) {
-    byte[] request = Json.write(new Offer(member.id(), load, ceiling));
+  CompletableFuture<Boolean> offer(Member member, long load, long ceiling, long lightLoad) {
+    byte[] request = Json.write(new Offer(member.id(), load, ceiling, lightLoad));
     return context
         .peers()
         .call(member.url(), OFFER, request, OFFER_TIMEOUT_MS)
@@ -156,11 +157,16 @@ public final class Mover {
 
   private boolean consider(byte[] request) {
     Offer offer = Json.read(request, Offer.class);
+    long kept =
+        ingest.buckets().stream()
+            .mapToLong(OwnedBucket::load)
+            .filter(load -> load >= offer.lightLoad())
+            .sum();
     boolean willing =
         offer.incarnation().equals(context.self().id())
             && !context.life().over()
             && !ingest.draining()
-            && ingest.load() + promised + offer.load() <= offer.ceiling();
+            && kept + promised + offer.load() <= offer.ceiling();
     if (willing) {
       promised += offer.load();
       context.life().after(PROMISE_MS, () -> promised -= offer.load());
