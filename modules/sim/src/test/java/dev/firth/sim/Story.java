@@ -25,7 +25,7 @@ import java.util.function.Predicate;
 
 /**
  * The stage for a scripted scenario: three nodes, one table and a reader, with the shortest
- * retention and no grace period. Every check of the simulation runs throughout.
+ * retention and by default no grace period. Every check of the simulation runs throughout.
  */
 final class Story {
   static final TableName TABLE = Admin.name("frames");
@@ -40,8 +40,12 @@ final class Story {
   private int ids;
 
   Story(long seed, int buckets) {
+    this(seed, buckets, 0);
+  }
+
+  Story(long seed, int buckets, long graceMs) {
     world = new World(seed, Boolean.getBoolean("firth.sim.trace") ? System.out : null);
-    rig = new Rig(world, new Rig.Budgets(64 << 20, 1 << 20, 0));
+    rig = new Rig(world, new Rig.Budgets(64 << 20, 1 << 20, graceMs));
     faults = rig.faults();
     List<Host> hosts = List.of(rig.start("node-0"), rig.start("node-1"), rig.start("node-2"));
     Admin admin = new Admin(rig.clients());

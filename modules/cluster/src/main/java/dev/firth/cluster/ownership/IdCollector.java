@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 public final class IdCollector {
   private static final long MIN_PERIOD_MS = 3_000;
   private static final long MAX_PERIOD_MS = 600_000;
+  private static final int LOOKS_PER_PERIOD = 10;
 
   private final Storage storage;
   private final BucketRecords records;
@@ -47,14 +49,27 @@ public final class IdCollector {
     this.records = new BucketRecords(context);
   }
 
-  /** Makes a pass a few times in each grace period, on one node of the cluster. */
+  /**
+   * Makes a pass a few times in each grace period, on one node of the cluster. The first comes
+   * early, and so does the one after a pass that was unsure, or frequent takeovers would put off
+   * collection for ever.
+   */
   public static void start(Context context, Owners owners, long graceMs) {
+    long periodMs = Math.clamp(graceMs / 4, MIN_PERIOD_MS, MAX_PERIOD_MS);
+    AtomicLong dueMs = new AtomicLong(context.loop().nowMs());
     context
         .life()
         .repeat(
-            Math.clamp(graceMs / 4, MIN_PERIOD_MS, MAX_PERIOD_MS),
+            Math.max(MIN_PERIOD_MS, periodMs / LOOKS_PER_PERIOD),
             "Collecting write IDs",
-            () -> owners.tends(Packs.PREFIX) ? new IdCollector(context).run() : Futures.done());
+            () -> {
+              long startMs = context.loop().nowMs();
+              if (startMs < dueMs.get() || !owners.tends(Packs.PREFIX)) {
+                return Futures.done();
+              }
+              IdCollector pass = new IdCollector(context);
+              return pass.run().thenRun(() -> dueMs.set(startMs + (pass.unsure ? 0 : periodMs)));
+            });
   }
 
   private CompletableFuture<Void> run() {
