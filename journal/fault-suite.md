@@ -1,0 +1,52 @@
+# Faults on real processes
+
+The simulation has its own model of a client. The fault suite runs the real one, over real sockets,
+and nearly all that it found was in how a sender decides that a node is no longer worth waiting for.
+No run lost, doubled, altered or reordered a row, including those on a machine so starved that
+writes waited two minutes. Every failure below is of a time limit.
+
+## How faults are made
+
+Faults are workloads, so that one checker judges them all. A cut is a TCP relay that holds bytes and
+closes nothing. Firewall rules would be truer, but need root and Linux. A relay that closed its
+connections would be easier on Firth, since a sender learns of that at once. The relay tells nodes
+from clients by the protocol that they upgrade to, and cannot tell which node is calling, so a cut
+is of connections *to* a node.
+
+## Found and fixed
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| With nodes cut off from an owner, writes waited the whole 20 s cut | A share that timed out in forwarding was only ever tried through another forwarder | The client opens a connection to the owner for it |
+| With an owner cut off from the store, writes waited 18 s | It still relayed other owners' acks, so clients trusted it for 15 s | The same bypass, and 6 s in place of 15 |
+| The same fault, 26 s, mostly on quiet tables | As its rows aged the node answered "overloaded", which clients take as a sign of life | A node whose heartbeats do not land answers "unavailable": 12 s |
+| The remaining 12 s | From reading the code: those refusals kept forwarding links open, with older shares hanging on them | They no longer count as a sign of life. Not yet timed on a quiet machine. |
+
+The third was at first put down to the busy machine. The timeline gave it away: the longest wait
+grew by a second each second, and ended exactly when the cut did.
+
+## Results
+
+One run each, at 4.5 MB/s, on a machine busy with other work. In the runs marked *starved* the nodes
+waited longer for a core than they ran. Waits leave out the time in which the store or every node
+was down.
+
+| Workload | Faults | Longest to be visible | Longest refusal | Verdict |
+|---|---|---|---|---|
+| `one-node` | 30 | 6.5 s | 7.8 s | Held |
+| `one-node` on MinIO, no added latency (starved) | 30 | 7.0 s | 7.2 s | Held |
+| `store` | 12 | 3.4 s | 4.0 s | Held |
+| `rolling-restart`, one round (starved) | 1 | 3.8 s | 5.1 s | Held |
+| `overload`: 600 MB/s offered, 342 taken (starved) | | 3.3 s | 1.5 s | Held |
+| `second-failure` (starved) | 32 | 11.8 s | 13.1 s | P1 broke in one pair of 16 |
+| `cuts` (starved) | 18 | 9.1 s | 23.8 s | P6 broke in each of the 3 double cuts |
+| `many-nodes`, one round (starved) | 5 | 30.8 s, with the outage | 17.8 s | P1 and P6 broke after all nodes were killed |
+
+## Open
+
+- An owner that neither clients nor nodes can reach, but that still reaches the store, keeps its
+  buckets until the cut heals. Its heartbeats are all that anyone judges it by.
+- After all six nodes were killed, their cold successors took 7 to 13 s over each takeover, and
+  several worked on the same dead node at once. How much of that was the busy machine is not known.
+- Cold nodes that are short of CPU fall far behind even a light load. Several starved runs of
+  `failures` acknowledged almost nothing in their first 20 s, at 3 to 30 MB/s offered.
