@@ -24,3 +24,13 @@ that node is declared dead it knows which of them will take no share. In the tes
 that has found it dead within 4 s.
 
 The freeze is a conditional put against the ETag that was silent. That is itself the last check, and saves a confirming read.
+
+## A node that only the store can see
+
+Heartbeats prove that a node reaches the store, and we took that for health. The fault suite then cut an owner off from both its
+peers and its clients for 20 s. It kept its buckets, and their writes waited 24 s, three times out of three. Nothing was lost.
+
+Letting any node freeze an owner that it cannot reach would let the isolated node depose everyone else. So a node whose forwarded write
+goes unanswered asks up to six others to try, and freezes the owner only if every one answers and none gets through. An isolated
+node gets no answers, and on either side of a split some witness is almost always on the other. The frozen node rejoins within a second, before its heirs
+are done and under the same name, so placement would have given it the same buckets again. A bucket now never goes straight back to the address that lost it.

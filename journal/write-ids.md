@@ -53,3 +53,13 @@ A pack holds runs of buckets that later move apart, so its writer cannot tell wh
 Letting each node delete the packs that it never handed on would cover most objects, but the rest would need a second mechanism anyway. So one node marks and sweeps.
 The hard part is a swap that is still in flight. Two rules close it without any clock: holdings say below which number their writer's packs are settled (and say 0 during
 a planned move), and a pass deletes nothing while a bucket record names an owner that is not live. The price is that one node reads every bucket record every 10 minutes.
+
+## Reused IDs, across handoffs and schemas
+
+The black-box audit sent other rows under IDs that were 1 to 10 s old, and 55 of about 570 were answered "duplicate". Both causes had been
+accepted knowingly as shortcuts. Digests lived only in the memory of the owner that took the write, and were compared only within one schema.
+
+- **Handoffs.** Keeping a minute of log would have made each takeover read ten times the indexes, and done nothing for planned moves. Each checkpoint now
+  appends its writes' offsets and digests (40 bytes each) to its pack. A new owner reads them only when a known ID comes back, so a handoff is no slower.
+- **Schemas.** A digest that ignores the schema would mean decoding every value of every write. Instead the rare retry that arrives in another schema is
+  encoded again in the first try's. That at once showed that the simulation's own late retries were not the same rows: they filled in columns added since.

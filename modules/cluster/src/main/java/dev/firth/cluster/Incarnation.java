@@ -4,6 +4,7 @@ import dev.firth.cluster.flush.Backlog;
 import dev.firth.cluster.ingest.Ingest;
 import dev.firth.cluster.ingest.OwnedTable;
 import dev.firth.cluster.membership.Pulse;
+import dev.firth.cluster.membership.Reachability;
 import dev.firth.cluster.membership.Roster;
 import dev.firth.cluster.membership.Watcher;
 import dev.firth.cluster.ownership.Balancer;
@@ -62,7 +63,7 @@ final class Incarnation {
     mover = new Mover(context, ingest, watcher, directory);
     balancer = new Balancer(context, ingest, watcher, mover);
     closer = new Closer(context, tables, ingest, directory);
-    router = new Router(context, ingest, directory);
+    router = new Router(context, ingest, directory, new Reachability(context, watcher));
     ends = new StreamEnds(context, ingest, directory);
     atlas = new Atlas(context, ingest, directory, watcher);
     IdCollector.start(context, owners, settings.graceMs());

@@ -102,10 +102,19 @@ public final class Directory {
         (owner, byTable) -> byTable.forEach((table, all) -> tell(owner, new Adopt(table, all))));
   }
 
-  /** Where a bucket should go, of the nodes that seem well. */
-  Member place(TableRef table, int buckets, int bucket) {
-    List<Member> healthy = watcher.healthy();
-    return healthy.isEmpty() ? context.self() : Placement.choose(table, buckets, bucket, healthy);
+  /**
+   * Where a bucket should go, of the nodes that seem well. A node that has just lost it may have
+   * rejoined already, with the same trouble, and is passed over.
+   */
+  Member place(Read read, int buckets) {
+    Member last = read.record().owner();
+    List<Member> healthy =
+        watcher.healthy().stream()
+            .filter(m -> last == null || !m.url().equals(last.url()))
+            .toList();
+    return healthy.isEmpty()
+        ? context.self()
+        : Placement.choose(read.table(), buckets, read.bucket(), healthy);
   }
 
   /**
@@ -149,7 +158,7 @@ public final class Directory {
     if (context.life().over() || !roster.contains(context.self())) {
       throw new FirthException(ErrorCode.UNAVAILABLE, "The node is rejoining");
     }
-    Member chosen = place(table.ref(), table.buckets(), read.bucket());
+    Member chosen = place(read, table.buckets());
     return records
         .handOver(read, chosen, read.record().ids())
         .thenCompose(

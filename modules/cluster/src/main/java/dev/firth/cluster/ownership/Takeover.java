@@ -253,7 +253,7 @@ final class Takeover {
           "Bucket %d of %s is committed to %d, short of %d"
               .formatted(read.bucket(), read.table(), committed, ids.through()));
     }
-    Member next = directory.place(read.table(), head.layout().buckets(), read.bucket());
+    Member next = directory.place(read, head.layout().buckets());
     return directory.records().handOver(read, next, ids);
   }
 

@@ -114,6 +114,9 @@ final class Route {
     if (answer instanceof Answer.Refusal refusal && worthWaiting(passenger, refusal.code())) {
       passenger.sent = false;
       problem = refusal.message();
+      if (refusal.code() == ErrorCode.UNAVAILABLE && owner != null && !context.isSelf(owner)) {
+        router.doubt(owner);
+      }
       unsettle();
       return;
     }

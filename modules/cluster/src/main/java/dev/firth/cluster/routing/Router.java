@@ -7,6 +7,7 @@ import dev.firth.cluster.Counters;
 import dev.firth.cluster.Member;
 import dev.firth.cluster.ingest.Ingest;
 import dev.firth.cluster.ingest.OwnedBucket;
+import dev.firth.cluster.membership.Reachability;
 import dev.firth.cluster.ownership.BucketRecords;
 import dev.firth.cluster.ownership.Directory;
 import dev.firth.runtime.Json;
@@ -36,10 +37,12 @@ public final class Router {
   private final Context context;
   private final Ingest ingest;
   private final Directory directory;
+  private final Reachability reachability;
   private final Map<TableRef, Map<Integer, Route>> routes = new LinkedHashMap<>();
   private long carriedBytes;
 
-  public Router(Context context, Ingest ingest, Directory directory) {
+  public Router(Context context, Ingest ingest, Directory directory, Reachability reachability) {
+    this.reachability = reachability;
     this.context = context;
     this.ingest = ingest;
     this.directory = directory;
@@ -104,6 +107,10 @@ public final class Router {
 
   CompletableFuture<BucketRecords.Read> locate(TableRef table, int bucket) {
     return directory.locate(table, bucket);
+  }
+
+  void doubt(Member owner) {
+    reachability.doubt(owner);
   }
 
   void release(Share share) {
