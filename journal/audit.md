@@ -22,7 +22,8 @@ All runs were on a machine with a load of 40 to 100 on 32 cores.
 
 Other rows under an ID a few seconds old were answered as a duplicate, where the manual promised `id_reused`. In the first full run that was
 55 of about 570 tries. The first short run showed it only after handoffs, so that looked like the whole cause. Splitting the count by epoch
-showed 22 after a handoff, and 33 at the same owner, all on the table whose schema was changing.
+showed 22 after a handoff, and 33 at the same owner, all on the table whose schema was changing. Once both were fixed, the unchanged check
+passed on seeds 1 and 2, with 935 reused IDs refused.
 
 ## Mistakes of its own
 

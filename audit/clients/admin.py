@@ -80,7 +80,8 @@ class Admin:
             )
             for node in self._context.nodes_in_turn(self._draw)
         )
-        reply = next(reply for reply in replies if reply.final)
+        # The catalog answers 500 when it does not know whether a change took effect.
+        reply = next(reply for reply in replies if reply.final and reply.status != 500)
         if reply.status not in expected:
             raise ValueError(f"{method} {path}: {reply}")
         return reply
