@@ -12,15 +12,15 @@ dozen steps of a commit waited a turn. Backpressure could not help, since refusi
 | Cap the connections served in a turn | Keeps the free handoff, but caps a node at one core of reading, and at less with TLS. Not built. |
 | Read, check and answer on other threads, and pass batches | Chosen. Rows stay in their read buffers until the log copies them, so there is still one copy. |
 
-A semaphore bounds what waits for the loop. Past it the reading thread stops, and TCP holds the senders back. After the change, under the same
-load and on a machine as busy, the loop took about a fifth of a core per 125 MB/s. In twelve later runs of `fleet`, all short of CPU, writes were late to be visible in one.
+A semaphore bounds what waits for the loop. Past it the reading thread stops, and TCP holds the senders back. After the change, at about 200 MB/s a node
+on a machine as busy, the loop took 30% of a core. In twelve later runs of `fleet`, all short of CPU, writes were late to be visible in one.
 
 Waking a thread costs about as much as a small write, so a reading thread naps after a small batch. Our first nap, with one read per turn, capped
 any single connection at 71 MB/s. Reading up to 32 times a turn lifted that to the client's own window.
 
 ## The profile
 
-One node at 250 MB/s of `fleet`'s mix, by async-profiler, 35 s after it started:
+One node at about 200 MB/s of `fleet`'s mix, by async-profiler, 35 s after it started:
 
 | Share | Work |
 |---|---|
@@ -45,7 +45,7 @@ It would save one put, one copy and one checksum, about 10%, and would cost a fi
 | Balance only on a steady load; a cheaper collector and fewer wake-ups in the generator | 85, 109, 110 | 105, 110, 112 | | |
 
 We kept the first for the JIT's sake. On two-core VMs a cold node spent 35 to 50 CPU-seconds compiling, a third of all that it did in its first minutes.
-We had guessed that less inlining would halve that, and it saved a quarter. The second stopped four or five needless moves in each warm-up: while load climbed, every
+We had guessed that less inlining would halve that, and it saved a quarter. The second stopped two to five needless moves in each warm-up: while load climbed, every
 node compared its own fresh figure with the others' older ones and took itself for the busiest. It did not make the generator cheaper, as we had hoped.
 
 ## What limits `fleet`
