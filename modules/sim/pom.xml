@@ -25,4 +25,15 @@
       <artifactId>picocli</artifactId>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <argLine>@jvm.options</argLine>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>
