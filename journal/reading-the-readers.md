@@ -1,0 +1,33 @@
+# Reading the code against Iceberg's own
+
+## The problem
+
+Firth writes Iceberg's files by itself, and every test that read them back passed. But those tests asked what the writers had thought
+of. So the finished code was read beside Iceberg's source and specs, asking what a reader or an engine's maintenance would do with each thing that we write.
+
+## What it found
+
+| Fault | How we knew | Options, and the choice |
+|---|---|---|
+| A commit of unknown outcome got 503 | In Iceberg's source of April 2025, the client repeats a request on 503, and takes it for a failure that may be cleaned up after. Either way it can delete the manifests of a commit that won. No such client was run. | 500, which the REST spec gives for this |
+| An engine's search for orphans would delete the head's checkpoint | No metadata file named it. Our own test of "nothing else is left" carried an exception for exactly that file. | Hide it, or name it in the metadata log. Naming it is true, and removed the exception. |
+| The same search would take an open import's files | They lay in the table's folder, unreached | Check every file again at commit, which costs a read for each, or use a folder that the search skips: `_imports`. Spark's action now runs in a test. |
+| Filters on UUIDs lost rows in Java readers | The encoder's test skipped UUIDs, with a comment that blamed Iceberg. With the skip removed, 6 of 100 seeds failed. | No bounds at all, or bounds only where signed and unsigned order agree. The second keeps the skipping of row groups in files sorted by a UUID key. |
+| A delete by range could drop an imported file's NaN rows | Both libraries take a missing NaN count for zero. PyIceberg says that `x < 100` matches all of a file with bounds 1 and 2 and no count. | Read the pages, invent a count, or give no bounds. No bounds: it costs pruning by floats in files that others encoded. |
+| A column that took a dropped one's name would show its values | A name maps to one field ID, and imported files may have no IDs | Keeping the old mapping would misread the files that engines add later. The schema change is refused instead, only in tables that have or may get such files. |
+| A branch's own retention was ignored, and a purge ignored `gc.enabled` | The spec, and Iceberg's own purge | Follow both |
+
+Two of these had been seen and written around in a test. An exception in a test's oracle deserves a second look.
+
+## A wrong guess
+
+Leaving out the ranges of UUID partitions was expected to make PyIceberg find those rows. It still found none: version 0.11 compares
+a partition's `UUID` object with the filter's bytes. That is beyond our reach, so the test checks only that the manifest is not skipped.
+
+## Left as it is
+
+History thins out, and the snapshot log keeps the entries on both sides of a gap. The spec says to drop all those before an expired snapshot,
+which would end travel in time after three minutes. A query by time therefore gets the latest retained version, as the manual says.
+
+The S3 client, the Arrow reader and Flight's messages were read too, from knowledge of their formats and not beside their documents. Nothing
+was found. The client has still never met Amazon S3.
