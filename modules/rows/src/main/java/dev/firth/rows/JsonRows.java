@@ -53,7 +53,7 @@ public final class JsonRows {
     return schema.split(out, rows);
   }
 
-  static BadValue malformed(IOException cause) {
+  private static BadValue malformed(IOException cause) {
     String why =
         cause instanceof JsonProcessingException json
             ? json.getOriginalMessage()

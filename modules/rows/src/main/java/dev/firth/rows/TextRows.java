@@ -1,13 +1,10 @@
 package dev.firth.rows;
 
-import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonProcessingException;
 import dev.firth.rows.format.BadValue;
 import dev.firth.rows.format.Bytes;
 import dev.firth.rows.format.Field;
 import dev.firth.rows.text.RowParser;
 import io.netty.buffer.ByteBufAllocator;
-import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -51,17 +48,6 @@ public final class TextRows {
     encoder.encode(parser, out);
     kept = schema.checkRow(out.view(), kept);
     rowCount++;
-  }
-
-  /** Adds the object whose first token is the parser's current one. */
-  public void addJson(JsonParser json, long row) throws IOException {
-    try {
-      add((rows, _) -> rows.object(json));
-    } catch (BadValue bad) {
-      throw bad.inRow(row);
-    } catch (JsonProcessingException malformed) {
-      throw JsonRows.malformed(malformed).inRow(row);
-    }
   }
 
   /** Adds a row of cells, in which null stands for null and a nested value is JSON. */

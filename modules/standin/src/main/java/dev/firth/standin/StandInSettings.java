@@ -67,11 +67,6 @@ public record StandInSettings(
         null);
   }
 
-  public StandInSettings withLatency(Latency range) {
-    return new StandInSettings(
-        directory, address, bucket, secretKey, range, peers, index, together, writesPerPrefix, tls);
-  }
-
   /** One of several processes, listening where the list says that it does. */
   public StandInSettings asPeer(List<URI> all, int self) {
     InetSocketAddress own = new InetSocketAddress(all.get(self).getHost(), all.get(self).getPort());

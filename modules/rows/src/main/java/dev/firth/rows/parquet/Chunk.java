@@ -132,8 +132,7 @@ final class Chunk {
   }
 
   private void prependDictionary(Dictionary used) {
-    // Readers expect no plain page before an indexed one, so the leading pages of nulls change
-    // role.
+    // Readers expect no plain page before an indexed one, so leading pages of nulls change role.
     for (int i = 0; pages.get(i).role() == Role.VALUES; i++) {
       Page nulls = pages.get(i);
       nulls.body().add(ByteBuffer.wrap(new byte[] {1}));

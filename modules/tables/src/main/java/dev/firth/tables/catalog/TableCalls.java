@@ -85,6 +85,7 @@ final class TableCalls {
     return lifecycle.drop(name, purge).thenApply(_ -> Bodies.NO_CONTENT);
   }
 
+  /** A staged table gets Firth's columns at its commit, as the engine writes those it asked for. */
   CompletableFuture<ApiResponse> create(String namespace, ApiRequest request) {
     Bodies.Creation creation = Bodies.creation(Bodies.parse(request));
     TableName name = new TableName(namespace, creation.name());
@@ -99,9 +100,6 @@ final class TableCalls {
                             lifecycle
                                 .creation(name, vacancy, table)
                                 .thenCompose(
-                                    // A staged table gets Firth's columns only when it commits,
-                                    // since the
-                                    // engine writes the columns that it asked for.
                                     change ->
                                         creation.staged()
                                             ? completedFuture(loads.staged(Metadata.of(table)))

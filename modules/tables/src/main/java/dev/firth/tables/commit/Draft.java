@@ -170,7 +170,7 @@ final class Draft {
     if (found != null && drop.purge() && !found.definition().collectsGarbage()) {
       throw new FirthException(
           ErrorCode.INVALID,
-          name + " cannot be purged while gc.enabled is false: other tables may use its files");
+          name + " cannot be purged while gc.enabled is false. Set it, or drop without a purge");
     }
     return found != null && drop(drop.purge());
   }

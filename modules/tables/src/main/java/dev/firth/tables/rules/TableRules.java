@@ -95,7 +95,6 @@ public final class TableRules {
     } catch (FirthException e) {
       throw e;
     } catch (RuntimeException e) {
-
       throw new FirthException(
           ErrorCode.INVALID, Objects.requireNonNullElse(e.getMessage(), e.toString()), e);
     }
