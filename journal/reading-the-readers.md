@@ -29,5 +29,6 @@ a partition's `UUID` object with the filter's bytes. That is beyond our reach, s
 History thins out, and the snapshot log keeps the entries on both sides of a gap. The spec says to drop all those before an expired snapshot,
 which would end travel in time after three minutes. A query by time therefore gets the latest retained version, as the manual says.
 
-The S3 client, the Arrow reader and Flight's messages were read too, from knowledge of their formats and not beside their documents. Nothing
-was found. The client has still never met Amazon S3.
+The S3 client was read beside the API text and retry rules that botocore ships. Two passing errors that come with status 400 were
+taken for final, and are now retried. It has still never met Amazon S3. Reading the Arrow and Flight code found nothing, though only
+Arrow's message schema was at hand.

@@ -22,7 +22,9 @@ final class Outcomes {
           "InternalError",
           "RequestTimeout",
           "RequestTimeTooSkewed",
-          "SlowDown");
+          "SlowDown",
+          "ThrottlingException",
+          "TokenRefreshRequired");
   private static final Pattern CONTENT_RANGE = Pattern.compile("bytes [-\\d]+/(\\d{1,18})");
 
   private Outcomes() {}

@@ -69,6 +69,8 @@ class S3StoreTest {
     "429, TooManyRequests, Unknown",
     "400, RequestTimeout, Unknown",
     "400, ExpiredToken, Unknown",
+    "400, TokenRefreshRequired, Unknown",
+    "400, ThrottlingException, Unknown",
     "500, InternalError, Unknown",
     "503, SlowDown, Unknown",
     "404, NoSuchBucket, Refused",
