@@ -21,6 +21,7 @@ is of connections *to* a node.
 | With an owner cut off from the store, writes waited 18 s | It still relayed other owners' acks, so clients trusted it for 15 s | The same bypass, and 6 s in place of 15 |
 | The same fault, 26 s, mostly on quiet tables | As its rows aged the node answered "overloaded", which clients take as a sign of life | A node whose heartbeats do not land answers "unavailable": 12 s |
 | The remaining 12 s | From reading the code: those refusals kept forwarding links open, with older shares hanging on them | They no longer count as a sign of life. Not yet timed on a quiet machine. |
+| With an owner cut off from both clients and nodes, writes waited the whole cut: 24 s | It still reached the store, and its heartbeats were all that anyone judged it by | Nodes freeze one that none of them can reach: 7.8 s |
 
 The third was at first put down to the busy machine. The timeline gave it away: the longest wait
 grew by a second each second, and ended exactly when the cut did.
@@ -36,16 +37,14 @@ was down.
 | `one-node` | 30 | 6.5 s | 7.8 s | Held |
 | `one-node` on MinIO, no added latency (starved) | 30 | 7.0 s | 7.2 s | Held |
 | `store` | 12 | 3.4 s | 4.0 s | Held |
+| `cuts`, after the last fix (starved) | 18 | 7.0 s | 7.7 s | Held |
 | `rolling-restart`, one round (starved) | 1 | 3.8 s | 5.1 s | Held |
 | `overload`: 600 MB/s offered, 342 taken (starved) | | 3.3 s | 1.5 s | Held |
 | `second-failure` (starved) | 32 | 11.8 s | 13.1 s | P1 broke in one pair of 16 |
-| `cuts` (starved) | 18 | 9.1 s | 23.8 s | P6 broke in each of the 3 double cuts |
 | `many-nodes`, one round (starved) | 5 | 30.8 s, with the outage | 17.8 s | P1 and P6 broke after all nodes were killed |
 
 ## Open
 
-- An owner that neither clients nor nodes can reach, but that still reaches the store, keeps its
-  buckets until the cut heals. Its heartbeats are all that anyone judges it by.
 - After all six nodes were killed, their cold successors took 7 to 13 s over each takeover, and
   several worked on the same dead node at once. How much of that was the busy machine is not known.
 - Cold nodes that are short of CPU fall far behind even a light load. Several starved runs of
