@@ -186,6 +186,16 @@ class HandoffStoriesTest {
       story.faults.crash(story.owner(0), 3_000);
     }
     story.writeFor(stream, 30_000);
+    // The owner names a minute of checkpoints for their digests, and so does the bucket's record.
+    int checkpointsInAMinute = 15;
+    assertThat(story.rig.store().keysUnder("ids/")).hasSizeLessThan(14 + 2 * checkpointsInAMinute);
+
+    // A handoff after a quiet minute leaves none of those named.
+    story.world.run(61_000);
+    story.write(stream);
+    story.world.run(5_000);
+    story.faults.crash(story.owner(0), 3_000);
+    story.writeFor(stream, 20_000);
     assertThat(story.count("write IDs are collected")).isGreaterThan(20);
     assertThat(story.rig.store().keysUnder("ids/")).hasSizeLessThan(14);
     story.end();
