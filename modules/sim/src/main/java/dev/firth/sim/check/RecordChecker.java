@@ -135,9 +135,9 @@ final class RecordChecker {
   }
 
   private void requirePresent(History history, IdSnapshot ids) {
-    for (IdSnapshot.Run run : ids.runs()) {
-      if (store.peek(run.key()) == null && !ledger.dropped(history.table)) {
-        world.fail("nothing needed is deleted", history + " needs " + run.key());
+    for (String key : ids.keys().toList()) {
+      if (store.peek(key) == null && !ledger.dropped(history.table)) {
+        world.fail("nothing needed is deleted", history + " needs " + key);
       }
     }
   }
