@@ -162,17 +162,17 @@ def test_order_survives_a_paused_owner_and_a_killed_one(tmp_path: Path) -> None:
                 time.sleep(0.002)
             return last.result(60)
 
-        def owner() -> Any:
-            name = own.request("GET", "/api/tables/test.events/buckets")[1]["buckets"][0]["node"]
-            return next(node for node in own.nodes if node.name == name)
+        def owner(asked: int) -> Any:
+            _, answer = own.request("GET", "/api/tables/test.events/buckets", node=asked)
+            return next(node for node in own.nodes if node.name == answer["buckets"][0]["node"])
 
         epochs = [write_some().parts[0].epoch]
-        paused = owner()
+        paused = owner(0)
         # A node that has just woken is rejoining, and may not answer.
-        own.url = next(node.http for node in own.nodes if node != paused)
+        other = next(n for n, node in enumerate(own.nodes) if node != paused)
         with paused.paused():
             epochs.append(write_some().parts[0].epoch)
-        killed = owner()
+        killed = owner(other)
         os.kill(killed.pid, signal.SIGKILL)
         last = write_some()
         writer.wait_visible(last)
