@@ -68,3 +68,9 @@ from 40 to 70.
 
 Two trade-offs have only arithmetic behind them. A log per bucket would make `fleet`'s 1,920 buckets cost some 15,000 puts a second, against 100. A file per bucket would make
 each busy table's flush 64 files, against one per node; compaction's sort by key gives one robot's query most of the same benefit later.
+
+## The import workers were part of it
+
+A profile of the generator during an import put 26% in Iceberg's stock writer and S3 client (Hadoop's XML parsed for each file, a SHA-256 of each chunk), and 19% in the JIT, much of it for them.
+Bench's workers now use Firth's own encoder and S3 client, as `firth import` does. On a sixth of `fleet` the generator went from 2.6 cores to 2.1, and the import from 12.7 s to 6.9 s, in one run each.
+Stock writers are still tested by the audit and the end-to-end tests, and the checker still reads every row with Iceberg's library.

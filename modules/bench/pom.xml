@@ -86,7 +86,6 @@
       <groupId>dev.firth</groupId>
       <artifactId>firth-rows</artifactId>
       <version>${project.version}</version>
-      <scope>test</scope>
     </dependency>
   </dependencies>
   <build>

@@ -1,6 +1,9 @@
 package dev.firth.bench;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.firth.client.ClientSettings;
+import dev.firth.store.s3.S3Settings;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -11,6 +14,9 @@ import javax.net.ssl.SSLContext;
 import org.apache.iceberg.aws.s3.S3FileIO;
 import org.apache.iceberg.io.FileIO;
 import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 
 /**
  * How a process reaches the nodes and the store.
@@ -53,6 +59,20 @@ public record ClusterAccess(ClientSettings client, Map<String, String> storeProp
     S3FileIO io = new S3FileIO();
     io.initialize(properties);
     return io;
+  }
+
+  /** The same store and keys, for Firth's own S3 client. */
+  public S3Settings s3Settings(URI location) {
+    String endpoint = storeProperties.get("s3.endpoint");
+    String key = storeProperties.get("s3.access-key-id");
+    return new S3Settings(
+        location,
+        endpoint == null ? null : URI.create(endpoint),
+        requireNonNull(storeProperties.get("client.region")),
+        key == null
+            ? DefaultCredentialsProvider.builder().build()
+            : StaticCredentialsProvider.create(
+                AwsBasicCredentials.create(key, storeProperties.get("s3.secret-access-key"))));
   }
 
   /** The properties for a store. Without keys, they come from the standard AWS chain. */

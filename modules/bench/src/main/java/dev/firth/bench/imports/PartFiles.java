@@ -1,62 +1,81 @@
 package dev.firth.bench.imports;
 
+import dev.firth.bench.load.WriteEncoder;
 import dev.firth.bench.model.ColumnModel;
 import dev.firth.bench.model.ImportModel;
-import dev.firth.bench.model.Shape;
+import dev.firth.rows.RowSchema;
+import dev.firth.rows.TextRows;
+import dev.firth.store.s3.S3Settings;
+import dev.firth.store.s3.S3Store;
+import dev.firth.wire.RowWriter;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.ByteBuffer;
-import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Function;
+import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
-import org.apache.iceberg.StructLike;
-import org.apache.iceberg.data.GenericRecord;
-import org.apache.iceberg.data.parquet.InternalWriter;
-import org.apache.iceberg.inmemory.InMemoryOutputFile;
-import org.apache.iceberg.io.FileAppender;
-import org.apache.iceberg.parquet.Parquet;
-import org.jspecify.annotations.Nullable;
 
-/** Makes an import's files with Iceberg's stock Parquet writer, as an outside worker would. */
-public final class PartFiles {
-  private PartFiles() {}
+/**
+ * Writes an import's files as Firth's own workers do. Iceberg's writer and S3 client would take
+ * several cores from a machine that also runs the cluster.
+ */
+public final class PartFiles implements AutoCloseable {
+  private static final int UPLOAD_TRIES = 60;
 
-  /** A file of the import's rows from {@code first} up to {@code end}. */
-  public static byte[] encode(ImportModel load, Schema schema, long first, long end)
-      throws IOException {
-    Shape shape = load.table().shape();
-    List<ColumnModel> columns = shape.columns();
-    byte[] scratch = ColumnModel.scratch(columns);
-    InMemoryOutputFile file = new InMemoryOutputFile();
-    try (FileAppender<StructLike> writer = writer(file, schema)) {
-      GenericRecord record = GenericRecord.create(schema);
-      for (long row = first; row < end; row++) {
-        record.set(0, shape.fleet().name(load.robot(row)));
-        record.set(1, load.ts(row));
-        long hash = load.table().rowHash(load.ts(row));
-        for (int i = 0; i < columns.size(); i++) {
-          record.set(Shape.FIRST_COLUMN + i, detached(columns.get(i).value(hash, scratch)));
-        }
-        writer.add(record);
-      }
+  private final Function<URI, S3Settings> settings;
+  private final Map<String, S3Store> buckets = new ConcurrentHashMap<>();
+
+  public PartFiles(Function<URI, S3Settings> settings) {
+    this.settings = settings;
+  }
+
+  /** The import's rows from {@code first} up to {@code end}, of which there must be some. */
+  static ByteBuf encode(ImportModel load, Schema schema, long first, long end) {
+    WriteEncoder encoder =
+        new WriteEncoder(
+            load.table(),
+            new RowWriter(1 << 16),
+            ColumnModel.scratch(load.table().shape().columns()));
+    TextRows rows = new TextRows(RowSchema.unkeyed(schema, PartitionSpec.unpartitioned()));
+    rows.reserve(
+        Math.toIntExact((long) ((end - first) * load.table().shape().meanRowBytes() * 1.1)));
+    for (long row = first; row < end; row++) {
+      ByteBuffer bytes = encoder.encodeRow(load.robot(row), load.ts(row));
+      rows.add((_, out) -> out.put(bytes, 0, bytes.limit()));
     }
-    return file.toByteArray();
+    return rows.encode(ByteBufAllocator.DEFAULT).getFirst().bytes();
   }
 
-  /** A writer of rows whose values are as {@link ColumnModel#value} gives them. */
-  public static FileAppender<StructLike> writer(InMemoryOutputFile file, Schema schema)
-      throws IOException {
-    return Parquet.write(file)
-        .schema(schema)
-        .createWriterFunc(InternalWriter::createWriter)
-        .set("write.parquet.compression-codec", "zstd")
-        .set("write.parquet.compression-level", "1")
-        .set("parquet.enable.dictionary", "false")
-        .build();
+  /** Outlasts a restart of the store, and releases the file. */
+  void upload(String uri, ByteBuf file) throws IOException, InterruptedException {
+    int keyAt = uri.indexOf('/', "s3://".length()) + 1;
+    S3Store store =
+        buckets.computeIfAbsent(
+            uri.substring(0, keyAt), bucket -> new S3Store(settings.apply(URI.create(bucket))));
+    try {
+      for (int tries = 1; ; tries++) {
+        try {
+          store.put(uri.substring(keyAt), file).get();
+          return;
+        } catch (ExecutionException e) {
+          if (tries == UPLOAD_TRIES) {
+            throw new IOException("Could not upload " + uri + ": " + e.getCause(), e);
+          }
+          Thread.sleep(1000);
+        }
+      }
+    } finally {
+      file.release();
+    }
   }
 
-  /** The value, no longer sharing the scratch array. */
-  public static @Nullable Object detached(@Nullable Object value) {
-    return value instanceof ByteBuffer shared
-        ? ByteBuffer.allocate(shared.remaining()).put(shared).flip()
-        : value;
+  @Override
+  public void close() {
+    buckets.values().forEach(S3Store::close);
   }
 }

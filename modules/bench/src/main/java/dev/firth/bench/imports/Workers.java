@@ -12,8 +12,8 @@ import dev.firth.bench.model.ImportModel;
 import dev.firth.client.BulkImport;
 import dev.firth.client.FirthClient;
 import dev.firth.wire.FirthException;
+import io.netty.buffer.ByteBuf;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -22,16 +22,12 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.SchemaParser;
-import org.apache.iceberg.io.FileIO;
-import org.apache.iceberg.io.PositionOutputStream;
-import software.amazon.awssdk.core.exception.SdkException;
 
 /** One process's share of the import workers. */
 public final class Workers {
-  private static final int UPLOAD_TRIES = 60;
 
   private final Supplier<FirthClient> newClient;
-  private final FileIO io;
+  private final PartFiles partFiles;
   private final Violations violations;
 
   /** Workers take turns at the CPU, which they share with the stream's generators. */
@@ -41,9 +37,9 @@ public final class Workers {
 
   private record Written(BulkImport.Attempt attempt, List<String> files) {}
 
-  public Workers(Supplier<FirthClient> newClient, FileIO io, Violations violations) {
+  public Workers(Supplier<FirthClient> newClient, PartFiles partFiles, Violations violations) {
     this.newClient = newClient;
-    this.io = io;
+    this.partFiles = partFiles;
     this.violations = violations;
   }
 
@@ -90,18 +86,20 @@ public final class Workers {
     }
   }
 
-  private Written write(ImportModel load, Schema schema, BulkImport.Attempt attempt, int files)
+  private Written write(ImportModel load, Schema schema, BulkImport.Attempt attempt, int wanted)
       throws IOException, InterruptedException {
 
     long first = load.firstRow(attempt.part());
     long rows = load.firstRow(attempt.part() + 1) - first;
+    int files = (int) Math.min(wanted, rows);
     List<String> paths = new ArrayList<>();
     for (int file = 0; file < files; file++) {
       paths.add(attempt.location() + "/" + file + ".parquet");
       filesInMemory.acquire();
       try {
         long from = first + rows * file / files;
-        upload(paths.getLast(), encode(load, schema, from, first + rows * (file + 1) / files));
+        partFiles.upload(
+            paths.getLast(), encode(load, schema, from, first + rows * (file + 1) / files));
       } finally {
         filesInMemory.release();
       }
@@ -109,28 +107,13 @@ public final class Workers {
     return new Written(attempt, paths);
   }
 
-  private byte[] encode(ImportModel load, Schema schema, long first, long end)
-      throws IOException, InterruptedException {
+  private ByteBuf encode(ImportModel load, Schema schema, long first, long end)
+      throws InterruptedException {
     encoding.acquire();
     try {
       return PartFiles.encode(load, schema, first, end);
     } finally {
       encoding.release();
-    }
-  }
-
-  /** Outlasts a restart of the store. */
-  private void upload(String path, byte[] bytes) throws IOException, InterruptedException {
-    for (int tries = 1; ; tries++) {
-      try (PositionOutputStream out = io.newOutputFile(path).createOrOverwrite()) {
-        out.write(bytes);
-        return;
-      } catch (SdkException | UncheckedIOException e) {
-        if (tries == UPLOAD_TRIES) {
-          throw new IOException("Could not upload " + path + ": " + e, e);
-        }
-        Thread.sleep(1000);
-      }
     }
   }
 }

@@ -12,7 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 
 /** Encodes one table's writes in the row format, for one thread. */
-final class WriteEncoder {
+public final class WriteEncoder {
   private final TableModel table;
   private final List<ColumnModel> columns;
   private final WriteLayout layout;
@@ -21,7 +21,7 @@ final class WriteEncoder {
   private int userBytes;
 
   /** The buffers may be shared with the thread's other encoders. */
-  WriteEncoder(TableModel table, RowWriter out, byte[] scratch) {
+  public WriteEncoder(TableModel table, RowWriter out, byte[] scratch) {
     this.table = table;
     this.columns = table.shape().columns();
     this.layout = new WriteLayout(table);
@@ -40,6 +40,13 @@ final class WriteEncoder {
       }
     }
     return parts;
+  }
+
+  /** One row, valid until the next call. */
+  public ByteBuffer encodeRow(int robot, long ts) {
+    out.truncate(0);
+    putRow(robot, ts);
+    return out.bytes();
   }
 
   /** The size of the write last encoded, as throughput counts it. */

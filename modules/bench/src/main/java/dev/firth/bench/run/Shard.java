@@ -8,6 +8,7 @@ import dev.firth.bench.Slice;
 import dev.firth.bench.check.Figures;
 import dev.firth.bench.check.Outcomes;
 import dev.firth.bench.check.Violations;
+import dev.firth.bench.imports.PartFiles;
 import dev.firth.bench.imports.Workers;
 import dev.firth.bench.load.Load;
 import dev.firth.bench.meter.CpuMeter;
@@ -75,7 +76,7 @@ public final class Shard {
         Audit audit = new Audit(scenario, self, meeting, io, violations);
         audit.tables().forEach(watch::watch);
         Future<Double> cores = Parallel.start(() -> CpuMeter.ownCores(clock, scenario.endMicros()));
-        Future<?> imports = Parallel.start(() -> runImportWorkers(io, clock));
+        Future<?> imports = Parallel.start(() -> runImportWorkers(clock));
         List<Outcomes> outcomes = load.run(clock, this::postProgress);
         int connections = load.connections();
         imports.get();
@@ -87,9 +88,10 @@ public final class Shard {
     }
   }
 
-  private Void runImportWorkers(FileIO io, RunClock clock) {
-    try (ClientGroup clients = ClientGroup.open(access.client())) {
-      Workers workers = new Workers(clients::newClient, io, violations);
+  private Void runImportWorkers(RunClock clock) {
+    try (ClientGroup clients = ClientGroup.open(access.client());
+        PartFiles files = new PartFiles(access::s3Settings)) {
+      Workers workers = new Workers(clients::newClient, files, violations);
       Parallel.forEach(scenario.imports(), load -> workers.run(load, self, meeting, clock));
     }
     return null;

@@ -1,6 +1,5 @@
 package dev.firth.bench.check;
 
-import dev.firth.bench.imports.PartFiles;
 import dev.firth.bench.model.ColumnModel;
 import dev.firth.bench.model.ImportModel;
 import dev.firth.bench.model.Scenario;
@@ -28,10 +27,12 @@ import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.data.GenericRecord;
 import org.apache.iceberg.data.Record;
+import org.apache.iceberg.data.parquet.InternalWriter;
 import org.apache.iceberg.inmemory.InMemoryCatalog;
 import org.apache.iceberg.inmemory.InMemoryFileIO;
 import org.apache.iceberg.inmemory.InMemoryOutputFile;
 import org.apache.iceberg.io.FileAppender;
+import org.apache.iceberg.parquet.Parquet;
 import org.apache.iceberg.types.Types;
 
 /**
@@ -210,7 +211,12 @@ final class ForgedRun {
 
   private DataFile write(List<Record> rows) {
     InMemoryOutputFile file = new InMemoryOutputFile();
-    try (FileAppender<StructLike> writer = PartFiles.writer(file, table.schema())) {
+    try (FileAppender<StructLike> writer =
+        Parquet.write(file)
+            .schema(table.schema())
+            .createWriterFunc(InternalWriter::createWriter)
+            .set("write.parquet.compression-codec", "zstd")
+            .build()) {
       rows.forEach(writer::add);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
