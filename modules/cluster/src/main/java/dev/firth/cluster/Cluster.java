@@ -68,6 +68,11 @@ public final class Cluster implements Writes, Owners {
   /** Joins, and rejoins whenever it is fenced. Completes when it first takes writes. */
   public CompletableFuture<Void> start() {
     join();
+    // Only once, so that two live nodes that were given one address do not depose each other for
+    // ever.
+    Futures.logFailure(
+        started.thenCompose(_ -> current.reachability.freezePredecessors(current.roster.members())),
+        "Freezing this node's predecessor");
     return started;
   }
 

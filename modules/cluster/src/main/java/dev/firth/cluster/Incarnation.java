@@ -39,6 +39,7 @@ final class Incarnation {
   final Atlas atlas;
   final StreamEnds ends;
   final Closer closer;
+  final Reachability reachability;
 
   private final Pulse pulse;
   private final Checkpointer checkpointer;
@@ -63,7 +64,8 @@ final class Incarnation {
     mover = new Mover(context, ingest, watcher, directory);
     balancer = new Balancer(context, ingest, watcher, mover);
     closer = new Closer(context, tables, ingest, directory);
-    router = new Router(context, ingest, directory, new Reachability(context, watcher));
+    reachability = new Reachability(context, watcher);
+    router = new Router(context, ingest, directory, reachability);
     ends = new StreamEnds(context, ingest, directory);
     atlas = new Atlas(context, ingest, directory, watcher);
     IdCollector.start(context, owners, settings.graceMs());

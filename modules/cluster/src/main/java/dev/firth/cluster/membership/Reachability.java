@@ -59,6 +59,18 @@ public final class Reachability {
     }
   }
 
+  /**
+   * Freezes earlier processes at this node's address, which cannot be reached now that this one has
+   * it. After a restart of every node, that saves waiting out their silence.
+   */
+  public CompletableFuture<Void> freezePredecessors(List<Member> members) {
+    return Futures.each(
+        members.stream()
+            .filter(member -> !context.isSelf(member) && member.url().equals(context.self().url()))
+            .toList(),
+        this::freeze);
+  }
+
   private CompletableFuture<Boolean> isolated(Member member) {
     List<Member> others = new ArrayList<>(watcher.healthy());
     others.removeIf(other -> context.isSelf(other) || other.url().equals(member.url()));
