@@ -18,7 +18,7 @@ from pyiceberg.types import LongType
 
 import all_types
 import firth
-from dev_cluster import ROOT, DevCluster, clean_environment, dev_cluster
+from dev_cluster import ROOT, DevCluster, clean_environment, dev_cluster, eventually
 
 EVENTS = pa.schema([("robot", pa.string()), ("n", pa.int64())])
 
@@ -163,8 +163,15 @@ def test_order_survives_a_paused_owner_and_a_killed_one(tmp_path: Path) -> None:
             return last.result(60)
 
         def owner(asked: int) -> Any:
-            _, answer = own.request("GET", "/api/tables/test.events/buckets", node=asked)
-            return next(node for node in own.nodes if node.name == answer["buckets"][0]["node"])
+            """The owner that last acknowledged. A node's map can be a moment behind."""
+
+            def name() -> str | None:
+                _, answer = own.request("GET", "/api/tables/test.events/buckets", node=asked)
+                (bucket,) = answer["buckets"]
+                return bucket["node"] if bucket["epoch"] >= epochs[-1] else None
+
+            found = eventually(name, "the map to catch up")
+            return next(node for node in own.nodes if node.name == found)
 
         epochs = [write_some().parts[0].epoch]
         paused = owner(0)
