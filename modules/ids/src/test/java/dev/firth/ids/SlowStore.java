@@ -60,6 +60,7 @@ final class SlowStore implements Store {
 
   @Override
   public CompletableFuture<PutResult> putIf(String key, String etag, ByteBuf body) {
+    puts++;
     return later(() -> memory.putIf(key, etag, body));
   }
 

@@ -53,14 +53,22 @@ public final class Storage {
     return attempts("read " + key, known.objectSize(), () -> store.refresh(key, known)).run();
   }
 
-  /** Writes under a name that is never used twice. */
+  /**
+   * Writes under a name that is never used for other bytes. It is a put-if-absent, so that a hedge
+   * replaces nothing: on MinIO, a replacement that fails halfway can destroy the object.
+   */
   public CompletableFuture<Void> put(String key, byte[] bytes) {
     return put(key, Unpooled.wrappedBuffer(bytes));
   }
 
   /** As {@link #put(String, byte[])}. The caller keeps the body alive until the future ends. */
   public CompletableFuture<Void> put(String key, ByteBuf body) {
-    return attempts("write " + key, body.readableBytes(), () -> store.put(key, body)).run();
+    return putIf(key, null, body).run().thenAccept(_ -> {});
+  }
+
+  /** Writes an empty object, again if it exists, for the sake of its modification time. */
+  public CompletableFuture<Void> touch(String key) {
+    return attempts("write " + key, 0, () -> store.put(key, Unpooled.EMPTY_BUFFER)).run();
   }
 
   /**

@@ -79,7 +79,7 @@ final class Retention {
   private CompletableFuture<Long> trustedWallMs() {
     Storage storage = context.storage();
     return storage
-        .put(CLOCK_KEY, new byte[0])
+        .touch(CLOCK_KEY)
         .thenCompose(_ -> storage.listPage(CLOCK_KEY, ""))
         .thenApply(listed -> Math.min(context.loop().wallMs(), listed.getFirst().modifiedMs()));
   }

@@ -104,6 +104,7 @@ class LogTest {
   }
 
   private void assertCorrupt(byte[] segment) {
+    loop.await(context.storage().delete(List.of(key(0))));
     loop.await(context.storage().put(key(0), segment));
     DeadLog heir = heir();
     assertThatThrownBy(

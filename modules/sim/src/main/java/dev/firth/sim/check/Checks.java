@@ -14,12 +14,15 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Passes every change of the store to the checker of its key, and judges the cluster at rest. */
 public final class Checks {
   private static final long PATIENCE_MS = 90_000;
+  private static final Pattern WRITTEN_ONCE =
+      Pattern.compile("(ids|holdings|tables/[^/]+/(meta|rows|mail))/.*");
 
   private final World world;
   private final Ledger ledger;
@@ -34,6 +37,12 @@ public final class Checks {
     this.records = new RecordChecker(world, store, ledger, logs);
     this.tables = new TableChecker(world, store, ledger, graceMs);
     store.observe(this::changed);
+    var _ =
+        store.intercept(
+            exchange -> {
+              sent(exchange.request(), store.peek(exchange.request().key()));
+              return false;
+            });
   }
 
   public Ledger ledger() {
@@ -82,12 +91,19 @@ public final class Checks {
         .map(id -> id + " is gone, but has a log or a bucket and was never retired");
   }
 
+  /** A put under a used name would lose, and its sender would take that for its own hedge. */
+  private void sent(Request request, byte @Nullable [] stored) {
+    if (request.verb() == Request.Verb.PUT_IF
+        && stored != null
+        && WRITTEN_ONCE.matcher(request.key()).matches()
+        && !Arrays.equals(stored, request.body())) {
+      world.fail("names are used once", request.key() + " was written again with other bytes");
+    }
+  }
+
   private void changed(Request cause, String key, byte @Nullable [] old, byte @Nullable [] now) {
-    if (old != null
-        && now != null
-        && cause.verb() == Request.Verb.PUT
-        && !Arrays.equals(old, now)) {
-      world.fail("names are used once", key + " was written again with other bytes");
+    if (old != null && now != null && WRITTEN_ONCE.matcher(key).matches()) {
+      world.fail("names are used once", key + " was replaced");
     }
     try {
       dispatch(cause, key, now);
