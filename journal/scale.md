@@ -1,13 +1,41 @@
 # Large clusters
 
-The aim was the full fleet load on small machines, a scaling curve, and a cluster of 1,000. None of
-that was run: no machines could be had when it was tried, not even four. What follows comes from
-reading the code and from `LargeClusterTest`, which runs the real protocol code for 1,000 nodes on one thread.
-It counts requests and protocol waits. It cannot show CPU, bandwidth or connections running out.
+The aim was the full fleet load on small machines, a scaling curve, and a cluster of 1,000. Machines could
+be had only at the very end, 232 of them for under half an hour, so each real run was made once and the
+scaling curve not at all. The rest comes from `LargeClusterTest`, which runs the real protocol code for
+1,000 nodes on one thread. It counts requests and protocol waits, and cannot show CPU or bandwidth running out.
+The figures are in docs/performance.md.
 
-The one trial on separate machines was earlier and small: 4 two-core nodes, 5 stores and 3 clients,
-with cold JVMs. Of 150 MB/s and an import, about 90 MB/s got through, and the check had not ended
-after four minutes. Commit offers timed out and planned moves took 8 to 11 s. It was not repeated.
+## A MinIO cluster lost acknowledged writes (open)
+
+Killing one of four MinIO processes on one machine lost nothing, and cost no write more than 0.5 s. That proved
+little: a killed process resets its connections. When a machine vanished silently, MinIO stalled for most of a minute.
+
+In the first run, files that versions named were answered with 404. The nodes' collectors had deleted nothing.
+One such data file had two bodies on one drive, written 3 s apart, and no metadata on another. That fits a hedged
+put replacing an object and failing halfway. So every put of an immutable object became a put-if-absent.
+
+In the second run no file was missing, but a head went back from version 27 to 25, and two tables lost rows.
+The guess is that MinIO skips a put's condition, or serves an old copy, when it cannot read a quorum. That is
+not shown, and neither is the absence of a fault of ours. The next step is a bare loop of conditional puts
+against such a cluster, with no Firth in it, and a newer MinIO.
+
+## One saturated node broke the time limits (open)
+
+106 two-core nodes took 1.5 GB/s at the first attempt, at a median of 13.5 MB/s each. The hot owner took 46 MB/s
+and kept up. When it was paused, its buckets and their backlog went to a node that reached 65 MB/s and then had 6% idle
+CPU, a quarter stolen, and more time in the network tunnel than in Firth. Writes queued for 90 s, until the end.
+
+Backpressure should have kept the 10 s even so, and it did not: single tables on that node lagged 30 to 47 s while its
+others lagged 5 s, and one planned move took 35.6 s. Nothing was logged. One suspect is that an upload slower than
+10 MB/s is hedged twice, which on a full link triples the traffic. Another is that refusing one late table frees
+too little for its uploads. Neither was tested.
+
+## The checker took a broken download for lost rows (open)
+
+Reading 500 GB back, 60 downloads ended early, and the checker reported every row in them as lost. The files that were fetched
+again were whole. A stand-in process that relays a download closes its connection to the holder after 15 s without
+traffic, which a starved reader can cause; that is the likely source. The checker should read a file again after a transport error.
 
 ## The dead left the roster one swap at a time
 
