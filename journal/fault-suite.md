@@ -43,8 +43,17 @@ was down.
 | `second-failure` (starved) | 32 | 11.8 s | 13.1 s | P1 broke in one pair of 16 |
 | `many-nodes`, one round (starved) | 5 | 30.8 s, with the outage | 17.8 s | P1 and P6 broke after all nodes were killed |
 
+The last two were run once more, side by side, after two changes: nodes that nobody can reach are frozen at once, and so is a restarted node's predecessor.
+
+| Workload | Faults | Longest to be visible | Longest refusal | Verdict |
+|---|---|---|---|---|
+| `second-failure` | 32 | 7.8 s | 9.7 s | Held |
+| `many-nodes`, four rounds (starved) | 20 | 13.0 s | 14.3 s | P1 broke for some writes after all nodes were killed, and an import that began then failed |
+
 ## Open
 
+- A client that has never reached a node gives up at once, taking its address for a mistake. That is the likely reason why
+  the workers that started while every node was down never reported. The import stayed open and invisible.
 - After all six nodes were killed, their cold successors took 7 to 13 s over each takeover, and
   several worked on the same dead node at once. How much of that was the busy machine is not known.
 - Cold nodes that are short of CPU fall far behind even a light load. Several starved runs of
