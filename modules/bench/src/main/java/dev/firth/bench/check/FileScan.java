@@ -28,6 +28,9 @@ final class FileScan {
   /** A smaller file is fetched in one request, where the reader would make several. */
   static final int FETCH_WHOLE_BYTES = 32 << 20;
 
+  /** A download that breaks off says nothing about the file, unless it does so every time. */
+  private static final int FETCH_TRIES = 4;
+
   private final TableModel table;
   private final List<ImportModel> imports;
   private final List<ColumnModel> columns;
@@ -91,10 +94,16 @@ final class FileScan {
       return remote;
     }
     byte[] bytes = new byte[(int) file.bytes()];
-    try (SeekableInputStream in = remote.newStream()) {
-      IOUtil.readFully(in, bytes, 0, bytes.length);
+    for (int tries = 1; ; tries++) {
+      try (SeekableInputStream in = remote.newStream()) {
+        IOUtil.readFully(in, bytes, 0, bytes.length);
+        return new InMemoryInputFile(file.path(), bytes);
+      } catch (IOException e) {
+        if (tries == FETCH_TRIES) {
+          throw e;
+        }
+      }
     }
-    return new InMemoryInputFile(file.path(), bytes);
   }
 
   private void check(StructLike row, @Nullable Integer bucket, @Nullable Long offset) {
