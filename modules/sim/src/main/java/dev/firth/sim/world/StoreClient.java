@@ -116,7 +116,7 @@ final class StoreClient implements Store {
   }
 
   private static String text(byte[] body) {
-    return body[0] == '{'
+    return body.length > 0 && body[0] == '{'
         ? new String(body, 0, Math.min(body.length, 400), UTF_8)
         : body.length + " bytes";
   }
