@@ -1,0 +1,52 @@
+# What an hour showed, and what moving buckets costs
+
+Every figure here comes from a 32-vCPU machine that other work kept at a load of 30 to 135. The final ones are in
+[performance.md](../docs/performance.md#an-hour-under-faults).
+
+## Two soaks, not one
+
+Bench's checker reads every version that a reader saw, once the load has ended. A short grace period would have deleted those
+files, and an hour is too short to see the default one end. So bench checks the promises at the default grace, and a smaller soak at two
+minutes checks the garbage. The quiet tables get a write about every 10 s, which keeps the check to a few minutes.
+
+The first attempt was held to 12 cores that it shared with a load of 100. Within five minutes three of its four nodes had been fenced, takeovers took
+up to 37 s, and the versions' own summaries showed rows invisible for up to 45 s. I stopped it unchecked, and started again on all cores at a raised priority.
+The time limits need nodes that get their CPU.
+
+## What was wrong
+
+**Frequent faults put off the collection of write IDs.** The count under `ids/` fell at ten minutes, but not at twenty, and rose to 1,476 before it fell again.
+The collector's timer belonged to an incarnation and first fired after ten minutes. A pass that met a retired owner rightly deleted nothing, but then waited ten more.
+Each takeover could thus put collection off. The simulation's grace periods are seconds long, so it had never shown this. Now the first pass, and the one after an unsure pass, come within
+a minute. In `IdCollectionTest`, nine takeovers in 16 minutes left 302 packs before the change; it allows 111.
+
+**Two hot buckets could share a node for good.** With three or four nodes the balancer looked fine. With six, in the simulation, the busiest stayed at 1.45 to 1.54 times
+the mean. Same-numbered buckets start together. By the time the pair was too much for one node, the others had been filled with light buckets, and none had room for half of it.
+A plain overshoot would bounce three hot buckets between two nodes for ever. So the receiver counts only its own hot buckets, takes the new one if those leave room,
+and then sheds light ones. That gave 1.03 to 1.13 in eight seeds.
+
+**A move could delay writes by more than 3 s.** The longest wait in each of eight simulated runs that grow from three nodes to six:
+
+| Change | Median | Worst |
+|---|---|---|
+| Hot buckets part | 2.9 s | 3.8 s |
+| A move's last commit does not wait for the committer's pace | 1.8 s | 3.7 s |
+| The balancer leaves a spread table's committer in place | 1.8 s | 2.7 s |
+
+The tail had one cause in both traces that I read. A move took the committer's bucket, and for some seconds owners offered their flushes to two nodes, which lost swaps to each other.
+The *next* move waited on that. I first pinned bucket 0, and the test still failed at 3.4 s: a spread table's committer had just stopped being bucket 0.
+A drain must still move committers, and so must the parting of two hot buckets if the lighter is one.
+
+**A draining node gave no notice.** It stopped being ready and began to drain in the same instant. Behind a balancer that probes every 2 s, one of 1,879 plain writes
+failed in a rolling restart, and only slow drains kept it that low. The node could go on forwarding after its handover, but new buckets might then be assigned to a node that adopts none. So it
+waits *before* it drains, and only if something has probed it lately.
+
+**Tables that only take imports kept a manifest for every part.** Merges ride on flushes, and they have none. Riding on the next import would make that commit slow, and leave the last import unmerged.
+So upkeep makes a version for it, but never after an outside engine's commit: PyIceberg does not retry, and its next append would fail on a table that nobody else writes.
+
+**`firth dev` could hang on stopping.** A node had been killed minutes before, its process ID had been reused, and `Process.onExit` waited for the new holder.
+
+## Wrong guesses
+
+- My first garbage check seemed to hang, and then met a missing manifest. It read each manifest once for every version, at 50-200 ms, and so outlasted a grace period of 15 s. Read again, the table was whole.
+- The heap's slow rise looked like a leak. A histogram showed the snapshots of 300 tables, which stop at about 200 each, and a quiet table takes over half an hour to have that many.
