@@ -75,6 +75,11 @@ def remove_latency(cluster: DevCluster) -> None:
     subprocess.check_output(["curl", "-sf", *signed, *body, store["endpoint"] + "/_firth/latency"])
 
 
+def most_files(table: Table) -> int:
+    summaries = (snapshot.summary for snapshot in table.refresh().snapshots())
+    return max(int(str(summary["total-data-files"])) for summary in summaries if summary)
+
+
 def unreachable(cluster: DevCluster, table: Table) -> set[str]:
     """What is stored beyond the retained versions, the metadata log and the orphan search."""
     stored = {f"s3://{key}" for key in objects(cluster, table.location())}
@@ -120,6 +125,7 @@ def main(directory: Path, seconds: float, grace_s: int) -> None:
                 stop.set()
             written = [each.result() for each in streams]
 
+            print("Most live files:", [most_files(table) for table in tables], flush=True)
             remove_latency(cluster)
             await_clean(cluster, tables, grace_s)
             print("Outside the tables:", objects_outside_tables(cluster), flush=True)

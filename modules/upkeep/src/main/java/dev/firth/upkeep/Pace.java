@@ -11,6 +11,11 @@ package dev.firth.upkeep;
 record Pace(long visitMs, long idleVisitMs, long settleMs, long sweepMs) {
   static final long SHORTEST_MS = 1_000;
 
+  /** The wait while something is unknown: who tends a table, or how fast its files come. */
+  long glanceMs() {
+    return Math.max(SHORTEST_MS, visitMs / 6);
+  }
+
   static Pace of(long graceMs) {
     long sweepMs = Math.max(SHORTEST_MS, graceMs / 4);
     return new Pace(

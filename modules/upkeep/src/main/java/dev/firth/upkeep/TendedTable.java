@@ -28,6 +28,7 @@ final class TendedTable {
   private long changedMs;
   private long sweepDueMs;
   private double filesPerMs;
+  private boolean rateKnown;
 
   TendedTable(
       Context context,
@@ -101,6 +102,7 @@ final class TendedTable {
     long nowMs = context.loop().nowMs();
     long live = Compaction.liveFiles(version);
     if (sequence >= 0 && live >= liveFiles) {
+      rateKnown = true;
       filesPerMs =
           Math.max(filesPerMs / 2, (live - liveFiles) / (double) Math.max(1, nowMs - visitedMs));
     }
@@ -113,7 +115,8 @@ final class TendedTable {
   private long untilArrivalOf(long files) {
     Pace pace = context.pace();
     boolean idle = context.loop().nowMs() - changedMs > 2 * pace.settleMs();
-    double waitMs = files == 0 ? 0 : (double) files / filesPerMs;
+    double waitMs =
+        files == 0 ? 0 : rateKnown ? (double) files / filesPerMs : (double) pace.glanceMs();
     return Math.clamp((long) waitMs, Pace.SHORTEST_MS, idle ? pace.idleVisitMs() : pace.visitMs());
   }
 }

@@ -11,6 +11,7 @@ import dev.firth.tables.Tables;
 import dev.firth.wire.TableName;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -41,6 +42,7 @@ public final class Upkeep {
   private final Leftovers leftovers;
   private final Gate visits = new Gate(TABLES_AT_ONCE);
   private final Set<TableName> tended = new HashSet<>();
+  private List<TableName> names = List.of();
   private boolean stopped;
 
   /** The function reads an incarnation's standing from the store. */
@@ -62,6 +64,7 @@ public final class Upkeep {
 
   public void start() {
     after(context.loop().random().nextLong(context.pace().visitMs()), this::discover);
+    adopt();
   }
 
   /** For good. A visit that is under way runs to its end. */
@@ -78,16 +81,21 @@ public final class Upkeep {
     Futures.logFailure(
         tables
             .names()
-            .thenAccept(names -> names.forEach(this::maybeAdopt))
+            .thenAccept(listed -> names = listed)
             .whenComplete((_, _) -> after(context.pace().visitMs(), this::discover)),
         "Listing the tables to look after");
+  }
+
+  /** Tables change tenders with the roster, and files pile up until the new one notices. */
+  private void adopt() {
+    names.forEach(this::maybeAdopt);
+    after(context.pace().glanceMs(), this::adopt);
   }
 
   private void maybeAdopt(TableName name) {
     if (tends(name) && tended.add(name)) {
       TendedTable table = new TendedTable(context, name, merger, leftovers, standingOf);
-      after(
-          context.loop().random().nextLong(context.pace().visitMs() / 4), () -> visit(name, table));
+      after(context.loop().random().nextLong(context.pace().glanceMs()), () -> visit(name, table));
     }
   }
 
