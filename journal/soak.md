@@ -44,9 +44,13 @@ waits *before* it drains, and only if something has probed it lately.
 **Tables that only take imports kept a manifest for every part.** Merges ride on flushes, and they have none. Riding on the next import would make that commit slow, and leave the last import unmerged.
 So upkeep makes a version for it, but never after an outside engine's commit: PyIceberg does not retry, and its next append would fail on a table that nobody else writes.
 
+**A takeover left a table uncompacted for up to a minute.** A trickle spread over three nodes makes two files a second, and reached 117. Its new tender noticed it only at the next listing,
+up to 30 s later, and then waited 30 s more because it knew no rate yet. Both waits are now 5 s, and that table peaked at 61 through ten faults. The samples, one a minute,
+never showed more than 69: only the versions' own summaries did. No test pins this.
+
 **`firth dev` could hang on stopping.** A node had been killed minutes before, its process ID had been reused, and `Process.onExit` waited for the new holder.
 
 ## Wrong guesses
 
 - My first garbage check seemed to hang, and then met a missing manifest. It read each manifest once for every version, at 50-200 ms, and so outlasted a grace period of 15 s. Read again, the table was whole.
-- The heap's slow rise looked like a leak. A histogram showed the snapshots of 300 tables, which stop at about 200 each, and a quiet table takes over half an hour to have that many.
+- The heap's slow rise looked like a leak. A histogram showed the snapshots of 300 tables, which stop at a little over 200 each: 55,511 were cached at minute 50, of at most about 70,000. Resident memory also rose, in steps, and I did not find out how much of that is not heap.
