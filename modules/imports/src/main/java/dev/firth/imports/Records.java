@@ -110,7 +110,7 @@ final class Records {
 
   /** Tells the collector that the import has, or is about to have, files to look at. */
   CompletableFuture<Void> markPending(Plan plan) {
-    return storage.put(PENDING + plan.id(), Json.write(Map.of("format", Versioned.FORMAT)));
+    return storage.touch(PENDING + plan.id(), Json.write(Map.of("format", Versioned.FORMAT)));
   }
 
   CompletableFuture<List<Pending>> pending() {

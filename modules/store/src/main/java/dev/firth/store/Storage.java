@@ -66,9 +66,10 @@ public final class Storage {
     return putIf(key, null, body).run().thenAccept(_ -> {});
   }
 
-  /** Writes an empty object, again if it exists, for the sake of its modification time. */
-  public CompletableFuture<Void> touch(String key) {
-    return attempts("write " + key, 0, () -> store.put(key, Unpooled.EMPTY_BUFFER)).run();
+  /** Writes a marker, again if it exists, for the sake of its modification time. */
+  public CompletableFuture<Void> touch(String key, byte[] bytes) {
+    ByteBuf body = Unpooled.wrappedBuffer(bytes);
+    return attempts("write " + key, bytes.length, () -> store.put(key, body)).run();
   }
 
   /**

@@ -79,7 +79,7 @@ final class Retention {
   private CompletableFuture<Long> trustedWallMs() {
     Storage storage = context.storage();
     return storage
-        .touch(CLOCK_KEY)
+        .touch(CLOCK_KEY, new byte[0])
         .thenCompose(_ -> storage.listPage(CLOCK_KEY, ""))
         .thenApply(listed -> Math.min(context.loop().wallMs(), listed.getFirst().modifiedMs()));
   }
