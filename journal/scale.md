@@ -1,8 +1,8 @@
 # Large clusters
 
 The aim was the full fleet load on small machines, a scaling curve, and a cluster of 1,000. Machines could
-be had only at the very end, 232 of them for under half an hour, so each real run was made once and the
-scaling curve not at all. The rest comes from `LargeClusterTest`, which runs the real protocol code for
+be had only at the very end, 232 of them for under half an hour, so each real run was made once, and the
+scaling curve is one offered rate per node, up to 74 nodes. The rest comes from `LargeClusterTest`, which runs the real protocol code for
 1,000 nodes on one thread. It counts requests and protocol waits, and cannot show CPU or bandwidth running out.
 The figures are in docs/performance.md.
 
@@ -31,11 +31,12 @@ others lagged 5 s, and one planned move took 35.6 s. Nothing was logged. One sus
 10 MB/s is hedged twice, which on a full link triples the traffic. Another is that refusing one late table frees
 too little for its uploads. Neither was tested.
 
-## The checker took a broken download for lost rows (open)
+## The checker took a broken download for lost rows
 
 Reading 500 GB back, 60 downloads ended early, and the checker reported every row in them as lost. The files that were fetched
 again were whole. A stand-in process that relays a download closes its connection to the holder after 15 s without
-traffic, which a starved reader can cause; that is the likely source. The checker should read a file again after a transport error.
+traffic, which a starved reader can cause; that is the likely source. It happened again to 3 files of a one-table run.
+The checker now fetches a file up to four times, and three later runs passed. The fleet load was not run again.
 
 ## The dead left the roster one swap at a time
 
