@@ -53,3 +53,9 @@ It missed the rule that write IDs are not collected during a takeover, in 1,500 
 
 Four more entries followed. Two of them needed faults of their own: a slow join, and a compactor that sleeps until its files are orphans. One removal has never been caught, in 1,200 seeds, and is not in the list:
 the fence by which a search for orphans stops rewrites that are under way. We did not find out whether other rules cover it or the seeds miss it.
+
+## 103,050 seeds
+
+They ran on ee36ef5, spread over rented machines, and one failed. In seed 249010 a takeover that had just failed, and so begun a new reading of the log,
+went on with a table that the old reading described. It threw, logged an error and succeeded a second later, so no promise broke. Our first guess at the path
+was wrong, and the seed said so. Estates now keep the reading that they came from. That seed passes with the fix; the whole range has not been run again.

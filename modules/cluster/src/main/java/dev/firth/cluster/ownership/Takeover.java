@@ -61,6 +61,10 @@ final class Takeover {
   private final Watch watch;
   private final Member dead;
   private DeadLog log;
+
+  /** The reading of the log that the estates came from. A failure may since have replaced it. */
+  private DeadLog estatesLog;
+
   private final Set<TableRef> running = new HashSet<>();
   private final Set<TableRef> finished = new HashSet<>();
   private DeadLog.@Nullable Sealed sealed;
@@ -79,6 +83,7 @@ final class Takeover {
     this.watch = watch;
     this.dead = watch.member();
     this.log = new DeadLog(context.storage(), dead.id());
+    this.estatesLog = log;
   }
 
   /** Does whatever can be done now. It is called several times a second. */
@@ -130,11 +135,14 @@ final class Takeover {
   }
 
   private CompletableFuture<Void> seal(Progress progress) {
-    return log.seal(progress.replayStart(), progress.position())
+    DeadLog source = log;
+    return source
+        .seal(progress.replayStart(), progress.position())
         .thenAcceptBoth(
             Holdings.read(context.storage(), progress.holdings()),
             (result, holdings) -> {
               estates = Estate.of(holdings, result.parts());
+              estatesLog = source;
               sealed = result;
             });
   }
@@ -179,7 +187,10 @@ final class Takeover {
       Futures.on(
           tools.directory().records().read(estate.table(), estate.anyBucket()),
           read -> {
-            if (!read.record().ownedBy(dead) && waiting(estate) && sealed != null) {
+            if (!read.record().ownedBy(dead)
+                && waiting(estate)
+                && sealed != null
+                && estates.contains(estate)) {
               start(estate);
             }
           },
@@ -210,7 +221,7 @@ final class Takeover {
   private CompletableFuture<Void> recover(Estate estate) {
     Map<Integer, List<Entry>> entries = estate.entriesByBucket();
     BucketRecords records = tools.directory().records();
-    CompletableFuture<Optional<StreamTable>> rescued = tools.rescue().run(log, estate);
+    CompletableFuture<Optional<StreamTable>> rescued = tools.rescue().run(estatesLog, estate);
     return Futures.map(entries.keySet(), bucket -> records.read(estate.table(), bucket))
         .thenCompose(
             all -> {
