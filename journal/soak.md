@@ -50,6 +50,9 @@ never showed more than 69: only the versions' own summaries did. No test pins th
 
 **`firth dev` could hang on stopping.** A node had been killed minutes before, its process ID had been reused, and `Process.onExit` waited for the new holder.
 
+**P6 broke once in the hour.** Two writes, sent about 6 s into a node's 20 s cut from the store, were answered only after it healed. That fits a defect that the fault suite found
+while the soak ran: such a node answered "overloaded" once its rows were 6 s old, so clients stayed with it. I did not confirm the cause. The shorter soak on the fixed code had two such cuts, and a longest wait of 6.2 s.
+
 ## Wrong guesses
 
 - My first garbage check seemed to hang, and then met a missing manifest. It read each manifest once for every version, at 50-200 ms, and so outlasted a grace period of 15 s. Read again, the table was whole.
