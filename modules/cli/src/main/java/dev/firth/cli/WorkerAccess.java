@@ -27,7 +27,7 @@ final class WorkerAccess {
   /** Without {@code --endpoint}, the store is where the catalog tells readers that it is. */
   void locateStore(FirthClient client) {
     if (store.endpoint == null) {
-      store.followCatalog(client.api().get("/iceberg/v1/config").path("defaults"));
+      store.followCatalog(client.api().unattended().get("/iceberg/v1/config").path("defaults"));
       store.followEnvironment(System.getenv());
     }
   }

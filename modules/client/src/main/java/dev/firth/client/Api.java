@@ -13,6 +13,7 @@ import dev.firth.client.route.Nodes;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import java.io.IOException;
+import java.lang.System.Logger.Level;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.net.http.HttpClient;
@@ -22,25 +23,51 @@ import java.net.http.HttpResponse;
 import java.net.http.HttpTimeoutException;
 import java.time.Duration;
 import java.util.function.Supplier;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /** A cluster's HTTP API. A call blocks, and is repeated on other nodes until one answers. */
 public final class Api {
+  private static final System.Logger LOG = System.getLogger(Api.class.getName());
   private static final ObjectMapper JSON =
       new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
   private static final Duration FIRST_TIMEOUT = Duration.ofSeconds(4);
   private static final long LONGEST_PAUSE_MS = 2_000;
+
+  /** Long enough for a whole cluster to restart. */
+  private static final Duration OUTAGE = Duration.ofSeconds(30);
 
   private final HttpClient http;
   private final Nodes nodes;
   private final Supplier<@Nullable String> token;
   private final Duration giveUpAfter;
 
+  /** How long a call is retried while no node has ever answered, as with a wrong address. */
+  private final Duration firstAnswerWithin;
+
   Api(HttpClient http, Nodes nodes, Supplier<@Nullable String> token, Duration giveUpAfter) {
+    this(http, nodes, token, giveUpAfter, Duration.ZERO);
+  }
+
+  private Api(
+      HttpClient http,
+      Nodes nodes,
+      Supplier<@Nullable String> token,
+      Duration giveUpAfter,
+      Duration firstAnswerWithin) {
     this.http = http;
     this.nodes = nodes;
     this.token = token;
     this.giveUpAfter = giveUpAfter;
+    this.firstAnswerWithin = firstAnswerWithin;
+  }
+
+  /**
+   * This API for work that nobody watches, which may start during an outage. If no node has ever
+   * answered, a call logs a warning and tries for 30 s, where it would otherwise fail at once.
+   */
+  public Api unattended() {
+    return new Api(http, nodes, token, giveUpAfter, OUTAGE);
   }
 
   /** Escapes a name for use as one segment of a path. */
@@ -64,7 +91,8 @@ public final class Api {
 
   /** As the other, for a request that a healthy node may take this long over. */
   public JsonNode call(String method, String path, @Nullable Object body, Duration firstTimeout) {
-    long deadlineMs = Node.nowMs() + giveUpAfter.toMillis();
+    long startMs = Node.nowMs();
+    boolean warned = false;
     Duration timeout = firstTimeout;
     for (int tries = 1; ; tries++) {
       Node node = nodes.pick(null);
@@ -82,11 +110,17 @@ public final class Api {
         if (e instanceof HttpTimeoutException) {
           timeout = timeout.multipliedBy(2);
         } else if (nodes.neverReached()) {
-          // Most likely a wrong address or certificate, which no amount of waiting mends.
-          throw failure;
+          // No amount of waiting mends a wrong certificate.
+          if (e instanceof SSLException || Node.nowMs() - startMs >= firstAnswerWithin.toMillis()) {
+            throw failure;
+          } else if (!warned) {
+            warned = true;
+            long seconds = Math.min(firstAnswerWithin.toSeconds(), giveUpAfter.toSeconds());
+            LOG.log(Level.WARNING, "%s. Trying for %d s".formatted(failure.getMessage(), seconds));
+          }
         }
       }
-      if (!failure.code().retry() || Node.nowMs() >= deadlineMs) {
+      if (!failure.code().retry() || Node.nowMs() - startMs >= giveUpAfter.toMillis()) {
         throw failure;
       }
       Waits.sleep(Backoff.delayMs(tries, LONGEST_PAUSE_MS));

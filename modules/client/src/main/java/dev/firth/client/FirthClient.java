@@ -64,7 +64,7 @@ public final class FirthClient implements AutoCloseable {
 
   /** The bulk import with this ID, which need not have been planned yet. */
   public BulkImport bulkImport(String id) {
-    return new BulkImport(api(), id);
+    return new BulkImport(api().unattended(), id);
   }
 
   /** Drops this client's connections, as a change of network would. No write is lost. */

@@ -1,0 +1,93 @@
+package dev.firth.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Clients that start while the only node is down. Each try asks for the token, and is counted. */
+class ApiTest {
+  private static final int TRIES_IN_OUTAGE = 3;
+
+  private final InetSocketAddress address = freeAddress();
+  private final String url = "http://127.0.0.1:" + address.getPort();
+  private final HttpServer node = HttpServer.create();
+  private final AtomicInteger tries = new AtomicInteger();
+
+  ApiTest() throws IOException {}
+
+  @AfterEach
+  void stopNode() {
+    node.stop(0);
+  }
+
+  @Test
+  void anImportWaitsForTheNode() {
+    try (FirthClient client = FirthClient.connect(endingOutage())) {
+      assertThat(client.bulkImport("night").attempt(0).id()).isEqualTo("a1");
+      assertThat(tries).hasValue(TRIES_IN_OUTAGE + 1);
+    }
+  }
+
+  @Test
+  void anotherCallFailsAtItsFirstTry() {
+    try (FirthClient client = FirthClient.connect(endingOutage())) {
+      assertThatThrownBy(() -> client.api().get("/api/cluster"))
+          .hasMessageStartingWith("Cannot reach " + url);
+      assertThat(tries).hasValue(1);
+    }
+  }
+
+  @Test
+  void anImportNamesTheAddressThatNeverAnswered() {
+    ClientSettings settings = ClientSettings.of(url).withGiveUpAfter(Duration.ofMillis(300));
+    try (FirthClient client = FirthClient.connect(settings)) {
+      assertThatThrownBy(client.bulkImport("night")::status)
+          .hasMessageStartingWith("Cannot reach " + url);
+    }
+  }
+
+  private ClientSettings endingOutage() {
+    return ClientSettings.of(url)
+        .withTokens(
+            () -> {
+              if (tries.getAndIncrement() == TRIES_IN_OUTAGE) {
+                startNode();
+              }
+              return null;
+            });
+  }
+
+  private void startNode() {
+    try {
+      node.bind(address, 0);
+    } catch (IOException e) {
+      throw new AssertionError(e);
+    }
+    node.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            exchange.sendResponseHeaders(200, 0);
+            exchange.getResponseBody().write("{\"attempt\": \"a1\"}".getBytes(UTF_8));
+          }
+        });
+    node.start();
+  }
+
+  private static InetSocketAddress freeAddress() throws IOException {
+    InetAddress loopback = InetAddress.getByAddress(new byte[] {127, 0, 0, 1});
+    try (ServerSocket free = new ServerSocket(0, 1, loopback)) {
+      return new InetSocketAddress(loopback, free.getLocalPort());
+    }
+  }
+}
