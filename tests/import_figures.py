@@ -1,6 +1,6 @@
 """Measures imports on a cluster that it starts. See docs/performance.md.
 
-python tests/import_figures.py commit | streams | parquet | csv | jsonl
+python tests/import_figures.py commit | streams | parquet | csv | jsonl | another name in INPUTS
 """
 
 import json
@@ -16,7 +16,6 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass, field
 from pathlib import Path
 
-import numpy as np
 import pyarrow as pa
 import pyarrow.csv
 import pyarrow.json
@@ -24,6 +23,7 @@ import pyarrow.parquet as pq
 
 from bulk import Bulk, parquet
 from dev_cluster import FIRTH, DevCluster, clean_environment, dev_cluster
+from import_inputs import INPUTS, telemetry
 
 EVENTS = pa.schema([("robot", pa.string()), ("n", pa.int64())])
 PARTS = 200
@@ -144,25 +144,6 @@ def live_heap_mb(pid: int) -> int:
     return int(histogram.split()[-1]) // 10**6
 
 
-def telemetry(first: int, count: int) -> pa.Table:
-    random = np.random.default_rng(first)
-    n = np.arange(first, first + count)
-    return pa.table(
-        {
-            "n": n,
-            "robot": np.char.add("robot-", random.integers(40_000, size=count).astype(str)),
-            "at": pa.array(1_800_000_000_000_000 + n * 1013, pa.timestamp("us")),
-            "lat": random.uniform(47, 48, count).round(6),
-            "lon": random.uniform(8, 9, count).round(6),
-            "speed": random.uniform(0, 3, count).round(2),
-            "battery": random.integers(101, size=count),
-            "loaded": random.random(count) < 0.5,
-            "label": random.choice(["kerb", "crossing", "pedestrian ahead", "dock"], count),
-            "trace": np.char.mod("%016x", random.integers(2**63, size=count)),
-        }
-    )
-
-
 def command(cluster: DevCluster, arguments: list[str]) -> tuple[float, float]:
     """Runs it, and returns the wall and CPU seconds of its whole life."""
 
@@ -180,32 +161,32 @@ def command(cluster: DevCluster, arguments: list[str]) -> tuple[float, float]:
 def convert_with_pyarrow(folder: str, directory: str) -> None:
     """The same work as a part's: typed rows, to zstd Parquet, on the store."""
     pa.set_cpu_count(1)
-    cluster, schema = DevCluster(Path(directory)), telemetry(0, 1).schema
-    for file in Path(folder).iterdir():
-        if file.suffix == ".csv":
-            types = pyarrow.csv.ConvertOptions(column_types=schema)
-            rows = pyarrow.csv.read_csv(file, convert_options=types)
+    cluster, schema = DevCluster(Path(directory)), pq.read_schema(folder + ".schema")
+    store = cluster.filesystem()
+
+    def convert(file: Path) -> None:
+        if ".csv" in file.suffixes:
+            types = pyarrow.csv.ConvertOptions(column_types=schema, strings_can_be_null=True)
+            quoted = pyarrow.csv.ParseOptions(newlines_in_values="text" in schema.names)
+            rows = pyarrow.csv.read_csv(file, parse_options=quoted, convert_options=types)
         else:
             explicit = pyarrow.json.ParseOptions(explicit_schema=schema)
             rows = pyarrow.json.read_json(file, parse_options=explicit)
         target = f"{cluster.store['bucket']}/pyarrow/{file.name}.parquet"
-        pq.write_table(rows, target, filesystem=cluster.filesystem(), compression="zstd")
+        pq.write_table(rows, target, filesystem=store, compression="zstd")
+
+    # Small files would otherwise spend their time waiting for the store.
+    files = list(Path(folder).iterdir())
+    with ThreadPoolExecutor(32 if len(files) > 100 else 1) as threads:
+        list(threads.map(convert, files))
 
 
 def measure_worker(cluster: DevCluster, scratch: Path, kind: str) -> None:
     """Each process is held to one core, and its start counts."""
     one_core = ["taskset", "-c", str(max(os.sched_getaffinity(0)))]
-    rows, copies, write = {
-        "parquet": (2_000_000, 100, pq.write_table),
-        "csv": (1_000_000, 40, pyarrow.csv.write_csv),
-        "jsonl": (500_000, 48, write_json_lines),
-    }[kind]
-    folder = scratch / kind
-    folder.mkdir()
-    write(telemetry(0, rows), folder / f"0.{kind}")
-    for n in range(1, copies):
-        os.link(folder / f"0.{kind}", folder / f"{n}.{kind}")
-    megabytes = copies * (folder / f"0.{kind}").stat().st_size / 1e6
+    files, folder = INPUTS[kind], scratch / kind
+    megabytes = files.make(folder)
+    pq.write_metadata(files.table(0, 1).schema, f"{folder}.schema")
 
     def measure(program: str, *arguments: str) -> None:
         wall, cpu = command(cluster, [*one_core, *arguments])
@@ -215,19 +196,13 @@ def measure_worker(cluster: DevCluster, scratch: Path, kind: str) -> None:
         )
 
     for repeat in range(REPEATS):
-        name = f"figures.{kind}_{repeat}"
+        name = f"figures.worker_{repeat}"
         cluster.firth("import", "plan", name, str(folder), "--id", name, "--parts", "4")
         measure("firth", FIRTH, "import", "work", name)
         committed = json.loads(cluster.firth("import", "commit", name, "--json").stdout)
-        assert committed["rows"] == rows * copies
+        assert committed["rows"] == files.rows * files.copies
         if kind != "parquet":
             measure("pyarrow", sys.executable, __file__, str(folder), str(cluster.directory))
-
-
-def write_json_lines(rows: pa.Table, file: Path) -> None:
-    with file.open("w") as out:
-        for row in rows.to_pylist():
-            print(json.dumps(row, default=str, separators=(",", ":")), file=out)
 
 
 def main(what: str) -> None:

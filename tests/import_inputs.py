@@ -1,0 +1,115 @@
+"""The input files that tests/import_figures.py measures a worker on."""
+
+import csv
+import gzip
+import json
+import os
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.csv
+import pyarrow.parquet as pq
+
+
+def telemetry(first: int, count: int) -> pa.Table:
+    random = np.random.default_rng(first)
+    n = np.arange(first, first + count)
+    return pa.table(
+        {
+            "n": n,
+            "robot": np.char.add("robot-", random.integers(40_000, size=count).astype(str)),
+            "at": pa.array(1_800_000_000_000_000 + n * 1013, pa.timestamp("us")),
+            "lat": random.uniform(47, 48, count).round(6),
+            "lon": random.uniform(8, 9, count).round(6),
+            "speed": random.uniform(0, 3, count).round(2),
+            "battery": random.integers(101, size=count),
+            "loaded": random.random(count) < 0.5,
+            "label": random.choice(["kerb", "crossing", "pedestrian ahead", "dock"], count),
+            "trace": np.char.mod("%016x", random.integers(2**63, size=count)),
+        }
+    )
+
+
+def remarks(first: int, count: int) -> pa.Table:
+    """Free text with commas, quotes, line ends and letters beyond ASCII."""
+    random = np.random.default_rng(first)
+    letters = list("eeettaaoinnsshrdlcumwfgypb" * 8 + "äöüéß")
+    words = ["".join(random.choice(letters, random.integers(2, 11))) for _ in range(20_000)]
+    words[5:8] = ["yes,", '"stop"', "done.\n"]
+    drawn = random.zipf(1.2, (count, 80)) % len(words)
+    lengths = random.integers(5, 80, count)
+    return (
+        telemetry(first, count)
+        .select(["n", "robot", "at"])
+        .append_column(
+            "text",
+            [[" ".join(words[w] for w in row[:n]) for row, n in zip(drawn, lengths, strict=True)]],
+        )
+    )
+
+
+def wide(first: int, count: int) -> pa.Table:
+    """200 columns of counts, doubles in all their digits, prices and codes. A tenth is null."""
+    random = np.random.default_rng(first)
+    kinds = [
+        lambda: random.integers(1000, size=count),
+        lambda: random.normal(size=count),
+        lambda: random.uniform(0, 500, count).round(2),
+        lambda: random.choice(["A", "B", "ok", "late", "unknown"], count),
+    ]
+    return pa.table(
+        {f"c{i}": pa.array(kinds[i % 4](), mask=random.random(count) < 0.1) for i in range(200)}
+    )
+
+
+def write_plain_csv(rows: pa.Table, file: Path) -> None:
+    """Quotes only where they are needed, and CRLF."""
+    with file.open("w", newline="") as out:
+        writer = csv.writer(out)
+        writer.writerow(rows.column_names)
+        writer.writerows(row.values() for row in rows.to_pylist())
+
+
+def write_json_lines(rows: pa.Table, file: Path) -> None:
+    with file.open("w") as out:
+        for row in rows.to_pylist():
+            print(json.dumps(row, default=str, separators=(",", ":"), ensure_ascii=False), file=out)
+
+
+@dataclass(frozen=True)
+class Input:
+    table: Callable[[int, int], pa.Table]
+    rows: int
+    copies: int
+    write: Callable[[pa.Table, Path], None]
+    suffix: str
+
+    def make(self, folder: Path) -> float:
+        """Fills the folder with links to one file, and returns their megabytes, unzipped."""
+        folder.mkdir()
+        first = folder / f"0{self.suffix.removesuffix('.gz')}"
+        self.write(self.table(0, self.rows), first)
+        megabytes = self.copies * first.stat().st_size / 1e6
+        if self.suffix.endswith(".gz"):
+            first.write_bytes(gzip.compress(first.read_bytes(), 6))
+            first = first.rename(folder / f"0{self.suffix}")
+        for n in range(1, self.copies):
+            os.link(first, folder / f"{n}{self.suffix}")
+        return megabytes
+
+
+INPUTS = {
+    "parquet": Input(telemetry, 2_000_000, 100, pq.write_table, ".parquet"),
+    "csv": Input(telemetry, 1_000_000, 40, pyarrow.csv.write_csv, ".csv"),
+    "csv-text": Input(remarks, 300_000, 40, write_plain_csv, ".csv"),
+    "csv-wide": Input(wide, 60_000, 40, write_plain_csv, ".csv"),
+    "csv-gzip": Input(telemetry, 1_000_000, 30, pyarrow.csv.write_csv, ".csv.gz"),
+    "csv-small": Input(telemetry, 10_000, 2_000, pyarrow.csv.write_csv, ".csv"),
+    "csv-short": Input(telemetry, 1_000_000, 1, pyarrow.csv.write_csv, ".csv"),
+    "jsonl": Input(telemetry, 500_000, 48, write_json_lines, ".jsonl"),
+    "jsonl-text": Input(remarks, 300_000, 40, write_json_lines, ".jsonl"),
+    "jsonl-wide": Input(wide, 30_000, 40, write_json_lines, ".jsonl"),
+}
