@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One process of the stand-in store: an S3 server over a folder. */
 public final class StandIn implements AutoCloseable {
-  private static final int THREADS = Math.min(8, Runtime.getRuntime().availableProcessors());
+  private static final int THREADS = Math.min(12, Runtime.getRuntime().availableProcessors());
 
   private final Disk disk;
   private final EventLoopGroup loops;
@@ -67,7 +67,7 @@ public final class StandIn implements AutoCloseable {
             settings.secretKey(),
             group,
             admission,
-            new AdminApi(group, controls),
+            new AdminApi(group, controls, disk),
             new LocalRequests(
                 api, disk, controls, new PrefixLimit(settings.writesPerPrefix(), layout)),
             connections);

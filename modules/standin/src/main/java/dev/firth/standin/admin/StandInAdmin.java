@@ -10,6 +10,9 @@ import java.util.concurrent.TimeUnit;
 
 /** Controls a whole stand-in store through any one of its processes. Calls block. */
 public final class StandInAdmin implements AutoCloseable {
+  /** What one call can write well within its time limit. */
+  private static final long RESERVE_STEP_BYTES = 256 << 20;
+
   private final EventLoopGroup group = Transport.newGroup("store-admin", 1);
   private final URI endpoint;
   private final AdminCalls calls;
@@ -30,6 +33,13 @@ public final class StandInAdmin implements AutoCloseable {
 
   public void setLatency(Latency latency) {
     calls.call(endpoint, "latency", latency, Object.class).join();
+  }
+
+  /** Has the store take this much more room now, where it would otherwise take it as it grows. */
+  public void reserve(long bytes) {
+    for (long left = bytes; left > 0; left -= RESERVE_STEP_BYTES) {
+      calls.call(endpoint, "reserve", Math.min(left, RESERVE_STEP_BYTES), Object.class).join();
+    }
   }
 
   @Override

@@ -9,8 +9,10 @@ import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,6 +30,9 @@ final class BodyFiles {
 
   private record Spare(long capacity, long id) {}
 
+  /** A file for some of a body. The name of one that is new is not yet durable. */
+  record Room(BodyFile file, boolean isNew) {}
+
   private final Path root;
   private final Executor blocking;
   private final long spareLimitBytes;
@@ -35,11 +40,13 @@ final class BodyFiles {
   private final TreeSet<Spare> spares =
       new TreeSet<>(Comparator.comparingLong(Spare::capacity).thenComparingLong(Spare::id));
   private final SequencedSet<Spare> sparesByAge = new LinkedHashSet<>();
+  private final Slabs slabs;
   private long spareBytes;
 
   BodyFiles(Path root, Executor blocking) throws IOException {
     this.root = root;
     this.blocking = blocking;
+    slabs = new Slabs(this::path, blocking);
     DurableFiles.createDirectories(root);
     for (int folder = 0; folder < FOLDERS; folder++) {
       Files.createDirectories(folder(folder));
@@ -69,13 +76,25 @@ final class BodyFiles {
     }
   }
 
+  CompletableFuture<?> reserve(long bytes) {
+    return slabs.add(
+        Stream.generate(lastId::incrementAndGet).limit(Math.ceilDiv(bytes, Slabs.BYTES)).toList());
+  }
+
   Upload upload(long size) throws IOException {
+    return new Upload(this, size, blocking);
+  }
+
+  /** A file for the start of this many bytes: a slab while they half fill one, or else for all. */
+  Room roomFor(long size) {
+    Long slab = size > Slabs.BYTES / 2 ? slabs.take() : null;
+    if (slab != null) {
+      return new Room(new BodyFile(this, slab, Math.min(size, Slabs.BYTES), Slabs.BYTES), false);
+    }
     Spare spare = takeSpare(size);
-    BodyFile file =
-        spare == null
-            ? new BodyFile(this, lastId.incrementAndGet(), size, size)
-            : new BodyFile(this, spare.id(), size, Math.max(size, spare.capacity()));
-    return new Upload(file, spare == null, blocking);
+    return spare == null
+        ? new Room(new BodyFile(this, lastId.incrementAndGet(), size, size), true)
+        : new Room(new BodyFile(this, spare.id(), size, Math.max(size, spare.capacity())), false);
   }
 
   Path path(long id) {
@@ -83,14 +102,17 @@ final class BodyFiles {
   }
 
   void discard(BodyFile file, boolean reusable) {
-    if (reusable) {
-      addSpare(new Spare(file.capacity, file.id));
-    } else {
+    if (!reusable) {
       delete(file.id);
+    } else if (file.capacity != Slabs.BYTES || !slabs.giveBack(file.id)) {
+      addSpare(new Spare(file.capacity, file.id));
     }
   }
 
   synchronized void dropSpares() {
+    for (Long slab = slabs.take(); slab != null; slab = slabs.take()) {
+      delete(slab);
+    }
     while (!spares.isEmpty()) {
       delete(remove(spares.first()).id());
     }

@@ -103,6 +103,11 @@ public final class Disk implements AutoCloseable {
     }
   }
 
+  /** Takes this much room now, so that storing large bodies later costs less. */
+  public CompletableFuture<?> reserve(long bytes) {
+    return bodies.reserve(bytes);
+  }
+
   public Upload upload(long size) {
     try {
       return bodies.upload(size);

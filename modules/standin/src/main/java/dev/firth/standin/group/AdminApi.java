@@ -6,6 +6,7 @@ import dev.firth.runtime.Json;
 import dev.firth.standin.admin.Controls;
 import dev.firth.standin.admin.Counts;
 import dev.firth.standin.admin.Latency;
+import dev.firth.standin.disk.Disk;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -15,14 +16,21 @@ public final class AdminApi {
   private final Group.Call<Boolean, Counts> counts;
   private final Group.Call<Controls.Faults, Boolean> faults;
   private final Group.Call<Latency, Boolean> latency;
+  private final Group.Call<Long, Boolean> reserve;
 
-  public AdminApi(Group group, Controls controls) {
+  public AdminApi(Group group, Controls controls, Disk disk) {
     this.group = group;
     counts =
         group.define(
             "counts", Boolean.class, Counts.class, _ -> completedFuture(controls.counts()));
     faults = setter("faults", Controls.Faults.class, controls::setFaults);
     latency = setter("latency", Latency.class, controls::setLatency);
+    reserve =
+        group.define(
+            "reserve",
+            Long.class,
+            Boolean.class,
+            bytes -> disk.reserve(bytes / group.size()).thenApply(_ -> true));
   }
 
   public CompletableFuture<?> answer(String name, byte[] json) {
@@ -31,6 +39,7 @@ public final class AdminApi {
       case "counts" -> group.askAll(counts, true).thenApply(Counts::sum);
       case "faults" -> setEverywhere(faults, json);
       case "latency" -> setEverywhere(latency, json);
+      case "reserve" -> setEverywhere(reserve, json);
       default -> group.answer(name, json);
     };
   }

@@ -65,6 +65,24 @@ class DiskTest {
   }
 
   @Test
+  void aBodyIsSpreadOverReservedSlabsWhichComeBackAfterIt() throws IOException {
+    String text = "0123456789abc".repeat(Slabs.BYTES / 4);
+    List<Path> slabs;
+    try (Disk disk = new Disk(folder)) {
+      disk.reserve(2L * Slabs.BYTES).join();
+      put(disk, "key", text);
+      slabs = disk.view().get("key").files().stream().limit(2).map(BodyFile::path).toList();
+      put(disk, "key", "small");
+      put(disk, "next", text);
+    }
+    try (Disk disk = new Disk(folder)) {
+      Entry next = disk.open("next").orElseThrow();
+      assertThat(next.files()).map(BodyFile::path).hasSize(3).containsAll(slabs);
+      assertThat(read(next).equals(text)).isTrue();
+    }
+  }
+
+  @Test
   void aFileIsReusedOnlyWhenNobodyCanBeReadingIt() throws IOException {
     try (Disk disk = new Disk(folder)) {
       put(disk, "key", "one");
@@ -125,6 +143,10 @@ class DiskTest {
   }
 
   private static String read(Entry entry) throws IOException {
-    return Files.readString(entry.files().getFirst().path()).substring(0, (int) entry.size());
+    StringBuilder text = new StringBuilder();
+    for (BodyFile file : entry.files()) {
+      text.append(Files.readString(file.path()), 0, (int) file.size());
+    }
+    return text.toString();
   }
 }
