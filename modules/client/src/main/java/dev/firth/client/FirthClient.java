@@ -1,8 +1,5 @@
 package dev.firth.client;
 
-import dev.firth.wire.TableName;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 
 /**
@@ -21,16 +18,15 @@ public final class FirthClient implements AutoCloseable {
   private final Api api;
   private final TableCache tables;
   private final Outbox outbox;
-  private final String writer;
+  private final WriteIds ids;
   private final Consumer<FirthClient> afterClose;
-  private final Map<KnownTable, TableWriter> writers = new ConcurrentHashMap<>();
 
   FirthClient(
       Api api, TableCache tables, Outbox outbox, String writer, Consumer<FirthClient> afterClose) {
     this.api = api;
     this.tables = tables;
     this.outbox = outbox;
-    this.writer = writer;
+    ids = new WriteIds(writer);
     this.afterClose = afterClose;
   }
 
@@ -49,9 +45,7 @@ public final class FirthClient implements AutoCloseable {
    * the group meets the table.
    */
   public TableWriter table(String name) {
-    return writers.computeIfAbsent(
-        tables.find(TableName.parse(name), api),
-        table -> new TableWriter(table, api, outbox, writer));
+    return new TableWriter(tables.find(name, api), api, outbox, ids);
   }
 
   public Catalog catalog() {

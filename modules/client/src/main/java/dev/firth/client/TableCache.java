@@ -13,27 +13,36 @@ final class TableCache {
   static final Executor REFRESHER = Network.helpers("firth-refresh");
 
   private final Nodes nodes;
-  private final Map<TableName, Slot> slots = new ConcurrentHashMap<>();
+  private final Map<String, Slot> slots = new ConcurrentHashMap<>();
 
   private static final class Slot {
-    @Nullable KnownTable table;
+    volatile @Nullable KnownTable table;
   }
 
   TableCache(Nodes nodes) {
     this.nodes = nodes;
   }
 
-  KnownTable find(TableName name, Api api) {
-    Slot slot = slots.computeIfAbsent(name, unused -> new Slot());
+  /** A caller may come here for every write, so a table that is known takes no lock. */
+  KnownTable find(String name, Api api) {
+    Slot slot = slots.get(name);
+    KnownTable table = slot == null ? null : slot.table;
+    return table == null || table.isGone() ? load(TableName.parse(name), api) : table;
+  }
+
+  private KnownTable load(TableName name, Api api) {
+    Slot slot = slots.computeIfAbsent(name.toString(), unused -> new Slot());
     synchronized (slot) {
-      if (slot.table == null || slot.table.isGone()) {
-        slot.table = new KnownTable(name, nodes, api);
+      KnownTable table = slot.table;
+      if (table == null || table.isGone()) {
+        table = new KnownTable(name, nodes, api);
+        slot.table = table;
       }
-      return slot.table;
+      return table;
     }
   }
 
   void forget(TableName name) {
-    slots.remove(name);
+    slots.remove(name.toString());
   }
 }

@@ -7,14 +7,11 @@ import dev.firth.wire.Answer;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.Frames;
-import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Writes to one table. Safe for any thread.
@@ -31,23 +28,19 @@ import org.jspecify.annotations.Nullable;
  * has the name. {@link FirthClient#table} then gives a writer for the new one.
  */
 public final class TableWriter {
-  private static final SecureRandom RANDOM = new SecureRandom();
-  private static final int NONCE_BYTES = 12;
   private static final int IDS_PER_REQUEST = 1000;
   private static final long POLL_MS = 200;
 
   private final KnownTable table;
   private final Api api;
   private final Outbox outbox;
-  private final String writer;
-  private @Nullable String idPrefix;
-  private long lastNumber;
+  private final WriteIds ids;
 
-  TableWriter(KnownTable table, Api api, Outbox outbox, String writer) {
+  TableWriter(KnownTable table, Api api, Outbox outbox, WriteIds ids) {
     this.table = table;
     this.api = api;
     this.outbox = outbox;
-    this.writer = writer;
+    this.ids = ids;
   }
 
   public TableLayout layout() {
@@ -58,13 +51,8 @@ public final class TableWriter {
    * A write ID that has never been used: {@code writer/nonce:number}. The nonce is random, because
    * a restarted robot can trust neither its clock nor its disk.
    */
-  public synchronized String nextId() {
-    if (idPrefix == null) {
-      byte[] nonce = new byte[NONCE_BYTES];
-      RANDOM.nextBytes(nonce);
-      idPrefix = writer + "/" + Base64.getUrlEncoder().encodeToString(nonce) + ":";
-    }
-    return idPrefix + ++lastNumber;
+  public String nextId() {
+    return ids.next(table);
   }
 
   /**

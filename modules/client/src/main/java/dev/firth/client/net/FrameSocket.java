@@ -204,7 +204,8 @@ public final class FrameSocket {
     in.position(start + length);
     Answer answer = Frames.getAnswer(frame, lastOwner);
     if (answer instanceof Answer.Ack ack) {
-      lastOwner = ack.owner();
+      // The node's own copy of its name is in the CPU's cache, and a connection's seldom is.
+      lastOwner = ack.owner().equals(node.url()) ? node.url() : ack.owner();
     } else if (Frames.tag(frame) == Frames.NO_TAG) {
       throw new IOException(((Answer.Refusal) answer).message());
     }

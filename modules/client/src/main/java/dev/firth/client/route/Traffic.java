@@ -62,10 +62,13 @@ public final class Traffic {
 
   /** The owners that get enough to deserve a connection of their own. */
   public List<Node> busyOwners() {
-    return flows.stream()
-        .filter(flow -> flow.weight >= OPEN_WEIGHT && !flow.owner.isShunned())
-        .map(flow -> flow.owner)
-        .toList();
+    List<Node> busy = new ArrayList<>(0);
+    for (Flow flow : flows) {
+      if (flow.weight >= OPEN_WEIGHT && !flow.owner.isShunned()) {
+        busy.add(flow.owner);
+      }
+    }
+    return busy;
   }
 
   public boolean worthKeeping(Node owner) {
