@@ -4,13 +4,18 @@ import static java.util.Objects.requireNonNull;
 
 import dev.firth.client.ClientSettings;
 import dev.firth.store.s3.S3Settings;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.DelegatingSslContext;
+import io.netty.handler.ssl.IdentityCipherSuiteFilter;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContext;
 import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLParameters;
 import org.apache.iceberg.aws.s3.S3FileIO;
 import org.apache.iceberg.io.FileIO;
 import org.jspecify.annotations.Nullable;
@@ -36,20 +41,30 @@ public record ClusterAccess(ClientSettings client, Map<String, String> storeProp
     return client.urls().stream().map(URI::create).toList();
   }
 
-  public HttpClient httpClient() {
-    HttpClient.Builder http =
-        HttpClient.newBuilder()
-            .version(HttpClient.Version.HTTP_1_1)
-            .proxy(HttpClient.Builder.NO_PROXY);
+  /** The clients' trust for Netty, or null if it is the JVM's own. */
+  public @Nullable SslContext nettyTls() {
     SSLContext tls = client.tls();
-    return (tls == null ? http : http.sslContext(tls)).build();
-  }
-
-  /** A request that carries the token, if there is one. */
-  public HttpRequest.Builder request() {
-    HttpRequest.Builder request = HttpRequest.newBuilder();
-    String token = client.token().get();
-    return token == null ? request : request.header("Authorization", "Bearer " + token);
+    if (tls == null) {
+      return null;
+    }
+    SslContext context =
+        new JdkSslContext(
+            tls,
+            true,
+            null,
+            IdentityCipherSuiteFilter.INSTANCE,
+            null,
+            ClientAuth.NONE,
+            null,
+            false);
+    return new DelegatingSslContext(context) {
+      @Override
+      protected void initEngine(SSLEngine engine) {
+        SSLParameters parameters = engine.getSSLParameters();
+        parameters.setEndpointIdentificationAlgorithm("HTTPS");
+        engine.setSSLParameters(parameters);
+      }
+    };
   }
 
   /** Iceberg's own S3 client, so that no fault of Firth's can hide another. */

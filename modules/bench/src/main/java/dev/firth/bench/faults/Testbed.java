@@ -103,6 +103,13 @@ public final class Testbed implements AutoCloseable {
     return meters;
   }
 
+  /** Has the stand-in take room before anything is timed. */
+  public void reserve(long bytes) {
+    if (admin != null) {
+      admin.reserve(bytes);
+    }
+  }
+
   /** Lets the stand-in answer at once, for when nothing is timed any more. */
   public void removeLatency() {
     if (admin != null) {

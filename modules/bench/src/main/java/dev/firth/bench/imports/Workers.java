@@ -9,6 +9,7 @@ import dev.firth.bench.Slice;
 import dev.firth.bench.check.Breach;
 import dev.firth.bench.check.Violations;
 import dev.firth.bench.model.ImportModel;
+import dev.firth.bench.model.Shape;
 import dev.firth.client.BulkImport;
 import dev.firth.client.FirthClient;
 import dev.firth.wire.FirthException;
@@ -25,6 +26,7 @@ import org.apache.iceberg.SchemaParser;
 
 /** One process's share of the import workers. */
 public final class Workers {
+  private static final double REHEARSAL_BYTES = 16e6;
 
   private final Supplier<FirthClient> newClient;
   private final PartFiles partFiles;
@@ -46,6 +48,7 @@ public final class Workers {
   /** Runs the workers of a slice of an import's parts, each when the planner says so. */
   public void run(ImportModel load, Slice parts, Meeting meeting, RunClock clock)
       throws InterruptedException {
+    rehearse(load);
     clock.sleepUntil(RunClock.micros(load.spec().atS()));
     Parallel.forEach(
         IntStream.range(0, load.spec().workers())
@@ -60,6 +63,15 @@ public final class Workers {
             Parallel.forEach(wave.getValue(), part -> work(load, own, part));
           }
         });
+  }
+
+  /** Loads and compiles the encoder during the warm-up, and not beside the full load. */
+  private void rehearse(ImportModel load) throws InterruptedException {
+    Shape shape = load.table().shape();
+    long rows = Math.min(load.rows(), (long) (REHEARSAL_BYTES / shape.meanRowBytes()));
+    if (rows > 0) {
+      encode(load, shape.schema(), 0, rows).release();
+    }
   }
 
   private static Schema withoutStreamColumns(Schema schema) {

@@ -34,7 +34,7 @@ final class Generator {
   private record Stream(TableModel table, String name, long writes, WriteEncoder encoder) {}
 
   /** A write's first send if {@code resendOf} is empty, and otherwise a repeat under that ID. */
-  private record Due(long at, Stream stream, long write, String resendOf) {}
+  private record Due(long at, Stream stream, long write, int robot, String resendOf) {}
 
   Generator(
       Scenario scenario,
@@ -79,8 +79,9 @@ final class Generator {
 
   private void scheduleFrom(Stream stream, long first) {
     for (long write = first; write < stream.writes; write++) {
-      if (connections.has(scenario.connection(stream.table.robot(write, 0)))) {
-        schedule.add(new Due(stream.table.dueMicros(write), stream, write, ""));
+      int robot = stream.table.robot(write, 0);
+      if (connections.has(scenario.connection(robot))) {
+        schedule.add(new Due(stream.table.dueMicros(write), stream, write, robot, ""));
         return;
       }
     }
@@ -88,16 +89,15 @@ final class Generator {
 
   private void sendFirst(Due due) {
     TableModel table = due.stream.table;
-    int robot = table.robot(due.write, 0);
     // A robot has one counter for all its tables, so each table sees numbers with gaps.
     String id =
         table.group().idForm() == Group.IdForm.UUID
             ? table.uuid(due.write).toString()
-            : table.shape().fleet().name(robot) + ":" + writesOfRobot[robot]++;
+            : table.shape().fleet().name(due.robot) + ":" + writesOfRobot[due.robot]++;
     long resendAfter = table.resendAfterMicros(due.write);
     if (send(due, id) && resendAfter >= 0) {
       long at = Math.min(due.at + resendAfter, scenario.endMicros());
-      schedule.add(new Due(at, due.stream, due.write, id));
+      schedule.add(new Due(at, due.stream, due.write, due.robot, id));
     }
   }
 
@@ -107,7 +107,7 @@ final class Generator {
     if (!sends.admit(stream.table, due.write, resend)) {
       return false;
     }
-    FirthClient client = clients.apply(scenario.connection(stream.table.robot(due.write, 0)));
+    FirthClient client = clients.apply(scenario.connection(due.robot));
     TableWriter writer = client.table(stream.name);
     Rows rows = Rows.encoded(writer.layout(), stream.encoder.encode(due.write));
     sends.send(

@@ -122,6 +122,11 @@ public final class Load implements AutoCloseable {
     return clients.get(connection / connections.count());
   }
 
+  /** One more client. Its group has met the cluster, so it waits out an outage of every node. */
+  public FirthClient newClient() {
+    return group.newClient();
+  }
+
   /** How many connections the clients hold now. */
   public int connections() {
     return group.connections();

@@ -19,6 +19,8 @@ public final class WriteEncoder {
   private final RowWriter out;
   private final byte[] scratch;
   private int userBytes;
+  private int namedRobot = -1;
+  private byte[] name = {};
 
   /** The buffers may be shared with the thread's other encoders. */
   public WriteEncoder(TableModel table, RowWriter out, byte[] scratch) {
@@ -69,7 +71,11 @@ public final class WriteEncoder {
   private void putRow(int robot, long ts) {
     int bitmap = out.putBitmap(Shape.FIRST_COLUMN + columns.size());
     out.setPresent(bitmap, 0);
-    out.putString(table.shape().fleet().name(robot));
+    if (robot != namedRobot) {
+      namedRobot = robot;
+      name = RowWriter.utf8(table.shape().fleet().name(robot));
+    }
+    out.putBinary(name, 0, name.length);
     out.setPresent(bitmap, 1);
     out.putLong(ts);
     userBytes += Shape.KEY_BYTES;

@@ -3,6 +3,7 @@ package dev.firth.bench.model;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 
 /**
  * Makes bytes that zstd shrinks by a given share, and that cost it what real data would: a mix of
@@ -28,8 +29,16 @@ final class Filler {
   /** Text noise has 64 symbols, so zstd removes a quarter of even the least compressible text. */
   private static final double TEXT_NOISE_RATIO = 0.75;
 
+  private static final int POOL_LONGS = 1024;
+
   private final boolean text;
   private final byte[][] words = new byte[WORDS][];
+
+  /** The first eight bytes of each word, which for most vocabularies are all of it. */
+  private final long[] heads = new long[WORDS];
+
+  /** Noise that each use masks with a hash of its own, so that no use repeats another. */
+  private final byte[] pool = new byte[Long.BYTES * POOL_LONGS];
 
   /** Of every 256 tokens, how many are eight bytes of noise. The others are words. */
   private final int noiseTokens;
@@ -40,6 +49,10 @@ final class Filler {
     double meanWord = Math.clamp(WORD_COST / ratio, SHORTEST_WORD, LONGEST_WORD);
     for (int i = 0; i < WORDS; i++) {
       words[i] = word(Hashes.of(seed, i), meanWord * (0.65 + 0.7 * i / (WORDS - 1)));
+      heads[i] = (long) LONGS.get(Arrays.copyOf(words[i], Long.BYTES), 0);
+    }
+    for (int i = 0; i < POOL_LONGS; i++) {
+      LONGS.set(pool, Long.BYTES * i, Hashes.of(~seed, i));
     }
     double noiseRatio = text ? TEXT_NOISE_RATIO : 1;
     double spareInWord = Math.max(0, ratio * meanWord - WORD_COST);
@@ -58,23 +71,34 @@ final class Filler {
 
   /** Fills the start of an array that has {@link #SLACK} bytes to spare. */
   void fill(long hash, byte[] into, int length) {
-    if (noiseTokens == 256) {
-      for (int at = 0; at < length; at += 8) {
-        LONGS.set(into, at, noise(Hashes.of(hash, at)));
-      }
+    if (noiseTokens < 256) {
+      fillWithTokens(hash, into, length);
       return;
     }
-    int at = 0;
-    while (at < length) {
-      long token = Hashes.of(hash, at);
-      if ((token & 255) < noiseTokens) {
-        LONGS.set(into, at, noise(Hashes.mix(token)));
-        at += 8;
-      } else {
-        byte[] word = words[(int) (token >>> 56)];
-        System.arraycopy(word, 0, into, at, word.length);
-        at += word.length;
+    for (int at = 0; at < length; at += pool.length) {
+      fillWithNoise(Hashes.of(hash, at), into, at, Math.min(length - at, pool.length));
+    }
+  }
+
+  /** A loop that the JIT turns into vector instructions. */
+  private void fillWithNoise(long mask, byte[] into, int from, int length) {
+    for (int at = 0; at < length; at += Long.BYTES) {
+      LONGS.set(into, from + at, noise((long) LONGS.get(pool, at) ^ mask));
+    }
+  }
+
+  /** Chooses by arithmetic, since a branch on a coin's toss would cost more than all the rest. */
+  private void fillWithTokens(long hash, byte[] into, int length) {
+    for (int at = 0, count = 0; at < length; count++) {
+      long token = Hashes.of(hash, count);
+      int word = (int) (token >>> 56);
+      int ifNoise = (((int) token & 255) - noiseTokens) >> 31;
+      int bytes = (Long.BYTES & ifNoise) | (words[word].length & ~ifNoise);
+      LONGS.set(into, at, (noise(token * Hashes.GOLDEN) & ifNoise) | (heads[word] & ~ifNoise));
+      if (bytes > Long.BYTES) {
+        System.arraycopy(words[word], 0, into, at, bytes);
       }
+      at += bytes;
     }
   }
 

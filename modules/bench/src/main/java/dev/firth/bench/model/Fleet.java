@@ -21,6 +21,11 @@ public final class Fleet {
   private final double[] weightBefore;
   private final double[] weightBeforeBucket;
 
+  /** For each of as many even steps of weight as there are robots, the place that it starts in. */
+  private final int[] guide;
+
+  private final double stepsPerWeight;
+
   Fleet(String[] names, int buckets, double skew) {
     this.names = names;
     this.buckets = buckets;
@@ -39,6 +44,11 @@ public final class Fleet {
       weightBeforeBucket[bucketOf[byBucket[i]] + 1] = weightBefore[i + 1];
     }
     Arrays.parallelPrefix(weightBeforeBucket, Math::max);
+    stepsPerWeight = names.length / weightBefore[names.length];
+    guide = new int[names.length];
+    for (int step = 1; step < guide.length; step++) {
+      guide[step] = placeOf(step / stepsPerWeight, guide[step - 1]);
+    }
   }
 
   /** Names of {@link #NAME_BYTES} bytes. */
@@ -91,7 +101,15 @@ public final class Fleet {
   }
 
   private int at(double weight) {
-    int found = Arrays.binarySearch(weightBefore, weight);
-    return byBucket[Math.min(found >= 0 ? found : -found - 2, byBucket.length - 1)];
+    int step = Math.min((int) (weight * stepsPerWeight), guide.length - 1);
+    return byBucket[placeOf(weight, guide[step])];
+  }
+
+  private int placeOf(double weight, int earliest) {
+    int place = earliest;
+    while (place + 1 < byBucket.length && weightBefore[place + 1] <= weight) {
+      place++;
+    }
+    return place;
   }
 }

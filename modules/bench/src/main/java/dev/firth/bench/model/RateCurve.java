@@ -11,21 +11,29 @@ import java.util.stream.DoubleStream;
  * warm-up. <em>Work</em> is how long the load so far would have taken at the nominal rate.
  */
 public final class RateCurve {
+  private static final double RAMP_SHARE = 0.85;
+  private static final int RAMP_STEPS = 32;
+  private static final double LEAST_FACTOR = 0.02;
+
   private final double[] times;
   private final double[] work;
 
   RateCurve(double warmUpS, double seconds, List<Burst> bursts) {
     List<Step> steps = new ArrayList<>();
-    // Clients connect during the first step and the JIT works during the second. The third, at the
-    // full rate, fills the pipelines.
-    steps.add(new Step(-warmUpS, -warmUpS * 0.8, 0.02));
-    steps.add(new Step(-warmUpS * 0.8, -warmUpS * 0.2, 0.2));
+    // The load climbs as the square of time: slowly while clients connect and the JIT starts, and
+    // by no step that the nodes would notice. The rest, at the full rate, fills the pipelines.
+    double stepS = RAMP_SHARE * warmUpS / RAMP_STEPS;
+    for (int i = 0; i < RAMP_STEPS; i++) {
+      double factor = Math.max(LEAST_FACTOR, Math.pow((i + 0.5) / RAMP_STEPS, 2));
+      steps.add(new Step(i * stepS - warmUpS, (i + 1) * stepS - warmUpS, factor));
+    }
     bursts.forEach(b -> steps.add(new Step(b.atS(), b.atS() + b.forS(), b.factor())));
     times =
         DoubleStream.concat(
                 DoubleStream.of(seconds),
                 steps.stream().flatMapToDouble(step -> DoubleStream.of(step.from, step.to)))
             .filter(time -> time <= seconds)
+            .distinct()
             .sorted()
             .toArray();
     work = new double[times.length];

@@ -81,6 +81,7 @@ public final class Bench {
           Workload workload = scenario.workload();
           out.accept("Starting " + workload.nodes() + " nodes in " + scratch.dir());
           try (Testbed testbed = new Testbed(plan(scratch, outsideStore), workload.faults())) {
+            testbed.reserve(scratch.isInMemory() ? sizing.reservedBytes() : 0);
             ClusterInfo.Store store = testbed.cluster().info().store();
             Map<String, String> settings =
                 Map.of(

@@ -45,6 +45,10 @@ final class Scratch implements AutoCloseable {
     return dir;
   }
 
+  boolean isInMemory() throws IOException {
+    return Files.getFileStore(dir).type().equals("tmpfs");
+  }
+
   Path logs() {
     return dir.resolve("logs");
   }

@@ -15,12 +15,14 @@ import dev.firth.bench.meter.CpuMeter;
 import dev.firth.bench.model.Scenario;
 import dev.firth.bench.watch.CatalogWatch;
 import dev.firth.client.ClientGroup;
+import dev.firth.client.FirthClient;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.function.Supplier;
 import org.apache.iceberg.io.FileIO;
 
 /**
@@ -76,7 +78,7 @@ public final class Shard {
         Audit audit = new Audit(scenario, self, meeting, io, violations);
         audit.tables().forEach(watch::watch);
         Future<Double> cores = Parallel.start(() -> CpuMeter.ownCores(clock, scenario.endMicros()));
-        Future<?> imports = Parallel.start(() -> runImportWorkers(clock));
+        Future<?> imports = Parallel.start(() -> runImportWorkers(load::newClient, clock));
         List<Outcomes> outcomes = load.run(clock, this::postProgress);
         int connections = load.connections();
         imports.get();
@@ -88,10 +90,9 @@ public final class Shard {
     }
   }
 
-  private Void runImportWorkers(RunClock clock) {
-    try (ClientGroup clients = ClientGroup.open(access.client());
-        PartFiles files = new PartFiles(access::s3Settings)) {
-      Workers workers = new Workers(clients::newClient, files, violations);
+  private Void runImportWorkers(Supplier<FirthClient> newClient, RunClock clock) {
+    try (PartFiles files = new PartFiles(access::s3Settings)) {
+      Workers workers = new Workers(newClient, files, violations);
       Parallel.forEach(scenario.imports(), load -> workers.run(load, self, meeting, clock));
     }
     return null;

@@ -8,17 +8,21 @@ import dev.firth.bench.check.Violations;
 import dev.firth.bench.model.Scenario;
 import dev.firth.bench.model.TableModel;
 import dev.firth.runtime.Json;
+import dev.firth.store.http.Reply;
+import dev.firth.store.http.Transport;
+import dev.firth.wire.TableName;
+import io.netty.channel.EventLoop;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import java.io.IOException;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Catalog readers, which load tables through random nodes throughout a run. A load starts on time
@@ -37,12 +41,10 @@ public final class CatalogWatch implements AutoCloseable {
   private static final int FINAL_LOAD_TRIES = 60;
 
   private final Scenario scenario;
-  private final ClusterAccess access;
   private final RunClock clock;
   private final Violations violations;
-  private final HttpClient http;
+  private final EventLoop loop = Transport.newGroup("readers", 1).next();
   private final NodeRotation nodes;
-  private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
   private final Map<TableModel, Sightings> watched = new ConcurrentHashMap<>();
 
   /** What a table looked like at the end: its schema as JSON, empty if there is no table. */
@@ -51,33 +53,34 @@ public final class CatalogWatch implements AutoCloseable {
   public CatalogWatch(
       Scenario scenario, ClusterAccess access, RunClock clock, Violations violations) {
     this.scenario = scenario;
-    this.access = access;
     this.clock = clock;
     this.violations = violations;
-    http = access.httpClient();
-    nodes = new NodeRotation(http, access.nodes());
+    nodes = new NodeRotation(loop, access);
   }
 
   public void watch(TableModel table) {
     Sightings sightings = new Sightings(table, violations);
     watched.put(table, sightings);
     boolean busy = table.bytesPerS() >= BUSY_SHARE * scenario.bytesPerS();
-    var _ =
-        threads.submit(
-            () -> poll(table, sightings, busy ? BUSY_PERIOD_MICROS : QUIET_PERIOD_MICROS));
+    long period = busy ? BUSY_PERIOD_MICROS : QUIET_PERIOD_MICROS;
+    after(ThreadLocalRandom.current().nextLong(period), () -> poll(table, sightings, period));
   }
 
-  private Void poll(TableModel table, Sightings sightings, long period)
-      throws InterruptedException {
-    clock.sleepUntil(clock.now() + ThreadLocalRandom.current().nextLong(period));
-    while (watched.containsKey(table)) {
-      Sightings.Newest newest = sightings.newest();
-      clock.sleepUntil(newest.seen() + Math.min(newest.gap() / 2, LONGEST_REST_MICROS));
-      // A failed load is made up for by the next.
-      var _ = threads.submit(() -> load(table, sightings, false));
-      clock.sleepUntil(clock.now() + period);
+  private void poll(TableModel table, Sightings sightings, long period) {
+    if (!watched.containsKey(table)) {
+      return;
     }
-    return null;
+    Sightings.Newest newest = sightings.newest();
+    long rest = newest.seen() + Math.min(newest.gap() / 2, LONGEST_REST_MICROS) - clock.now();
+    if (rest <= 0) {
+      // A failed load is made up for by the next.
+      var _ = load(table, sightings, false);
+    }
+    after(rest > 0 ? rest : period, () -> poll(table, sightings, period));
+  }
+
+  private void after(long micros, Runnable task) {
+    var _ = loop.schedule(task, micros, TimeUnit.MICROSECONDS);
   }
 
   /**
@@ -93,10 +96,15 @@ public final class CatalogWatch implements AutoCloseable {
     watched.remove(table);
     for (int tries = 1; ; tries++) {
       try {
-        return new Result(currentSchema(load(table, sightings, true)), sightings.versions());
-      } catch (IOException e) {
+        JsonNode metadata =
+            CompletableFuture.completedFuture(table)
+                .thenComposeAsync(_ -> load(table, sightings, true), loop)
+                .get();
+        return new Result(currentSchema(metadata), sightings.versions());
+      } catch (ExecutionException e) {
         if (tries == FINAL_LOAD_TRIES) {
-          throw new IOException("Could not load " + table.name() + " to check it: " + e, e);
+          throw new IOException(
+              "Could not load " + table.name() + " to check it: " + e.getCause(), e);
         }
         Thread.sleep(500);
       }
@@ -114,34 +122,41 @@ public final class CatalogWatch implements AutoCloseable {
   }
 
   /** The table's metadata, or a missing node if it is absent or unchanged. */
-  private JsonNode load(TableModel table, Sightings sightings, boolean whole)
-      throws IOException, InterruptedException {
+  private CompletableFuture<JsonNode> load(TableModel table, Sightings sightings, boolean whole) {
     Sightings.Newest before = sightings.newest();
-    HttpRequest.Builder request = access.request();
-    if (!whole && !before.etag().isEmpty()) {
-      request.header("If-None-Match", before.etag());
-    }
-    String path =
-        "/iceberg/v1/namespaces/%s/tables/%s?snapshots=%s"
-            .formatted(table.name().namespace(), table.name().name(), whole ? "all" : "refs");
-    HttpResponse<byte[]> response = nodes.get(path, request);
+    TableName name = table.name();
+    String path = "/iceberg/v1/namespaces/" + name.namespace() + "/tables/" + name.name();
+    return nodes
+        .get(path + (whole ? "?snapshots=all" : "?snapshots=refs"), whole ? "" : before.etag())
+        .thenApply(reply -> note(reply, sightings, before));
+  }
+
+  private JsonNode note(Reply reply, Sightings sightings, Sightings.Newest before) {
     long now = clock.now();
-    switch (response.statusCode()) {
+    switch (reply.status()) {
       case 200 -> {
-        JsonNode metadata = Json.MAPPER.readTree(response.body()).path("metadata");
-        sightings.loaded(before, metadata, response.headers().firstValue("ETag").orElse(""), now);
+        JsonNode metadata = parse(reply.body()).path("metadata");
+        sightings.loaded(before, metadata, reply.headers().get(HttpHeaderNames.ETAG, ""), now);
         return metadata;
       }
       case 304 -> {}
       case 404 -> sightings.absent(before);
-      default -> throw new IOException(response.uri() + " answered " + response.statusCode());
+      default ->
+          throw new UncheckedIOException(new IOException("A node answered " + reply.status()));
     }
     return Json.MAPPER.missingNode();
   }
 
+  private static JsonNode parse(byte[] json) {
+    try {
+      return Json.MAPPER.readTree(json);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   @Override
   public void close() {
-    threads.shutdownNow();
-    http.shutdownNow();
+    loop.parent().shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 }

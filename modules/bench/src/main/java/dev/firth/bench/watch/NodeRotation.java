@@ -1,58 +1,83 @@
 package dev.firth.bench.watch;
 
-import java.io.IOException;
+import dev.firth.bench.ClusterAccess;
+import dev.firth.client.net.Http;
+import dev.firth.store.http.Connections;
+import dev.firth.store.http.Reply;
+import io.netty.channel.EventLoop;
+import io.netty.handler.codec.http.DefaultHttpRequest;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpVersion;
 import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
+import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicLongArray;
 
-/** Sends each request to a random node, avoiding those that lately failed or were slow. */
+/**
+ * Sends each request to a random node, avoiding those that lately failed or were slow. It is used
+ * on its event loop only.
+ */
 final class NodeRotation {
-  private static final Duration TIMEOUT = Duration.ofSeconds(2);
+  private static final long PATIENCE_MS = 2_000;
   private static final long AVOID_NANOS = Duration.ofSeconds(3).toNanos();
   private static final int TRIES_FOR_A_GOOD_NODE = 8;
 
-  private final HttpClient http;
+  private final EventLoop loop;
+  private final ClusterAccess access;
+  private final Connections connections;
   private final List<URI> nodes;
-  private final AtomicLongArray avoidUntilNanos;
+  private final long[] avoidUntilNanos;
 
-  NodeRotation(HttpClient http, List<URI> nodes) {
-    this.http = http;
-    this.nodes = nodes;
-    avoidUntilNanos = new AtomicLongArray(nodes.size());
-    for (int node = 0; node < nodes.size(); node++) {
-      avoidUntilNanos.set(node, System.nanoTime());
-    }
+  NodeRotation(EventLoop loop, ClusterAccess access) {
+    this.loop = loop;
+    this.access = access;
+    connections = new Connections(loop.parent(), access.nettyTls());
+    nodes = access.nodes();
+    avoidUntilNanos = new long[nodes.size()];
+    Arrays.fill(avoidUntilNanos, System.nanoTime());
   }
 
-  /** One attempt. It fails on a timeout, and on an answer that says to try again. */
-  HttpResponse<byte[]> get(String path, HttpRequest.Builder request)
-      throws IOException, InterruptedException {
+  /**
+   * One attempt. It fails on a timeout.
+   *
+   * @param etag of what the caller has already, or empty
+   */
+  CompletableFuture<Reply> get(String path, String etag) {
     int node = pick();
-    try {
-      HttpResponse<byte[]> response =
-          http.send(
-              request.uri(nodes.get(node).resolve(path)).timeout(TIMEOUT).build(),
-              HttpResponse.BodyHandlers.ofByteArray());
-      if (response.statusCode() >= 500 || response.statusCode() == 429) {
-        throw new IOException(nodes.get(node) + " answered " + response.statusCode());
-      }
-      return response;
-    } catch (IOException e) {
-      avoidUntilNanos.set(node, System.nanoTime() + AVOID_NANOS);
-      throw e;
+    URI origin = nodes.get(node);
+    return connections
+        .send(loop, origin, request(origin, path, etag), new ByteBuffer[0], PATIENCE_MS)
+        .whenComplete(
+            (reply, failure) -> {
+              if (failure != null || reply.status() >= 500 || reply.status() == 429) {
+                avoidUntilNanos[node] = System.nanoTime() + AVOID_NANOS;
+              }
+            });
+  }
+
+  private HttpRequest request(URI origin, String path, String etag) {
+    HttpRequest request = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, path);
+    request.headers().set(HttpHeaderNames.HOST, origin.getRawAuthority());
+    String authorization = Http.authorization(access.client().token().get());
+    if (authorization != null) {
+      request.headers().set(HttpHeaderNames.AUTHORIZATION, authorization);
     }
+    if (!etag.isEmpty()) {
+      request.headers().set(HttpHeaderNames.IF_NONE_MATCH, etag);
+    }
+    return request;
   }
 
   private int pick() {
     int node = 0;
     for (int i = 0; i < TRIES_FOR_A_GOOD_NODE; i++) {
       node = ThreadLocalRandom.current().nextInt(nodes.size());
-      if (avoidUntilNanos.get(node) - System.nanoTime() <= 0) {
+      if (avoidUntilNanos[node] - System.nanoTime() <= 0) {
         break;
       }
     }

@@ -37,7 +37,7 @@ class ScenarioTest {
   @Test
   void aBurstMultipliesTheRateAndTheWarmUpEndsAtTheFullOne() {
     assertThat(bytesDue(5, 10)).isCloseTo(5 * 9e6, withinPercentage(2));
-    assertThat(bytesDue(-2, 0)).isCloseTo(2 * 3e6, withinPercentage(3));
+    assertThat(bytesDue(-1, 0)).isCloseTo(3e6, withinPercentage(3));
     assertThat(table.dueMicros(0)).isBetween(-10_000_000L, -9_900_000L);
     assertThat(table.dueMicros(table.writes() - 1)).isBetween(19_990_000L, 20_000_000L);
   }
