@@ -137,7 +137,7 @@ class DiskTest {
   private static void put(Disk disk, String name, String text) {
     Upload upload = disk.upload(text.length());
     upload.write(UTF_8.encode(text));
-    Entry entry = upload.finish(text, Map.of()).join();
+    Entry entry = upload.finish(Integer.toString(text.hashCode()), Map.of()).join();
     disk.commit(batch -> batch.put(name, entry)).join();
     entry.release();
   }
