@@ -26,11 +26,12 @@ final class Lanes {
   Lane add(Part part) {
     Lane lane = lanes.computeIfAbsent(part.route, Lane::new);
     lane.add(part);
+    part.lane = lane;
     return lane;
   }
 
   Lane of(Part part) {
-    return requireNonNull(lanes.get(part.route));
+    return requireNonNull(part.lane);
   }
 
   /** Opens the latch once every write that is here now has ended. */

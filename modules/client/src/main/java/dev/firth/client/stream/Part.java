@@ -13,6 +13,9 @@ final class Part {
   private final int rowCount;
   private final ByteBuffer rows;
 
+  /** Set once the I/O thread has the write. */
+  @Nullable Lane lane;
+
   /** Its last answer: an ack, or a refusal that is not retried. */
   @Nullable Answer outcome;
 
