@@ -12,13 +12,19 @@ import dev.firth.bench.workload.WorkloadFile;
 import dev.firth.client.FirthClient;
 import dev.firth.local.ClusterInfo;
 import dev.firth.runtime.Json;
+import dev.firth.runtime.api.Access.Scope;
+import dev.firth.server.auth.Tokens;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import org.apache.iceberg.io.FileIO;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +63,9 @@ final class BenchCommand implements Callable<Integer> {
       description = "Start the nodes on this store, at --endpoint, in place of the stand-in.")
   @Nullable String onStore;
 
+  @Option(names = "--secure", description = "Start the nodes with TLS and tokens.")
+  boolean secure;
+
   @Option(names = "--logs", paramLabel = "DIR", description = "Keep the processes' logs here.")
   @Nullable Path logs;
 
@@ -92,9 +101,13 @@ final class BenchCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    // FIRTH_URL alone is not enough: nobody should load a live cluster by accident.
+    boolean running = output.command.commandLine().getParseResult().hasMatchedOption("--url");
+    if (secure && (running || shard != null)) {
+      throw new IllegalArgumentException(
+          "--secure is for a new cluster. Give --token and --tls-ca.");
+    }
     if (shard == null && meet == null) {
-      // FIRTH_URL alone is not enough: nobody should load a live cluster by accident.
-      boolean running = output.command.commandLine().getParseResult().hasMatchedOption("--url");
       return finish(
           running
               ? bench().onRunningCluster(access(), childSettings())
@@ -128,8 +141,23 @@ final class BenchCommand implements Callable<Integer> {
     Workload read = WorkloadFile.read(workload);
     return new Bench(
         seed == null ? read : read.withSeed(seed),
-        new Bench.Options(warmUpS, shards, storeProcesses, nodeMemory, nodeJvmFlags, dir, logs),
+        new Bench.Options(
+            warmUpS,
+            shards,
+            storeProcesses,
+            nodeMemory,
+            nodeJvmFlags,
+            dir,
+            logs,
+            secure ? newPass() : null),
         cluster::note);
+  }
+
+  private static Bench.Pass newPass() {
+    String secret = UUID.randomUUID().toString();
+    Instant expiry = Instant.now().plus(Duration.ofDays(30));
+    return new Bench.Pass(
+        secret, new Tokens(secret).mint(EnumSet.allOf(Scope.class), List.of("*"), null, expiry));
   }
 
   private ClusterInfo.@Nullable Store outsideStore() {

@@ -45,6 +45,11 @@ public record ClusterPlan(
     }
   }
 
+  /** Whether the nodes serve TLS. */
+  public boolean isSecure() {
+    return nodeEnvironment.containsKey("FIRTH_TLS_CERT");
+  }
+
   /** The same nodes on another store. */
   public ClusterPlan on(ClusterInfo.Store store) {
     return new ClusterPlan(dir, nodes, 0, port, latency, nodeMemory, nodeEnvironment, store);

@@ -216,7 +216,7 @@ public final class LocalCluster implements AutoCloseable {
 
   private ClusterInfo.Node nodeInfo(int index) {
     int port = httpPort(index);
-    boolean secure = plan.nodeEnvironment().containsKey("FIRTH_TLS_CERT");
+    boolean secure = plan.isSecure();
     return new ClusterInfo.Node(
         nodeName(index),
         (secure ? "https" : "http") + "://127.0.0.1:" + port,

@@ -17,6 +17,9 @@ public final class Figures {
   /** By second of the run's clock, warm-up included. */
   public final TreeMap<Integer, Second> timeline = new TreeMap<>();
 
+  /** For each fault, by its number: the waits of writes to buckets that its nodes did not own. */
+  public final TreeMap<Integer, Waits> bystanderAck = new TreeMap<>();
+
   public long ackedBytes;
   public long ackedWrites;
   public long unackedWrites;
@@ -59,6 +62,10 @@ public final class Figures {
     second((int) Math.floorDiv(acked, 1_000_000)).add(write.userBytes(), acked - due, seen - acked);
   }
 
+  void noteBystanders(int fault, Waits waits) {
+    bystanderAck.computeIfAbsent(fault, unused -> new Waits()).add(waits);
+  }
+
   void noteUnacked() {
     unackedWrites++;
   }
@@ -85,6 +92,7 @@ public final class Figures {
     sendLag.add(other.sendLag);
     other.timeline.forEach(
         (at, s) -> second(at).add(s.bytes, s.longestAckMicros, s.longestVisibleMicros));
+    other.bystanderAck.forEach(this::noteBystanders);
     ackedBytes += other.ackedBytes;
     ackedWrites += other.ackedWrites;
     unackedWrites += other.unackedWrites;

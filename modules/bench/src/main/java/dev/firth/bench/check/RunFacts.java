@@ -1,10 +1,19 @@
 package dev.firth.bench.check;
 
 import java.util.List;
+import java.util.Set;
 
 /**
  * What the judges of tables need to know of the run as a whole.
  *
  * @param importVersions for each import, the version that its commit reported, or -1
+ * @param harms one for each fault that happened, in order
  */
-public record RunFacts(Outages outages, List<Long> importVersions) {}
+public record RunFacts(Outages outages, List<Long> importVersions, List<Harm> harms) {
+  /**
+   * When a fault held which nodes, in microseconds on the run's clock.
+   *
+   * @param owners the nodes, as {@link Outcome#owner} names them
+   */
+  public record Harm(long from, long to, Set<Integer> owners) {}
+}

@@ -85,6 +85,9 @@ public final class TableJudge {
       ImportModel load = imports.get(i);
       versions.checkImport(ledgers.size() + i, load, facts.importVersions().get(load.index()));
     }
+    for (int i = 0; i < facts.harms().size(); i++) {
+      figures.noteBystanders(i, Bystanders.waits(table, facts.harms().get(i), outcomes));
+    }
     return figures;
   }
 

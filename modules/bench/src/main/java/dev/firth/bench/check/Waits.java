@@ -40,6 +40,10 @@ public final class Waits {
     histogram.add(other.histogram);
   }
 
+  public boolean isEmpty() {
+    return histogram.getTotalCount() == 0;
+  }
+
   /** The wait at a percentile; 100 gives the longest. */
   public double seconds(double percentile) {
     return histogram.getValueAtPercentile(percentile) * MICROS_PER_UNIT / 1e6;

@@ -40,8 +40,13 @@ public final class Testbed implements AutoCloseable {
     if (outside != null) {
       checkPossible(kinds, URI.create(outside.endpoint()));
     }
+    boolean cuts = kinds.contains(Fault.Kind.CUT_PEERS) || kinds.contains(Fault.Kind.CUT_CLIENTS);
+    if (cuts && plan.isSecure()) {
+      throw new IllegalArgumentException(
+          "cut-peers and cut-clients cannot tell TLS connections apart");
+    }
     for (int node = 0; node < plan.nodes(); node++) {
-      if (kinds.contains(Fault.Kind.CUT_PEERS) || kinds.contains(Fault.Kind.CUT_CLIENTS)) {
+      if (cuts) {
         nodeRelays.add(new Relay());
       }
       if (outside != null && kinds.contains(Fault.Kind.CUT_STORE)) {

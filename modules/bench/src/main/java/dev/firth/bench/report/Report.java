@@ -65,7 +65,9 @@ public final class Report {
     if (results.local() != null) {
       putCosts(results.local().costs());
       put(json, "store_late_p90_s", results.local().storeLateness().seconds(90));
-      results.local().faults().forEach(this::putFault);
+      for (int i = 0; i < results.local().faults().size(); i++) {
+        putFault(results.local().faults().get(i), paced.bystanderAck.getOrDefault(i, new Waits()));
+      }
     }
     results
         .groups()
@@ -170,7 +172,7 @@ public final class Report {
         .sum();
   }
 
-  private void putFault(Saboteur.Inflicted fault) {
+  private void putFault(Saboteur.Inflicted fault, Waits bystanders) {
     ObjectNode entry = json.withArray("faults").addObject().put("do", fault.kind());
     fault.nodes().forEach(entry.putArray("nodes")::add);
     put(entry, "at_s", fault.atS());
@@ -179,6 +181,9 @@ public final class Report {
         paced.timeline.subMap((int) fault.atS() - 3, (int) fault.endS() + FAULT_ECHO_S).values();
     put(entry, "ack_max_s", longest(around, second -> second.longestAckMicros));
     put(entry, "visible_max_s", longest(around, second -> second.longestVisibleMicros));
+    if (!fault.nodes().isEmpty() && !bystanders.isEmpty()) {
+      put(entry, "others_ack_p99_s", bystanders.seconds(99));
+    }
   }
 
   private static double longest(

@@ -101,6 +101,9 @@ final class Summary {
     for (JsonNode fault : faults) {
       String format = fault.path("do").asText() + " at %.0f s: ack max %.2f s, visible max %.2f s";
       add("Fault", format, fault, "at_s", "ack_max_s", "visible_max_s");
+      if (fault.has("others_ack_p99_s")) {
+        add("", "ack p99 of the other nodes' buckets %.2f s", fault, "others_ack_p99_s");
+      }
     }
   }
 

@@ -16,6 +16,7 @@ import dev.firth.bench.workload.Workload;
 import dev.firth.local.ClusterInfo;
 import dev.firth.local.ClusterPlan;
 import dev.firth.local.FirthProcess;
+import dev.firth.local.SelfSigned;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -42,6 +43,7 @@ public final class Bench {
    * @param dir where the run's temporary folder goes
    * @param logs where to keep the processes' logs
    * @param nodeJvmFlags added to each node's
+   * @param pass if given, a new cluster asks for TLS and tokens
    */
   public record Options(
       double warmUpS,
@@ -50,7 +52,8 @@ public final class Bench {
       @Nullable String nodeMemory,
       List<String> nodeJvmFlags,
       @Nullable Path dir,
-      @Nullable Path logs) {
+      @Nullable Path logs,
+      @Nullable Pass pass) {
 
     public Options {
       if (warmUpS < 0 || (shards != null && shards < 1)) {
@@ -58,6 +61,9 @@ public final class Bench {
       }
     }
   }
+
+  /** A secret for the nodes, and a token signed with it that allows everything. */
+  public record Pass(String secret, String token) {}
 
   private interface Run {
     Report in(Scratch scratch) throws IOException, InterruptedException;
@@ -77,22 +83,31 @@ public final class Bench {
       throws IOException, InterruptedException {
     return withScratch(
         outsideStore == null ? sizing.storeBytes() : 0,
-        scratch -> {
-          Workload workload = scenario.workload();
-          out.accept("Starting " + workload.nodes() + " nodes in " + scratch.dir());
-          try (Testbed testbed = new Testbed(plan(scratch, outsideStore), workload.faults())) {
-            testbed.reserve(scratch.isInMemory() ? sizing.reservedBytes() : 0);
-            ClusterInfo.Store store = testbed.cluster().info().store();
-            Map<String, String> settings =
-                Map.of(
-                    "FIRTH_URL", testbed.access().client().urls().getFirst(),
-                    "FIRTH_ENDPOINT", store.endpoint(),
-                    "FIRTH_REGION", store.region(),
-                    "AWS_ACCESS_KEY_ID", store.accessKey(),
-                    "AWS_SECRET_ACCESS_KEY", store.secretKey());
-            return withLocalShards(scratch, testbed.access(), testbed, settings);
-          }
-        });
+        scratch -> onNewCluster(scratch, outsideStore));
+  }
+
+  private Report onNewCluster(Scratch scratch, ClusterInfo.@Nullable Store outsideStore)
+      throws IOException, InterruptedException {
+    Workload workload = scenario.workload();
+    out.accept("Starting " + workload.nodes() + " nodes in " + scratch.dir());
+    Pass pass = options.pass();
+    Security security = pass == null ? null : new Security(SelfSigned.in(scratch.dir()), pass);
+    try (Testbed testbed = new Testbed(plan(scratch, outsideStore, security), workload.faults())) {
+      testbed.reserve(scratch.isInMemory() ? sizing.reservedBytes() : 0);
+      ClusterInfo.Store store = testbed.cluster().info().store();
+      ClusterAccess access = testbed.access();
+      Map<String, String> settings = new HashMap<>();
+      settings.put("FIRTH_URL", access.client().urls().getFirst());
+      settings.put("FIRTH_ENDPOINT", store.endpoint());
+      settings.put("FIRTH_REGION", store.region());
+      settings.put("AWS_ACCESS_KEY_ID", store.accessKey());
+      settings.put("AWS_SECRET_ACCESS_KEY", store.secretKey());
+      if (security != null) {
+        access = security.admit(access);
+        settings.putAll(security.shardSettings());
+      }
+      return withLocalShards(scratch, access, testbed, settings);
+    }
   }
 
   /**
@@ -122,9 +137,11 @@ public final class Bench {
     }
   }
 
-  private ClusterPlan plan(Scratch scratch, ClusterInfo.@Nullable Store outsideStore) {
+  private ClusterPlan plan(
+      Scratch scratch, ClusterInfo.@Nullable Store outsideStore, @Nullable Security security) {
     Range latency = scenario.workload().storeLatencyMs();
-    Map<String, String> environment = new HashMap<>();
+    Map<String, String> environment =
+        new HashMap<>(security == null ? Map.of() : security.nodeSettings());
     if (!options.nodeJvmFlags().isEmpty()) {
       // The JVM reads this after its command line, so these flags win.
       environment.put("_JAVA_OPTIONS", String.join(" ", options.nodeJvmFlags()));

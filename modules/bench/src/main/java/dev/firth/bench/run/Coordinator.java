@@ -1,6 +1,7 @@
 package dev.firth.bench.run;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.toSet;
 
 import dev.firth.bench.ClusterAccess;
 import dev.firth.bench.Mailbox;
@@ -25,13 +26,16 @@ import dev.firth.bench.report.Results;
 import dev.firth.bench.workload.Group;
 import dev.firth.client.ClientGroup;
 import dev.firth.client.FirthClient;
+import dev.firth.local.ClusterInfo;
 import dev.firth.runtime.Json;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -46,6 +50,7 @@ final class Coordinator {
   private static final long START_DELAY_MS = 1500;
 
   private static final long PROGRESS_MICROS = 5_000_000;
+  private static final double TAKEOVER_S = 10;
   private static final int CREATES_AT_ONCE = 48;
 
   private final Scenario scenario;
@@ -143,7 +148,7 @@ final class Coordinator {
     Observed observed = observing.get();
     List<Planner.Result> imports = planning.get();
     List<Long> versions = imports.stream().map(Planner.Result::version).toList();
-    meeting.post(Messages.FACTS, new RunFacts(observed.outages, versions));
+    meeting.post(Messages.FACTS, new RunFacts(observed.outages, versions, harms(observed.local)));
     meeting.gather(Messages.WATCHED, shards, Boolean.class);
     if (testbed != null) {
       testbed.removeLatency();
@@ -173,6 +178,25 @@ final class Coordinator {
             connections,
             checkS,
             observed.local));
+  }
+
+  /** Each fault lasts until it is undone, or for as long as a takeover may take. */
+  private List<RunFacts.Harm> harms(Results.@Nullable Local local) {
+    if (local == null || testbed == null) {
+      return List.of();
+    }
+    List<String> names =
+        testbed.cluster().info().nodes().stream().map(ClusterInfo.Node::name).toList();
+    List<RunFacts.Harm> harms = new ArrayList<>();
+    for (Saboteur.Inflicted fault : local.faults()) {
+      Set<Integer> owners =
+          fault.nodes().stream()
+              .map(name -> access.client().urls().get(names.indexOf(name)).hashCode())
+              .collect(toSet());
+      double endS = Math.max(fault.endS(), fault.atS() + TAKEOVER_S);
+      harms.add(new RunFacts.Harm(RunClock.micros(fault.atS()), RunClock.micros(endS), owners));
+    }
+    return harms;
   }
 
   private List<Planner.Result> plan(ClientGroup clients, RunClock clock, Consumer<String> events) {

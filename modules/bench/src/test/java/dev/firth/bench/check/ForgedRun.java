@@ -186,7 +186,7 @@ final class ForgedRun {
     List<FileFindings> found = new Scanner(scenario, table.io(), violations).scan(List.of(task));
     Outcomes.Log log = new Outcomes.Log(0);
     outcomes.forEach(log::add);
-    RunFacts facts = new RunFacts(outages, List.of(importVersion));
+    RunFacts facts = new RunFacts(outages, List.of(importVersion), List.of());
     new TableJudge(scenario, read, found, facts, violations).judge(log.drain());
     return violations.list().stream().map(Violation::breach).toList();
   }
