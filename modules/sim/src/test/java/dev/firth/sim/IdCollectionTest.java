@@ -1,9 +1,11 @@
 package dev.firth.sim;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.firth.sim.load.Stream;
 import dev.firth.sim.world.Host;
+import dev.firth.sim.world.SimStore;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -28,6 +30,29 @@ class IdCollectionTest {
 
     long checkpoints = ROUNDS * ROUND_MS / CHECKPOINT_EVERY_MS;
     assertThat((long) story.rig.store().keysUnder("ids/").size()).isLessThan(checkpoints / 2);
+    story.end();
+  }
+
+  @Test
+  void aSegmentThatLandsAfterItsLogWasErasedIsCollected() {
+    Story story = new Story(1, 1, 60_000);
+    Stream stream = story.stream(0);
+    story.writeFor(stream, 2_000);
+    SimStore store = story.rig.store();
+    String segment = store.keysUnder("logs/").getLast();
+    byte[] bytes = requireNonNull(store.peek(segment));
+    String log = segment.substring(0, segment.lastIndexOf('/') + 1);
+    Host owner = story.owner(0);
+    owner.crash();
+    story.rig.restartIfDead(owner.name());
+    story.world.run(20_000);
+    List<String> seal = store.keysUnder(log);
+    assertThat(seal).hasSize(1).doesNotContain(segment);
+
+    store.tamper(segment, bytes);
+    story.world.run(40_000);
+
+    assertThat(store.keysUnder(log)).isEqualTo(seal);
     story.end();
   }
 }

@@ -115,6 +115,15 @@ public final class DeadLog {
             });
   }
 
+  /** The segments of all logs, without the seals. */
+  public static CompletableFuture<List<Listed>> segments(Storage storage) {
+    return storage
+        .list(Segment.PREFIX)
+        .thenApply(
+            found ->
+                found.stream().filter(object -> object.size() > Segment.HEADER_BYTES).toList());
+  }
+
   /** Deletes a retired incarnation's log, but for the seal, which must outlast its writer. */
   public static CompletableFuture<Void> erase(Storage storage, String incarnation, long end) {
     String seal = Segment.key(incarnation, end);

@@ -25,6 +25,7 @@ import java.util.zip.CRC32C;
  * @param parts where each table's shares lie, in the order stored
  */
 record Segment(boolean seal, List<Part> parts) {
+  static final String PREFIX = "logs/";
   static final int HEADER_BYTES = 24;
 
   private static final int MAGIC = 0x46544c47;
@@ -37,7 +38,7 @@ record Segment(boolean seal, List<Part> parts) {
   private static final int PART_FIXED_BYTES = 34;
 
   static String prefix(String incarnation) {
-    return "logs/" + incarnation + "/";
+    return PREFIX + incarnation + "/";
   }
 
   static String key(String incarnation, long slot) {

@@ -2,15 +2,11 @@ package dev.firth.cluster.ownership;
 
 import dev.firth.cluster.Context;
 import dev.firth.cluster.Member;
-import dev.firth.cluster.log.DeadLog;
-import dev.firth.cluster.membership.NodeRecord;
 import dev.firth.cluster.membership.Roster;
 import dev.firth.cluster.membership.Watch;
 import dev.firth.cluster.membership.Watcher;
 import dev.firth.ids.WriteIds;
 import dev.firth.runtime.Futures;
-import dev.firth.store.Listed;
-import dev.firth.store.Storage;
 import dev.firth.tables.Owners;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -69,15 +65,9 @@ public final class Heir {
     if (retired.isEmpty()) {
       return Futures.done();
     }
-    return Futures.each(retired, watch -> erase(watch.record().orElseThrow().value()))
+    return Futures.each(
+            retired,
+            watch -> Remains.erase(context.storage(), watch.record().orElseThrow().value()))
         .thenCompose(_ -> roster.remove(retired.stream().map(Watch::member).toList()));
-  }
-
-  private CompletableFuture<Void> erase(NodeRecord retired) {
-    Storage storage = context.storage();
-    String id = retired.member().id();
-    return DeadLog.erase(storage, id, retired.progress().position())
-        .thenCompose(_ -> storage.list(Holdings.prefix(id)))
-        .thenCompose(found -> storage.delete(found.stream().map(Listed::key).toList()));
   }
 }

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  *     named here or in a bucket record
  */
 public record Holdings(int format, List<Table> tables, long settledPacks) {
+  static final String PREFIX = "holdings/";
   static final Holdings NONE = new Holdings(Records.FORMAT, List.of(), 0);
 
   /** The buckets held of one table. */
@@ -33,7 +34,7 @@ public record Holdings(int format, List<Table> tables, long settledPacks) {
   }
 
   static String prefix(String incarnation) {
-    return "holdings/" + incarnation + "/";
+    return PREFIX + incarnation + "/";
   }
 
   static CompletableFuture<Holdings> read(Storage storage, @Nullable String key) {

@@ -52,7 +52,7 @@ public final class IdCollector {
   /**
    * Makes a pass a few times in each grace period, on one node of the cluster. The first comes
    * early, and so does the one after a pass that was unsure, or frequent takeovers would put off
-   * collection for ever.
+   * collection for ever. The same node then sweeps up after retired incarnations.
    */
   public static void start(Context context, Owners owners, long graceMs) {
     long periodMs = Math.clamp(graceMs / 4, MIN_PERIOD_MS, MAX_PERIOD_MS);
@@ -68,7 +68,9 @@ public final class IdCollector {
                 return Futures.done();
               }
               IdCollector pass = new IdCollector(context);
-              return pass.run().thenRun(() -> dueMs.set(startMs + (pass.unsure ? 0 : periodMs)));
+              return pass.run()
+                  .thenCompose(_ -> Remains.sweep(context.storage()))
+                  .thenRun(() -> dueMs.set(startMs + (pass.unsure ? 0 : periodMs)));
             });
   }
 

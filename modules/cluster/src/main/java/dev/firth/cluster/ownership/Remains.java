@@ -1,0 +1,52 @@
+package dev.firth.cluster.ownership;
+
+import dev.firth.cluster.log.DeadLog;
+import dev.firth.cluster.membership.NodeRecord;
+import dev.firth.runtime.Futures;
+import dev.firth.store.Listed;
+import dev.firth.store.Storage;
+import dev.firth.tables.head.Waves;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/** What a retired incarnation leaves on the store and nobody needs: its log and its holdings. */
+final class Remains {
+  private Remains() {}
+
+  static CompletableFuture<Void> erase(Storage storage, NodeRecord retired) {
+    String id = retired.member().id();
+    return DeadLog.erase(storage, id, retired.progress().position())
+        .thenCompose(_ -> storage.list(Holdings.prefix(id)))
+        .thenCompose(found -> storage.delete(found.stream().map(Listed::key).toList()));
+  }
+
+  /** Erases what has landed since its writer was cleared away. */
+  static CompletableFuture<Void> sweep(Storage storage) {
+    return Futures.both(
+        DeadLog.segments(storage),
+        storage.list(Holdings.PREFIX),
+        (segments, holdings) -> {
+          List<String> writers =
+              Stream.concat(segments.stream(), holdings.stream())
+                  .map(Remains::writer)
+                  .distinct()
+                  .toList();
+          return Waves.each(writers, Waves.RECORDS, id -> eraseIfRetired(storage, id));
+        });
+  }
+
+  private static CompletableFuture<Void> eraseIfRetired(Storage storage, String id) {
+    return NodeRecord.read(storage, id)
+        .thenCompose(
+            found ->
+                found
+                    .filter(record -> record.value().state() == NodeRecord.State.RETIRED)
+                    .map(record -> erase(storage, record.value()))
+                    .orElseGet(Futures::done));
+  }
+
+  private static String writer(Listed object) {
+    return object.key().split("/", 3)[1];
+  }
+}
