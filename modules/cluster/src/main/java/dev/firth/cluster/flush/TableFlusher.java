@@ -28,8 +28,16 @@ import org.slf4j.LoggerFactory;
 public final class TableFlusher {
   private static final Logger LOG = LoggerFactory.getLogger(TableFlusher.class);
 
-  private static final long BUSY_INTERVAL_MS = 1_500;
-  private static final long QUIET_INTERVAL_MS = 3_000;
+  private static final long INTERVAL_MS = 1_500;
+
+  /** On a node with many active tables, whose commits are most of its requests. */
+  private static final long BUSY_INTERVAL_MS = 2_100;
+
+  private static final long QUIET_INTERVAL_MS = 2 * BUSY_INTERVAL_MS;
+
+  /** Until its rows are this old, a flush waits for later ones of the same tick to be uploaded. */
+  private static final long GATHER_MS = 3_000;
+
   private static final long BUSY_BYTES_PER_MS = 1_000;
   private static final long RETRY_MS = 500;
 
@@ -149,7 +157,8 @@ public final class TableFlusher {
   }
 
   private long untilTickMs() {
-    long intervalMs = busy || !backlog.manyTables() ? BUSY_INTERVAL_MS : QUIET_INTERVAL_MS;
+    long intervalMs =
+        !backlog.manyTables() ? INTERVAL_MS : busy ? BUSY_INTERVAL_MS : QUIET_INTERVAL_MS;
     long phaseMs = context.loop().wallMs() + table.ref().hashCode();
     return intervalMs - Math.floorMod(phaseMs, intervalMs);
   }
@@ -215,7 +224,7 @@ public final class TableFlusher {
   private void maybeCommit() {
     List<Job> due = jobs.stream().takeWhile(job -> job.due).toList();
     List<Job> ready = due.stream().takeWhile(job -> job.uploaded != null).toList();
-    boolean worthWaiting = ready.size() < due.size() && oldestInvisibleMs() < QUIET_INTERVAL_MS;
+    boolean worthWaiting = ready.size() < due.size() && oldestInvisibleMs() < GATHER_MS;
     if (committing || ready.isEmpty() || worthWaiting) {
       return;
     }
