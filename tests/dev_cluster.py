@@ -126,14 +126,14 @@ class DevCluster:
         with answer:
             return answer.status, json.loads(answer.read() or "null")
 
-    def catalog(self) -> RestCatalog:
+    def catalog(self, **properties: str) -> RestCatalog:
         keys = {
             "s3.access-key-id": self.store["access_key"],
             "s3.secret-access-key": self.store["secret_key"],
             "s3.endpoint": self.store["endpoint"],
             "s3.region": self.store["region"],
         }
-        return RestCatalog("firth", uri=f"{self.url}/iceberg", **keys)
+        return RestCatalog("firth", uri=f"{self.url}/iceberg", **keys, **properties)
 
     def filesystem(self) -> Any:
         return S3FileSystem(

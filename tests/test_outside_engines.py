@@ -75,6 +75,18 @@ def test_pyiceberg_appends_and_deletes_while_rows_stream(cluster: DevCluster, ta
     assert numbers(cluster, table, len(written)) == [-1, *written[1:]]
 
 
+def test_pyiceberg_polls_without_metadata_files(cluster: DevCluster, table: str) -> None:
+    cluster.catalog().create_table(table, SCHEMA, properties=STREAMING)
+    polled = cluster.catalog(**{"header.Prefer": "no-metadata-file"}).load_table(table)
+
+    with streaming(cluster, table) as written:
+        pass
+
+    cluster.read(table, len(written))
+    assert polled.refresh().scan().to_arrow().num_rows == len(written)
+    assert polled.metadata_location is None
+
+
 def test_pyiceberg_owns_a_table_that_takes_no_streams(cluster: DevCluster, table: str) -> None:
     with cluster.catalog().create_table_transaction(table, SCHEMA) as staged:
         staged.append(pa.table({"robot": ["a"], "n": [1]}, SCHEMA))

@@ -40,11 +40,12 @@ final class ServeCommand implements Callable<Integer> {
 
   private static final long MIN_MEMORY = 768L << 20;
 
-  /** As MaxRAMPercentage in bin/jvm.options. The three budgets below are shares of that heap. */
+  /** As MaxRAMPercentage in bin/jvm.options. The budgets below are shares of that heap. */
   private static final int HEAP_PERCENT = 40;
 
   private static final int BUFFER_PERCENT = 45;
   private static final int ID_PERCENT = 15;
+  private static final int TABLE_PERCENT = 25;
   private static final int BODY_PERCENT = 20;
 
   @Option(
@@ -119,6 +120,7 @@ final class ServeCommand implements Callable<Integer> {
             listen.flightUrl(),
             onePercent * BUFFER_PERCENT,
             onePercent * ID_PERCENT,
+            onePercent * TABLE_PERCENT,
             readerConfig(),
             grace.toMillis());
     return new ServerSettings(

@@ -38,7 +38,7 @@ final class TestNode implements Peers, Owners {
     this.loop = loop;
     store = new UnsteadyStore(loop, shared);
     Storage storage = new Storage(loop, store);
-    tables = new Tables(loop, storage, this, this, Map.of(), GRACE_MS);
+    tables = new Tables(loop, storage, this, this, Map.of(), 16 << 20, GRACE_MS);
     imports = new Imports(loop, storage, tables, this, GRACE_MS);
     imports.start();
   }

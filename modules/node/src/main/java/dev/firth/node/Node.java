@@ -52,6 +52,7 @@ public final class Node {
                     environment.peers(),
                     owners,
                     settings.readerConfig(),
+                    settings.tableBytes(),
                     settings.graceMs()));
     tables = cluster.tables();
     imports = new Imports(loop, storage, tables, cluster, settings.graceMs());

@@ -7,6 +7,7 @@ import java.util.Map;
  *
  * @param bufferBytes the memory for rows that are not yet in an uploaded file
  * @param idBytes the memory for write IDs
+ * @param tableBytes the memory for what is cached of tables' metadata
  * @param readerConfig what the catalog tells Iceberg clients about the store; never a secret
  * @param graceMs how long a file outlives the last version that names it
  */
@@ -16,5 +17,6 @@ public record NodeSettings(
     String flightUrl,
     long bufferBytes,
     long idBytes,
+    long tableBytes,
     Map<String, String> readerConfig,
     long graceMs) {}

@@ -65,7 +65,7 @@ final class LoneNode implements Peers {
     node =
         new Node(
             new Environment(loop, store, loop, store, this, allocator),
-            new NodeSettings(name, name, name, 64 << 20, 1 << 20, Map.of(), GRACE_MS));
+            new NodeSettings(name, name, name, 64 << 20, 1 << 20, 16 << 20, Map.of(), GRACE_MS));
     loop.await(node.start());
   }
 

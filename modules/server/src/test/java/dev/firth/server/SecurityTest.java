@@ -217,7 +217,7 @@ class SecurityTest {
   private static ServerSettings exposed(@Nullable Tls tls, @Nullable Tokens tokens, boolean open) {
     InetSocketAddress any = new InetSocketAddress(0);
     return new ServerSettings(
-        new NodeSettings("", "", "", 0, 0, Map.of(), 0), any, any, 0, tls, tokens, open);
+        new NodeSettings("", "", "", 0, 0, 0, Map.of(), 0), any, any, 0, tls, tokens, open);
   }
 
   private static void dial(Tls tls, String url) {

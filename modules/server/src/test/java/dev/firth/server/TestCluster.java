@@ -204,7 +204,8 @@ final class TestCluster implements AutoCloseable {
     NodeServer server =
         new NodeServer(
             new ServerSettings(
-                new NodeSettings(name, urlOf(port), "", 128 << 20, 16 << 20, Map.of(), 60_000),
+                new NodeSettings(
+                    name, urlOf(port), "", 128 << 20, 16 << 20, 16 << 20, Map.of(), 60_000),
                 new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), port),
                 new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), port + 1),
                 BODY_BYTES,

@@ -48,6 +48,7 @@ public final class Rig {
             name,
             budgets.bufferBytes(),
             budgets.idBytes(),
+            budgets.bufferBytes() / 2,
             Map.of(),
             budgets.graceMs()));
   }

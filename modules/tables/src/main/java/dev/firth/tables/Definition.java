@@ -47,6 +47,11 @@ public record Definition(
     return requireNonNull(specs.get(id));
   }
 
+  /** The fields of all the table's schemas, nested ones too. */
+  public int columns() {
+    return schemas.values().stream().mapToInt(schema -> schema.idToName().size()).sum();
+  }
+
   /** Whether the table's files may be deleted. */
   public boolean collectsGarbage() {
     return PropertyUtil.propertyAsBoolean(properties, TableProperties.GC_ENABLED, true);

@@ -22,7 +22,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** A node's tables. It lives as long as the process, and is used on the loop. */
 public final class Tables {
-  private static final long FORGET_EVERY_MS = 30_000;
+  private static final long FORGET_EVERY_MS = 10_000;
 
   private final Context context;
   private final Commits commits;
@@ -38,6 +38,7 @@ public final class Tables {
    * Also registers the committer's operations with the peers.
    *
    * @param readerConfig what an Iceberg client needs to reach the store, sent with each table
+   * @param memoryBytes for what is cached of tables
    * @param graceMs how long a file outlives the last version that reaches it
    */
   public Tables(
@@ -46,10 +47,13 @@ public final class Tables {
       Peers peers,
       Owners owners,
       Map<String, String> readerConfig,
+      long memoryBytes,
       long graceMs) {
-    context = new Context(loop, storage, new Heads(loop, storage), owners, new Counters());
+    long answerBytes = memoryBytes / 8;
+    Heads heads = new Heads(loop, storage, memoryBytes - answerBytes);
+    context = new Context(loop, storage, heads, owners, new Counters());
     commits = new Commits(context, peers);
-    catalog = new RestCatalog(context, commits, readerConfig);
+    catalog = new RestCatalog(context, commits, readerConfig, answerBytes);
     streams = new Streams(context, commits);
     imports = new ImportHeads(context, commits);
     files = new Rewrites(context, commits);

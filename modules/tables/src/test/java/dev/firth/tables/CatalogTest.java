@@ -53,6 +53,48 @@ final class CatalogTest {
   }
 
   @Test
+  void aReaderThatDeclinesTheMetadataFileCostsNoPutAndIsNamedNone() {
+    StreamTable table = cluster.create(1);
+    for (int version = 1; version <= 5; version++) {
+      cluster.trickle(table, 1);
+      JsonNode loaded = json(node.load(Map.of("prefer", "no-metadata-file")));
+      assertThat(loaded.at("/metadata/last-sequence-number").asLong()).isEqualTo(version);
+      assertThat(loaded.get("metadata-location").isNull()).isTrue();
+    }
+    assertThat(cluster.store.keys("tables/")).filteredOn(key -> key.endsWith(".json")).hasSize(1);
+
+    String etag = node.load(Map.of("prefer", "no-metadata-file")).headers().get("ETag");
+    assertThat(node.load(Map.of("if-none-match", etag)).status()).isEqualTo(200);
+    assertThat(cluster.read().snapshots()).hasSize(5);
+  }
+
+  @Test
+  void anOccasionalReaderCostsOneMetadataFileForEachLoad() {
+    StreamTable table = cluster.create(1);
+    for (int i = 0; i < 3; i++) {
+      cluster.trickle(table, 3);
+      node.load(Map.of());
+    }
+    assertThat(cluster.store.keys("tables/")).filteredOn(key -> key.endsWith(".json")).hasSize(4);
+  }
+
+  @Test
+  void aNodeWithNoRoomToCacheTablesKeepsTheirHistory() {
+    cluster.memoryBytes = 0;
+    cluster.nodes.set(0, new TestNode(cluster, 0));
+    StreamTable table = cluster.create(1);
+    node.call("POST", TABLES, creation("other", Map.of()));
+
+    for (int i = 0; i < 70; i++) {
+      cluster.trickle(table, 1);
+      assertThat(cluster.node(0).call("GET", TABLES + "/other", "").status()).isEqualTo(200);
+    }
+
+    assertThat(cluster.read().snapshots()).hasSize(70);
+    assertThat(TestCluster.files(cluster.read().newScan())).hasSize(70);
+  }
+
+  @Test
   void aNameIsReusedOnlyOnceTheOldBucketsAreClosed() {
     StreamTable old = cluster.create(1);
     cluster.closeFails = true;

@@ -98,7 +98,7 @@ final class CommitTest {
       assertThat(cluster.node(1 + i % 2).load(Map.of()).status()).isEqualTo(200);
     }
 
-    assertThat(cluster.count("metadata_written_on_load")).isEqualTo(1);
+    assertThat(cluster.count("metadata_written_on_load")).isEqualTo(3);
     assertThat(cluster.read().currentSnapshot().sequenceNumber()).isEqualTo(10);
   }
 

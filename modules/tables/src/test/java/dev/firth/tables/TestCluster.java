@@ -51,6 +51,9 @@ final class TestCluster {
   /** For some buckets, the offset that their owners have reached. The others' owners are silent. */
   final Map<Integer, Long> ends = new HashMap<>();
 
+  /** For each node that is added from now on. */
+  long memoryBytes = 16 << 20;
+
   boolean linksCut;
   boolean closeFails;
 

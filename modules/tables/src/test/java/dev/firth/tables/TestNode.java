@@ -38,7 +38,14 @@ final class TestNode implements Peers, Owners {
     this.index = index;
     Storage storage = new Storage(cluster.loop, cluster.store);
     tables =
-        new Tables(cluster.loop, storage, this, this, Map.of("s3.region", "here"), cluster.graceMs);
+        new Tables(
+            cluster.loop,
+            storage,
+            this,
+            this,
+            Map.of("s3.region", "here"),
+            cluster.memoryBytes,
+            cluster.graceMs);
   }
 
   ApiResponse call(String method, String path, Object body) {

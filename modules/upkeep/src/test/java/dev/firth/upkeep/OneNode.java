@@ -59,7 +59,7 @@ final class OneNode implements Owners, Peers {
   private final ByteBufAllocator allocator = new UnpooledByteBufAllocator(false);
 
   OneNode(long graceMs) {
-    tables = new Tables(loop, storage, this, this, Map.of(), graceMs);
+    tables = new Tables(loop, storage, this, this, Map.of(), 16 << 20, graceMs);
     upkeep =
         new Upkeep(
             loop, storage, tables, this, id -> completedFuture(standing(id)), allocator, graceMs);

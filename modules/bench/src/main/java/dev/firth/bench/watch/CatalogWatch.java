@@ -55,7 +55,7 @@ public final class CatalogWatch implements AutoCloseable {
     this.scenario = scenario;
     this.clock = clock;
     this.violations = violations;
-    nodes = new NodeRotation(loop, access);
+    nodes = new NodeRotation(loop, access, scenario.workload().readersNeedMetadataFile());
   }
 
   public void watch(TableModel table) {

@@ -29,11 +29,13 @@ final class NodeRotation {
 
   private final EventLoop loop;
   private final ClusterAccess access;
+  private final boolean needMetadataFile;
   private final Connections connections;
   private final List<URI> nodes;
   private final long[] avoidUntilNanos;
 
-  NodeRotation(EventLoop loop, ClusterAccess access) {
+  NodeRotation(EventLoop loop, ClusterAccess access, boolean needMetadataFile) {
+    this.needMetadataFile = needMetadataFile;
     this.loop = loop;
     this.access = access;
     connections = new Connections(loop.parent(), access.nettyTls());
@@ -69,6 +71,9 @@ final class NodeRotation {
     }
     if (!etag.isEmpty()) {
       request.headers().set(HttpHeaderNames.IF_NONE_MATCH, etag);
+    }
+    if (!needMetadataFile) {
+      request.headers().set("prefer", "no-metadata-file");
     }
     return request;
   }

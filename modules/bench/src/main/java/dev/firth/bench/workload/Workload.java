@@ -16,6 +16,7 @@ public record Workload(
     Integer nodes,
     @Nullable String nodeMemory,
     Range storeLatencyMs,
+    Boolean readersNeedMetadataFile,
     List<Group> streams,
     List<Burst> bursts,
     List<Import> imports,
@@ -36,6 +37,7 @@ public record Workload(
         nodeMemory == null || nodeMemory.matches("\\d+[mg]"),
         "node_memory is a size such as 512m or 2g");
     storeLatencyMs = requireNonNullElse(storeLatencyMs, new Range(50, 200));
+    readersNeedMetadataFile = requireNonNullElse(readersNeedMetadataFile, true);
     streams = List.copyOf(Rules.given(streams, "streams"));
     bursts = List.copyOf(requireNonNullElse(bursts, List.of()));
     imports = List.copyOf(requireNonNullElse(imports, List.of()));
@@ -67,6 +69,7 @@ public record Workload(
         nodes,
         nodeMemory,
         storeLatencyMs,
+        readersNeedMetadataFile,
         streams,
         bursts,
         imports,

@@ -12,9 +12,11 @@ import dev.firth.tables.commit.Context;
 import dev.firth.tables.commit.Counters;
 import dev.firth.tables.commit.Refusals;
 import dev.firth.tables.head.Head;
+import dev.firth.tables.head.Heads;
 import dev.firth.tables.head.Keys;
 import dev.firth.tables.head.Latest;
 import dev.firth.tables.head.Metadata;
+import dev.firth.tables.head.Recent;
 import dev.firth.wire.TableName;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
@@ -26,33 +28,62 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Answers loads of tables. A commit need not write its version's metadata file, so whoever first
- * names that file to a reader writes it.
+ * names that file to a reader writes it. A reader that will not open it can ask not to be given it.
  */
 final class Loads {
-  private static final long IDLE_MS = 2 * Commits.WATCH_EVERY_MS;
+  private static final long IDLE_MS = Commits.WATCH_EVERY_MS;
+  private static final String NO_FILE = "no-metadata-file";
+  private static final long TABLE_BYTES = 500;
 
   private final Context context;
   private final Commits commits;
-  private final byte[] config;
-  private final Map<TableName, Loaded> loaded = new HashMap<>();
+  private final String config;
+  private final Recent<Loaded> loaded;
+
+  /**
+   * What a reader asks for.
+   *
+   * @param refsOnly whether to leave the history out
+   * @param withFile whether to name the version's metadata file
+   */
+  private record Form(boolean refsOnly, boolean withFile) {
+    static Form of(ApiRequest request) {
+      return new Form(
+          "refs".equalsIgnoreCase(request.query().get("snapshots")),
+          !request.headers().getOrDefault("prefer", "").contains(NO_FILE));
+    }
+
+    String etag(Head.Table table) {
+      String key = table.history().metadata();
+      String version =
+          key.substring(key.lastIndexOf('/') + 1, key.length() - Keys.METADATA.length());
+      return '"' + version + (refsOnly ? "-refs" : "") + (withFile ? "" : "-bare") + '"';
+    }
+  }
 
   /** What is kept of a table's latest version. */
   private static final class Loaded {
     final Latest<Void> file = new Latest<>();
-    final Latest<byte[]> whole = new Latest<>();
-    final Latest<byte[]> refsOnly = new Latest<>();
+    final Map<Form, Latest<byte[]>> bodies = new HashMap<>();
+    long counter = Long.MIN_VALUE;
     long watchAgainMs = Long.MIN_VALUE;
+
+    long bytes() {
+      return TABLE_BYTES
+          + bodies.values().stream().mapToLong(body -> body.measure(b -> b.length)).sum();
+    }
   }
 
-  Loads(Context context, Commits commits, Map<String, String> readerConfig) {
+  Loads(Context context, Commits commits, Map<String, String> readerConfig, long memoryBytes) {
     this.context = context;
     this.commits = commits;
-    this.config = Json.write(new TreeMap<>(readerConfig));
+    this.config = new String(Json.write(new TreeMap<>(readerConfig)), UTF_8);
+    this.loaded = new Recent<>(context.loop(), memoryBytes, IDLE_MS, Loaded::new);
   }
 
   /** Answers with a head that is read after the request arrived. */
   CompletableFuture<ApiResponse> load(TableName name, ApiRequest request) {
-    boolean refsOnly = "refs".equalsIgnoreCase(request.query().get("snapshots"));
+    Form form = Form.of(request);
     return context
         .heads()
         .read(name)
@@ -60,33 +91,19 @@ final class Loads {
             stored -> {
               Head.Table table =
                   stored.head().visible().orElseThrow(() -> Refusals.noSuchTable(name));
-              Loaded known = loaded.computeIfAbsent(name, _ -> new Loaded());
-              if (context.loop().nowMs() >= known.watchAgainMs
-                  && table.history().manifestList() != null) {
-                known.watchAgainMs = context.loop().nowMs() + Commits.WATCH_EVERY_MS;
-                commits.watch(name, stored.head());
+              if (form.withFile()) {
+                maybeWatch(name, stored.head());
               }
-              String etag = etag(table, refsOnly);
+              String etag = form.etag(table);
               return request.headers().getOrDefault("if-none-match", "").contains(etag)
                   ? completedFuture(new ApiResponse(304, Map.of("ETag", etag), new byte[0]))
-                  : respond(name, table, refsOnly);
+                  : respond(name, table, form);
             });
   }
 
-  CompletableFuture<ApiResponse> respond(TableName name, Head.Table table, boolean refsOnly) {
-    Loaded known = loaded.computeIfAbsent(name, _ -> new Loaded());
-    String key = table.history().metadata();
-    CompletableFuture<Void> file =
-        table.history().published()
-            ? Futures.done()
-            : known.file.get(key, () -> publish(name, table));
-    String uri = context.storage().uri(key);
-    Function<Metadata, byte[]> render =
-        metadata -> body(uri, refsOnly ? metadata.retain(metadata.referenced()) : metadata);
-    return (refsOnly ? known.refsOnly : known.whole)
-        .get(key, () -> render(name, table, render))
-        .thenCombine(
-            file, (body, _) -> new ApiResponse(200, Map.of("ETag", etag(table, refsOnly)), body));
+  /** The answer to a create or a commit. */
+  CompletableFuture<ApiResponse> respond(TableName name, Head.Table table) {
+    return respond(name, table, new Form(false, true));
   }
 
   /** The answer for a table that is only staged, and so has no metadata file. */
@@ -95,22 +112,54 @@ final class Loads {
   }
 
   void forgetIdle() {
-    loaded.values().removeIf(table -> table.watchAgainMs + IDLE_MS < context.loop().nowMs());
+    loaded.forgetIdle();
+  }
+
+  /** A file with every commit is a saving only if readers ask for about every version. */
+  private void maybeWatch(TableName name, Head head) {
+    Loaded known = loaded.use(name);
+    boolean follows = head.counter() > known.counter && head.counter() <= known.counter + 2;
+    if (follows && context.loop().nowMs() >= known.watchAgainMs) {
+      known.watchAgainMs = context.loop().nowMs() + Commits.WATCH_EVERY_MS;
+      commits.watch(name, head);
+    }
+    known.counter = head.counter();
+  }
+
+  private CompletableFuture<ApiResponse> respond(TableName name, Head.Table table, Form form) {
+    Loaded known = loaded.use(name);
+    String key = table.history().metadata();
+    CompletableFuture<Void> file =
+        table.history().published() || !form.withFile()
+            ? Futures.done()
+            : known.file.get(key, () -> publish(name, table));
+    String uri = form.withFile() ? context.storage().uri(key) : null;
+    Function<Metadata, byte[]> render =
+        metadata -> body(uri, form.refsOnly() ? metadata.outline() : metadata);
+    return known
+        .bodies
+        .computeIfAbsent(form, _ -> new Latest<>())
+        .get(key, () -> render(name, table, form.refsOnly(), render))
+        .thenCombine(
+            file,
+            (body, _) -> {
+              loaded.weigh(name, known.bytes());
+              return new ApiResponse(200, Map.of("ETag", form.etag(table)), body);
+            });
   }
 
   /** Nodes that race to write the file write the same bytes. */
   private CompletableFuture<Void> publish(TableName name, Head.Table table) {
     context.counters().add(Counters.Event.METADATA_WRITTEN_ON_LOAD, 1);
-    return render(name, table, Metadata::toJson)
+    return render(name, table, false, Metadata::toJson)
         .thenCompose(json -> context.storage().put(table.history().metadata(), json));
   }
 
   private CompletableFuture<byte[]> render(
-      TableName name, Head.Table table, Function<Metadata, byte[]> renderer) {
+      TableName name, Head.Table table, boolean refsOnly, Function<Metadata, byte[]> renderer) {
     String uri = context.storage().uri(table.history().checkpoint());
-    return context
-        .heads()
-        .checkpoint(name, table)
+    Heads heads = context.heads();
+    return (refsOnly ? heads.outline(name, table) : heads.checkpoint(name, table))
         .thenCompose(
             base ->
                 context
@@ -121,7 +170,7 @@ final class Loads {
   private byte[] body(@Nullable String location, Metadata metadata) {
     String start =
         "{\"metadata-location\":%s,\"config\":%s,\"metadata\":"
-            .formatted(Json.MAPPER.valueToTree(location), new String(config, UTF_8));
+            .formatted(Json.MAPPER.valueToTree(location), config);
     byte[] before = start.getBytes(UTF_8);
     byte[] json = metadata.toJson();
     return ByteBuffer.allocate(before.length + json.length + 1)
@@ -129,11 +178,5 @@ final class Loads {
         .put(json)
         .put((byte) '}')
         .array();
-  }
-
-  private static String etag(Head.Table table, boolean refsOnly) {
-    String key = table.history().metadata();
-    String version = key.substring(key.lastIndexOf('/') + 1, key.length() - Keys.METADATA.length());
-    return '"' + version + (refsOnly ? "-refs" : "") + '"';
   }
 }

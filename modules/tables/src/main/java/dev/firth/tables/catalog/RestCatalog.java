@@ -38,9 +38,10 @@ public final class RestCatalog implements ApiHandler {
   private final Loads loads;
   private final Map<String, String> readerConfig;
 
-  public RestCatalog(Context context, Commits commits, Map<String, String> readerConfig) {
+  public RestCatalog(
+      Context context, Commits commits, Map<String, String> readerConfig, long memoryBytes) {
     this.readerConfig = readerConfig;
-    loads = new Loads(context, commits, readerConfig);
+    loads = new Loads(context, commits, readerConfig, memoryBytes);
     Namespaces stored = new Namespaces(context);
     NamespaceCalls namespaces = new NamespaceCalls(stored);
     TableCalls tables = new TableCalls(context, commits, stored, loads);

@@ -207,7 +207,7 @@ final class TableCalls {
   }
 
   private CompletableFuture<ApiResponse> respond(TableName name, Head head) {
-    return loads.respond(name, visible(name, head), false);
+    return loads.respond(name, visible(name, head));
   }
 
   private static Head.Table visible(TableName name, Head head) {

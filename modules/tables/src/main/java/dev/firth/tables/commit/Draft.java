@@ -13,6 +13,7 @@ import dev.firth.tables.head.Head;
 import dev.firth.tables.head.Keys;
 import dev.firth.tables.head.Metadata;
 import dev.firth.tables.head.Purge;
+import dev.firth.tables.manifest.Entries;
 import dev.firth.tables.manifest.Manifest;
 import dev.firth.tables.rules.OutsideCommit;
 import dev.firth.wire.ErrorCode;
@@ -51,8 +52,9 @@ final class Draft {
       byte[] bytes,
       Map<String, byte[]> uploads,
       @Nullable Definition definition,
-      @Nullable Metadata checkpoint,
-      @Nullable List<Manifest> manifests) {}
+      @Nullable Metadata newCheckpoint,
+      @Nullable List<Manifest> manifests,
+      Map<String, List<Entries>> appended) {}
 
   Draft(TableName name, Head head, @Nullable Contents contents, Uploads uploads, long nowMs) {
     this.name = name;
@@ -91,9 +93,9 @@ final class Draft {
   }
 
   /** Adds the flushes, as one version, and gives the next head if anything has changed. */
-  Optional<Next> finish(@Nullable Replacement merge, boolean publish) {
+  Optional<Next> finish(Merger.Merges merges, boolean publish) {
     if (table != null && !flushes.isEmpty()) {
-      changed |= table.addFlushes(flushes, merge);
+      changed |= table.addFlushes(flushes, merges);
     }
     if (!changed) {
       return Optional.empty();
@@ -112,14 +114,15 @@ final class Draft {
     byte[] bytes = Json.write(head);
     return Optional.of(
         table == null
-            ? new Next(head, bytes, uploads.objects(), null, null, null)
+            ? new Next(head, bytes, uploads.objects(), null, null, null, Map.of())
             : new Next(
                 head,
                 bytes,
                 uploads.objects(),
                 table.definition(),
-                table.checkpoint(),
-                table.manifests()));
+                table.newCheckpoint(),
+                table.manifests(),
+                table.appended()));
   }
 
   private Optional<TableDraft> find(UUID uuid) {

@@ -11,6 +11,7 @@ import dev.firth.store.Storage;
 import dev.firth.store.Swap;
 import dev.firth.tables.head.Contents;
 import dev.firth.tables.head.Head;
+import dev.firth.tables.head.Heads;
 import dev.firth.tables.head.Keys;
 import dev.firth.tables.head.StoredHead;
 import dev.firth.wire.Answer;
@@ -135,16 +136,33 @@ final class Swapper {
 
     private CompletableFuture<Drafted> draft(Head head) {
       Head.Table table = head.table();
+      boolean publish = loop.nowMs() < watchedUntilMs;
       return table == null
-          ? draft(head, null)
-          : context.heads().contents(name, table).thenCompose(contents -> draft(head, contents));
+          ? draft(head, null, publish)
+          : contents(table, publish).thenCompose(contents -> draft(head, contents, publish));
     }
 
-    private CompletableFuture<Drafted> draft(Head head, @Nullable Contents contents) {
+    /** Only a batch that will write a metadata file needs the table's history. */
+    private CompletableFuture<Contents> contents(Head.Table table, boolean publish) {
+      Heads heads = context.heads();
+      CompletableFuture<Contents> outlined = heads.contents(name, table);
+      if (publish
+          || changes.stream()
+              .anyMatch(c -> c instanceof Change.Outside || c instanceof Change.Expire)) {
+        return outlined.thenCombine(heads.checkpoint(name, table), Contents::withHistory);
+      }
+      return outlined.thenCompose(
+          contents ->
+              TableDraft.checkpointDue(table.history().tail(), contents.definition())
+                  ? heads.checkpoint(name, table).thenApply(contents::withHistory)
+                  : outlined);
+    }
+
+    private CompletableFuture<Drafted> draft(
+        Head head, @Nullable Contents contents, boolean publish) {
       Uploads uploads = new Uploads(context.root(), head.counter() + 1, loop.random().nextLong());
       long nowMs = loop.wallMs();
-      Replacement merge = merger.ready();
-      boolean publish = loop.nowMs() < watchedUntilMs;
+      Merger.Merges merges = merger.merges();
       // Others' flushes are worth a swap only while one of this node's own still needs it.
       List<Change.Flushes> riders =
           mailbox.pending(head)
@@ -159,7 +177,7 @@ final class Swapper {
             List<Answer.@Nullable Refusal> refusals = new ArrayList<>();
             changes.forEach(change -> refusals.add(apply(draft, change)));
             riders.forEach(draft::apply);
-            return new Drafted(draft.finish(merge, publish), refusals);
+            return new Drafted(draft.finish(merges, publish), refusals);
           });
     }
 
@@ -183,11 +201,18 @@ final class Swapper {
       context.counters().add(Counters.Event.COMMITS, 1);
       wonCounter = next.head().counter();
       StoredHead stored = new StoredHead(next.head(), written);
-      context.heads().wrote(name, stored, next.definition(), next.checkpoint(), next.manifests());
+      context
+          .heads()
+          .wrote(name, stored, next.definition(), next.newCheckpoint(), next.manifests());
       if (mailbox.hasFlushes() && next.definition() != null && next.manifests() != null) {
+        Head.Table table = requireNonNull(next.head().table());
+        merger.remember(next.appended(), next.manifests());
         merger.consider(next.definition(), next.manifests(), next.head().counter());
-        idleBuckets.consider(
-            next.definition().ref(), requireNonNull(next.head().table()).progress());
+        idleBuckets.consider(next.definition().ref(), table.progress());
+        if (TableDraft.checkpointDue(table.history().tail(), next.definition())) {
+          // Read ahead, so that the next commit need not wait. If this fails, it reads again.
+          var _ = context.heads().checkpoint(name, table);
+        }
       }
     }
 

@@ -26,6 +26,7 @@ import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.TableName;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -33,13 +34,14 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataOperations;
 import org.jspecify.annotations.Nullable;
 
 /** A table while a batch of changes is applied to it, in memory and off the loop. */
 final class TableDraft {
-  /** A head whose tail grows past either limit moves it into a new checkpoint. */
+  /** A tail that has reached either limit goes into a new checkpoint with the next version. */
   private static final int TAIL_SNAPSHOTS = 32;
 
   private static final int TAIL_BYTES = 64 << 10;
@@ -59,6 +61,11 @@ final class TableDraft {
   private boolean byName;
   private boolean mustCheckpoint;
 
+  /** Whether {@link #checkpoint} has its history, without which no metadata file is written. */
+  private final boolean whole;
+
+  private final Map<String, List<Entries>> appended = new HashMap<>();
+
   /** Null after an outside commit, which is why those are never batched with other changes. */
   private @Nullable List<Manifest> manifests;
 
@@ -72,6 +79,7 @@ final class TableDraft {
     definition = contents.definition();
     definitionCounter = table.definition();
     checkpoint = contents.checkpoint();
+    whole = contents.whole();
     storedCheckpointMs = checkpoint.updatedMs();
     manifests = contents.manifests();
     progress = table.progress();
@@ -90,9 +98,16 @@ final class TableDraft {
     definitionCounter = uploads.counter();
     storedCheckpointMs = nowMs;
     checkpoint = metadata;
+    whole = true;
     mustCheckpoint = true;
     manifests = metadata.current().isEmpty() ? List.of() : null;
     progress = Progress.start(StreamRules.buckets(definition.properties()), nowMs);
+  }
+
+  /** Whether the next version will move this tail into a checkpoint, given the history. */
+  static boolean checkpointDue(List<Snap> tail, Definition table) {
+    return tail.size() >= Math.min(TAIL_SNAPSHOTS, Expiry.recent(table.properties()))
+        || tail.stream().mapToInt(snap -> snap.json().length()).sum() > TAIL_BYTES;
   }
 
   UUID uuid() {
@@ -103,8 +118,13 @@ final class TableDraft {
     return definition;
   }
 
-  Metadata checkpoint() {
-    return checkpoint;
+  @Nullable Metadata newCheckpoint() {
+    return mustCheckpoint ? checkpoint : null;
+  }
+
+  /** The entries of the new manifests that hold nothing older, by URI. */
+  Map<String, List<Entries>> appended() {
+    return appended;
   }
 
   @Nullable List<Manifest> manifests() {
@@ -122,9 +142,9 @@ final class TableDraft {
   /**
    * Makes one version of all the flushes that continue the offsets, and tells whether any did.
    *
-   * @param merge rides along, if it still applies
+   * @param merges ride along, as far as they still apply
    */
-  boolean addFlushes(List<PackedFlush> offered, @Nullable Replacement merge) {
+  boolean addFlushes(List<PackedFlush> offered, Merger.Merges merges) {
     List<Long> offsets = new ArrayList<>(progress.offsets());
     List<Long> throughMs = new ArrayList<>(progress.throughMs());
     List<Entries> files = new ArrayList<>();
@@ -147,7 +167,7 @@ final class TableDraft {
     Progress before = progress;
     progress = new Progress(offsets, throughMs);
     if (!offsets.equals(before.offsets())) {
-      append(files, merge);
+      append(files, merges);
     }
     return !progress.equals(before);
   }
@@ -182,7 +202,7 @@ final class TableDraft {
 
   void commitOutside(OutsideCommit commit, boolean importOpen) {
     TableName name = definition.ref().name();
-    Metadata before = checkpoint.append(tail);
+    Metadata before = history().append(tail);
     Metadata after = commit.apply(name, uploads.root(), before, progress, nowMs);
     Definition next = after.definition(name);
     if (byName || importOpen) {
@@ -199,7 +219,7 @@ final class TableDraft {
 
   /** Expires what is due, and tells whether anything was. */
   boolean expire() {
-    Metadata before = checkpoint.append(tail);
+    Metadata before = history().append(tail);
     Metadata after = Expiry.apply(before, definition.properties(), nowMs);
     boolean expired = after.snapshots().size() < before.snapshots().size();
     if (expired || mustCheckpoint) {
@@ -215,8 +235,10 @@ final class TableDraft {
    */
   Head.Table finish(boolean publish) {
     mustCheckpoint |=
-        tail.size() > Math.min(TAIL_SNAPSHOTS, Expiry.recent(definition.properties()))
-            || tail.stream().mapToInt(snap -> snap.json().length()).sum() > TAIL_BYTES;
+        whole
+            && stored != null
+            && tail.size() > stored.tail().size()
+            && checkpointDue(stored.tail(), definition);
     Head.History history;
     if (mustCheckpoint) {
       history = writeCheckpoint();
@@ -225,12 +247,19 @@ final class TableDraft {
     } else {
       String key = uploads.name(uuid(), Keys.METADATA);
       if (publish) {
-        uploads.add(key, checkpoint.publish(uploads.root() + stored.checkpoint(), tail).toJson());
+        uploads.add(key, history().publish(uploads.root() + stored.checkpoint(), tail).toJson());
       }
       String list = tail.getLast().manifestList();
       history = new Head.History(stored.checkpoint(), List.copyOf(tail), list, key, publish);
     }
     return new Head.Table(uuid(), reserved, byName, definitionCounter, progress, history);
+  }
+
+  private Metadata history() {
+    if (!whole) {
+      throw new IllegalStateException("The history of " + definition.ref() + " was not read");
+    }
+    return checkpoint;
   }
 
   private Head.History writeCheckpoint() {
@@ -257,27 +286,34 @@ final class TableDraft {
     mustCheckpoint = true;
   }
 
-  private void append(List<Entries> files, @Nullable Replacement merge) {
+  private void append(List<Entries> files, Merger.Merges merges) {
     long snapshotId = uploads.snapshotId();
-    Map<Integer, ManifestBuilder> bySpec = new TreeMap<>();
-    for (Entries entries : files) {
-      bySpec
-          .computeIfAbsent(
-              entries.specId(), id -> new ManifestBuilder(definition.spec(id), snapshotId))
-          .add(entries);
-    }
+    List<Manifest> current = requireNonNull(manifests);
     List<Manifest> added = new ArrayList<>();
-    for (ManifestBuilder builder : bySpec.values()) {
-      String key = uploads.name(uuid(), Keys.MANIFEST);
-      ManifestBuilder.Built built = builder.build(uploads.root() + key);
-      uploads.add(key, built.file());
-      added.add(built.manifest());
+    List<String> removed = new ArrayList<>();
+    Replacement ready = merges.ready();
+    if (ready != null && ready.appliesTo(current, uploads.counter())) {
+      added.addAll(ready.added());
+      removed.addAll(ready.removed());
     }
-    List<String> removed = List.of();
-    if (merge != null && merge.appliesTo(requireNonNull(manifests), uploads.counter())) {
-      added.addAll(merge.added());
-      removed = merge.removed();
-    }
+    List<Manifest> left = current.stream().filter(m -> !removed.contains(m.uri())).toList();
+    Map<Integer, List<Entries>> bySpec =
+        files.stream()
+            .collect(Collectors.groupingBy(Entries::specId, TreeMap::new, Collectors.toList()));
+    bySpec.forEach(
+        (specId, entries) -> {
+          ManifestBuilder builder = new ManifestBuilder(definition.spec(specId), snapshotId);
+          List<String> absorbed = merges.absorb(left, specId, builder);
+          entries.forEach(builder::add);
+          String key = uploads.name(uuid(), Keys.MANIFEST);
+          ManifestBuilder.Built built = builder.build(uploads.root() + key);
+          uploads.add(key, built.file());
+          added.addFirst(built.manifest());
+          removed.addAll(absorbed);
+          if (absorbed.isEmpty()) {
+            appended.put(built.manifest().uri(), entries);
+          }
+        });
     long bytes = files.stream().mapToLong(Entries::bytes).sum();
     addSnapshot(new Summary(DataOperations.APPEND, added, removed, bytes, 0));
   }

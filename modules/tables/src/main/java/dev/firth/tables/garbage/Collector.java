@@ -99,30 +99,29 @@ public final class Collector {
     if (table == null) {
       return Futures.done();
     }
-    return context
-        .heads()
-        .contents(name, table)
-        .thenCompose(
-            contents -> {
-              Map<String, String> properties = contents.definition().properties();
-              if (!contents.definition().collectsGarbage()) {
-                return Futures.done();
-              }
-              Metadata metadata = contents.checkpoint().append(table.history().tail());
-              Swept last = swept.get(name);
-              if (last == null || last.counter() != head.counter()) {
-                return sweep(name, head, table, metadata);
-              }
-              // What commits would bring about, an idle table has to be asked for.
-              Metadata retained = Expiry.apply(metadata, properties, context.loop().wallMs());
-              if (retained.snapshots().size() < metadata.snapshots().size()) {
-                return commits.submit(name, new Change.Expire(table.uuid())).thenAccept(_ -> {});
-              }
-              if (last.left().unfenced()) {
-                return commits.submit(name, new Change.Fence(table.uuid())).thenAccept(_ -> {});
-              }
-              return last.left().waiting() ? sweep(name, head, table, metadata) : Futures.done();
-            });
+    return Futures.both(
+        context.heads().definition(name, table),
+        context.heads().checkpoint(name, table),
+        (definition, checkpoint) -> {
+          Map<String, String> properties = definition.properties();
+          if (!definition.collectsGarbage()) {
+            return Futures.done();
+          }
+          Metadata metadata = checkpoint.append(table.history().tail());
+          Swept last = swept.get(name);
+          if (last == null || last.counter() != head.counter()) {
+            return sweep(name, head, table, metadata);
+          }
+          // What commits would bring about, an idle table has to be asked for.
+          Metadata retained = Expiry.apply(metadata, properties, context.loop().wallMs());
+          if (retained.snapshots().size() < metadata.snapshots().size()) {
+            return commits.submit(name, new Change.Expire(table.uuid())).thenAccept(_ -> {});
+          }
+          if (last.left().unfenced()) {
+            return commits.submit(name, new Change.Fence(table.uuid())).thenAccept(_ -> {});
+          }
+          return last.left().waiting() ? sweep(name, head, table, metadata) : Futures.done();
+        });
   }
 
   private CompletableFuture<Void> sweep(

@@ -12,39 +12,57 @@ import dev.firth.tables.manifest.ManifestList;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.TableName;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Reads heads and what they point at, and keeps the latest of each for the tables in use. */
+/**
+ * Reads heads and what they point at, and keeps the latest of each for the tables in use. Few calls
+ * need a table's history, so that is kept apart, and not for long.
+ */
 public final class Heads {
   /** Reads of one head start at least this far apart, and callers in between share the next. */
   private static final long READ_GAP_MS = 20;
 
   private static final long IDLE_MS = 120_000;
+  private static final long CHECKPOINT_IDLE_MS = 20_000;
+
+  // About what each of these takes in memory, once parsed.
+  private static final long TABLE_BYTES = 8 << 10;
+  private static final long COLUMN_BYTES = 1 << 10;
+  private static final long MANIFEST_BYTES = 400;
 
   private final Loop loop;
   private final Storage storage;
-  private final Map<TableName, Known> known = new HashMap<>();
+  private final Recent<Known> known;
+  private final Recent<Latest<Metadata>> checkpoints;
 
   private static final class Known {
     StoredHead stored = StoredHead.ABSENT;
-    final Latest<Metadata> checkpoint = new Latest<>();
+    final Latest<Metadata> outline = new Latest<>();
     final Latest<Definition> definition = new Latest<>();
     final Latest<List<Manifest>> manifests = new Latest<>();
     @Nullable CompletableFuture<StoredHead> nextRead;
     long nextReadMs = Long.MIN_VALUE;
-    long usedMs;
+
+    long bytes() {
+      Blob blob = stored.blob();
+      return TABLE_BYTES
+          + (blob == null ? 0 : 2L * blob.bytes().length)
+          + outline.measure(Metadata::memoryBytes)
+          + definition.measure(Definition::columns) * COLUMN_BYTES
+          + manifests.measure(List::size) * MANIFEST_BYTES;
+    }
   }
 
-  public Heads(Loop loop, Storage storage) {
+  public Heads(Loop loop, Storage storage, long memoryBytes) {
     this.loop = loop;
     this.storage = storage;
+    known = new Recent<>(loop, memoryBytes / 4 * 3, IDLE_MS, Known::new);
+    checkpoints = new Recent<>(loop, memoryBytes / 4, CHECKPOINT_IDLE_MS, Latest::new);
   }
 
   /** A head that was on the store at some moment after this call. */
@@ -67,7 +85,7 @@ public final class Heads {
 
   /** The latest head that this node has seen, which may be out of date. */
   public StoredHead cached(TableName name) {
-    Known table = known.get(name);
+    Known table = known.peek(name);
     return table == null ? StoredHead.ABSENT : table.stored;
   }
 
@@ -80,7 +98,11 @@ public final class Heads {
     return keep(name, new StoredHead(Json.read(blob.get().bytes(), Head.class), blob.get()));
   }
 
-  /** Takes in a head that this node wrote, with as much of its contents as the writer knows. */
+  /**
+   * Takes in a head that this node wrote, with as much of its contents as the writer knows.
+   *
+   * @param checkpoint null unless it is new
+   */
   public void wrote(
       TableName name,
       StoredHead stored,
@@ -91,14 +113,37 @@ public final class Heads {
     Head.Table table = stored.head().table();
     if (table != null) {
       known(name).definition.offer(table.definition(), definition);
-      known(name).checkpoint.offer(table.history().checkpoint(), checkpoint);
       known(name).manifests.offer(table.history().manifestList(), manifests);
+      if (checkpoint != null) {
+        known(name).outline.offer(table.history().checkpoint(), checkpoint.outline());
+        checkpoints.use(name).offer(table.history().checkpoint(), checkpoint);
+        checkpoints.weigh(name, checkpoint.memoryBytes());
+      }
+      weigh(name);
     }
   }
 
   public CompletableFuture<Metadata> checkpoint(TableName name, Head.Table table) {
     String key = table.history().checkpoint();
-    return known(name).checkpoint.get(key, () -> readObject(key, Metadata::parse));
+    return checkpoints
+        .use(name)
+        .get(
+            key,
+            () ->
+                readObject(key, Metadata::parse)
+                    .thenApply(
+                        read -> {
+                          checkpoints.weigh(name, read.memoryBytes());
+                          return read;
+                        }));
+  }
+
+  /** The checkpoint's {@link Metadata#outline}. */
+  public CompletableFuture<Metadata> outline(TableName name, Head.Table table) {
+    String key = table.history().checkpoint();
+    return known(name)
+        .outline
+        .get(key, () -> readObject(key, file -> Metadata.parse(file).outline()));
   }
 
   public CompletableFuture<Definition> definition(TableName name, Head.Table table) {
@@ -107,7 +152,7 @@ public final class Heads {
         .get(
             table.definition(),
             () ->
-                checkpoint(name, table)
+                outline(name, table)
                     .thenCompose(base -> loop.compute(() -> base.definition(name))));
   }
 
@@ -121,10 +166,11 @@ public final class Heads {
 
   public CompletableFuture<Contents> contents(TableName name, Head.Table table) {
     CompletableFuture<Definition> definition = definition(name, table);
-    CompletableFuture<Metadata> checkpoint = checkpoint(name, table);
+    CompletableFuture<Metadata> outline = outline(name, table);
     CompletableFuture<List<Manifest>> manifests = manifests(name, table);
-    return CompletableFuture.allOf(definition, checkpoint, manifests)
-        .thenApply(_ -> new Contents(definition.join(), checkpoint.join(), manifests.join()));
+    return CompletableFuture.allOf(definition, outline, manifests)
+        .thenRun(() -> weigh(name))
+        .thenApply(_ -> new Contents(definition.join(), outline.join(), false, manifests.join()));
   }
 
   /** The names that have a head under a prefix of {@link Keys}, whether or not a table is in it. */
@@ -153,7 +199,8 @@ public final class Heads {
   }
 
   public void forgetIdle() {
-    known.values().removeIf(table -> loop.nowMs() - table.usedMs > IDLE_MS);
+    known.forgetIdle();
+    checkpoints.forgetIdle();
   }
 
   private String key(String uri) {
@@ -184,8 +231,8 @@ public final class Heads {
     return (blob == null ? storage.get(key) : storage.refresh(key, blob))
         .thenApply(
             found -> {
-              if (found.isEmpty() && table.stored.blob() == null) {
-                known.remove(name, table);
+              if (found.isEmpty() && cached(name).blob() == null) {
+                known.forget(name);
               }
               return seen(name, found);
             });
@@ -195,13 +242,16 @@ public final class Heads {
     Known table = known(name);
     if (stored.head().counter() > table.stored.head().counter()) {
       table.stored = stored;
+      weigh(name);
     }
     return table.stored;
   }
 
   private Known known(TableName name) {
-    Known table = known.computeIfAbsent(name, _ -> new Known());
-    table.usedMs = loop.nowMs();
-    return table;
+    return known.use(name);
+  }
+
+  private void weigh(TableName name) {
+    known.weigh(name, known(name).bytes());
   }
 }

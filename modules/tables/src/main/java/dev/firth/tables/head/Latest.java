@@ -3,7 +3,9 @@ package dev.firth.tables.head;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A cache of one value, which callers share even while it is being loaded. */
@@ -19,6 +21,13 @@ public final class Latest<T> {
       value = result;
     }
     return result;
+  }
+
+  /** A measure of the value, or 0 while there is none. */
+  public long measure(ToLongFunction<T> measure) {
+    return value != null && value.state() == Future.State.SUCCESS
+        ? measure.applyAsLong(value.resultNow())
+        : 0;
   }
 
   void offer(@Nullable Object newKey, @Nullable T newValue) {

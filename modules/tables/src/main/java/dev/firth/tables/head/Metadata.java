@@ -190,6 +190,16 @@ public record Metadata(
         previous);
   }
 
+  /** Without history: only the snapshots that branches and tags name. */
+  public Metadata outline() {
+    return retain(referenced());
+  }
+
+  /** About what the snapshots take in memory. */
+  public long memoryBytes() {
+    return snapshots.stream().mapToLong(snap -> snap.json().length() + 160).sum();
+  }
+
   public Metadata withSnapshots(List<Snap> newSnapshots) {
     return new Metadata(rest, sequence, updatedMs, refs, newSnapshots, log, previous);
   }

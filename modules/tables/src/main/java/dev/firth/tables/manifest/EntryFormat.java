@@ -73,18 +73,19 @@ public final class EntryFormat {
     return BY_PARTITION_TYPE.get(spec.partitionType());
   }
 
-  /**
-   * An entry around an encoded file.
-   *
-   * @param old gives the sequence numbers; null for a new file, which inherits them
-   */
-  static byte[] encode(int status, long snapshotId, @Nullable Entry old, byte[] file) {
+  /** An entry around an encoded file. A new file has no sequence numbers, and inherits them. */
+  static byte[] encode(
+      int status,
+      long snapshotId,
+      @Nullable Long sequence,
+      @Nullable Long fileSequence,
+      byte[] file) {
     return AvroFile.encode(
         out -> {
           out.writeInt(status);
           writeOptional(out, snapshotId);
-          writeOptional(out, old == null ? null : old.sequence());
-          writeOptional(out, old == null ? null : old.fileSequence());
+          writeOptional(out, sequence);
+          writeOptional(out, fileSequence);
           out.writeFixed(file);
         });
   }

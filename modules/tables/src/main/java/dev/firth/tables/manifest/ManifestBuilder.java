@@ -3,6 +3,8 @@ package dev.firth.tables.manifest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
 import dev.firth.runtime.Json;
 import dev.firth.tables.manifest.Manifest.Count;
 import java.io.ByteArrayOutputStream;
@@ -20,6 +22,10 @@ import org.apache.iceberg.types.Type.TypeID;
  * overwrites the entry's status, and reads deleted files as live.
  */
 public final class ManifestBuilder {
+  /** By identity, since equal specs may belong to different schemas. */
+  private static final LoadingCache<PartitionSpec, Map<String, String>> HEADERS =
+      Caffeine.newBuilder().weakKeys().executor(Runnable::run).build(ManifestBuilder::header);
+
   private final PartitionSpec spec;
   private final long snapshotId;
   private final RecordFormat format;
@@ -46,10 +52,23 @@ public final class ManifestBuilder {
         .files()
         .forEach(
             file ->
-                records.writeBytes(EntryFormat.encode(EntryFormat.ADDED, snapshotId, null, file)));
+                records.writeBytes(
+                    EntryFormat.encode(EntryFormat.ADDED, snapshotId, null, null, file)));
     ranges.add(entries.partitions());
     added = added.plus(new Count(entries.files().size(), entries.rows()));
     return this;
+  }
+
+  /** Keeps files that were new in a manifest which is now part of a version. */
+  public void keep(Entries entries, Manifest from) {
+    for (byte[] file : entries.files()) {
+      records.writeBytes(
+          EntryFormat.encode(
+              EntryFormat.EXISTING, from.snapshotId(), from.sequence(), from.sequence(), file));
+    }
+    ranges.add(entries.partitions());
+    existing = existing.plus(new Count(entries.files().size(), entries.rows()));
+    minSequence = Math.min(minSequence, from.sequence());
   }
 
   public void keep(Entry entry) {
@@ -64,17 +83,10 @@ public final class ManifestBuilder {
   }
 
   public Built build(String uri) {
-    Map<String, String> properties =
-        Map.of(
-            "schema", SchemaParser.toJson(spec.schema()),
-            "schema-id", Integer.toString(spec.schema().schemaId()),
-            "partition-spec", specFields(),
-            "partition-spec-id", Integer.toString(spec.specId()),
-            "format-version", "2",
-            "content", "data");
+
     int count = added.files() + existing.files() + deleted.files();
     byte[] file =
-        AvroFile.write(uri, format.avroSchema(), properties, count, records.toByteArray());
+        AvroFile.write(uri, format.avroSchema(), HEADERS.get(spec), count, records.toByteArray());
     Manifest manifest =
         new Manifest(
             uri,
@@ -100,12 +112,19 @@ public final class ManifestBuilder {
 
   private void copy(int status, long snapshot, Entry entry) {
     byte[] file = EntryFormat.encodeFile(format, entry.file());
-    records.writeBytes(EntryFormat.encode(status, snapshot, entry, file));
+    records.writeBytes(
+        EntryFormat.encode(status, snapshot, entry.sequence(), entry.fileSequence(), file));
     ranges.add(entry.file().partition());
   }
 
-  private String specFields() {
+  private static Map<String, String> header(PartitionSpec spec) {
     byte[] json = PartitionSpecParser.toJson(spec).getBytes(UTF_8);
-    return Json.read(json, JsonNode.class).required("fields").toString();
+    return Map.of(
+        "schema", SchemaParser.toJson(spec.schema()),
+        "schema-id", Integer.toString(spec.schema().schemaId()),
+        "partition-spec", Json.read(json, JsonNode.class).required("fields").toString(),
+        "partition-spec-id", Integer.toString(spec.specId()),
+        "format-version", "2",
+        "content", "data");
   }
 }
