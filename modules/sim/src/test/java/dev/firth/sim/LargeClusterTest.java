@@ -59,6 +59,13 @@ class LargeClusterTest {
     assertThat(fleet.counts("commits").max().orElseThrow()).isLessThan(fleet.total("commits") / 2);
   }
 
+  /** With so many tables on each node, rows wait longest for their flush. */
+  @Test
+  void quietTablesKeepTheTenSecondsThroughTwoCrashes() {
+    Fleet fleet = new Fleet(4, 100, 4);
+    fleet.crashTwo(Long.getLong("firth.sim.gap", 2_400));
+  }
+
   private static final class Fleet {
     private static final long WRITE_EVERY_MS = 2_000;
 
@@ -139,6 +146,19 @@ class LargeClusterTest {
       System.out.printf(
           "With a tenth lost, the slowest write was acknowledged in %d ms and visible in %d ms%n",
           rig.ledger().deadlines().slowestAcknowledgedMs(),
+          rig.ledger().deadlines().slowestVisibleMs());
+    }
+
+    void crashTwo(long gapMs) {
+      List<Host> victims = new ArrayList<>(hosts);
+      Collections.shuffle(victims, world.random());
+      rig.faults().crash(victims.get(0), Faults.UNTIL_HEALED);
+      world.run(gapMs);
+      rig.faults().crash(victims.get(1), Faults.UNTIL_HEALED);
+      world.run(15_000);
+      settle();
+      System.out.printf(
+          "With two crashes, the slowest write was visible in %d ms%n",
           rig.ledger().deadlines().slowestVisibleMs());
     }
 
