@@ -127,27 +127,19 @@ public final class ParquetEncoder {
     for (Run run : runs) {
       rowCount += run.rowCount;
     }
-    try (ParquetFile file = new ParquetFile(target, rowCount)) {
-      int bucketColumn = target.leavesBefore(StreamLayout.BUCKET_COLUMN);
-      int offsetColumn = target.leavesBefore(StreamLayout.OFFSET_COLUMN);
+    int bucketColumn = target.leavesBefore(StreamLayout.BUCKET_COLUMN);
+    int offsetColumn = target.leavesBefore(StreamLayout.OFFSET_COLUMN);
+    try (ParquetFile file = new ParquetFile(target, bucketColumn, offsetColumn, rowCount)) {
       for (Run run : runs) {
-        add(run, file, bucketColumn, offsetColumn);
+        LoggedRows share = run.share;
+        ParquetFile.Place place =
+            share.offset() == UNLOGGED
+                ? null
+                : new ParquetFile.Place(share.bucket(), share.offset() + run.firstRow);
+        file.add(
+            source(share), RowBytes.littleEndian(share.bytes()), run.start, run.rowCount, place);
       }
       return EncodedFile.of(file.finish(), layout, partition, allocator);
-    }
-  }
-
-  private void add(Run run, ParquetFile file, int bucketColumn, int offsetColumn) {
-    LoggedRows share = run.share;
-    Field source = source(share);
-    ByteBuffer rows = RowBytes.littleEndian(share.bytes());
-    int at = run.start;
-    for (int i = 0; i < run.rowCount; i++) {
-      if (share.offset() != UNLOGGED) {
-        file.set(bucketColumn, share.bucket());
-        file.set(offsetColumn, share.offset() + run.firstRow + i);
-      }
-      at = file.add(source, rows, at);
     }
   }
 

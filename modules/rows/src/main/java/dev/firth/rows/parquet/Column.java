@@ -38,15 +38,28 @@ final class Column {
     this.reps = new Bytes(0);
   }
 
-  /** Adds a row's first level. */
-  void firstLevel(int row, int def) {
-    fillTo(row + 1);
-    defs.array()[defs.size() - 1] = (byte) def;
+  /** Gives a top-level primitive column the levels of a value in each of these rows. */
+  void presentIn(int fromRow, int toRow) {
+    fillTo(toRow);
+    byte[] levels = defs.array();
+    byte level = (byte) leaf.maxDef();
+    for (int i = defs.size() - (toRow - fromRow); i < defs.size(); i++) {
+      levels[i] = level;
+    }
+  }
+
+  /** Gives a top-level int or long column a value in each of these rows, a step apart. */
+  void count(int fromRow, int toRow, long first, int step) {
+    presentIn(fromRow, toRow);
+    for (int i = 0; i < toRow - fromRow; i++) {
+      values.putPrefix(first + (long) i * step, leaf.width());
+    }
   }
 
   void level(int row, int rep, int def) {
     if (rep == 0) {
-      firstLevel(row, def);
+      fillTo(row + 1);
+      defs.array()[defs.size() - 1] = (byte) def;
     } else {
       defs.putByte(def);
       reps.putByte(rep);

@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Writes rows as one row group. Their buffers must not change until the file has been copied. */
 public final class ParquetFile implements AutoCloseable {
@@ -16,16 +17,25 @@ public final class ParquetFile implements AutoCloseable {
 
   private static final int STRIDE_ROWS = 1024;
 
+  /** What a row's {@code _bucket} and {@code _offset} hold, which its own bytes lack. */
+  public record Place(int bucket, long offset) {}
+
   private final Field row;
+  private final int bucketColumn;
+  private final int offsetColumn;
   private final Workspace workspace = Workspace.borrow();
   private final Column[] columns;
   private final Chunk[] chunks;
   private final IdentityHashMap<Field, Shredder> shredders = new IdentityHashMap<>(2);
+  private @Nullable Field currentSource;
+  private @Nullable Shredder current;
   private int rows;
   private long sinceStride;
 
-  public ParquetFile(Field row, int expectedRows) {
+  public ParquetFile(Field row, int bucketColumn, int offsetColumn, int expectedRows) {
     this.row = row;
+    this.bucketColumn = bucketColumn;
+    this.offsetColumn = offsetColumn;
     List<Leaf> leaves = Leaf.of(row);
     this.columns = new Column[leaves.size()];
     this.chunks = new Chunk[leaves.size()];
@@ -35,34 +45,28 @@ public final class ParquetFile implements AutoCloseable {
     }
   }
 
-  /** Gives the next row a value in an int or long column that its own bytes lack. */
-  public void set(int columnIndex, long value) {
-    Column column = columns[columnIndex];
-    column.firstLevel(rows, column.leaf.maxDef());
-    if (column.leaf.width() == Integer.BYTES) {
-      column.values.putInt((int) value);
-    } else {
-      column.values.putLong(value);
-    }
-  }
-
   /**
-   * Adds the checked row that starts at the given index, and returns its end. Its fields find their
-   * columns by ID.
+   * Adds checked rows, which start at the given index. Their fields find their columns by ID.
+   *
+   * @param place the first row's, or null if they were never in a log
    */
-  public int add(Field source, ByteBuffer littleEndian, int at) {
-    Shredder shredder = shredders.get(source);
-    if (shredder == null) {
-      shredder = new Shredder(source, row, columns);
-      shredders.put(source, shredder);
+  public void add(
+      Field source, ByteBuffer littleEndian, int start, int count, @Nullable Place place) {
+    Shredder shredder = shredderOf(source);
+    int firstRow = rows;
+    int at = start;
+    while (rows < firstRow + count) {
+      int fromRow = rows;
+      at = addStride(shredder, littleEndian, at, firstRow + count);
+      if (place != null) {
+        columns[bucketColumn].count(fromRow, rows, place.bucket, 0);
+        columns[offsetColumn].count(fromRow, rows, place.offset + fromRow - firstRow, 1);
+      }
+      if (strideIsOver()) {
+        sinceStride = 0;
+        cutPages(false);
+      }
     }
-    int end = shredder.shred(littleEndian, at, rows++);
-    sinceStride += end - at + shredder.takeNestedLevels();
-    if (sinceStride >= STRIDE || rows % STRIDE_ROWS == 0) {
-      sinceStride = 0;
-      cutPages(false);
-    }
-    return end;
   }
 
   /** The file must have a row. */
@@ -80,7 +84,37 @@ public final class ParquetFile implements AutoCloseable {
     workspace.close();
   }
 
+  private Shredder shredderOf(Field source) {
+    if (current == null || source != currentSource) {
+      endRuns();
+      current = shredders.computeIfAbsent(source, _ -> new Shredder(source, row, columns));
+      currentSource = source;
+    }
+    return current;
+  }
+
+  private int addStride(Shredder shredder, ByteBuffer littleEndian, int start, int toRow) {
+    int at = start;
+    do {
+      int end = shredder.shred(littleEndian, at, rows++);
+      sinceStride += end - at + shredder.takeNestedLevels();
+      at = end;
+    } while (rows < toRow && !strideIsOver());
+    return at;
+  }
+
+  private boolean strideIsOver() {
+    return sinceStride >= STRIDE || rows % STRIDE_ROWS == 0;
+  }
+
+  private void endRuns() {
+    if (current != null) {
+      current.endRuns(rows);
+    }
+  }
+
   private void cutPages(boolean last) {
+    endRuns();
     for (int i = 0; i < columns.length; i++) {
       Column column = columns[i];
       column.fillTo(rows);

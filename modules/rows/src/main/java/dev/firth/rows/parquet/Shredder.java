@@ -50,33 +50,59 @@ final class Shredder {
   private static final Node[] NO_NODES = {};
 
   private final Node[] fields;
+  private final Presence presence;
+
+  /** By field: the width of one that is copied as it is and fits a long, else 0; and its values. */
+  private final int[] shortWidths;
+
+  private final Bytes[] shortValues;
   private ByteBuffer rows = ByteBuffer.allocate(0);
   private int row;
   private long nestedLevels;
 
   Shredder(Field source, Field target, Column[] columns) {
-    this.fields = plan(source, target, columns, 0, 0).children;
+    fields = plan(source, target, columns, 0, 0).children;
+    shortWidths = new int[fields.length];
+    shortValues = new Bytes[fields.length];
+    @Nullable Column[] primitives = new Column[fields.length];
+    for (int i = 0; i < fields.length; i++) {
+      Column column = fields[i].column;
+      primitives[i] = column;
+      if (column != null && isPlainAlready(fields[i]) && fields[i].source.width <= Long.BYTES) {
+        shortWidths[i] = fields[i].source.width;
+        shortValues[i] = column.values;
+      }
+    }
+    presence = new Presence(primitives);
   }
 
-  /** Deals out the row that starts at the given index, and returns its end. */
+  /**
+   * Deals out the row that starts at the given index, and returns its end. Some of its levels wait
+   * for {@link #endRuns}.
+   */
   int shred(ByteBuffer littleEndian, int bitmap, int rowNumber) {
-    rows = littleEndian;
-    row = rowNumber;
+    int lastLong = littleEndian.limit() - Long.BYTES;
     int at = bitmap + RowBytes.bitmapBytes(fields.length);
     for (int first = 0; first < fields.length; first += 8) {
       int present = littleEndian.get(bitmap + (first >>> 3)) & 0xFF;
+      presence.see(rowNumber, first >>> 3, present);
       for (; present != 0; present &= present - 1) {
-        Node field = fields[first + Integer.numberOfTrailingZeros(present)];
-        Column column = field.column;
-        if (column == null) {
-          at = nested(field, at, 0);
+        int field = first + Integer.numberOfTrailingZeros(present);
+        int width = shortWidths[field];
+        if (width > 0 && at <= lastLong) {
+          shortValues[field].putPrefix(littleEndian.getLong(at), width);
+          at += width;
         } else {
-          column.firstLevel(rowNumber, field.def);
-          at = primitive(field, column, at);
+          at = topLevel(fields[field], littleEndian, at, rowNumber);
         }
       }
     }
     return at;
+  }
+
+  /** Must come before the columns are read, or are given a row by anything else. */
+  void endRuns(int nextRow) {
+    presence.endRuns(nextRow);
   }
 
   /** How many levels lists and maps have made since the last call. */
@@ -84,6 +110,13 @@ final class Shredder {
     long levels = nestedLevels;
     nestedLevels = 0;
     return levels;
+  }
+
+  private int topLevel(Node field, ByteBuffer littleEndian, int at, int rowNumber) {
+    rows = littleEndian;
+    row = rowNumber;
+    Column column = field.column;
+    return column == null ? nested(field, at, 0) : primitive(field, column, at);
   }
 
   private int value(Node node, int at, int rep) {
