@@ -122,6 +122,11 @@ public final class Cluster implements Writes, Owners {
   }
 
   @Override
+  public long nextSegmentMs() {
+    return current.ingest.log().nextCloseMs();
+  }
+
+  @Override
   public CompletableFuture<List<Boolean>> written(TableRef table, int bucket, List<String> ids) {
     return Futures.done().thenCompose(_ -> serving().router.written(table, bucket, ids));
   }

@@ -12,6 +12,12 @@ import java.util.function.Consumer;
 /** Where writes enter a node, whatever carried them. Used on the loop. */
 public interface Writes {
   /**
+   * How often a busy log closes a segment. An acknowledgement waits for every earlier segment too,
+   * so closing more often buys requests and almost no latency.
+   */
+  long SEGMENT_MS = 60;
+
+  /**
    * The streaming table of this name, perhaps from a cache. Fails as {@link
    * StreamTables#load(TableName)} does.
    */
@@ -32,6 +38,9 @@ public interface Writes {
 
   /** As {@link #submit}, for a share that a peer passed on. It is never forwarded again. */
   void submitForwarded(Share share, Consumer<Answer> callback);
+
+  /** The loop's time before which the log will close a segment only if it is full. */
+  long nextSegmentMs();
 
   /** Which of these write IDs a bucket has durably accepted, in order. */
   CompletableFuture<List<Boolean>> written(TableRef table, int bucket, List<String> ids);

@@ -1,5 +1,6 @@
 package dev.firth.cluster.log;
 
+import static dev.firth.cluster.Writes.SEGMENT_MS;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.cluster.Context;
@@ -26,12 +27,6 @@ import java.util.stream.LongStream;
  * unbroken prefix counts as durable, so a seal in any slot stops every later acknowledgement.
  */
 public final class LogWriter {
-  /**
-   * An acknowledgement waits for every earlier segment too, so closing more often than this buys
-   * requests and almost no latency.
-   */
-  private static final long SEGMENT_MS = 60;
-
   /** How long the first write after a lull waits for company. */
   private static final long LINGER_MS = 4;
 
@@ -75,7 +70,7 @@ public final class LogWriter {
       closeIfAllowed(open);
     }
     if (open.sections.isEmpty()) {
-      scheduleClose(open, Math.max(LINGER_MS, lastCloseMs + SEGMENT_MS - context.loop().nowMs()));
+      scheduleClose(open, Math.max(LINGER_MS, nextCloseMs() - context.loop().nowMs()));
     }
     Section section = open.sections.get(table);
     if (section == null) {
@@ -115,6 +110,11 @@ public final class LogWriter {
           }
         });
     return done;
+  }
+
+  /** When the open segment closes at the earliest, unless it fills. */
+  public long nextCloseMs() {
+    return lastCloseMs + SEGMENT_MS;
   }
 
   /** The end of the durable prefix. */

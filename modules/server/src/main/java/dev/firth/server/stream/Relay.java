@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,13 +29,11 @@ final class Relay {
   /** What a share weighs beyond its buffer, so that many tiny ones also reach the limit. */
   private static final int SHARE_KB = 4;
 
-  /**
-   * Waking a thread costs about as much as a small write does. After a small batch the thread naps,
-   * so that the next wake finds many connections ready.
-   */
-  private static final long NAP_NS = 6_000_000;
-
+  /** A batch this large goes to the loop at once, and no nap follows it. */
   private static final int SMALL_BATCH_KB = 6 << 10;
+
+  /** Most of what a socket's buffer holds before the kernel has grown it. */
+  private static final int BULK_BYTES = 96 << 10;
 
   /** A share on its way in, and then its answer on the way out. */
   private final class Trip implements Consumer<Answer> {
@@ -66,6 +63,7 @@ final class Relay {
   private final Loop loop;
   private final Writes writes;
   private final Executor thread;
+  private final Naps naps;
   private final Semaphore room = new Semaphore(WAITING_KB);
 
   // Used on the stream thread.
@@ -73,6 +71,7 @@ final class Relay {
   private List<ByteBuf> buffers = new ArrayList<>();
   private long batchKb;
   private boolean sentThisTurn;
+  private boolean bulkThisTurn;
 
   // Used on the protocol loop.
   private List<Trip> outbound = new ArrayList<>();
@@ -81,6 +80,7 @@ final class Relay {
     this.loop = loop;
     this.writes = writes;
     this.thread = thread;
+    this.naps = new Naps(loop);
   }
 
   void submit(Share share, boolean forwarded, Answers answers, int tag) {
@@ -91,7 +91,12 @@ final class Relay {
   /** Takes over a buffer, and releases it after the shares submitted so far have been taken in. */
   void release(ByteBuf buffer) {
     buffers.add(buffer);
-    weigh(1 + buffer.capacity() / 1024);
+    weigh(1 + buffer.writerIndex() / 1024);
+  }
+
+  /** Tells how much one connection has delivered in this turn. */
+  void delivered(long bytes) {
+    bulkThisTurn |= bytes >= BULK_BYTES;
   }
 
   private void weigh(int kb) {
@@ -108,10 +113,11 @@ final class Relay {
   private void endTurn() {
     boolean small = batchKb > 0 && !sentThisTurn;
     sendShares();
-    sentThisTurn = false;
     if (small) {
-      LockSupport.parkNanos(NAP_NS);
+      naps.take(bulkThisTurn);
     }
+    sentThisTurn = false;
+    bulkThisTurn = false;
   }
 
   private void sendShares() {
@@ -131,6 +137,7 @@ final class Relay {
           trips.forEach(this::takeIn);
           held.forEach(ByteBuf::release);
           room.release(kb);
+          naps.aimAt(writes.nextSegmentMs());
         });
   }
 
@@ -153,5 +160,7 @@ final class Relay {
     outbound = new ArrayList<>();
     thread.execute(
         () -> trips.forEach(trip -> trip.answers.send(trip.tag, requireNonNull(trip.answer))));
+    naps.aimAt(writes.nextSegmentMs());
+    naps.wake();
   }
 }

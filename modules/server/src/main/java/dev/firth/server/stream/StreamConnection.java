@@ -28,6 +28,7 @@ final class StreamConnection extends ChannelInboundHandlerAdapter {
   private final Admission admission;
   private final Answers answers;
   private @Nullable PartialFrame partial;
+  private long turnBytes;
   private long sinceBytesMs;
   private long sinceFrameMs;
 
@@ -42,6 +43,7 @@ final class StreamConnection extends ChannelInboundHandlerAdapter {
   public void channelRead(ChannelHandlerContext context, Object message) {
     ByteBuf in = (ByteBuf) message;
     sinceBytesMs = 0;
+    turnBytes += in.readableBytes();
     try {
       while (in.isReadable() && channel.isOpen()) {
         readFrame(in);
@@ -53,6 +55,12 @@ final class StreamConnection extends ChannelInboundHandlerAdapter {
     } finally {
       server.relay.release(in);
     }
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    server.relay.delivered(turnBytes);
+    turnBytes = 0;
   }
 
   private void readFrame(ByteBuf in) {

@@ -74,6 +74,11 @@ class StreamServerTest {
     }
 
     @Override
+    public long nextSegmentMs() {
+      return -SEGMENT_MS;
+    }
+
+    @Override
     public CompletableFuture<List<Boolean>> written(TableRef table, int bucket, List<String> ids) {
       throw new UnsupportedOperationException();
     }
