@@ -61,9 +61,12 @@ class LargeClusterTest {
 
   /** With so many tables on each node, rows wait longest for their flush. */
   @Test
-  void quietTablesKeepTheTenSecondsThroughTwoCrashes() {
-    Fleet fleet = new Fleet(4, 100, 4);
-    fleet.crashTwo(Long.getLong("firth.sim.gap", 2_400));
+  void quietTablesKeepTheTenSecondsThroughTwoPauses() {
+    Fleet fleet = new Fleet(4, 160, 4);
+    assertThat(fleet.total("commits"))
+        .as("commits at the quiet pace")
+        .isLessThan(160 * MEASURED_MS / 3_000);
+    fleet.pauseTwo(Long.getLong("firth.sim.gap", 2_400));
   }
 
   private static final class Fleet {
@@ -149,16 +152,16 @@ class LargeClusterTest {
           rig.ledger().deadlines().slowestVisibleMs());
     }
 
-    void crashTwo(long gapMs) {
+    void pauseTwo(long gapMs) {
       List<Host> victims = new ArrayList<>(hosts);
       Collections.shuffle(victims, world.random());
-      rig.faults().crash(victims.get(0), Faults.UNTIL_HEALED);
+      rig.faults().pause(victims.get(0), 30_000);
       world.run(gapMs);
-      rig.faults().crash(victims.get(1), Faults.UNTIL_HEALED);
+      rig.faults().pause(victims.get(1), 30_000);
       world.run(15_000);
       settle();
       System.out.printf(
-          "With two crashes, the slowest write was visible in %d ms%n",
+          "With two pauses, the slowest write was visible in %d ms%n",
           rig.ledger().deadlines().slowestVisibleMs());
     }
 
