@@ -38,6 +38,8 @@ class FaultsTest {
     processes = Stores.startGroup(directory, Stores.freeEndpoints(2));
     admin = new StandInAdmin(processes.getLast().endpoint(), Stores.SECRET);
     store = Stores.client(processes.getFirst());
+    // A client sends no put until the store has answered it once.
+    store.get("key").join();
   }
 
   @AfterEach
@@ -107,10 +109,10 @@ class FaultsTest {
     store.delete(List.of("data/5", "data/6", "data/7")).join();
     Counts counts = admin.counts();
     assertThat(counts.requests())
-        .isEqualTo(Map.of("tester", Map.of("put", 13L, "get", 1L, "list", 1L, "delete", 1L)));
+        .isEqualTo(Map.of("tester", Map.of("put", 13L, "get", 2L, "list", 1L, "delete", 1L)));
     assertThat(counts.rewritten()).containsExactly("data/2");
     assertThat(counts.lost()).isEqualTo(Map.of("data/", 1L));
-    assertThat(counts.lateMs().values().stream().mapToLong(n -> n).sum()).isEqualTo(16);
+    assertThat(counts.lateMs().values().stream().mapToLong(n -> n).sum()).isEqualTo(17);
   }
 
   @Test

@@ -1,17 +1,21 @@
 package dev.firth.store.s3;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
+import dev.firth.store.StoreException;
 import dev.firth.store.http.Reply;
 import java.net.URI;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.http.SdkHttpMethod;
 
 /**
- * Chooses where a request goes. That is the configured endpoint, unless the store offers a {@link
- * Layout}. A layout only saves a hop: any process answers for any key.
+ * Learns from replies what the store is. A request goes to the configured endpoint, unless the
+ * store offers a {@link Layout}. A layout only saves a hop: any process answers for any key.
  */
 final class Router {
   private static final long PATIENCE_MS = 5_000;
@@ -20,10 +24,30 @@ final class Router {
   private final S3Caller caller;
   private final AtomicBoolean asked = new AtomicBoolean();
   private volatile @Nullable Layout layout;
+  private volatile boolean heard;
+  private volatile boolean padded;
 
   Router(URI origin, S3Caller caller) {
     this.origin = origin;
     this.caller = caller;
+  }
+
+  /**
+   * Whether puts need {@link Padding}. That takes a reply from the store, so if none has come yet,
+   * this sends a request that changes nothing.
+   */
+  CompletableFuture<Boolean> padded(String key, Supplier<S3Request> harmless) {
+    if (heard) {
+      return completedFuture(padded);
+    }
+    return send(key, harmless.get(), PATIENCE_MS)
+        .thenApply(
+            reply -> {
+              if (!heard) {
+                throw new StoreException("HTTP " + reply.status(), true);
+              }
+              return padded;
+            });
   }
 
   /** Sends a request that concerns this key, or keys that start with it. */
@@ -36,11 +60,22 @@ final class Router {
         .send(origin, request, patienceMs)
         .thenApply(
             reply -> {
+              recognise(reply);
               if (reply.headers().contains(Layout.HEADER) && asked.compareAndSet(false, true)) {
                 learn();
               }
               return reply;
             });
+  }
+
+  /** A proxy may make up a 429 or a server error, which then says nothing of the store. */
+  private void recognise(Reply reply) {
+    if (!padded && Padding.neededBy(reply)) {
+      padded = true;
+    }
+    if (reply.status() < 500 && reply.status() != 429) {
+      heard = true;
+    }
   }
 
   private void learn() {

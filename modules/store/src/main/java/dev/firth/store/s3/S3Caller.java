@@ -7,6 +7,7 @@ import dev.firth.store.http.Reply;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.net.URI;
+import java.time.Instant;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
@@ -16,7 +17,7 @@ import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 public final class S3Caller {
   private final EventLoopGroup group;
   private final Connections connections;
-  private final String region;
+  private final Signer signer;
   private final Credentials credentials;
 
   public S3Caller(
@@ -26,7 +27,7 @@ public final class S3Caller {
       AwsCredentialsProvider credentials) {
     this.group = group;
     this.connections = connections;
-    this.region = region;
+    this.signer = new Signer(region);
     this.credentials = new Credentials(credentials);
   }
 
@@ -38,7 +39,11 @@ public final class S3Caller {
         .thenComposeAsync(
             keys ->
                 connections.send(
-                    loop, origin, request.sign(origin, region, keys), request.body(), patienceMs),
+                    loop,
+                    origin,
+                    request.sign(origin, signer, keys, Instant.now()),
+                    request.body(),
+                    patienceMs),
             loop)
         .exceptionally(
             failure -> {

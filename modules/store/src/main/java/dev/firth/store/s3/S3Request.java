@@ -1,5 +1,7 @@
 package dev.firth.store.s3;
 
+import static java.util.stream.Collectors.joining;
+
 import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
@@ -7,41 +9,43 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpVersion;
 import java.net.URI;
 import java.nio.ByteBuffer;
+import java.time.Instant;
 import java.util.Base64;
+import java.util.Locale;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.zip.CRC32C;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
 import software.amazon.awssdk.http.SdkHttpMethod;
-import software.amazon.awssdk.http.SdkHttpRequest;
-import software.amazon.awssdk.http.auth.aws.signer.AwsV4FamilyHttpSigner;
-import software.amazon.awssdk.http.auth.aws.signer.AwsV4HttpSigner;
-import software.amazon.awssdk.http.auth.spi.signer.SignRequest;
 import software.amazon.awssdk.utils.http.SdkHttpUtils;
 
 /**
- * A request being built. The signer never sees the body, which would cost a SHA-256 of every byte;
- * the signature covers the body's CRC32C instead.
+ * A request, which is built and then signed once. The signer never sees the body, which would cost
+ * a SHA-256 of every byte; the store checks the body's CRC32C instead.
  */
 public final class S3Request {
-  private static final AwsV4HttpSigner SIGNER = AwsV4HttpSigner.create();
+  private static final String CHECKSUM = "x-amz-checksum-crc32c";
 
-  private final SdkHttpRequest.Builder builder;
+  private final SdkHttpMethod method;
+  private final String path;
+  private final SortedMap<String, String> query = new TreeMap<>();
+  private final SortedMap<String, String> headers = new TreeMap<>();
   private ByteBuffer[] body = {};
+  private boolean padded;
 
   /** The path is not yet escaped. */
   public S3Request(SdkHttpMethod method, String path) {
-    builder =
-        SdkHttpRequest.builder()
-            .method(method)
-            .encodedPath(SdkHttpUtils.urlEncodeIgnoreSlashes(path));
+    this.method = method;
+    this.path = SdkHttpUtils.urlEncodeIgnoreSlashes(path);
   }
 
   public S3Request query(String name, String value) {
-    builder.putRawQueryParameter(name, value);
+    query.put(SdkHttpUtils.urlEncode(name), SdkHttpUtils.urlEncode(value));
     return this;
   }
 
   public S3Request header(String name, String value) {
-    builder.putHeader(name, value);
+    headers.put(name.toLowerCase(Locale.ROOT), value);
     return this;
   }
 
@@ -50,38 +54,47 @@ public final class S3Request {
     return this;
   }
 
+  /** The bytes to send, once the request is signed. */
   ByteBuffer[] body() {
     return body;
   }
 
-  HttpRequest sign(URI origin, String region, AwsCredentials credentials) {
-    builder.protocol(origin.getScheme()).host(origin.getHost());
-    builder.port(origin.getPort() < 0 ? null : origin.getPort());
-    if (builder.method() == SdkHttpMethod.PUT) {
-      builder.putHeader("x-amz-checksum-crc32c", checksum());
+  /** Whether this put is sent with {@link Padding}. */
+  S3Request padded(boolean padded) {
+    this.padded = padded;
+    return this;
+  }
+
+  HttpRequest sign(URI origin, Signer signer, AwsCredentials credentials, Instant now) {
+    boolean usualPort = SdkHttpUtils.isUsingStandardPort(origin.getScheme(), origin.getPort());
+    headers.put("host", origin.getHost() + (usualPort ? "" : ":" + origin.getPort()));
+    headers.put(Signer.PAYLOAD, "UNSIGNED-PAYLOAD");
+    if (padded) {
+      pad();
+    } else if (method == SdkHttpMethod.PUT) {
+      headers.put(CHECKSUM, checksum());
     }
-    SdkHttpRequest signed =
-        SIGNER
-            .sign(
-                SignRequest.builder(credentials)
-                    .request(builder.build())
-                    .putProperty(AwsV4FamilyHttpSigner.SERVICE_SIGNING_NAME, "s3")
-                    .putProperty(AwsV4HttpSigner.REGION_NAME, region)
-                    .putProperty(AwsV4FamilyHttpSigner.PAYLOAD_SIGNING_ENABLED, false)
-                    .putProperty(AwsV4FamilyHttpSigner.DOUBLE_URL_ENCODE, false)
-                    .putProperty(AwsV4FamilyHttpSigner.NORMALIZE_PATH, false)
-                    .build())
-            .request();
-    String target =
-        signed.encodedPath() + signed.encodedQueryParameters().map(q -> "?" + q).orElse("");
+    String parameters =
+        query.entrySet().stream().map(q -> q.getKey() + "=" + q.getValue()).collect(joining("&"));
+    signer.sign(method.name(), path, parameters, headers, credentials, now);
     HttpRequest request =
         new DefaultHttpRequest(
-            HttpVersion.HTTP_1_1, HttpMethod.valueOf(signed.method().name()), target);
-    signed.forEachHeader(request.headers()::set);
-    if (builder.method() == SdkHttpMethod.PUT || builder.method() == SdkHttpMethod.POST) {
+            HttpVersion.HTTP_1_1,
+            HttpMethod.valueOf(method.name()),
+            parameters.isEmpty() ? path : path + "?" + parameters);
+    headers.forEach(request.headers()::set);
+    if (method == SdkHttpMethod.PUT || method == SdkHttpMethod.POST) {
       request.headers().set(HttpHeaderNames.CONTENT_LENGTH, length());
     }
     return request;
+  }
+
+  private void pad() {
+    headers.put(Signer.PAYLOAD, "STREAMING-UNSIGNED-PAYLOAD-TRAILER");
+    headers.put("content-encoding", "aws-chunked");
+    headers.put("x-amz-decoded-content-length", Long.toString(length()));
+    headers.put("x-amz-trailer", CHECKSUM);
+    body = Padding.frame(body, length(), CHECKSUM + ":" + checksum());
   }
 
   private long length() {

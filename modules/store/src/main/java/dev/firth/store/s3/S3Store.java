@@ -192,7 +192,11 @@ public final class S3Store implements Store, AutoCloseable {
 
   private CompletableFuture<Reply> upload(String key, S3Request request, ByteBuf body) {
     body.retain();
-    return send(key, request.body(body.nioBuffers())).whenComplete((_, _) -> body.release());
+    request.body(body.nioBuffers());
+    return router
+        .padded(prefix + key, () -> request(SdkHttpMethod.HEAD, key))
+        .thenCompose(padded -> send(key, request.padded(padded)))
+        .whenComplete((_, _) -> body.release());
   }
 
   private S3Request request(SdkHttpMethod method, String key) {

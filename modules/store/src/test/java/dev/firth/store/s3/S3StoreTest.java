@@ -6,16 +6,20 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
 import dev.firth.store.Listed;
+import dev.firth.store.PutResult;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -32,6 +36,9 @@ class S3StoreTest {
   private final Queue<Canned> script = new ConcurrentLinkedQueue<>();
   private final List<String> queries = new CopyOnWriteArrayList<>();
   private final AtomicBoolean credentialsFail = new AtomicBoolean();
+  private final List<String> bodies = new CopyOnWriteArrayList<>();
+  private final Map<String, List<String>> identity = new ConcurrentHashMap<>();
+  private final AtomicInteger headStatus = new AtomicInteger(404);
   private HttpServer server;
   private S3Store store;
 
@@ -42,7 +49,12 @@ class S3StoreTest {
         "/",
         exchange -> {
           try (exchange) {
-            exchange.getRequestBody().readAllBytes();
+            exchange.getResponseHeaders().putAll(identity);
+            if (exchange.getRequestMethod().equals("HEAD")) {
+              exchange.sendResponseHeaders(headStatus.get(), -1);
+              return;
+            }
+            bodies.add(new String(exchange.getRequestBody().readAllBytes(), UTF_8));
             queries.add(exchange.getRequestURI().getQuery());
             Canned next = script.remove();
             exchange.getResponseHeaders().set("ETag", "\"e\"");
@@ -87,6 +99,29 @@ class S3StoreTest {
                 .join())
         .startsWith(outcome);
     assertThat(queries).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "Server, MinIO, true",
+    "x-amz-id-2, 7b58f57bdf897c52ec496c1d36eaac6d76d54cc7f250ce303b93747f8534d53b, true",
+    "Server, AmazonS3, false",
+    "x-amz-id-2, bm90IGEgaG9zdCdzIHJlYWwgSUQsIGJ1dCBpbiB0aGUgc2FtZSBmb3JtIGFzIG9uZQ==, false"
+  })
+  void padsEvenItsFirstPutForMinioAlone(String header, String value, boolean padded) {
+    identity.put(header, List.of(value));
+    script.add(new Canned(200, ""));
+    store.putIf("key", "\"old\"", Unpooled.copiedBuffer("123456789", UTF_8)).join();
+    String chunked = "9\r\n123456789\r\n0\r\nx-amz-checksum-crc32c:4waSgw==\r\n\r\n";
+    assertThat(bodies).containsExactly(padded ? chunked + "\0".repeat(8192) : "123456789");
+  }
+
+  @Test
+  void putsNothingWhileOnlyAProxyAnswers() {
+    headStatus.set(502);
+    assertThat(store.putIf("key", "\"old\"", Unpooled.wrappedBuffer(new byte[10])).join())
+        .isInstanceOf(PutResult.Unknown.class);
+    assertThat(bodies).isEmpty();
   }
 
   @Test
