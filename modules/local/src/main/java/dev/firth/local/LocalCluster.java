@@ -105,10 +105,14 @@ public final class LocalCluster implements AutoCloseable {
     writeInfo();
   }
 
+  public void killNodes() {
+    nodes.values().parallelStream().forEach(FirthProcess::kill);
+  }
+
   /** Kills every process. All that was acknowledged is on the store's disk. */
   @Override
   public void close() {
-    nodes.values().forEach(FirthProcess::kill);
+    killNodes();
     stores.values().forEach(FirthProcess::kill);
   }
 

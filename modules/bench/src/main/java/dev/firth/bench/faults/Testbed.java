@@ -115,8 +115,9 @@ public final class Testbed implements AutoCloseable {
     }
   }
 
-  /** Lets the stand-in answer at once, for when nothing is timed any more. */
-  public void removeLatency() {
+  /** Leaves the machine to the check: the nodes end, and the stand-in answers at once. */
+  public void keepOnlyStore() {
+    cluster.killNodes();
     if (admin != null) {
       admin.setLatency(Latency.NONE);
     }

@@ -14,7 +14,7 @@ import java.util.List;
 /** Encodes one table's writes in the row format, for one thread. */
 public final class WriteEncoder {
   private final TableModel table;
-  private final List<ColumnModel> columns;
+  private final ColumnModel[] columns;
   private final WriteLayout layout;
   private final RowWriter out;
   private final byte[] scratch;
@@ -25,7 +25,7 @@ public final class WriteEncoder {
   /** The buffers may be shared with the thread's other encoders. */
   public WriteEncoder(TableModel table, RowWriter out, byte[] scratch) {
     this.table = table;
-    this.columns = table.shape().columns();
+    this.columns = table.shape().columns().toArray(ColumnModel[]::new);
     this.layout = new WriteLayout(table);
     this.out = out;
     this.scratch = scratch;
@@ -69,7 +69,7 @@ public final class WriteEncoder {
   }
 
   private void putRow(int robot, long ts) {
-    int bitmap = out.putBitmap(Shape.FIRST_COLUMN + columns.size());
+    int bitmap = out.putBitmap(Shape.FIRST_COLUMN + columns.length);
     out.setPresent(bitmap, 0);
     if (robot != namedRobot) {
       namedRobot = robot;
@@ -80,8 +80,8 @@ public final class WriteEncoder {
     out.putLong(ts);
     userBytes += Shape.KEY_BYTES;
     long hash = table.rowHash(ts);
-    for (int i = 0; i < columns.size(); i++) {
-      ColumnModel column = columns.get(i);
+    for (int i = 0; i < columns.length; i++) {
+      ColumnModel column = columns[i];
       if (!column.isNull(hash)) {
         long cell = column.cell(hash);
         out.setPresent(bitmap, Shape.FIRST_COLUMN + i);

@@ -23,10 +23,20 @@ public final class ColumnModel {
   private final long seed;
   private final Filler filler;
 
+  /** The user bytes of every value, or 0 if they vary. */
+  private final int width;
+
   ColumnModel(Column column, long seed) {
     this.column = column;
     this.seed = seed;
     this.filler = new Filler(seed, column.compressibility(), column.type() == Column.Type.STRING);
+    width =
+        switch (column.type()) {
+          case BOOLEAN -> 1;
+          case INT, FLOAT -> 4;
+          case LONG, DOUBLE, TIMESTAMP -> 8;
+          case STRING, BINARY, FLOAT_LIST -> 0;
+        };
   }
 
   public String name() {
@@ -118,13 +128,12 @@ public final class ColumnModel {
 
   /** The bytes that a cell counts for in throughput. */
   public int userBytes(long cell) {
-    return switch (column.type()) {
-      case BOOLEAN -> 1;
-      case INT, FLOAT -> 4;
-      case LONG, DOUBLE, TIMESTAMP -> 8;
-      case STRING, BINARY -> column.bytes().pick(cell);
-      case FLOAT_LIST -> 4 * listLength(cell);
-    };
+    if (width > 0) {
+      return width;
+    }
+    return column.type() == Column.Type.FLOAT_LIST
+        ? 4 * listLength(cell)
+        : column.bytes().pick(cell);
   }
 
   double meanUserBytes() {

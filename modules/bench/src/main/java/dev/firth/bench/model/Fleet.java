@@ -1,7 +1,6 @@
 package dev.firth.bench.model;
 
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.apache.iceberg.transforms.Transforms;
@@ -15,40 +14,30 @@ public final class Fleet {
   private final int buckets;
   private final int[] bucketOf;
 
-  /** The robots in order of bucket, so that a bucket is a stretch of {@link #weightBefore}. */
-  private final int[] byBucket;
+  private final Pool all;
+  private final Pool[] ofBucket;
 
-  private final double[] weightBefore;
-  private final double[] weightBeforeBucket;
-
-  /** For each of as many even steps of weight as there are robots, the place that it starts in. */
-  private final int[] guide;
-
-  private final double stepsPerWeight;
+  /** Some robots, with the busier ones more likely. */
+  private record Pool(int[] robots, double weight, Lottery lottery) {
+    static Pool of(IntStream members, double skew) {
+      int[] robots = members.toArray();
+      double[] weights = Arrays.stream(robots).mapToDouble(r -> Math.pow(r + 1, -skew)).toArray();
+      return new Pool(robots, Arrays.stream(weights).sum(), new Lottery(weights));
+    }
+  }
 
   Fleet(String[] names, int buckets, double skew) {
     this.names = names;
     this.buckets = buckets;
     Function<Object, Integer> transform = Transforms.bucket(buckets).bind(Types.StringType.get());
     bucketOf = Arrays.stream(names).mapToInt(transform::apply).toArray();
-    byBucket =
-        IntStream.range(0, names.length)
-            .boxed()
-            .sorted(Comparator.comparingInt(robot -> bucketOf[robot]))
-            .mapToInt(Integer::intValue)
-            .toArray();
-    weightBefore = new double[names.length + 1];
-    weightBeforeBucket = new double[buckets + 1];
-    for (int i = 0; i < names.length; i++) {
-      weightBefore[i + 1] = weightBefore[i] + Math.pow(byBucket[i] + 1, -skew);
-      weightBeforeBucket[bucketOf[byBucket[i]] + 1] = weightBefore[i + 1];
+    IntStream.Builder[] members = new IntStream.Builder[buckets];
+    Arrays.setAll(members, bucket -> IntStream.builder());
+    for (int robot = 0; robot < names.length; robot++) {
+      members[bucketOf[robot]].add(robot);
     }
-    Arrays.parallelPrefix(weightBeforeBucket, Math::max);
-    stepsPerWeight = names.length / weightBefore[names.length];
-    guide = new int[names.length];
-    for (int step = 1; step < guide.length; step++) {
-      guide[step] = placeOf(step / stepsPerWeight, guide[step - 1]);
-    }
+    all = Pool.of(IntStream.range(0, names.length), skew);
+    ofBucket = Arrays.stream(members).map(m -> Pool.of(m.build(), skew)).toArray(Pool[]::new);
   }
 
   /** Names of {@link #NAME_BYTES} bytes. */
@@ -78,12 +67,12 @@ public final class Fleet {
 
   /** A robot, with the busier ones more likely. */
   int pick(long hash) {
-    return at(Hashes.fraction(hash) * weightBeforeBucket[buckets]);
+    return all.lottery.pick(hash);
   }
 
   /** A robot of a bucket that has some. */
   int pickIn(int bucket, long hash) {
-    return at(weightBeforeBucket[bucket] + Hashes.fraction(hash) * weight(bucket));
+    return ofBucket[bucket].robots[ofBucket[bucket].lottery.pick(hash)];
   }
 
   /**
@@ -91,25 +80,8 @@ public final class Fleet {
    * traffic of the average other one.
    */
   double extraShare(int bucket, double factor) {
-    double natural = weight(bucket) / weightBeforeBucket[buckets];
+    double natural = ofBucket[bucket].weight / all.weight;
     double wanted = factor / (factor + buckets - 1);
     return factor > 1 && wanted > natural ? (wanted - natural) / (1 - natural) : 0;
-  }
-
-  private double weight(int bucket) {
-    return weightBeforeBucket[bucket + 1] - weightBeforeBucket[bucket];
-  }
-
-  private int at(double weight) {
-    int step = Math.min((int) (weight * stepsPerWeight), guide.length - 1);
-    return byBucket[placeOf(weight, guide[step])];
-  }
-
-  private int placeOf(double weight, int earliest) {
-    int place = earliest;
-    while (place + 1 < byBucket.length && weightBefore[place + 1] <= weight) {
-      place++;
-    }
-    return place;
   }
 }

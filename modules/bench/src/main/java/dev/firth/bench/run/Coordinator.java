@@ -151,7 +151,7 @@ final class Coordinator {
     meeting.post(Messages.FACTS, new RunFacts(observed.outages, versions, harms(observed.local)));
     meeting.gather(Messages.WATCHED, shards, Boolean.class);
     if (testbed != null) {
-      testbed.removeLatency();
+      testbed.keepOnlyStore();
     }
     meeting.post(Messages.WATCHED, true);
     events.accept("checking every row of every version");

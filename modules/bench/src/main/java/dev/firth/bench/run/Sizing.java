@@ -20,7 +20,10 @@ record Sizing(Scenario scenario) {
   private static final double RESERVE_FROM_BYTES_PER_S = 100e6;
 
   /** The shards' and nodes' heaps, and the sockets, need the rest of the machine's memory. */
-  private static final double MOST_RESERVED_SHARE = 0.65;
+  private static final double MOST_RESERVED_SHARE = 0.6;
+
+  /** What a run usually needs, where {@link #STORED_PER_BYTE} is what it may. */
+  private static final double RESERVED_PER_BYTE = 1.05;
 
   /** A node gets 2 GB for each core that its share of the load should take. */
   private static final double NODE_BYTES_PER_S_PER_CORE = 125e6;
@@ -30,6 +33,14 @@ record Sizing(Scenario scenario) {
 
   /** Logs live beside the tables for a while, and compaction copies small files. */
   private static final double STORED_PER_BYTE = 1.25;
+
+  /**
+   * All shards together, unless their records need more. A collector fills whatever it is given.
+   */
+  private static final double MOST_SHARDS_SHARE = 0.15;
+
+  private static final OperatingSystemMXBean MACHINE =
+      ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
 
   int shards() {
     return Math.max(
@@ -53,22 +64,26 @@ record Sizing(Scenario scenario) {
 
   /** What a store in memory should take before the load starts. */
   long reservedBytes() {
-    var machine = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     return scenario.bytesPerS() < RESERVE_FROM_BYTES_PER_S
         ? 0
-        : (long) Math.min(storeBytes(), MOST_RESERVED_SHARE * machine.getFreeMemorySize());
+        : (long)
+            Math.min(
+                RESERVED_PER_BYTE * scenario.totalBytes(),
+                MOST_RESERVED_SHARE * MACHINE.getFreeMemorySize());
   }
 
   List<String> shardFlags(int shards) {
     double backlog = SHARD_BACKLOG_S * (scenario.bytesPerS() + 600 * scenario.writesPerS());
     double records =
         300 * scenario.writesPerS() * (scenario.workload().seconds() + scenario.warmUpS());
-    long heapMb = 1024 + (long) (Math.max(2 * backlog, records) / shards / 1e6);
-    long youngMb = Math.min(2048, heapMb / 4);
-    int gcThreads = Math.clamp(Runtime.getRuntime().availableProcessors() / shards, 1, 8);
+    double affordable =
+        Math.min(2 * backlog, MOST_SHARDS_SHARE * MACHINE.getTotalMemorySize() - shards * 1e9);
+    long heapMb = 1024 + (long) (Math.max(affordable, records) / shards / 1e6);
+    long youngMb = Math.min(2048, heapMb / 3);
+    int gcThreads = Math.clamp(Runtime.getRuntime().availableProcessors() / shards, 1, 4);
     return List.of(
         "-Xmx" + heapMb + "m",
-        "-Xms" + (youngMb + heapMb / 8) + "m",
+        "-Xms" + (youngMb + heapMb / 6) + "m",
         "-Xmn" + youngMb + "m",
         "-XX:+AlwaysPreTouch",
         "-XX:MetaspaceSize=256m",
