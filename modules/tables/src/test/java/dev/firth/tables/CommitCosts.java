@@ -18,12 +18,34 @@ public final class CommitCosts {
   private CommitCosts() {}
 
   public static void main(String[] arguments) {
+    System.out.println("commits/load  metadata file  puts  load ms");
+    for (int every : List.of(1, 4, 16, SAMPLE)) {
+      load(every, true);
+      load(every, false);
+    }
     System.out.println(
         "commits  cpu ms  puts  gets  put KB  wait ms  load KB  cold commit ms  manifests  objects");
     age(List.of(0, 500, 10_000, 50_000));
     System.out.println("links  conflicts/version  puts/flush  gets/flush  wait p50  p99  max ms");
     contend(false);
     contend(true);
+  }
+
+  private static void load(int every, boolean withFile) {
+    TestCluster cluster = new TestCluster(1, 2);
+    StreamTable table = cluster.create(1);
+    long puts = cluster.store.puts;
+    long loadingMs = 0;
+    int loads = 4 * SAMPLE / every;
+    for (int i = 0; i < loads; i++) {
+      cluster.trickle(table, every);
+      long startMs = cluster.loop.nowMs();
+      cluster.node(1).load(withFile ? Map.of() : Map.of("prefer", "no-metadata-file"));
+      loadingMs += cluster.loop.nowMs() - startMs;
+    }
+    System.out.printf(
+        "%12d %14s %5.2f %8d%n",
+        every, withFile, (cluster.store.puts - puts) / (4.0 * SAMPLE), loadingMs / loads);
   }
 
   private static void age(List<Integer> ages) {
