@@ -1,6 +1,9 @@
 package dev.firth.tables.head;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.firth.tables.ImportTables.Mark;
+import dev.firth.tables.manifest.Entries;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -45,6 +48,7 @@ public record Head(
    *
    * @param reserved whether it waits for its import, unseen by readers
    * @param byName whether it has taken an import of files without field IDs
+   * @param unlisted committed files that are in no version yet
    * @param definition the counter of the last head that may have changed schemas or properties
    */
   public record Table(
@@ -53,7 +57,12 @@ public record Head(
       boolean byName,
       long definition,
       Progress progress,
-      History history) {}
+      History history,
+      List<Entries> unlisted) {
+    public Table {
+      unlisted = requireNonNullElse(unlisted, List.of());
+    }
+  }
 
   /**
    * A table's versions: those of a metadata file, and Firth's own snapshots since.
