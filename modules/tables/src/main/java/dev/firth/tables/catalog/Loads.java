@@ -7,7 +7,6 @@ import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
 import dev.firth.runtime.api.ApiRequest;
 import dev.firth.runtime.api.ApiResponse;
-import dev.firth.tables.commit.Change;
 import dev.firth.tables.commit.Commits;
 import dev.firth.tables.commit.Context;
 import dev.firth.tables.commit.Counters;
@@ -88,25 +87,18 @@ final class Loads {
     return context
         .heads()
         .read(name)
-        .thenCompose(stored -> listed(name, stored.head()))
         .thenCompose(
-            head -> {
-              Head.Table table = head.visible().orElseThrow(() -> Refusals.noSuchTable(name));
+            stored -> {
+              Head.Table table =
+                  stored.head().visible().orElseThrow(() -> Refusals.noSuchTable(name));
               if (form.withFile()) {
-                maybeWatch(name, head);
+                maybeWatch(name, stored.head());
               }
               String etag = form.etag(table);
               return request.headers().getOrDefault("if-none-match", "").contains(etag)
                   ? completedFuture(new ApiResponse(304, Map.of("ETag", etag), new byte[0]))
                   : respond(name, table, form);
             });
-  }
-
-  private CompletableFuture<Head> listed(TableName name, Head head) {
-    return head.visible()
-        .filter(table -> !table.unlisted().isEmpty())
-        .map(table -> commits.submit(name, new Change.ListFiles(table.uuid())))
-        .orElseGet(() -> completedFuture(head));
   }
 
   /** The answer to a create or a commit. */

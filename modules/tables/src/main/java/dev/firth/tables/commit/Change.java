@@ -16,7 +16,6 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Change.Outside.class),
   @JsonSubTypes.Type(Change.Rewrite.class),
   @JsonSubTypes.Type(Change.Fence.class),
-  @JsonSubTypes.Type(Change.ListFiles.class),
   @JsonSubTypes.Type(Change.Expire.class),
   @JsonSubTypes.Type(Change.OpenImport.class),
   @JsonSubTypes.Type(Change.CommitImport.class),
@@ -55,9 +54,6 @@ public sealed interface Change {
 
   /** Moves the counter past the deadline of all work that is under way. */
   record Fence(UUID table) implements Change {}
-
-  /** Makes a version of the files that are only in the head. */
-  record ListFiles(UUID table) implements Change {}
 
   /** Expires snapshots without waiting for a commit to do so. */
   record Expire(UUID table) implements Change {}

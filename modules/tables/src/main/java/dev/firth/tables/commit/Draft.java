@@ -71,9 +71,6 @@ final class Draft {
   }
 
   void apply(Change change) {
-    if (table != null && !(change instanceof Change.Flushes)) {
-      changed |= table.listFiles(Merger.Merges.NONE);
-    }
     changed |=
         switch (change) {
           case Change.Flushes offer -> gather(offer);
@@ -86,7 +83,6 @@ final class Draft {
                   found -> found.commitOutside(new OutsideCommit(outside.request()), anyOpen()));
           case Change.Rewrite rewrite ->
               once(rewrite.once(), rewrite.table(), found -> found.rewrite(rewrite));
-          case Change.ListFiles _ -> false;
           case Change.Fence fence -> fence(fence.table());
           case Change.Expire expire -> find(expire.table()).map(TableDraft::expire).orElse(false);
           case Change.OpenImport open -> openImport(open);
@@ -99,10 +95,7 @@ final class Draft {
   /** Adds the flushes, as one version, and gives the next head if anything has changed. */
   Optional<Next> finish(Merger.Merges merges, boolean publish) {
     if (table != null && !flushes.isEmpty()) {
-      changed |= table.addFlushes(flushes);
-      if (publish || table.listingDue()) {
-        changed |= table.listFiles(merges);
-      }
+      changed |= table.addFlushes(flushes, merges);
     }
     if (!changed) {
       return Optional.empty();

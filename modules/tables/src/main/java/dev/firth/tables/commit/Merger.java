@@ -44,8 +44,6 @@ final class Merger {
    * @param remembered the entries of some small manifests, by URI
    */
   record Merges(@Nullable Replacement ready, Map<String, List<Entries>> remembered) {
-    static final Merges NONE = new Merges(null, Map.of());
-
     /** Copies manifests into a new one if together they fill a tier, and returns their URIs. */
     List<String> absorb(List<Manifest> manifests, int specId, ManifestBuilder into) {
       List<Manifest> known =

@@ -45,12 +45,10 @@ final class TableDraft {
   private static final int TAIL_SNAPSHOTS = 32;
 
   private static final int TAIL_BYTES = 64 << 10;
-  private static final int MAX_UNLISTED = 16;
 
   private final Uploads uploads;
   private final long nowMs;
   private final List<Snap> tail;
-  private final List<Entries> unlisted = new ArrayList<>();
 
   /** Null for a table that this batch creates. */
   private final Head.@Nullable History stored;
@@ -87,7 +85,6 @@ final class TableDraft {
     progress = table.progress();
     reserved = table.reserved();
     byName = table.byName();
-    unlisted.addAll(table.unlisted());
   }
 
   /** A new table. */
@@ -142,22 +139,12 @@ final class TableDraft {
     return reserved;
   }
 
-  boolean listingDue() {
-    return unlisted.size() >= MAX_UNLISTED;
-  }
-
-  /** Makes one version of the files that are in none, and tells whether there were any. */
-  boolean listFiles(Merger.Merges merges) {
-    if (unlisted.isEmpty()) {
-      return false;
-    }
-    append(List.copyOf(unlisted), merges);
-    unlisted.clear();
-    return true;
-  }
-
-  /** Takes the flushes that continue the offsets, and tells whether any did. */
-  boolean addFlushes(List<PackedFlush> offered) {
+  /**
+   * Makes one version of all the flushes that continue the offsets, and tells whether any did.
+   *
+   * @param merges ride along, as far as they still apply
+   */
+  boolean addFlushes(List<PackedFlush> offered, Merger.Merges merges) {
     List<Long> offsets = new ArrayList<>(progress.offsets());
     List<Long> throughMs = new ArrayList<>(progress.throughMs());
     List<Entries> files = new ArrayList<>();
@@ -179,7 +166,9 @@ final class TableDraft {
     while (waiting.removeIf(take)) {}
     Progress before = progress;
     progress = new Progress(offsets, throughMs);
-    unlisted.addAll(files);
+    if (!offsets.equals(before.offsets())) {
+      append(files, merges);
+    }
     return !progress.equals(before);
   }
 
@@ -263,8 +252,7 @@ final class TableDraft {
       String list = tail.getLast().manifestList();
       history = new Head.History(stored.checkpoint(), List.copyOf(tail), list, key, publish);
     }
-    return new Head.Table(
-        uuid(), reserved, byName, definitionCounter, progress, history, List.copyOf(unlisted));
+    return new Head.Table(uuid(), reserved, byName, definitionCounter, progress, history);
   }
 
   private Metadata history() {

@@ -1,9 +1,6 @@
 package dev.firth.tables.head;
 
-import static java.util.Objects.requireNonNullElse;
-
 import dev.firth.tables.ImportTables.Mark;
-import dev.firth.tables.manifest.Entries;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -48,7 +45,6 @@ public record Head(
    *
    * @param reserved whether it waits for its import, unseen by readers
    * @param byName whether it has taken an import of files without field IDs
-   * @param unlisted committed files that are in no version yet
    * @param definition the counter of the last head that may have changed schemas or properties
    */
   public record Table(
@@ -57,12 +53,7 @@ public record Head(
       boolean byName,
       long definition,
       Progress progress,
-      History history,
-      List<Entries> unlisted) {
-    public Table {
-      unlisted = requireNonNullElse(unlisted, List.of());
-    }
-  }
+      History history) {}
 
   /**
    * A table's versions: those of a metadata file, and Firth's own snapshots since.
