@@ -1,7 +1,6 @@
 package dev.firth.rows.parquet;
 
 import dev.firth.rows.format.Bytes;
-import java.util.Arrays;
 import java.util.concurrent.ThreadLocalRandom;
 
 /** The distinct values of one column chunk, kept for as long as they pay. */
@@ -14,24 +13,32 @@ final class Dictionary {
 
   private static final long GOLDEN = 0x9E3779B97F4A7C15L;
 
+  /** A slot is the top of a value's hash, where its entry starts, and its index plus one. */
+  private static final int INDEX_BITS = 20;
+
+  private static final int START_BITS = 21;
+  private static final long HASH_MASK = -1L << (INDEX_BITS + START_BITS);
+
+  /** This many values are hashed before any is looked up, so that their cache misses overlap. */
+  private static final int BATCH = 64;
+
+  /** A table below this size fits in a cache, and is kept emptier, to make collisions rare. */
+  private static final int ROOMY_SLOTS = 1 << 14;
+
   private final int width;
-
-  /** A value that fits in a long is its own key. Others have a hash, and must be compared. */
-  private final boolean exactKeys;
-
   private final Bytes entries = new Bytes(256);
-  private long[] keys = new long[64];
-  private int[] starts = new int[64];
+  private final long[] hashes = new long[BATCH];
+  private final long[] firstSlots = new long[BATCH];
+  private final long[] firstHeads = new long[BATCH];
 
-  /** Open addressing, at most a quarter full: an entry's index plus one, or zero. */
-  private int[] slots = new int[256];
+  /** Open addressing, at most half full. An empty slot is zero. */
+  private long[] slots = new long[256];
 
   private int size;
 
   /** A width of 0 is for values that start with their length. */
   Dictionary(int width) {
     this.width = width;
-    this.exactKeys = width > 0 && width <= Long.BYTES;
   }
 
   int size() {
@@ -70,77 +77,103 @@ final class Dictionary {
 
   private boolean lookUpAll(Bytes values, int count, int trial, int[] indexes) {
     int at = 0;
-    int index = -1;
+    for (int done = 0; done < count; done += BATCH) {
+      int batch = Math.min(BATCH, count - done);
+      probe(values, at, batch);
+      for (int i = 0; i < batch; i++) {
+        int length = length(values, at);
+        long slot = firstSlots[i];
+        if (slot == 0 || !holds(slot, firstHeads[i], values, at, length)) {
+          if ((done + i == trial && size == trial) || entries.size() > MAX_BYTES) {
+            return false;
+          }
+          slot = findOrAdd(hashes[i], values, at, length);
+        }
+        indexes[done + i] = ((int) slot & ((1 << INDEX_BITS) - 1)) - 1;
+        at += length;
+      }
+    }
+    return true;
+  }
+
+  /** Finds each value's likeliest slot, and the first long of its entry. */
+  private void probe(Bytes values, int from, int count) {
+    int at = from;
     for (int i = 0; i < count; i++) {
-      if ((i == trial && size == i) || entries.size() > MAX_BYTES) {
-        return false;
-      }
-      int length = width > 0 ? width : Integer.BYTES + values.getInt(at);
-      // The rows of one write repeat their key and their bucket.
-      if (index < 0 || !holds(index, values, at, length)) {
-        long key = exactKeys ? values.getPrefix(at, length) : hash(values, at, length);
-        index = lookUp(key, values, at, length);
-      }
-      indexes[i] = index;
+      int length = length(values, at);
+      hashes[i] = hash(values, at, length);
       at += length;
     }
-    return true;
+    for (int i = 0; i < count; i++) {
+      firstSlots[i] = slots[home(hashes[i])];
+    }
+    for (int i = 0; i < count; i++) {
+      firstHeads[i] = entries.getLong(start(firstSlots[i]));
+    }
   }
 
-  private int lookUp(long key, Bytes values, int at, int length) {
-    int mask = slots.length - 1;
-    int slot = spread(key) & mask;
-    for (; slots[slot] != 0; slot = (slot + 1) & mask) {
-      int index = slots[slot] - 1;
-      if (keys[index] == key && (exactKeys || holds(index, values, at, length))) {
-        return index;
+  private int length(Bytes values, int at) {
+    return width > 0 ? width : Integer.BYTES + values.getInt(at);
+  }
+
+  private long findOrAdd(long hash, Bytes values, int at, int length) {
+    int place = home(hash);
+    for (; slots[place] != 0; place = (place + 1) & (slots.length - 1)) {
+      long other = slots[place];
+      if (((other ^ hash) & HASH_MASK) == 0
+          && holds(other, entries.getLong(start(other)), values, at, length)) {
+        return other;
       }
     }
-    keys[size] = key;
-    starts[size] = entries.size();
+    long slot = (hash & HASH_MASK) | (long) entries.size() << INDEX_BITS | ++size;
+    slots[place] = slot;
     entries.put(values, at, length);
-    slots[slot] = ++size;
-    if (size == keys.length) {
+    if (size > slots.length / (slots.length < ROOMY_SLOTS ? 8 : 2)) {
       grow();
     }
-    return size - 1;
+    return slot;
   }
 
-  /** A value starts with its length, so one that differs in length differs in its first long. */
-  private boolean holds(int index, Bytes values, int at, int length) {
-    int start = starts[index];
-    for (int i = 0; i < length; i += Long.BYTES) {
-      if (entries.getPrefix(start + i, length - i) != values.getPrefix(at + i, length - i)) {
-        return false;
-      }
+  /** A value starts with its length, so one that differs in length differs in its head. */
+  private boolean holds(long slot, long head, Bytes values, int at, int length) {
+    long difference = head ^ values.getLong(at);
+    int i = Long.BYTES;
+    for (; i < length && difference == 0; i += Long.BYTES) {
+      difference = entries.getLong(start(slot) + i) ^ values.getLong(at + i);
     }
-    return true;
+    return i >= length && difference << (8 * (i - length)) == 0;
+  }
+
+  private static int start(long slot) {
+    return (int) (slot >>> INDEX_BITS) & ((1 << START_BITS) - 1);
+  }
+
+  private int home(long hash) {
+    return (int) (hash >>> (Long.numberOfLeadingZeros(slots.length) + 1));
   }
 
   private void grow() {
-    keys = Arrays.copyOf(keys, 4 * size);
-    starts = Arrays.copyOf(starts, 4 * size);
-    slots = new int[4 * slots.length];
-    int mask = slots.length - 1;
-    for (int index = 0; index < size; index++) {
-      int slot = spread(keys[index]) & mask;
-      while (slots[slot] != 0) {
-        slot = (slot + 1) & mask;
+    long[] old = slots;
+    slots = new long[2 * old.length];
+    for (long slot : old) {
+      if (slot != 0) {
+        int place = home(slot);
+        while (slots[place] != 0) {
+          place = (place + 1) & (slots.length - 1);
+        }
+        slots[place] = slot;
       }
-      slots[slot] = index + 1;
     }
   }
 
+  /** The last shift, which Java takes modulo 64, drops the bytes that follow the value. */
   private static long hash(Bytes values, int at, int length) {
     long hash = MIXER;
-    for (int i = 0; i < length; i += Long.BYTES) {
-      hash = mix(hash ^ values.getPrefix(at + i, length - i));
+    int i = 0;
+    for (; length - i > Long.BYTES; i += Long.BYTES) {
+      hash = mix(hash ^ values.getLong(at + i));
     }
-    return hash;
-  }
-
-  private static int spread(long key) {
-    return (int) ((mix(key ^ MIXER) * GOLDEN) >>> Integer.SIZE);
+    return mix(hash ^ values.getLong(at + i) << (8 * (i - length))) * GOLDEN;
   }
 
   private static long mix(long value) {
