@@ -19,8 +19,23 @@ final class Parallel {
 
   /** The first failure stops the rest, and is thrown as it was once all have stopped. */
   static <T> void each(List<T> items, int atOnce, Action<T> action) throws IOException {
-    try (ExecutorService threads =
-        Executors.newFixedThreadPool(atOnce, Thread.ofPlatform().daemon().factory())) {
+    run(
+        items,
+        Executors.newFixedThreadPool(atOnce, Thread.ofPlatform().daemon().factory()),
+        action);
+  }
+
+  /**
+   * Does work that needs a core on a virtual thread, of which no more run than there are cores.
+   * More would evict each other's caches, and starve the compiler that makes them fast.
+   */
+  static <T> void compute(T item, Action<T> action) throws IOException {
+    run(List.of(item), Executors.newVirtualThreadPerTaskExecutor(), action);
+  }
+
+  private static <T> void run(List<T> items, ExecutorService threads, Action<T> action)
+      throws IOException {
+    try (threads) {
       CompletionService<T> work = new ExecutorCompletionService<>(threads);
       for (T item : items) {
         var _ =

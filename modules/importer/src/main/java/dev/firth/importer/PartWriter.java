@@ -10,7 +10,6 @@ import dev.firth.importer.parquet.ParquetRows;
 import dev.firth.importer.parquet.ParquetSlice;
 import dev.firth.rows.EncodedFile;
 import dev.firth.rows.RowSchema;
-import dev.firth.rows.TextRows;
 import dev.firth.runtime.Json;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -95,15 +94,31 @@ final class PartWriter {
     int batchBytes = (int) Math.min(Parts.PIECE_BYTES, memory.bytes() / CONVERSION_COPIES);
     long rowBytes = Math.min(batchBytes, EXPANSION * inputBytes);
     try (var _ = memory.reserve(heldBytes + CONVERSION_COPIES * rowBytes)) {
-      RowFeed feed = new RowFeed(RowSchema.unkeyed(spec.schema(), spec), batchBytes, this::encode);
-      feed.reserve((int) Math.min(batchBytes, inputBytes));
-      source.readInto(feed);
-      feed.flush();
+      Parallel.compute(source, rows -> encode(rows, batchBytes, inputBytes));
     }
   }
 
-  private void encode(TextRows rows) throws IOException {
-    List<EncodedFile> files = rows.encode(ByteBufAllocator.DEFAULT);
+  private void encode(Source source, int batchBytes, long inputBytes) throws IOException {
+    RowSchema schema = RowSchema.unkeyed(spec.schema(), spec);
+    if (spec.fields().isEmpty()) {
+      try (FileSeries files = new FileSeries(schema, batchBytes, this::upload)) {
+        drain(source, new RowFeed(schema, FileSeries.BATCH_BYTES, files));
+        files.finishFile();
+      }
+    } else {
+      RowFeed feed =
+          new RowFeed(schema, batchBytes, rows -> upload(rows.encode(ByteBufAllocator.DEFAULT)));
+      feed.reserve((int) Math.min(batchBytes, inputBytes));
+      drain(source, feed);
+    }
+  }
+
+  private static void drain(Source source, RowFeed feed) throws IOException {
+    source.readInto(feed);
+    feed.flush();
+  }
+
+  private void upload(List<EncodedFile> files) throws IOException {
     try {
       Parallel.each(files, UPLOADS, file -> upload(file.bytes(), partition(file)));
     } finally {

@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
@@ -123,7 +124,10 @@ class TextFormsTest {
         refusal("{\"km\": 1}\nkm\n", "line 2: malformed JSON"),
         refusal("{\"km\": 1}\n7\n", "line 2: a row must be a JSON object"),
         refusal("{\"km\": 1, \"KM\": 2}\n", "given twice"),
-        argumentSet("Latin-1", CLEAN.getBytes(ISO_8859_1), "not UTF-8. Name its --encoding"),
+        argumentSet(
+            "Latin-1",
+            CLEAN.getBytes(ISO_8859_1),
+            "line 2, column 'city': the text is not valid UTF-8. Name its --encoding"),
         argumentSet("Latin-1 JSON", JSON.getBytes(ISO_8859_1), "UTF-8"),
         argumentSet("cut gzip", Arrays.copyOf(gzip(CLEAN), 40), "truncated or corrupt gzip"),
         argumentSet("binary", new byte[] {'P', 'K', 3, 4, 0, 0}, "is not Parquet, CSV or JSON"));
@@ -157,6 +161,24 @@ class TextFormsTest {
                 {"city": " 007 ", "km": 4} {"city": "a\\r\\n\\"b\\"", "km": 5}
                 """)
                 .rows(COLUMNS));
+  }
+
+  @Test
+  void aRequiredColumnNeedsACellWithAValue() {
+    for (String content : List.of("city,km\na,\n", "city,km\na,NA\n", "city\na\n")) {
+      assertThatThrownBy(() -> text(content).rows("city string, km double not null"))
+          .hasMessageEndingWith("line 2, column 'km': a value is required");
+    }
+  }
+
+  @Test
+  void lettersBeyondAsciiMayBeDelimitersAndNullTexts() throws IOException {
+    for (char delimiter : ",§".toCharArray()) {
+      ReadOptions options = new ReadOptions(null, delimiter, false, "—", null, null);
+      String content = "city,km\n—,1\u00a0234.5\nKøge,—\n".replace(',', delimiter);
+      assertThat(new Sample(folder, content.getBytes(UTF_8), options).rows(COLUMNS))
+          .isEqualTo(text("{\"km\": 1234.5} {\"city\": \"Køge\"}").rows(COLUMNS));
+    }
   }
 
   @Test

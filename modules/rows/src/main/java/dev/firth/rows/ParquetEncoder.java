@@ -54,9 +54,13 @@ public final class ParquetEncoder {
 
   static List<EncodedFile> encodeUnlogged(
       RowSchema schema, ByteBuffer rows, int rowCount, ByteBufAllocator allocator) {
+    LoggedRows share = new LoggedRows(0, UNLOGGED, rowCount, schema.schemaId(), rows);
+    return encode(unlogged(schema), List.of(share), allocator);
+  }
+
+  static StreamLayout unlogged(RowSchema schema) {
     int id = schema.schemaId();
-    StreamLayout layout = new StreamLayout(Map.of(id, schema.schema()), id, schema.spec(), -1, 1);
-    return encode(layout, List.of(new LoggedRows(0, UNLOGGED, rowCount, id, rows)), allocator);
+    return new StreamLayout(Map.of(id, schema.schema()), id, schema.spec(), -1, 1);
   }
 
   /** Shares arrive with each bucket's in order, so grouping them leaves next to nothing to sort. */

@@ -59,6 +59,10 @@ public final class RowSchema {
     return new RowSchema(schema, spec, Field.row(writtenColumns(schema), spec), NO_KEY, 1);
   }
 
+  boolean isKeyed() {
+    return keyIndex != NO_KEY;
+  }
+
   public int schemaId() {
     return schema.schemaId();
   }

@@ -3,8 +3,12 @@ package dev.firth.rows;
 import dev.firth.rows.format.BadValue;
 import dev.firth.rows.format.Bytes;
 import dev.firth.rows.format.Field;
+import dev.firth.rows.format.RowBytes;
+import dev.firth.rows.parquet.ParquetFile;
+import dev.firth.rows.text.PlainValues;
 import dev.firth.rows.text.RowParser;
 import io.netty.buffer.ByteBufAllocator;
+import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +20,8 @@ public final class TextRows {
   private final RowSchema schema;
   private final Bytes out = new Bytes(1 << 16);
   private final RowParser parser;
+  private final boolean takesPlainRows;
+  private ByteBuffer view = ByteBuffer.allocate(0);
   private int rowCount;
 
   /** The end of the last row that fitted. */
@@ -24,11 +30,20 @@ public final class TextRows {
   public TextRows(RowSchema schema) {
     this.schema = schema;
     this.parser = new RowParser(schema.row(), out);
+    this.takesPlainRows = !schema.isKeyed() && schema.spec().isUnpartitioned();
   }
 
   /** Appends one row, with the parser's help or without. */
   public interface Encoder<E extends Exception> {
     void encode(RowParser parser, Bytes out) throws E;
+
+    /**
+     * Whether the row just encoded lacks no required value, and has only values that {@link
+     * PlainValues} wrote. Only a key or a partition transform can refuse such a row.
+     */
+    default boolean wasPlain() {
+      return false;
+    }
   }
 
   /** Makes room for this many bytes of rows at once, to save growing by steps. */
@@ -46,7 +61,7 @@ public final class TextRows {
   public <E extends Exception> void add(Encoder<E> encoder) throws E {
     out.truncate(kept);
     encoder.encode(parser, out);
-    kept = schema.checkRow(out.view(), kept);
+    kept = encoder.wasPlain() && takesPlainRows ? out.size() : schema.checkRow(view(), kept);
     rowCount++;
   }
 
@@ -73,6 +88,16 @@ public final class TextRows {
     return files;
   }
 
+  /** Adds the rows to a file that has their columns, and forgets them. */
+  void moveTo(ParquetFile file) {
+    out.truncate(kept);
+    file.add(row(), out.view(), 0, rowCount, null);
+    if (file.borrowsFromRows()) {
+      out.detach();
+    }
+    clear();
+  }
+
   /** The rows of a keyed schema, by bucket. They are then forgotten. */
   public List<BucketRows> take() {
     Bytes copy = new Bytes(kept);
@@ -80,6 +105,13 @@ public final class TextRows {
     List<BucketRows> shares = schema.split(copy, rowCount);
     clear();
     return shares;
+  }
+
+  private ByteBuffer view() {
+    if (view.array() != out.array()) {
+      view = RowBytes.littleEndian(ByteBuffer.wrap(out.array()));
+    }
+    return view.limit(out.size());
   }
 
   public void clear() {

@@ -1,12 +1,14 @@
 package dev.firth.importer.text;
 
 import dev.firth.rows.format.BadValue;
+import dev.firth.rows.format.RowChecker;
 import dev.firth.wire.FirthException;
 import java.nio.charset.Charset;
 
 /** A problem at a line of some run of text, whose place in its file is not known yet. */
 final class BadLine extends RuntimeException {
   private static final long serialVersionUID = 1L;
+  private static final String ENCODING_HINT = ". Name its --encoding, such as windows-1252";
 
   private final long line;
   private final BadValue problem;
@@ -23,13 +25,13 @@ final class BadLine extends RuntimeException {
 
   /** A decoder reads ahead, so it can only tell where the trouble starts at the earliest. */
   static BadLine undecodable(long line, Charset charset) {
-    return new BadLine(
-        line,
-        "here or a little later, the text is not %s. Name its --encoding, such as windows-1252"
-            .formatted(charset));
+    return new BadLine(line, "here or a little later, the text is not " + charset + ENCODING_HINT);
   }
 
   FirthException in(String file, long linesBefore) {
-    return problem.in(file + ", line " + (linesBefore + line));
+    FirthException refusal = problem.in(file + ", line " + (linesBefore + line));
+    return RowChecker.NOT_UTF8.equals(problem.getMessage())
+        ? new FirthException(refusal.code(), refusal.getMessage() + ENCODING_HINT)
+        : refusal;
   }
 }

@@ -8,7 +8,6 @@ import dev.firth.importer.schema.Widening;
 import dev.firth.rows.format.BadValue;
 import dev.firth.rows.format.Field;
 import java.io.IOException;
-import java.io.InputStreamReader;
 import java.io.Reader;
 import java.io.UncheckedIOException;
 import java.nio.charset.CharacterCodingException;
@@ -17,6 +16,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
 import org.jspecify.annotations.Nullable;
@@ -31,17 +31,27 @@ final class CsvDialect implements Dialect {
   private final CsvSyntax syntax;
   private final List<CsvRecord> titles;
   private final @Nullable CsvRecord header;
-  private final List<CsvRecord> rows;
+
+  /** How many cells the first row has, or 0 if there is none. */
+  private final int width;
 
   CsvDialect(TextHead head, ReadOptions options) {
     this.head = head;
     this.options = options;
     this.syntax = CsvSyntax.detect(head, options);
-    List<CsvRecord> records = syntax.sample(head.sample(), head.whole(), SAMPLE_RECORDS).records();
+    List<CsvRecord> records =
+        syntax.records(head.sample(), head.whole()).limit(PROBE_RECORDS + 1).toList();
     int at = options.noHeader() || records.isEmpty() ? -1 : headerIndex(records);
     this.titles = records.subList(0, Math.max(0, at));
     this.header = at < 0 ? null : records.get(at);
-    this.rows = records.subList(at + 1, records.size());
+    this.width = at + 1 < records.size() ? records.get(at + 1).getFieldCount() : 0;
+  }
+
+  private Stream<CsvRecord> sampledRows() {
+    return syntax
+        .records(head.sample(), head.whole())
+        .limit(SAMPLE_RECORDS)
+        .skip(header == null ? 0 : titles.size() + 1);
   }
 
   /** A title fills a cell or two. The header is the first record to fill most of what rows do. */
@@ -66,7 +76,8 @@ final class CsvDialect implements Dialect {
           header.getStartingLineNumber(),
           "this looks like data, not like column names. Give --no-header or a --schema");
     }
-    List<Type> rough = IntStream.range(0, names.size()).mapToObj(this::roughType).toList();
+    List<CsvRecord> rows = sampledRows().toList();
+    List<Type> rough = IntStream.range(0, names.size()).mapToObj(i -> roughType(rows, i)).toList();
     Spelling spelling = spelling(rough);
     List<Types.NestedField> fields = new ArrayList<>();
     for (int i = 0; i < names.size(); i++) {
@@ -74,7 +85,8 @@ final class CsvDialect implements Dialect {
       String name = names.get(i);
       if (!name.isEmpty()) {
         fields.add(
-            Widening.field(name, Spelling.isNumber(type) ? numberType(i, name, spelling) : type));
+            Widening.field(
+                name, Spelling.isNumber(type) ? numberType(rows, i, name, spelling) : type));
       }
     }
     return Types.StructType.of(fields);
@@ -87,12 +99,7 @@ final class CsvDialect implements Dialect {
 
   @Override
   public boolean startsRecord(String text) {
-    CsvSyntax.Sample sample = syntax.sample(text, false, PROBE_RECORDS);
-    return !sample.malformed()
-        && !sample.records().isEmpty()
-        && !rows.isEmpty()
-        && sample.records().stream()
-            .allMatch(record -> record.getFieldCount() == rows.getFirst().getFieldCount());
+    return syntax.startsWithRecords(text, PROBE_RECORDS, width);
   }
 
   @Override
@@ -100,11 +107,13 @@ final class CsvDialect implements Dialect {
     Field[] columns = columns(feed.row());
     List<Type> types =
         Arrays.stream(columns).map(f -> f == null ? Widening.NOTHING : f.type).toList();
+    CellText text = CellText.of(head.charset(), syntax.delimiter());
     CsvRows cells =
-        new CsvRows(feed.row(), columns, spelling(types), options.nullText(), syntax.padded());
+        new CsvRows(
+            feed.row(), columns, spelling(types), text, options.nullText(), syntax.padded());
     long headerLine = header != null && body.isFirst() ? header.getStartingLineNumber() : 0;
-    try (Reader text = new InputStreamReader(body.open(), head.charset().newDecoder())) {
-      for (CsvRows record : syntax.reader().build(cells, text)) {
+    try (Reader content = text.reader(body.open())) {
+      for (CsvRows record : syntax.reader().build(cells, content)) {
         if (record.line() > headerLine && !record.isBlank()) {
           feed.add(record);
         }
@@ -157,21 +166,18 @@ final class CsvDialect implements Dialect {
   }
 
   private Spelling spelling(List<Type> types) {
-    Spelling spelling = new Spelling(options);
-    boolean commas = syntax.delimiter() == ';';
-    for (CsvRecord row : rows) {
-      for (int i = 0; i < Math.min(types.size(), row.getFieldCount()); i++) {
-        spelling.learn(types.get(i), row.getField(i));
-        commas |= Spelling.isNumber(types.get(i)) && row.getField(i).contains(",");
-      }
-    }
-    if (!commas) {
-      spelling.assumePoint();
-    }
-    return spelling;
+    Spelling.Sample sample =
+        wanted ->
+            sampledRows()
+                .flatMap(
+                    row ->
+                        IntStream.range(0, Math.min(types.size(), row.getFieldCount()))
+                            .filter(i -> wanted.test(types.get(i)))
+                            .mapToObj(row::getField));
+    return new Spelling(options, sample, syntax.delimiter() == ';');
   }
 
-  private Type roughType(int column) {
+  private Type roughType(List<CsvRecord> rows, int column) {
     Type type = Widening.NOTHING;
     for (CsvRecord row : rows) {
       if (!type.equals(Types.StringType.get()) && hasValue(row, column)) {
@@ -181,7 +187,7 @@ final class CsvDialect implements Dialect {
     return type;
   }
 
-  private Type numberType(int column, String name, Spelling spelling) {
+  private Type numberType(List<CsvRecord> rows, int column, String name, Spelling spelling) {
     Type type = Widening.NOTHING;
     for (CsvRecord row : rows) {
       if (hasValue(row, column)) {
@@ -207,7 +213,6 @@ final class CsvDialect implements Dialect {
   }
 
   private List<String> numbered() {
-    int width = rows.isEmpty() ? 0 : rows.getFirst().getFieldCount();
     return IntStream.rangeClosed(1, width).mapToObj(i -> "column_" + i).toList();
   }
 

@@ -12,48 +12,86 @@ import dev.firth.rows.text.PlainValues;
 import dev.firth.rows.text.RowParser;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The record that the CSV parser has just read, and its encoding as a row. One instance is filled
- * again and again, and plain values never become strings.
+ * The record that the CSV parser has just read. One instance is filled again and again. Each cell
+ * is encoded from the parser's buffer as it is found, and plain values never become strings.
  */
 final class CsvRows extends CsvCallbackHandler<CsvRows> implements TextRows.Encoder<IOException> {
   private final Field row;
   private final @Nullable Field[] columns;
   private final Spelling spelling;
+  private final CellText cellText;
+
+  /** The file's decimal mark. If none is settled it is a digit, so only whole numbers are plain. */
+  private final char mark;
+
   private final char @Nullable [] nullText;
   private final boolean padded;
 
   /** For each of the table's columns, its cell or -1. */
   private final int[] cellOf;
 
+  /** For each cell that has a name, the position of its column. */
+  private final int[] columnOf;
+
+  private final boolean inTableOrder;
+  private final boolean lacksRequiredColumn;
+
   /** How many cells a record needs. Nameless ones at the end may be missing. */
   private final int width;
 
+  /** The row's bitmap, and then the cells' values in the file's order. */
+  private final Bytes values = new Bytes(1024);
+
+  private final RowParser parser;
   private final int[] starts;
-  private final boolean[] quoted;
-  private char[] text = new char[1024];
+  private @Nullable BadValue problem;
   private int cells;
   private int strayCell;
   private boolean blank;
+  private boolean plain;
   private long line = 1;
 
   CsvRows(
       Field row,
       @Nullable Field[] columns,
       Spelling spelling,
+      CellText cellText,
       @Nullable String nullText,
       boolean padded) {
     this.row = row;
     this.columns = columns;
     this.spelling = spelling;
-    this.nullText = nullText == null ? null : nullText.toCharArray();
+    this.cellText = cellText;
+    this.mark = Arrays.stream(columns).anyMatch(CsvRows::hasFractions) ? markOf(spelling) : '.';
+    this.nullText = nullText == null ? null : cellText.spell(nullText);
     this.padded = padded;
     this.cellOf = Arrays.stream(row.children).mapToInt(Arrays.asList(columns)::indexOf).toArray();
-    this.width = Arrays.stream(cellOf).max().orElse(-1) + 1;
+    this.columnOf = Arrays.stream(columns).mapToInt(Arrays.asList(row.children)::indexOf).toArray();
+    int[] used = Arrays.stream(cellOf).filter(cell -> cell >= 0).toArray();
+    this.inTableOrder = Arrays.equals(used, Arrays.stream(used).sorted().toArray());
+    this.lacksRequiredColumn =
+        IntStream.range(0, cellOf.length).anyMatch(i -> cellOf[i] < 0 && row.children[i].required);
+    this.width = Arrays.stream(used).max().orElse(-1) + 1;
+    this.parser = new RowParser(row, values);
     this.starts = new int[width + 1];
-    this.quoted = new boolean[width];
+    starts[0] = RowBytes.bitmapBytes(cellOf.length);
+  }
+
+  private static boolean hasFractions(@Nullable Field field) {
+    return field != null
+        && (field.kind == Kind.FLOAT || field.kind == Kind.DOUBLE || field.kind == Kind.DECIMAL);
+  }
+
+  private static char markOf(Spelling spelling) {
+    return switch (spelling.mark()) {
+      case POINT -> '.';
+      case COMMA -> ',';
+      case null -> '0';
+    };
   }
 
   long line() {
@@ -65,60 +103,28 @@ final class CsvRows extends CsvCallbackHandler<CsvRows> implements TextRows.Enco
   }
 
   @Override
-  public void encode(RowParser parser, Bytes out) {
+  public void encode(RowParser unused, Bytes out) {
     if (cells < width) {
       throw new BadValue(row, "it has %d cells, and %d are expected".formatted(cells, width));
     } else if (strayCell >= 0) {
       throw new BadValue(row, "cell %d has a value, but no column name".formatted(strayCell + 1));
+    } else if (problem != null) {
+      throw problem;
+    } else if (inTableOrder) {
+      out.put(values);
+      return;
     }
-    int bitmap = out.putZeros(RowBytes.bitmapBytes(cellOf.length));
-    for (int i = 0; i < cellOf.length; i++) {
-      if (cellOf[i] >= 0 && value(row.children[i], cellOf[i], parser, out)) {
-        out.setBit(bitmap, i);
+    out.put(values, 0, starts[0]);
+    for (int cell : cellOf) {
+      if (cell >= 0) {
+        out.put(values, starts[cell], starts[cell + 1] - starts[cell]);
       }
     }
   }
 
-  /** Returns false for a null. An empty cell is one, unless it is a string in quotes. */
-  private boolean value(Field field, int cell, RowParser parser, Bytes out) {
-    int from = starts[cell];
-    int to = starts[cell + 1];
-    boolean string = field.kind == Kind.STRING;
-    if (isNullText(from, to) || (from == to && !(string && quoted[cell]))) {
-      return false;
-    }
-    boolean floating = field.kind == Kind.FLOAT || field.kind == Kind.DOUBLE;
-    if ((spelling.usesPoint() || !floating)
-        && PlainValues.write(field, text, from, to - from, out)) {
-      return true;
-    }
-    String value = new String(text, from, to - from);
-    if (string) {
-      parser.text(field, value);
-    } else if (Spelling.isNull(value)) {
-      return false;
-    } else if (!asItStands(field, value, parser, out)) {
-      parser.text(field, spelling.standard(field.type, field.path, value));
-    }
-    return true;
-  }
-
-  private boolean asItStands(Field field, String value, RowParser parser, Bytes out) {
-    if (!spelling.usesPoint() && Spelling.isNumber(field.type)) {
-      return false;
-    }
-    int before = out.size();
-    try {
-      parser.text(field, value);
-      return true;
-    } catch (BadValue _) {
-      out.truncate(before);
-      return false;
-    }
-  }
-
-  private boolean isNullText(int from, int to) {
-    return nullText != null && Arrays.equals(text, from, to, nullText, 0, nullText.length);
+  @Override
+  public boolean wasPlain() {
+    return plain;
   }
 
   @Override
@@ -127,25 +133,78 @@ final class CsvRows extends CsvCallbackHandler<CsvRows> implements TextRows.Enco
     cells = 0;
     strayCell = -1;
     blank = true;
+    plain = !lacksRequiredColumn;
+    problem = null;
+    values.truncate(0);
+    values.putZeros(starts[0]);
   }
 
   @Override
   protected void addField(char[] buffer, int offset, int length, boolean inQuotes) {
-    boolean named = cells < width && columns[cells] != null;
-    if ((blank || !named)
-        && (!isSpace(buffer, offset, length) || (inQuotes && width == 1 && named))) {
+    int cell = cells++;
+    Field field = cell < width ? columns[cell] : null;
+    if ((blank || field == null)
+        && (!isSpace(buffer, offset, length) || (inQuotes && width == 1 && field != null))) {
       blank = false;
-      strayCell = named || strayCell >= 0 ? strayCell : cells;
+      strayCell = field != null || strayCell >= 0 ? strayCell : cell;
     }
-    if (cells < width) {
-      int skipped = padded && !inQuotes && cells > 0 && length > 0 && buffer[offset] == ' ' ? 1 : 0;
-      int end = starts[cells] + length - skipped;
-      text = end > text.length ? Arrays.copyOf(text, 2 * end) : text;
-      System.arraycopy(buffer, offset + skipped, text, starts[cells], length - skipped);
-      starts[cells + 1] = end;
-      quoted[cells] = inQuotes;
+    if (field != null) {
+      int skipped = padded && !inQuotes && cell > 0 && length > 0 && buffer[offset] == ' ' ? 1 : 0;
+      try {
+        if (value(field, buffer, offset + skipped, offset + length, inQuotes)) {
+          values.setBit(0, columnOf[cell]);
+        } else if (field.required) {
+          plain = false;
+        }
+      } catch (BadValue bad) {
+        // It counts only if the record turns out to be a row, and to have the right shape.
+        problem = problem == null ? bad : problem;
+      }
     }
-    cells++;
+    if (cell < width) {
+      starts[cell + 1] = values.size();
+    }
+  }
+
+  /** Returns false for a null. An empty cell is one, unless it is a string in quotes. */
+  private boolean value(Field field, char[] text, int from, int to, boolean quoted) {
+    if (nullText != null && Arrays.equals(text, from, to, nullText, 0, nullText.length)) {
+      return false;
+    } else if (field.kind == Kind.STRING) {
+      if (from == to && !quoted) {
+        return false;
+      }
+      plain &= cellText.write(field, text, from, to, values);
+      return true;
+    }
+    return from < to
+        && (PlainValues.write(field, text, from, to - from, mark, values)
+            || respelled(field, cellText.string(field, text, from, to)));
+  }
+
+  private boolean respelled(Field field, String value) {
+    if (Spelling.isNull(value)) {
+      return false;
+    }
+    plain = false;
+    if (!asItStands(field, value)) {
+      parser.text(field, spelling.standard(field.type, field.path, value));
+    }
+    return true;
+  }
+
+  private boolean asItStands(Field field, String value) {
+    if (Spelling.isNumber(field.type) && spelling.mark() != ReadOptions.DecimalMark.POINT) {
+      return false;
+    }
+    int before = values.size();
+    try {
+      parser.text(field, value);
+      return true;
+    } catch (BadValue _) {
+      values.truncate(before);
+      return false;
+    }
   }
 
   private static boolean isSpace(char[] buffer, int offset, int length) {

@@ -7,11 +7,13 @@ import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
-import java.util.ArrayList;
+import java.io.StringReader;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * How a CSV text separates its cells.
@@ -21,9 +23,6 @@ import java.util.Map;
 record CsvSyntax(char delimiter, boolean padded) {
   private static final String DELIMITERS = ",;\t|";
   private static final int JUDGED_RECORDS = 100;
-
-  /** Records from the start of a text, and whether a malformed one cut them short. */
-  record Sample(List<CsvRecord> records, boolean malformed) {}
 
   /** How many records have the commonest number of cells, and that number. */
   private record Fit(CsvSyntax syntax, long records, int width) {}
@@ -35,7 +34,12 @@ record CsvSyntax(char delimiter, boolean padded) {
   static CsvSyntax detect(TextHead head, ReadOptions options) {
     String candidates = options.delimiter() == null ? DELIMITERS : options.delimiter().toString();
     List<Fit> fits =
-        candidates.chars().mapToObj(c -> fit((char) c, head)).sorted(BETTER.reversed()).toList();
+        candidates
+            .chars()
+            .filter(c -> c == candidates.charAt(0) || head.sample().indexOf(c) >= 0)
+            .mapToObj(c -> fit((char) c, head))
+            .sorted(BETTER.reversed())
+            .toList();
     Fit best = fits.getFirst();
     if (best.records() > 0 && fits.size() > 1 && BETTER.compare(best, fits.get(1)) == 0) {
       throw new BadLine(
@@ -55,21 +59,41 @@ record CsvSyntax(char delimiter, boolean padded) {
         .missingFieldStrategy(FieldMismatchStrategy.IGNORE);
   }
 
-  /** The first records that are not blank. Unless the text is whole, its last one is left out. */
-  Sample sample(String text, boolean whole, int limit) {
-    List<CsvRecord> records = new ArrayList<>();
-    Iterator<CsvRecord> reader = reader().allowUnclosedQuote(true).ofCsvRecord(text).iterator();
+  /** A text's records that are not blank, read on demand, up to any malformed one. */
+  Stream<CsvRecord> records(String text, boolean whole) {
+    Iterator<CsvRecord> reader =
+        reader().allowUnclosedQuote(true).ofCsvRecord(new StringReader(text)).iterator();
+    return Stream.generate(() -> next(reader, whole))
+        .takeWhile(Optional::isPresent)
+        .map(Optional::orElseThrow)
+        .filter(record -> filled(record) > 0);
+  }
+
+  /** Unless the text is whole, its last record is left out. */
+  private static Optional<CsvRecord> next(Iterator<CsvRecord> reader, boolean whole) {
     try {
-      while (records.size() < limit && reader.hasNext()) {
-        CsvRecord record = reader.next();
-        if (filled(record) > 0 && (whole || reader.hasNext())) {
-          records.add(record);
-        }
-      }
+      return reader.hasNext()
+          ? Optional.of(reader.next()).filter(_ -> whole || reader.hasNext())
+          : Optional.empty();
     } catch (CsvParseException _) {
-      return new Sample(records, true);
+      return Optional.empty();
     }
-    return new Sample(records, false);
+  }
+
+  /** Whether a text that may be cut short starts with well-formed records of this many cells. */
+  boolean startsWithRecords(String text, int count, int width) {
+    try {
+      List<CsvRecord> first =
+          reader().allowUnclosedQuote(true).ofCsvRecord(new StringReader(text)).stream()
+              .filter(record -> filled(record) > 0)
+              .limit(count + 1L)
+              .toList();
+      return first.size() > 1
+          && first.subList(0, first.size() - 1).stream()
+              .allMatch(record -> record.getFieldCount() == width);
+    } catch (CsvParseException _) {
+      return false;
+    }
   }
 
   static long filled(CsvRecord record) {
@@ -83,8 +107,9 @@ record CsvSyntax(char delimiter, boolean padded) {
   private static Fit fit(char delimiter, TextHead head) {
     List<CsvRecord> loosely =
         new CsvSyntax(delimiter, true)
-            .sample(head.sample(), head.whole(), JUDGED_RECORDS)
-            .records();
+            .records(head.sample(), head.whole())
+            .limit(JUDGED_RECORDS)
+            .toList();
     CsvSyntax syntax = new CsvSyntax(delimiter, isPadded(delimiter, loosely, head));
     Map<Integer, Long> widths =
         loosely.stream().collect(groupingBy(CsvRecord::getFieldCount, counting()));

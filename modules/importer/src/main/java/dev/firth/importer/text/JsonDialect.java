@@ -17,8 +17,8 @@ import java.io.InputStreamReader;
 import java.nio.charset.CharacterCodingException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
@@ -104,19 +104,17 @@ final class JsonDialect implements Dialect {
   }
 
   private JsonRespeller respeller(Field row) throws IOException {
-    Spelling spelling = new Spelling(options);
-    AtomicBoolean commas = new AtomicBoolean();
-    JsonRespeller learner =
+    List<Map.Entry<Type, String>> seen = new ArrayList<>();
+    JsonRespeller collector =
         new JsonRespeller(
             (field, text) -> {
-              spelling.learn(field.type, text);
-              commas.compareAndSet(false, Spelling.isNumber(field.type) && text.contains(","));
+              seen.add(Map.entry(field.type, text));
               return text;
             });
-    eachSampled(json -> learner.respell(row, json));
-    if (!commas.get()) {
-      spelling.assumePoint();
-    }
+    eachSampled(json -> collector.respell(row, json));
+    Spelling.Sample sample =
+        types -> seen.stream().filter(one -> types.test(one.getKey())).map(Map.Entry::getValue);
+    Spelling spelling = new Spelling(options, sample, false);
     return new JsonRespeller((field, text) -> spelling.standard(field.type, field.path, text));
   }
 

@@ -9,10 +9,16 @@ import static java.util.Objects.requireNonNullElse;
 import dev.firth.importer.text.ReadOptions.DateOrder;
 import dev.firth.importer.text.ReadOptions.DecimalMark;
 import dev.firth.rows.format.BadValue;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.apache.iceberg.types.Type;
 import org.jspecify.annotations.Nullable;
 
@@ -26,12 +32,20 @@ final class Spelling {
 
   private static final Pattern YEAR_FIRST = Pattern.compile("\\d{4}");
 
-  private @Nullable DateOrder order;
-  private @Nullable DecimalMark mark;
+  /** The values at the head of a file. */
+  interface Sample {
+    /** In the file's order. A stream is read only as far as it must be. */
+    Stream<String> values(Predicate<Type> ofColumns);
+  }
 
-  Spelling(ReadOptions options) {
-    order = options.dateOrder();
-    mark = options.decimalMark();
+  private final Supplier<Optional<DateOrder>> order;
+  private final Supplier<Optional<DecimalMark>> mark;
+
+  /** Semicolons between cells come with decimal commas. */
+  Spelling(ReadOptions options, Sample sample, boolean semicolons) {
+    order = once(() -> Optional.ofNullable(options.dateOrder()).or(() -> orderIn(sample)));
+    mark =
+        once(() -> Optional.ofNullable(options.decimalMark()).or(() -> markIn(sample, semicolons)));
   }
 
   /** Whether the text, in a column that is not of strings, is a way to write "no value". */
@@ -46,26 +60,45 @@ final class Spelling {
     };
   }
 
-  void learn(Type type, String cell) {
-    String text = cell.strip();
-    if (mark == null && isNumber(type) && (text.contains(".") || text.contains(","))) {
-      mark = only(Numbers.read(text, POINT), POINT, Numbers.read(text, COMMA), COMMA);
-    } else if (order == null && isDated(type) && !YEAR_FIRST.matcher(text).lookingAt()) {
-      order = only(Moment.read(text, DMY), DMY, Moment.read(text, MDY), MDY);
-    }
+  /** The file's decimal mark, or null if nothing settles it. */
+  @Nullable DecimalMark mark() {
+    return mark.get().orElse(null);
+  }
+
+  private static Optional<DateOrder> orderIn(Sample sample) {
+    return sample
+        .values(Spelling::isDated)
+        .map(String::strip)
+        .filter(text -> !YEAR_FIRST.matcher(text).lookingAt())
+        .flatMap(text -> only(Moment.read(text, DMY), DMY, Moment.read(text, MDY), MDY))
+        .findFirst();
   }
 
   /**
-   * For a file with no comma in its numbers, and none of the semicolons that come with decimal
-   * commas. There, 1.234 is what every program means by it.
+   * In a file with no comma in its numbers and no semicolons, 1.234 is what programs mean by it.
    */
-  void assumePoint() {
-    mark = requireNonNullElse(mark, POINT);
+  private static Optional<DecimalMark> markIn(Sample sample, boolean semicolons) {
+    return sample
+        .values(Spelling::isNumber)
+        .map(String::strip)
+        .filter(text -> text.contains(".") || text.contains(","))
+        .flatMap(text -> only(Numbers.read(text, POINT), POINT, Numbers.read(text, COMMA), COMMA))
+        .findFirst()
+        .or(
+            () ->
+                semicolons || sample.values(Spelling::isNumber).anyMatch(text -> text.contains(","))
+                    ? Optional.empty()
+                    : Optional.of(POINT));
   }
 
-  /** Whether numbers in standard form can be taken as they stand. */
-  boolean usesPoint() {
-    return mark == POINT;
+  private static <T> Supplier<T> once(Supplier<T> source) {
+    List<T> known = new ArrayList<>(1);
+    return () -> {
+      if (known.isEmpty()) {
+        known.add(source.get());
+      }
+      return known.getFirst();
+    };
   }
 
   /** The standard form of a value. What cannot be read is left as it is, to be refused as it is. */
@@ -90,9 +123,9 @@ final class Spelling {
   private String number(String column, String text) {
     String point = Numbers.read(text, POINT);
     String comma = Numbers.read(text, COMMA);
-    String meant = choose(mark, POINT, point, comma);
+    String meant = choose(mark(), POINT, point, comma);
     if (meant == null && (point != null || comma != null)) {
-      throw unclear(column, text, mark, point, comma, "--decimal-mark point or comma");
+      throw unclear(column, text, mark(), point, comma, "--decimal-mark point or comma");
     }
     return requireNonNullElse(meant, text);
   }
@@ -100,9 +133,11 @@ final class Spelling {
   private String moment(String column, String text) {
     String dayFirst = iso(Moment.read(text, DMY));
     String monthFirst = iso(Moment.read(text, MDY));
-    String meant = choose(order, DMY, dayFirst, monthFirst);
+    // Most dates start with their year, and need no look at the sample.
+    DateOrder known = Objects.equals(dayFirst, monthFirst) ? null : order.get().orElse(null);
+    String meant = choose(known, DMY, dayFirst, monthFirst);
     if (meant == null && (dayFirst != null || monthFirst != null)) {
-      throw unclear(column, text, order, dayFirst, monthFirst, "--date-order dmy or mdy");
+      throw unclear(column, text, known, dayFirst, monthFirst, "--date-order dmy or mdy");
     }
     return requireNonNullElse(meant, text);
   }
@@ -134,11 +169,11 @@ final class Spelling {
         column, "'%s' %s. Say which with %s".formatted(BadValue.shorten(text), problem, option));
   }
 
-  private static <C> @Nullable C only(
+  private static <C> Stream<C> only(
       @Nullable Object byFirst, C first, @Nullable Object bySecond, C second) {
     return Objects.isNull(byFirst) == Objects.isNull(bySecond)
-        ? null
-        : byFirst == null ? second : first;
+        ? Stream.empty()
+        : Stream.of(byFirst == null ? second : first);
   }
 
   private static boolean isDated(Type type) {

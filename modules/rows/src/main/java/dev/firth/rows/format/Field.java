@@ -26,6 +26,10 @@ public final class Field {
   public final String path;
 
   public final Type type;
+
+  /** The type's ID, which costs an interface call to ask for. */
+  public final Type.TypeID typeId;
+
   public final Kind kind;
   public final boolean required;
 
@@ -54,6 +58,7 @@ public final class Field {
     this.name = field.name();
     this.path = path;
     this.type = field.type();
+    this.typeId = type.typeId();
     this.required = field.isRequired();
     this.kind = kindOf(type, path);
     this.width = widthOf(type, kind);

@@ -7,6 +7,8 @@ import java.nio.ByteBuffer;
  * can become Parquet. Every way into a table ends here, so each rule is written once.
  */
 public final class RowChecker {
+  public static final String NOT_UTF8 = "the text is not valid UTF-8";
+
   /** A null item is one bit here but a level in each of its Parquet columns, held in memory. */
   private static final int NESTED_VALUES_PER_ROW = 1 << 23;
 
@@ -66,7 +68,7 @@ public final class RowChecker {
     }
     int next = need(field, start, count);
     if (field.kind == Kind.STRING && Utf8.firstError(bytes, start, next) >= 0) {
-      throw new BadValue(field, "the text is not valid UTF-8");
+      throw new BadValue(field, NOT_UTF8);
     }
     return next;
   }

@@ -30,13 +30,25 @@ public final class Utf8 {
   private static int scan(ByteBuffer bytes, int from, int to) {
     int at = from;
     while (at < to) {
-      int length = bytes.get(at) >= 0 ? 1 : sequenceLength(bytes, at, to);
+      int length = bytes.get(at) >= 0 ? asciiRun(bytes, at, to) : sequenceLength(bytes, at, to);
       if (length == 0) {
         return at;
       }
       at += length;
     }
     return -1;
+  }
+
+  /** How many bytes can be passed over at once, from one that is ASCII. */
+  private static int asciiRun(ByteBuffer bytes, int at, int to) {
+    int next = at;
+    for (; to - next >= Long.BYTES; next += Long.BYTES) {
+      long high = bytes.getLong(next) & HIGH_BITS;
+      if (high != 0) {
+        return next - at + (Long.numberOfTrailingZeros(high) >>> 3);
+      }
+    }
+    return Math.max(1, next - at);
   }
 
   /** Zero for a sequence that is cut short, overlong, a surrogate or beyond Unicode. */

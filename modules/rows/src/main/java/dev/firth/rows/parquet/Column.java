@@ -23,6 +23,9 @@ final class Column {
   final Bytes reps;
   final List<Tail> tails = new ArrayList<>();
 
+  /** Whether this or an earlier page has a tail. */
+  boolean hasBorrowed;
+
   private final boolean repeated;
   private int tailBytes;
 
@@ -91,6 +94,7 @@ final class Column {
     int rest = length - Bounds.PREFIX_BYTES;
     tails.add(new Tail(values.size(), source.slice(at + Bounds.PREFIX_BYTES, rest)));
     tailBytes += rest;
+    hasBorrowed = true;
   }
 
   long plainBytes() {

@@ -69,6 +69,16 @@ public final class ParquetFile implements AutoCloseable {
     }
   }
 
+  /** Whether any long value was left where it lay. If not, the rows' buffers may be used again. */
+  public boolean borrowsFromRows() {
+    for (Column column : columns) {
+      if (column.hasBorrowed) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** The file must have a row. */
   public FinishedFile finish() {
     cutPages(true);

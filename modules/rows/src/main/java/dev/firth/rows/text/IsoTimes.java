@@ -6,124 +6,133 @@ import java.time.LocalTime;
 import java.time.ZoneOffset;
 
 /**
- * Reads ISO 8601 dates and times, several times faster than java.time's parsers. Each method throws
- * {@link DateTimeException} for other text.
+ * Reads ISO 8601 dates and times from a range of characters, many times faster than java.time's
+ * parsers. Each method throws {@link DateTimeException} for other text.
  */
 final class IsoTimes {
   private static final long SECOND_MICROS = 1_000_000;
   private static final long DAY_MICROS = 86_400 * SECOND_MICROS;
   private static final int MICRO_PLACES = 6;
+  private static final int DATE_CHARS = "2027-01-05".length();
+  private static final int MINUTE_CHARS = "12:00".length();
+  private static final int SECOND_CHARS = "12:00:00".length();
 
-  private final char[] text;
-  private final int end;
-  private int at;
+  /** The epoch day on which each month of two centuries starts. */
+  private static final int[] MONTH_STARTS = new int[200 * 12];
 
-  IsoTimes(char[] text, int from, int length) {
-    this.text = text;
-    this.at = from;
-    this.end = from + length;
+  private static final int FIRST_YEAR = 1900;
+
+  static {
+    for (int i = 0; i < MONTH_STARTS.length; i++) {
+      MONTH_STARTS[i] = (int) LocalDate.of(FIRST_YEAR + i / 12, i % 12 + 1, 1).toEpochDay();
+    }
   }
 
-  IsoTimes(String text) {
-    this(text.toCharArray(), 0, text.length());
+  private IsoTimes() {}
+
+  static int epochDay(char[] text, int from, int to) {
+    require(to - from == DATE_CHARS && text[from + 4] == '-' && text[from + 7] == '-');
+    int year = 100 * pair(text, from) + pair(text, from + 2);
+    int month = pair(text, from + 5);
+    int day = pair(text, from + 8);
+    int index = 12 * (year - FIRST_YEAR) + month - 1;
+    boolean listed = month >= 1 && month <= 12 && index >= 0 && index < MONTH_STARTS.length - 1;
+    return listed && day >= 1 && MONTH_STARTS[index] + day <= MONTH_STARTS[index + 1]
+        ? MONTH_STARTS[index] + day - 1
+        : (int) LocalDate.of(year, month, day).toEpochDay();
   }
 
-  int epochDay() {
-    return (int) ended(date());
-  }
-
-  long microOfDay() {
-    return ended(time());
+  static long microOfDay(char[] text, int from, int to) {
+    return time(text, from, to, false);
   }
 
   /** Text without an offset is in UTC, and a date alone is its midnight. */
-  long epochMicros() {
-    long micros = date() * DAY_MICROS;
-    if (take('T') || take(' ') || take('t')) {
-      micros += time();
-      micros -= offsetSeconds() * SECOND_MICROS;
+  static long epochMicros(char[] text, int from, int to) {
+    int at = Math.min(to, from + DATE_CHARS);
+    long midnight = epochDay(text, from, at) * DAY_MICROS;
+    if (at == to) {
+      return midnight;
     }
-    return ended(micros);
+    require(text[at] == 'T' || text[at] == ' ' || text[at] == 't');
+    return midnight + time(text, at + 1, to, true);
   }
 
-  private long date() {
-    int year = digits(4);
-    int month = after('-').digits(2);
-    return LocalDate.of(year, month, after('-').digits(2)).toEpochDay();
+  private static long time(char[] text, int from, int to, boolean zoned) {
+    require(to - from >= MINUTE_CHARS && text[from + 2] == ':');
+    boolean hasSeconds = to - from >= SECOND_CHARS && text[from + MINUTE_CHARS] == ':';
+    int second = hasSeconds ? pair(text, from + 6) : 0;
+    long micros = secondOfDay(pair(text, from), pair(text, from + 3), second) * SECOND_MICROS;
+    int at = from + (hasSeconds ? SECOND_CHARS : MINUTE_CHARS);
+    if (hasSeconds && at < to && text[at] == '.') {
+      int first = ++at;
+      int fraction = 0;
+      for (int place = 0; place < MICRO_PLACES; place++) {
+        fraction = 10 * fraction + (at < to && isDigit(text[at]) ? text[at++] - '0' : 0);
+      }
+      require(at > first);
+      micros += fraction;
+      at = afterZeros(text, at, to);
+    }
+    require(zoned || at == to);
+    return at == to ? micros : micros - offsetSeconds(text, at, to) * SECOND_MICROS;
   }
 
-  private long time() {
-    int hour = digits(2);
-    int minute = after(':').digits(2);
-    boolean hasSeconds = take(':');
-    int second = hasSeconds ? digits(2) : 0;
-    long micros = LocalTime.of(hour, minute, second).toSecondOfDay() * SECOND_MICROS;
-    return hasSeconds && take('.') ? micros + fraction() : micros;
+  private static int secondOfDay(int hour, int minute, int second) {
+    return hour < 24 && minute < 60 && second < 60
+        ? 3600 * hour + 60 * minute + second
+        : LocalTime.of(hour, minute, second).toSecondOfDay();
   }
 
-  private long fraction() {
-    long micros = 0;
-    int places = 0;
-    do {
-      int digit = digits(1);
-      if (places++ < MICRO_PLACES) {
-        micros = micros * 10 + digit;
-      } else if (digit != 0) {
+  private static int afterZeros(char[] text, int from, int to) {
+    int at = from;
+    for (; at < to && isDigit(text[at]); at++) {
+      if (text[at] != '0') {
         throw new DateTimeException("it is finer than a microsecond");
       }
-    } while (atDigit());
-    for (; places < MICRO_PLACES; places++) {
-      micros *= 10;
     }
-    return micros;
+    return at;
   }
 
-  private int offsetSeconds() {
-    if (at == end || take('Z') || take('z')) {
+  /** Z, +01, +0100 or +01:00. */
+  private static int offsetSeconds(char[] text, int from, int to) {
+    int length = to - from;
+    if (length == 1 && (text[from] == 'Z' || text[from] == 'z')) {
       return 0;
     }
-    int sign = take('-') ? -1 : 1;
-    int hours = (sign < 0 ? this : after('+')).digits(2);
-    int minutes = take(':') || atDigit() ? digits(2) : 0;
-    return ZoneOffset.ofHoursMinutes(sign * hours, sign * minutes).getTotalSeconds();
+    require(text[from] == '+' || text[from] == '-');
+    require(length == 3 || length == 5 || (length == 6 && text[from + 3] == ':'));
+    int sign = text[from] == '-' ? -1 : 1;
+    int minutes = length == 3 ? 0 : pair(text, to - 2);
+    return ZoneOffset.ofHoursMinutes(sign * pair(text, from + 1), sign * minutes).getTotalSeconds();
   }
 
-  private int digits(int count) {
-    int value = 0;
-    for (int i = 0; i < count; i++) {
-      if (!atDigit()) {
-        throw malformed();
-      }
-      value = value * 10 + text[at++] - '0';
+  /** Two digits. */
+  private static int pair(char[] text, int at) {
+    require(isDigit(text[at]) && isDigit(text[at + 1]));
+    return 10 * (text[at] - '0') + text[at + 1] - '0';
+  }
+
+  private static boolean isDigit(char c) {
+    return (char) (c - '0') <= 9;
+  }
+
+  private static void require(boolean wellFormed) {
+    if (!wellFormed) {
+      throw new Malformed();
     }
-    return value;
   }
 
-  private boolean atDigit() {
-    return at < end && text[at] >= '0' && text[at] <= '9';
-  }
+  /** A file may have another form in every row, so this has no stack trace to fill in. */
+  private static final class Malformed extends DateTimeException {
+    private static final long serialVersionUID = 1L;
 
-  private boolean take(char expected) {
-    boolean found = at < end && text[at] == expected;
-    at += found ? 1 : 0;
-    return found;
-  }
-
-  private IsoTimes after(char expected) {
-    if (!take(expected)) {
-      throw malformed();
+    Malformed() {
+      super("it is not in ISO 8601 form");
     }
-    return this;
-  }
 
-  private long ended(long value) {
-    if (at < end) {
-      throw malformed();
+    @Override
+    public synchronized Throwable fillInStackTrace() {
+      return this;
     }
-    return value;
-  }
-
-  private static DateTimeException malformed() {
-    return new DateTimeException("it is not in ISO 8601 form");
   }
 }

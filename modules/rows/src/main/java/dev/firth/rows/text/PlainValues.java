@@ -3,15 +3,16 @@ package dev.firth.rows.text;
 import com.fasterxml.jackson.core.io.NumberInput;
 import dev.firth.rows.format.Bytes;
 import dev.firth.rows.format.Field;
+import dev.firth.rows.format.Kind;
 import dev.firth.rows.format.Values;
 import java.time.DateTimeException;
-import java.util.Arrays;
-import java.util.stream.DoubleStream;
+import java.util.stream.LongStream;
+import org.apache.iceberg.types.Types;
 
 /**
- * Encodes the commonest values straight from a parser's buffer: ASCII strings, ISO 8601 times,
- * booleans, and short numbers without an exponent. It gives the same bytes as {@link TextValues},
- * with no garbage.
+ * Encodes the commonest values straight from a parser's buffer: strings, ISO 8601 times, booleans,
+ * and short numbers without an exponent. It gives the same bytes as {@link TextValues}, with no
+ * garbage.
  */
 public final class PlainValues {
   private static final int SAFE_DIGITS = 18;
@@ -19,40 +20,58 @@ public final class PlainValues {
   /** A number this short, without an exponent, cannot overflow a float or round to zero. */
   private static final int SAFE_FRACTION_CHARS = 32;
 
-  private static final double[] POWERS_OF_TEN =
-      DoubleStream.iterate(1, n -> n * 10).limit(16).toArray();
-  private static final char[] TRUE = "true".toCharArray();
-  private static final char[] FALSE = "false".toCharArray();
+  /** A double holds every number of this many digits. */
+  private static final int EXACT_DIGITS = 15;
+
+  /** Longer text is too seldom all ASCII to be tried as such. */
+  private static final int LONG_TEXT = 64;
+
+  private static final int LOWER_CASE = 0x20;
+  private static final long[] POWERS_OF_TEN =
+      LongStream.iterate(1, n -> n * 10).limit(SAFE_DIGITS + 1).toArray();
 
   private PlainValues() {}
 
   /** Returns false, having written nothing, if the text is not that simple. */
   public static boolean write(Field field, char[] text, int from, int length, Bytes out) {
-    return switch (field.type.typeId()) {
-      case STRING -> ascii(text, from, length, out);
+    return write(field, text, from, length, '.', out);
+  }
+
+  /** As the other, for numbers with this decimal mark. */
+  public static boolean write(
+      Field field, char[] text, int from, int length, char mark, Bytes out) {
+    return switch (field.typeId) {
+      case STRING ->
+          (length < LONG_TEXT && ascii(text, from, length, out))
+              || utf8(text, from, from + length, out);
       case INTEGER, LONG -> integer(field, text, from, from + length, out);
-      case FLOAT, DOUBLE -> fraction(field, text, from, length, out);
-      case DATE, TIMESTAMP -> time(field, new IsoTimes(text, from, length), out);
-      case BOOLEAN -> truth(text, from, from + length, out);
+      case FLOAT, DOUBLE, DECIMAL -> fraction(field, text, from, from + length, mark, out);
+      case DATE, TIMESTAMP -> time(field, text, from, from + length, out);
+      case BOOLEAN -> truth(text, from, length, out);
       default -> false;
     };
   }
 
-  private static boolean truth(char[] text, int from, int to, Bytes out) {
-    boolean truth = Arrays.equals(text, from, to, TRUE, 0, TRUE.length);
-    if (!truth && !Arrays.equals(text, from, to, FALSE, 0, FALSE.length)) {
+  private static boolean truth(char[] text, int from, int length, Bytes out) {
+    String word = length == 4 ? "true" : "false";
+    if (length != word.length()) {
       return false;
     }
-    out.putByte(truth ? 1 : 0);
+    for (int i = 0; i < length; i++) {
+      if ((text[from + i] | LOWER_CASE) != word.charAt(i)) {
+        return false;
+      }
+    }
+    out.putByte(length == 4 ? 1 : 0);
     return true;
   }
 
-  private static boolean time(Field field, IsoTimes text, Bytes out) {
+  private static boolean time(Field field, char[] text, int from, int to, Bytes out) {
     try {
       if (field.width == Integer.BYTES) {
-        out.putInt(text.epochDay());
+        out.putInt(IsoTimes.epochDay(text, from, to));
       } else {
-        out.putLong(text.epochMicros());
+        out.putLong(IsoTimes.epochMicros(text, from, to));
       }
       return true;
     } catch (DateTimeException _) {
@@ -60,7 +79,8 @@ public final class PlainValues {
     }
   }
 
-  private static boolean ascii(char[] text, int from, int length, Bytes out) {
+  /** As {@link #write} for a string, but takes only ASCII. */
+  public static boolean ascii(char[] text, int from, int length, Bytes out) {
     int before = out.size();
     out.putVarint(length);
     int at = out.extend(length);
@@ -74,6 +94,36 @@ public final class PlainValues {
       out.truncate(before);
     }
     return seen <= Byte.MAX_VALUE;
+  }
+
+  /** Takes no surrogates. */
+  private static boolean utf8(char[] text, int from, int to, Bytes out) {
+    int length = to - from;
+    int surrogates = 0;
+    for (int i = from; i < to; i++) {
+      length += ((0x7F - text[i]) >>> 31) + ((0x7FF - text[i]) >>> 31);
+      surrogates |= ((text[i] >>> 11) ^ (Character.MIN_SURROGATE >>> 11)) - 1;
+    }
+    if (surrogates < 0) {
+      return false;
+    }
+    out.putVarint(length);
+    int at = out.extend(length);
+    byte[] bytes = out.array();
+    for (int i = from; i < to; i++) {
+      char c = text[i];
+      if (c <= 0x7F) {
+        bytes[at++] = (byte) c;
+        continue;
+      } else if (c <= 0x7FF) {
+        bytes[at++] = (byte) (0xC0 | c >>> 6);
+      } else {
+        bytes[at++] = (byte) (0xE0 | c >>> 12);
+        bytes[at++] = (byte) (0x80 | (c >>> 6 & 0x3F));
+      }
+      bytes[at++] = (byte) (0x80 | (c & 0x3F));
+    }
+    return true;
   }
 
   private static boolean integer(Field field, char[] text, int from, int to, Bytes out) {
@@ -92,29 +142,50 @@ public final class PlainValues {
     return true;
   }
 
-  private static boolean fraction(Field field, char[] text, int from, int length, Bytes out) {
-    int to = from + length;
-    int first = length > 0 && text[from] == '-' ? from + 1 : from;
+  private static boolean fraction(
+      Field field, char[] text, int from, int to, char mark, Bytes out) {
+    int first = from < to && text[from] == '-' ? from + 1 : from;
     int point = -1;
     long mantissa = 0;
     for (int i = first; i < to; i++) {
-      if (text[i] >= '0' && text[i] <= '9') {
-        mantissa = mantissa * 10 + (text[i] - '0');
-      } else if (text[i] == '.' && point < 0) {
+      char digit = (char) (text[i] - '0');
+      if (digit <= 9) {
+        mantissa = mantissa * 10 + digit;
+      } else if (text[i] == mark && point < 0) {
         point = i;
       } else {
         return false;
       }
     }
     int digits = to - first - (point < 0 ? 0 : 1);
-    if (digits == 0 || length > SAFE_FRACTION_CHARS) {
+    int places = point < 0 ? 0 : to - point - 1;
+    if (digits == 0 || to - from > SAFE_FRACTION_CHARS) {
       return false;
-    } else if (field.width == Float.BYTES) {
-      out.putInt(Float.floatToIntBits(NumberInput.parseFloat(text, from, length, true)));
-    } else if (digits < POWERS_OF_TEN.length) {
+    } else if (field.kind == Kind.DOUBLE && digits <= EXACT_DIGITS) {
       // Both numbers are exact as doubles, so their quotient is correctly rounded.
-      double value = mantissa / POWERS_OF_TEN[point < 0 ? 0 : to - point - 1];
-      out.putLong(Double.doubleToRawLongBits(first == from ? value : -value));
+      double value = mantissa / (double) POWERS_OF_TEN[places];
+      out.putLong(Double.doubleToRawLongBits(value) | (long) (first - from) << 63);
+      return true;
+    } else if (field.type instanceof Types.DecimalType decimal) {
+      return decimal(decimal, first == from ? mantissa : -mantissa, digits, places, out);
+    }
+    return mark == '.' && nearest(field, text, from, to - from, out);
+  }
+
+  private static boolean decimal(
+      Types.DecimalType type, long mantissa, int digits, int places, Bytes out) {
+    int zeros = type.scale() - places;
+    if (zeros < 0 || digits + zeros > Math.min(SAFE_DIGITS, type.precision())) {
+      return false;
+    }
+    out.putLong(mantissa * POWERS_OF_TEN[zeros]);
+    out.putLong(mantissa >> 63);
+    return true;
+  }
+
+  private static boolean nearest(Field field, char[] text, int from, int length, Bytes out) {
+    if (field.kind == Kind.FLOAT) {
+      out.putInt(Float.floatToIntBits(NumberInput.parseFloat(text, from, length, true)));
     } else {
       out.putLong(Double.doubleToLongBits(NumberInput.parseDouble(text, from, length, true)));
     }

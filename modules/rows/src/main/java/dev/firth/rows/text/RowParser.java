@@ -117,7 +117,7 @@ public final class RowParser {
     }
     String text = json.getText();
     boolean hasTextForm =
-        switch (field.type.typeId()) {
+        switch (field.typeId) {
           case BOOLEAN, INTEGER, LONG, STRUCT, LIST, MAP -> false;
           case FLOAT, DOUBLE -> TextValues.isNotFinite(text);
           default -> true;
@@ -132,7 +132,7 @@ public final class RowParser {
     boolean isLong =
         json.hasToken(JsonToken.VALUE_NUMBER_INT)
             && json.getNumberType() != JsonParser.NumberType.BIG_INTEGER;
-    switch (field.type.typeId()) {
+    switch (field.typeId) {
       case FLOAT, DOUBLE -> {
         if (!plain(field, json)) {
           TextValues.finite(field, json.getText(), out);

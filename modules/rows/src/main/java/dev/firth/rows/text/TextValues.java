@@ -28,13 +28,13 @@ public final class TextValues {
   /** Throws {@link BadValue} unless the text spells a value of the field's type. */
   public static void write(Field field, String text, Bytes out) {
     try {
-      switch (field.type.typeId()) {
+      switch (field.typeId) {
         case BOOLEAN -> out.putByte(truth(field, text));
         case INTEGER, LONG, DECIMAL -> exact(field, text, out);
         case FLOAT, DOUBLE -> floating(field, text, out);
-        case DATE -> out.putInt(new IsoTimes(text).epochDay());
-        case TIME -> out.putLong(new IsoTimes(text).microOfDay());
-        case TIMESTAMP -> out.putLong(new IsoTimes(text).epochMicros());
+        case DATE -> out.putInt(IsoTimes.epochDay(text.toCharArray(), 0, text.length()));
+        case TIME -> out.putLong(IsoTimes.microOfDay(text.toCharArray(), 0, text.length()));
+        case TIMESTAMP -> out.putLong(IsoTimes.epochMicros(text.toCharArray(), 0, text.length()));
         default -> {
           byte[] bytes = bytes(field, text);
           Values.putLength(field, bytes.length, out);
@@ -128,7 +128,7 @@ public final class TextValues {
     if (field.kind == Kind.STRING) {
       return utf8(field, text);
     }
-    if (field.type.typeId() == Type.TypeID.UUID) {
+    if (field.typeId == Type.TypeID.UUID) {
       if (!UUID_FORM.matcher(text).matches()) {
         throw notA(field, text, "");
       }

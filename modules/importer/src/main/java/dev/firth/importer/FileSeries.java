@@ -1,0 +1,56 @@
+package dev.firth.importer;
+
+import dev.firth.importer.input.RowFeed;
+import dev.firth.rows.EncodedFile;
+import dev.firth.rows.GrowingFile;
+import dev.firth.rows.RowSchema;
+import dev.firth.rows.TextRows;
+import io.netty.buffer.ByteBufAllocator;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Turns small batches of an unpartitioned table's rows into large files, one after another. */
+final class FileSeries implements RowFeed.Drain, AutoCloseable {
+  /** Small enough to stay in a core's cache. */
+  static final int BATCH_BYTES = 64 << 10;
+
+  private final RowSchema schema;
+  private final int fileRowBytes;
+  private final Parallel.Action<List<EncodedFile>> taker;
+  private @Nullable GrowingFile file;
+
+  FileSeries(RowSchema schema, int fileRowBytes, Parallel.Action<List<EncodedFile>> taker) {
+    this.schema = schema;
+    this.fileRowBytes = fileRowBytes;
+    this.taker = taker;
+  }
+
+  @Override
+  public void accept(TextRows rows) throws IOException {
+    if (file == null) {
+      file = new GrowingFile(schema);
+    }
+    file.add(rows);
+    if (file.rowBytes() >= fileRowBytes) {
+      finishFile();
+    }
+  }
+
+  /** Passes on the file that is being written, if there is one. */
+  void finishFile() throws IOException {
+    if (file != null) {
+      EncodedFile finished = file.finish(ByteBufAllocator.DEFAULT);
+      close();
+      taker.accept(List.of(finished));
+    }
+  }
+
+  @Override
+  public void close() {
+    if (file != null) {
+      file.close();
+      file = null;
+    }
+  }
+}
