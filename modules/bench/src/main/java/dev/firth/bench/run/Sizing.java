@@ -87,6 +87,10 @@ record Sizing(Scenario scenario) {
         "-Xmn" + youngMb + "m",
         "-XX:+AlwaysPreTouch",
         "-XX:MetaspaceSize=256m",
+        // The JVM's own thresholds. At a node's, an import keeps the compiler busy for seconds.
+        "-XX:Tier4InvocationThreshold=5000",
+        "-XX:Tier4MinInvocationThreshold=600",
+        "-XX:Tier4CompileThreshold=15000",
         // The writes in flight must fit in a survivor space, or they fill the old generation.
         "-XX:-UseAdaptiveSizePolicy",
         "-XX:SurvivorRatio=6",
