@@ -1,8 +1,8 @@
 """Measures what writes over HTTP with JSON, and over stock Flight, cost the nodes.
 
-    python tests/ways_in.py --way http --rate 10000 --nodes 1
+    python tests/ways_in.py --way http --rate 10000 --nodes 1 [--shape nested --size 10]
 
-It starts a cluster, sends events at a steady rate to one table, and prints the nodes' CPU. With
+It starts a cluster, sends rows at a steady rate to one table, and prints the nodes' CPU. With
 more than one node, each writer picks a node blindly, so most writes are forwarded. Linux only.
 """
 
@@ -25,34 +25,18 @@ import pyarrow as pa
 from pyarrow import flight
 
 from dev_cluster import Node, dev_cluster
+from row_shapes import SHAPES, Shape
 
 PROCESSES = 4
 RAMP_S = 15
 WARM_UP_S = 35
-NUMBERS = ["x", "y", "speed", "battery", "motor_temp", "load_kg"]
-SCHEMA = pa.schema(
-    [pa.field("robot", pa.string(), nullable=False), ("ts", pa.timestamp("us"))]
-    + [("kind", pa.string()), ("route", pa.int64()), ("message", pa.string())]
-    + [(name, pa.float64()) for name in NUMBERS]
-)
-WORDS = [random.Random(n).randbytes(4).hex() for n in range(200)]
-
-
-def events(robot: str, count: int) -> list[dict[str, Any]]:
-    """Rows of 190 bytes of values each."""
-    return [
-        {"robot": robot, "ts": 1_800_000_000_000_000 + n, "kind": random.choice(WORDS[:40])}
-        | {"route": random.getrandbits(40), "message": " ".join(random.choices(WORDS, k=12))}
-        | {name: round(random.uniform(0, 1000), 6) for name in NUMBERS}
-        for n in range(count)
-    ]
 
 
 async def post(node: Node, robot: str, options: argparse.Namespace, end: float) -> Counter[str]:
     """One connection, which sends a write when it is due and the last has been answered."""
     address = urlsplit(node.http)
     reader, writer = await asyncio.open_connection(address.hostname, address.port)
-    body = "\n".join(json.dumps(row) for row in events(robot, options.rows)).encode()
+    body = options.made.json_lines(robot)
     outcomes: Counter[str] = Counter()
     gap = options.writers / options.rate
     due = time.time() + random.uniform(0, gap)
@@ -89,11 +73,12 @@ def over_flight(
     clients = [
         flight.connect(random.choice(nodes).flight, generic_options=unshared) for _ in robots
     ]
-    streams = [client.do_put(table, SCHEMA) for client in clients]
-    batches = [pa.RecordBatch.from_pylist(events(r, options.rows), SCHEMA) for r in robots]
+    streams = [client.do_put(table, options.made.schema) for client in clients]
+    batches = [options.made.batch(robot) for robot in robots]
     start, due, sent = time.time(), time.time(), 0
     while time.time() < end:
-        due += PROCESSES / options.rate / min(1, 0.02 + ((due - start) / RAMP_S) ** 2)
+        gap = PROCESSES / options.rate
+        due += max(gap, min(0.1, gap / (0.02 + ((due - start) / RAMP_S) ** 2)))
         time.sleep(max(0, due - time.time()))
         number, i = divmod(sent, len(robots))
         write_id = pa.py_buffer(f"{robots[i]}:{number}".encode())
@@ -122,17 +107,20 @@ def cpu_ticks(nodes: list[Node]) -> Counter[str]:
     return used
 
 
-def accepted(nodes: list[Node]) -> int:
+def shares(nodes: list[Node]) -> int:
     return sum(json.load(urlopen(f"{n.http}/api/status"))["counters"]["writes"] for n in nodes)
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--way", choices=["http", "flight"], required=True)
-    defaults = {"nodes": 1, "rate": 10_000, "rows": 20, "writers": 4000, "seconds": 20}
+    parser.add_argument("--shape", choices=SHAPES, default="events")
+    defaults = {"nodes": 1, "rate": 10_000, "size": 20, "writers": 4000, "seconds": 20}
     for name, default in defaults.items():
         parser.add_argument(f"--{name}", type=int, default=default)
     options = parser.parse_args()
+    shape: Shape = SHAPES[options.shape](options.size)
+    options.made = shape
     send = over_http if options.way == "http" else over_flight
     robots = [f"robot-{n:05}" for n in range(options.writers)]
     with (
@@ -142,23 +130,28 @@ def main() -> None:
     ):
         cluster.catalog().create_namespace("load")
         properties = {"firth.bucket-key": "robot", "firth.buckets": "64"}
-        cluster.catalog().create_table("load.events", SCHEMA, properties=properties)
+        cluster.catalog().create_table("load.events", shape.schema, properties=properties)
         end = time.time() + WARM_UP_S + options.seconds + 1
         senders = [
             pool.submit(send, cluster.nodes, robots[n::PROCESSES], options, end)
             for n in range(PROCESSES)
         ]
         time.sleep(WARM_UP_S)
-        ticks, writes = cpu_ticks(cluster.nodes), accepted(cluster.nodes)
+        ticks, before = cpu_ticks(cluster.nodes), shares(cluster.nodes)
         time.sleep(options.seconds)
-        ticks, writes = cpu_ticks(cluster.nodes) - ticks, accepted(cluster.nodes) - writes
-        print(dict(sum((sender.result() for sender in senders), Counter[str]())))
+        ticks, timed = cpu_ticks(cluster.nodes) - ticks, shares(cluster.nodes) - before
+        outcomes = sum((sender.result() for sender in senders), Counter[str]())
+        writes = outcomes["acknowledged"] * timed / shares(cluster.nodes)
+    print(dict(outcomes))
     if not writes:
         raise SystemExit("The nodes took no writes while they were timed")
     us = {name: n * 1e6 / os.sysconf("SC_CLK_TCK") / writes for name, n in ticks.most_common()}
-    cost = sum(us.values())
-    print(f"{writes / options.seconds:.0f} writes/s, {cost:.0f} us of CPU each", end=", ")
-    print(f"{190 * options.rows / cost:.0f} MB/s per core")
+    cost = sum(n for name, n in us.items() if name not in ("C1", "C2"))
+    print(
+        f"{writes / options.seconds:.0f} writes/s, {cost:.0f} us of CPU each without the JIT",
+        end=", ",
+    )
+    print(f"{shape.bytes_each() / cost:.0f} MB/s per core")
     print(", ".join(f"{name} {n:.1f}" for name, n in us.items() if n >= 0.5))
 
 

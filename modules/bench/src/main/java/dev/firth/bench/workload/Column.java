@@ -3,6 +3,8 @@ package dev.firth.bench.workload;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * One generated column.
@@ -11,6 +13,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
  * @param length the elements of a list
  * @param distinct how many values there are; 0 means that each is fresh
  * @param compressibility the share of a string or binary value that zstd removes
+ * @param copies how many such columns there are, numbered if more than one
  */
 public record Column(
     String name,
@@ -19,7 +22,8 @@ public record Column(
     Range length,
     int distinct,
     double nullFraction,
-    Double compressibility) {
+    Double compressibility,
+    Integer copies) {
 
   private static final double FREE_TEXT_COMPRESSIBILITY = 0.67;
 
@@ -55,5 +59,15 @@ public record Column(
     Rules.notNegative(distinct, "distinct");
     Rules.fraction(nullFraction, "null_fraction");
     Rules.fraction(compressibility, "compressibility");
+    copies = requireNonNullElse(copies, 1);
+    Rules.positive(copies, "copies");
+  }
+
+  Stream<Column> each() {
+    return IntStream.range(0, copies)
+        .mapToObj(i -> copies == 1 ? name : name + "_" + i)
+        .map(
+            own ->
+                new Column(own, type, bytes, length, distinct, nullFraction, compressibility, 1));
   }
 }

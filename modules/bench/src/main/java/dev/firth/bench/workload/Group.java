@@ -59,7 +59,7 @@ public record Group(
     idForm = requireNonNullElse(idForm, IdForm.SEQUENCE);
     Rules.fraction(resendFraction, "resend_fraction");
     resendAfterS = requireNonNullElse(resendAfterS, new Range(0, 0));
-    columns = List.copyOf(requireNonNullElse(columns, List.of()));
+    columns = columns == null ? List.of() : columns.stream().flatMap(Column::each).toList();
     Stream<String> builtIn = Stream.of(KEY_COLUMN, TIME_COLUMN, "_bucket", "_offset");
     Rules.distinct(Stream.concat(builtIn, columns.stream().map(Column::name)).toList(), "columns");
   }
