@@ -5,8 +5,11 @@ import static org.apache.iceberg.types.Types.NestedField.required;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.firth.rows.parquet.StoredFile;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufInputStream;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.UnpooledByteBufAllocator;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -35,6 +38,10 @@ import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.types.Types.NestedField;
 import org.apache.iceberg.util.NaNUtil;
+import org.apache.parquet.format.ConvertedType;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.Util;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -156,6 +163,33 @@ class ParquetEncoderTest {
 
     assertThat(storedShare(40_000, i -> i < 20_000 ? common : noise(random, 100)))
         .isBetween(0.5, 0.56);
+  }
+
+  @Test
+  void theFooterCountsNansAndKeepsTheOlderAnnotationsOfTimes() throws IOException {
+    Schema schema =
+        new Schema(
+            optional(1, "odd", Types.DoubleType.get()),
+            optional(2, "sound", Types.FloatType.get()),
+            optional(3, "clock", Types.TimeType.get()),
+            optional(4, "local", Types.TimestampType.withoutZone()));
+    Record row = GenericRecord.create(schema).copy("odd", Double.NaN, "sound", 1f);
+    RowSchema unkeyed = RowSchema.unkeyed(schema, PartitionSpec.unpartitioned());
+    ByteBuffer rows = Reference.encode(schema, List.of(row, row));
+    ByteBuf file = ParquetEncoder.encodeUnlogged(unkeyed, rows, 2, HEAP).getFirst().bytes();
+
+    int length = file.getIntLE(file.writerIndex() - 8);
+    FileMetaData footer =
+        Util.readFileMetaData(
+            new ByteBufInputStream(file.slice(file.writerIndex() - 8 - length, length)));
+
+    // The library is older than nan_count. It is field 9: after 3 if there are no bounds, else 8.
+    assertThat(ByteBufUtil.getBytes(file))
+        .containsSequence(0x36, 0, 0x66, 2 << 1, 0)
+        .containsSequence(0x11, 0x11, 0x16, 0, 0);
+    assertThat(footer.getSchema().subList(3, 5))
+        .map(SchemaElement::getConverted_type)
+        .containsExactly(ConvertedType.TIME_MICROS, ConvertedType.TIMESTAMP_MICROS);
   }
 
   /** Writes and reads back a binary column, and returns the file's size over that of the values. */

@@ -92,10 +92,10 @@ final class Footer {
       case LIST -> logical(thrift.i32(6, 3), field, 3).end().end();
       case DATE -> logical(thrift.i32(6, 6), field, 6).end().end();
       case UUID -> logical(thrift, field, 14).end().end();
-      case TIME -> micros(logical(thrift, field, 7), false);
+      case TIME -> micros(logical(thrift.i32(6, 8), field, 7), false);
       case TIMESTAMP -> {
         boolean utc = ((Types.TimestampType) field.type).shouldAdjustToUTC();
-        micros(logical(utc ? thrift.i32(6, 10) : thrift, field, 8), utc);
+        micros(logical(thrift.i32(6, 10), field, 8), utc);
       }
       case DECIMAL -> {
         Types.DecimalType decimal = (Types.DecimalType) field.type;
@@ -149,13 +149,16 @@ final class Footer {
     if (indexed) {
       thrift.i64(11, start);
     }
-    statistics(chunk, thrift.struct(12));
+    thrift.struct(12).i64(3, chunk.nulls());
+    bounds(chunk, thrift);
+    if (leaf.physical() == Physical.FLOAT || leaf.physical() == Physical.DOUBLE) {
+      thrift.i64(9, chunk.bounds().nans());
+    }
     thrift.end().end().end();
   }
 
   /** Readers disagree on where NaN sorts, so a chunk that holds one has no bounds. */
-  private static void statistics(Chunk.Written chunk, Thrift thrift) {
-    thrift.i64(3, chunk.nulls());
+  private static void bounds(Chunk.Written chunk, Thrift thrift) {
     Bounds bounds = chunk.bounds();
     if (!bounds.publishable() || bounds.nans() > 0 || chunk.leaf().width() > EXACT_BOUND_BYTES) {
       return;
