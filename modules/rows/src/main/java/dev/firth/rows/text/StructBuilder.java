@@ -15,7 +15,10 @@ import org.jspecify.annotations.Nullable;
 final class StructBuilder {
   private final Field struct;
   private final Bytes out;
-  private final SerializedString[] names;
+
+  /** Each is made once its field has come where expected, which most of a wide table's never do. */
+  private final @Nullable SerializedString[] names;
+
   private final int[] starts;
   private final int[] ends;
 
@@ -30,10 +33,7 @@ final class StructBuilder {
   StructBuilder(Field struct, Bytes out) {
     this.struct = struct;
     this.out = out;
-    this.names =
-        Arrays.stream(struct.children)
-            .map(child -> new SerializedString(child.name))
-            .toArray(SerializedString[]::new);
+    this.names = new SerializedString[struct.children.length];
     this.starts = new int[struct.children.length];
     this.ends = new int[struct.children.length];
     this.namedIn = new long[struct.children.length];
@@ -60,7 +60,15 @@ final class StructBuilder {
    */
   @Nullable Field next(JsonParser json) throws IOException {
     int expected = Math.min(lastNamed + 1, names.length - 1);
-    if (json.nextFieldName(names[expected])) {
+    SerializedString name = names[expected];
+    if (name == null) {
+      String found = json.nextFieldName();
+      Field field = found == null ? null : field(found);
+      if (field != null && lastNamed == expected) {
+        names[expected] = new SerializedString(field.name);
+      }
+      return field;
+    } else if (json.nextFieldName(name)) {
       return field(expected);
     }
     return json.hasToken(JsonToken.FIELD_NAME) ? field(json.currentName()) : null;
