@@ -4,6 +4,7 @@ Each stream holds the rows of rows.ndjson, in the types that its producer choose
 """
 
 import datetime as dt
+import struct
 import uuid
 from decimal import Decimal
 from pathlib import Path
@@ -11,6 +12,7 @@ from pathlib import Path
 import pandas as pd
 import polars as pl
 import pyarrow as pa
+import pyarrow.compute as pc
 
 HERE = Path(__file__).parent
 ID = uuid.UUID("f79c3e09-677c-4bbd-a479-3f349cb785e7")
@@ -75,6 +77,10 @@ write(
     ).set_column(8, "id", pa.array([None, str(ID), None])),
 )
 write("views", table(key=pa.string_view(), blob=pa.binary_view(), scan=pa.list_view(pa.float64())))
+runs = plain
+for name in ["key", "flag", "at", "blob"]:
+    runs = runs.set_column(list(ROWS).index(name), name, pc.run_end_encode(plain[name]))
+write("runs", runs)
 
 keys = pa.array(ROWS["key"][:2])
 growing = pa.chunked_array(
@@ -98,5 +104,14 @@ polars.write_ipc_stream(HERE / "polars.arrows", compression="lz4")
 # Over 64 kB, the blocks of an LZ4 frame depend on one another.
 long = pa.table({"key": ["0123456789" * 20_000]})
 write("long-lz4", long, compression="lz4")
+
+# Arrow's Java library gives an empty buffer eight bytes, all zero.
+write("frameless-lz4", pa.table({"key": [""]}), compression="lz4")
+stream = (HERE / "frameless-lz4.arrows").read_bytes()
+body = list(pa.ipc.MessageReader.open_stream(stream))[1].body.size
+stream = stream.replace(struct.pack("<qq", body, 0), struct.pack("<qq", body, 8))
+stream = stream.replace(struct.pack("<q", body), struct.pack("<q", body + 8), 1)
+(HERE / "frameless-lz4.arrows").write_bytes(stream[:-8] + bytes(8) + stream[-8:])
+
 write("bomb", pa.table({"key": ["a" * 70_000_000]}), compression="zstd")
 write("nanoseconds", pa.table({"key": ["a"] * 3, "at": pa.array([0, 0, 1], pa.timestamp("ns"))}))

@@ -34,6 +34,11 @@ public final class ArrowRows {
     return Messages.guarded(() -> reader.acceptDictionary(header, body, new Budget()));
   }
 
+  /** The memory that the dictionaries so far take. */
+  public long dictionaryBytes() {
+    return reader.dictionaryBytes();
+  }
+
   /** Checked rows by ascending bucket, on the heap; empty if the batch has no rows. */
   public List<BucketRows> convert(ByteBuffer batchHeader, ByteBuffer body) {
     Bytes out = new Bytes(body.remaining(), Limits.WRITE_BYTES);

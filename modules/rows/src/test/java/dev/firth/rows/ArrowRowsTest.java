@@ -31,6 +31,7 @@ class ArrowRowsTest {
           "narrow",
           "large",
           "views",
+          "runs",
           "dictionary-deltas",
           "dictionary-replaced",
           "pandas",
@@ -93,6 +94,12 @@ class ArrowRowsTest {
     assertThat(ArrowRows.parseStream(SCHEMA, resource("long-lz4.arrows")))
         .isEqualTo(
             JsonRowsTest.parse(SCHEMA, "{'key':'" + "0123456789".repeat(20_000) + "'}", true));
+  }
+
+  @Test
+  void readsAnEmptyBufferThatIsALengthWithNoFrame() throws IOException {
+    assertThat(ArrowRows.parseStream(SCHEMA, resource("frameless-lz4.arrows")))
+        .isEqualTo(JsonRowsTest.parse(SCHEMA, "{'key':''}", true));
   }
 
   @Test

@@ -2,19 +2,12 @@ package dev.firth.rows.arrow;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
-import com.github.luben.zstd.Zstd;
-import com.github.luben.zstd.ZstdException;
 import dev.firth.rows.arrow.Vector.Layout;
-import java.io.ByteArrayInputStream;
-import java.io.IOException;
-import java.io.InputStream;
 import java.nio.ByteBuffer;
 import org.apache.arrow.flatbuf.BodyCompression;
 import org.apache.arrow.flatbuf.Buffer;
-import org.apache.arrow.flatbuf.CompressionType;
 import org.apache.arrow.flatbuf.FieldNode;
 import org.apache.arrow.flatbuf.RecordBatch;
-import org.apache.commons.compress.compressors.lz4.FramedLZ4CompressorInputStream;
 import org.jspecify.annotations.Nullable;
 
 /** Cuts the body of one record batch into arrays, in the order of the schema's fields. */
@@ -32,6 +25,7 @@ final class Batch {
   private final @Nullable BodyCompression compression;
   private final FieldNode.Vector nodes;
   private final Buffer.Vector buffers;
+  private final Inflater inflater = new Inflater();
   private int nextNode;
   private int nextBuffer;
   private int nextViews;
@@ -47,7 +41,10 @@ final class Batch {
 
   /** The whole batch, as a struct of these fields. */
   Array read(Vector... fields) {
-    Array rows = new Array(length(header.length()), null, NO_BUFFERS, arrays(fields));
+    Array rows;
+    try (inflater) {
+      rows = new Array(length(header.length()), null, NO_BUFFERS, arrays(fields));
+    }
     if (nextNode != nodes.length() || nextBuffer != buffers.length()) {
       throw Messages.malformed("a batch has more fields than its schema");
     }
@@ -73,8 +70,8 @@ final class Batch {
     }
     FieldNode node = nodes.get(nextNode++);
     int length = length(node.length());
-    if (field.layout() == Layout.NULLS) {
-      return new Array(length, null, NO_BUFFERS, NO_ARRAYS);
+    if (field.layout() == Layout.NULLS || field.layout() == Layout.RUNS) {
+      return new Array(length, null, NO_BUFFERS, arrays(field.children()));
     }
     ByteBuffer validity = null;
     if (node.nullCount() == 0) {
@@ -113,7 +110,8 @@ final class Batch {
       return stored;
     }
     long length = stored.getLong();
-    if (length == NOT_COMPRESSED) {
+    // Arrow's Java library writes an empty buffer as a length of zero, with no frame after it.
+    if (length == NOT_COMPRESSED || (length == 0 && !stored.hasRemaining())) {
       return stored.slice().order(LITTLE_ENDIAN);
     }
     if (length < 0) {
@@ -123,32 +121,8 @@ final class Batch {
     budget.spend(Math.max(length, stored.remaining()));
     byte[] packed = new byte[stored.remaining()];
     stored.get(packed);
-    return ByteBuffer.wrap(inflate(compression.codec(), packed, (int) length)).order(LITTLE_ENDIAN);
-  }
-
-  private static byte[] inflate(byte codec, byte[] packed, int length) {
-    byte[] raw = new byte[length];
-    try {
-      long got =
-          switch (codec) {
-            case CompressionType.ZSTD ->
-                Zstd.decompressByteArray(raw, 0, length, packed, 0, packed.length);
-            case CompressionType.LZ4_FRAME -> inflateLz4(packed, raw);
-            default -> throw Messages.malformed("unknown compression " + codec);
-          };
-      if (got != length) {
-        throw Messages.malformed("a compressed buffer is not as long as it says");
-      }
-      return raw;
-    } catch (IOException | ZstdException corrupt) {
-      throw Messages.malformed("a buffer does not decompress: " + corrupt.getMessage());
-    }
-  }
-
-  private static int inflateLz4(byte[] packed, byte[] raw) throws IOException {
-    try (InputStream in = new FramedLZ4CompressorInputStream(new ByteArrayInputStream(packed))) {
-      return in.readNBytes(raw, 0, raw.length);
-    }
+    return ByteBuffer.wrap(inflater.inflate(compression.codec(), packed, (int) length))
+        .order(LITTLE_ENDIAN);
   }
 
   private static int length(long length) {

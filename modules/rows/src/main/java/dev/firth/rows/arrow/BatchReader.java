@@ -62,6 +62,10 @@ public final class BatchReader {
     }
   }
 
+  public long dictionaryBytes() {
+    return dictionaries.stream().mapToLong(Dictionary::heldBytes).sum();
+  }
+
   /** Appends a record batch's rows, and returns how many there now are. */
   public int read(ByteBuffer header, ByteBuffer body, Budget budget, int rowsBefore, Bytes out) {
     RecordBatch batch =

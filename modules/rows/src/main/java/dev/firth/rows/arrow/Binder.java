@@ -78,12 +78,13 @@ final class Binder {
     Dictionary dictionary =
         new Dictionary(encoding.id(), column, values, bytes, index == null || index.isSigned());
     dictionaries.add(dictionary);
-    return new Vector(Layout.ONE_BUFFER, new Vector[0], dictionary::copy, dictionary);
+    return new Vector(Layout.ONE_BUFFER, new Vector[0], dictionary::copy, dictionary::isPresent);
   }
 
   private Vector values(Field column, ArrowField field) {
     return switch (field.type()) {
       case Type.Null -> Vector.of(Layout.NULLS, (_, _, _) -> {});
+      case Type.RunEndEncoded -> Runs.bind(field.child(0), runValues(column, field.child(1)));
       case Type.Struct_ -> {
         if (column.kind != Kind.STRUCT) {
           throw field.cannotFill(column);
@@ -99,6 +100,14 @@ final class Binder {
           collection(column, field);
       default -> Scalars.bind(column, field);
     };
+  }
+
+  /** Runs of runs would let the message, and not the table, decide how deep the walk goes. */
+  private Vector runValues(Field column, ArrowField values) {
+    if (values.type() == Type.RunEndEncoded) {
+      throw values.cannotFill(column);
+    }
+    return bind(column, values);
   }
 
   private Vector collection(Field column, ArrowField field) {

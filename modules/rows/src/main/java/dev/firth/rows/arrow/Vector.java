@@ -7,14 +7,17 @@ import org.jspecify.annotations.Nullable;
  * An Arrow field bound to a column: how to find its arrays in a batch, and encode their values.
  *
  * @param children in Arrow's order
+ * @param encoded for a dictionary or runs, whose values may be null by themselves
  */
-record Vector(Layout layout, Vector[] children, Copier copier, @Nullable Dictionary dictionary) {
+record Vector(Layout layout, Vector[] children, Copier copier, @Nullable Presence encoded) {
   private static final Vector[] NO_CHILDREN = {};
 
   /** The buffers that follow the validity bitmap. */
   enum Layout {
     /** Not even the bitmap. */
     NULLS(0),
+    /** No bitmap either, but children. */
+    RUNS(0),
     NO_BUFFER(0),
     ONE_BUFFER(1),
     TWO_BUFFERS(2),
@@ -33,6 +36,10 @@ record Vector(Layout layout, Vector[] children, Copier copier, @Nullable Diction
     void copy(Array array, int index, Bytes out);
   }
 
+  interface Presence {
+    boolean isPresent(Array array, int index);
+  }
+
   static Vector of(Layout layout, Copier copier) {
     return new Vector(layout, NO_CHILDREN, copier, null);
   }
@@ -44,6 +51,6 @@ record Vector(Layout layout, Vector[] children, Copier copier, @Nullable Diction
   boolean isPresent(Array array, int index) {
     return layout != Layout.NULLS
         && array.isValid(index)
-        && (dictionary == null || dictionary.isPresent(array, index));
+        && (encoded == null || encoded.isPresent(array, index));
   }
 }
