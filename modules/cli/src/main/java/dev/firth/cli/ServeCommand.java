@@ -1,12 +1,15 @@
 package dev.firth.cli;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import dev.firth.node.NodeSettings;
 import dev.firth.runtime.Futures;
 import dev.firth.server.NodeServer;
 import dev.firth.server.ServerSettings;
+import dev.firth.server.net.Connections;
 import dev.firth.store.s3.S3Settings;
 import dev.firth.store.s3.S3Store;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.URI;
 import java.time.Duration;
 import java.util.Map;
@@ -47,6 +50,7 @@ final class ServeCommand implements Callable<Integer> {
   private static final int ID_PERCENT = 15;
   private static final int TABLE_PERCENT = 25;
   private static final int BODY_PERCENT = 20;
+  private static final int CONNECTION_PERCENT = 20;
 
   @Option(
       names = "--store",
@@ -128,9 +132,15 @@ final class ServeCommand implements Callable<Integer> {
         listen.http(),
         listen.flight(),
         onePercent * BODY_PERCENT,
+        Connections.Limits.within(onePercent * CONNECTION_PERCENT, mostOpenFiles()),
         listen.tls(),
         secret.tokens(),
         listen.runOpen);
+  }
+
+  private static long mostOpenFiles() {
+    return ((UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean())
+        .getMaxFileDescriptorCount();
   }
 
   /** PyIceberg and Iceberg for Java name the region differently. */

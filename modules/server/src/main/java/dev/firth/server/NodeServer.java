@@ -11,6 +11,7 @@ import dev.firth.server.http.HttpServer;
 import dev.firth.server.http.Upgrades;
 import dev.firth.server.ingest.Intake;
 import dev.firth.server.net.BodyBudget;
+import dev.firth.server.net.Connections;
 import dev.firth.server.net.NettyLoop;
 import dev.firth.server.net.NodeDialer;
 import dev.firth.server.net.Threads;
@@ -114,16 +115,17 @@ public final class NodeServer implements AutoCloseable {
   private void listen(Node served) throws IOException {
     Gate gate = new Gate(settings.tokens(), settings.http().getAddress().isLoopbackAddress());
     BodyBudget bodies = new BodyBudget(settings.bodyBytes());
-    Intake intake = onLoop(() -> new Intake(loop, served.writes(), threads.parsers()));
+    Connections connections = new Connections(settings.connections());
+    Metrics metrics = new Metrics(bodies, connections);
+    Intake intake = onLoop(() -> new Intake(loop, served.writes(), threads.parsers(), bodies));
     Routes routes =
-        onLoop(
-            () ->
-                new Routes(loop, served, peers, intake, new Metrics(bodies), notice, this::drain));
+        onLoop(() -> new Routes(loop, served, peers, intake, metrics, notice, this::drain));
     Upgrades upgrades = onLoop(() -> upgrades(served, intake, bodies));
     new HttpServer(routes.router(), upgrades, gate, bodies, notice::given, settings.tls())
-        .listen(settings.http(), threads.io());
+        .listen(settings.http(), threads.io(), connections);
     flight =
-        new FlightServer(threads, intake, gate, bodies).listen(settings.flight(), settings.tls());
+        new FlightServer(threads, intake, gate, bodies, connections)
+            .listen(settings.flight(), settings.tls());
   }
 
   private Upgrades upgrades(Node served, Intake intake, BodyBudget bodies) {

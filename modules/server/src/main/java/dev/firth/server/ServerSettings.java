@@ -2,6 +2,7 @@ package dev.firth.server;
 
 import dev.firth.node.NodeSettings;
 import dev.firth.server.auth.Tokens;
+import dev.firth.server.net.Connections;
 import dev.firth.server.net.Tls;
 import java.net.InetSocketAddress;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,7 @@ public record ServerSettings(
     InetSocketAddress http,
     InetSocketAddress flight,
     long bodyBytes,
+    Connections.Limits connections,
     @Nullable Tls tls,
     @Nullable Tokens tokens,
     boolean runOpen) {

@@ -101,6 +101,22 @@ class FlightTest {
     cluster.awaitBodyBytes(bytes -> bytes == 0);
   }
 
+  /**
+   * Batches that follow it would be read by the first, and their values land in the wrong columns.
+   */
+  @Test
+  void endsAStreamThatSendsASecondSchema() throws Exception {
+    cluster.createTable("fleet.twice", 1);
+    try (FlightWriter writer = new FlightWriter(cluster, 0, null, "fleet.twice", "robot")) {
+      writer.send("w:1", "r");
+      writer.sendSchemaAgain();
+      writer.send("w:2", "r");
+
+      assertThat(writer.read().at("/parts/0/offset").asInt(-1)).isZero();
+      assertThatThrownBy(writer::read).hasMessageContaining("one schema");
+    }
+  }
+
   @Test
   void endsAStreamToAnUnknownTable() throws Exception {
     try (FlightWriter writer = new FlightWriter(cluster, 0, null, "fleet.absent", "robot")) {

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import org.apache.arrow.flight.FlightCallHeaders;
 import org.apache.arrow.flight.FlightClient;
 import org.apache.arrow.flight.FlightDescriptor;
@@ -77,6 +78,10 @@ final class FlightWriter implements AutoCloseable {
     stream.putNext(metadata);
   }
 
+  void sendSchemaAgain() {
+    stream.start(batch);
+  }
+
   /** The next result, or null if the stream ended well. Throws if it ended badly. */
   @Nullable JsonNode read() throws Exception {
     try (PutResult result = results.read()) {
@@ -95,6 +100,7 @@ final class FlightWriter implements AutoCloseable {
 
   @Override
   public void close() {
+    stream.error(new CancellationException());
     results.close();
     batch.close();
     Thread.startVirtualThread(this::closeClient);

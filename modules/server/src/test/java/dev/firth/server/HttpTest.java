@@ -166,6 +166,16 @@ class HttpTest {
   }
 
   @Test
+  void countsHeadersThatArriveOnlyInPart() throws Exception {
+    try (Socket slow = connect()) {
+      String lines = ("Note: " + "n".repeat(1000) + "\r\n").repeat(20);
+      slow.getOutputStream().write(("GET /api/tables HTTP/1.1\r\n" + lines).getBytes(UTF_8));
+      cluster.awaitBodyBytes(bytes -> bytes >= 20_000);
+    }
+    cluster.awaitBodyBytes(bytes -> bytes == 0);
+  }
+
+  @Test
   void answersPipelinedRequestsInOrder() throws Exception {
     String body = row("r", 1);
     String slow = head("é:1", body.length()) + body;

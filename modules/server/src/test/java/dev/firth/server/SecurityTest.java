@@ -17,6 +17,7 @@ import dev.firth.runtime.Futures;
 import dev.firth.runtime.api.Access.Scope;
 import dev.firth.server.TestCluster.Reply;
 import dev.firth.server.auth.Tokens;
+import dev.firth.server.net.Connections;
 import dev.firth.server.net.NodeDialer;
 import dev.firth.server.net.Threads;
 import dev.firth.server.net.Tls;
@@ -217,7 +218,14 @@ class SecurityTest {
   private static ServerSettings exposed(@Nullable Tls tls, @Nullable Tokens tokens, boolean open) {
     InetSocketAddress any = new InetSocketAddress(0);
     return new ServerSettings(
-        new NodeSettings("", "", "", 0, 0, 0, Map.of(), 0), any, any, 0, tls, tokens, open);
+        new NodeSettings("", "", "", 0, 0, 0, Map.of(), 0),
+        any,
+        any,
+        0,
+        new Connections.Limits(0, 0),
+        tls,
+        tokens,
+        open);
   }
 
   private static void dial(Tls tls, String url) {

@@ -9,6 +9,7 @@ import dev.firth.client.Trust;
 import dev.firth.node.NodeSettings;
 import dev.firth.runtime.Json;
 import dev.firth.server.auth.Tokens;
+import dev.firth.server.net.Connections;
 import dev.firth.server.net.Tls;
 import dev.firth.store.MemoryStore;
 import dev.firth.wire.Frames;
@@ -56,9 +57,15 @@ final class TestCluster implements AutoCloseable {
   private final List<NodeServer> servers = new ArrayList<>();
   private final List<Integer> ports = new ArrayList<>();
   private final HttpClient http;
+  private final Connections.Limits connections;
 
   /** With tokens, the nodes also use TLS. */
   TestCluster(int nodes, @Nullable Tokens tokens) throws Exception {
+    this(nodes, tokens, new Connections.Limits(64 << 20, 1_000));
+  }
+
+  TestCluster(int nodes, @Nullable Tokens tokens, Connections.Limits connections) throws Exception {
+    this.connections = connections;
     this.tokens = tokens;
     X509Bundle root = newAuthority();
     authority = tokens == null ? null : root.toTempRootCertPem().toPath();
@@ -209,6 +216,7 @@ final class TestCluster implements AutoCloseable {
                 new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), port),
                 new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), port + 1),
                 BODY_BYTES,
+                connections,
                 tls,
                 tokens,
                 false),

@@ -1,54 +1,78 @@
 package dev.firth.server.flight;
 
 import dev.firth.server.net.BodyBudget;
-import dev.firth.wire.FirthException;
-import io.grpc.Context;
-import io.grpc.ServerStreamTracer;
-import io.grpc.Status;
-import org.jspecify.annotations.Nullable;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.http2.Http2ConnectionAdapter;
+import io.netty.handler.codec.http2.Http2ConnectionHandler;
+import io.netty.handler.codec.http2.Http2Exception;
+import io.netty.handler.codec.http2.Http2FrameListenerDecorator;
+import io.netty.handler.codec.http2.Http2Headers;
+import io.netty.handler.codec.http2.Http2Stream;
+import io.netty.util.collection.IntObjectHashMap;
+import io.netty.util.collection.IntObjectMap;
 
 /**
- * Charges a call's current message to the budget while it arrives. gRPC gathers a whole message
- * before it shows any of it, and a tracer is the only thing that it tells sooner.
+ * Tells each call's {@link Inbox} of its bytes as they come off one connection. gRPC itself shows
+ * only whole messages, and keeps a window of them for every call that is not reading.
  */
-final class Arrivals extends ServerStreamTracer {
-  static final Context.Key<Arrivals> OF_CALL = Context.key("arrivals");
+final class Arrivals extends Http2FrameListenerDecorator {
+  /** Bound while a call starts, which gRPC's direct executor does as it reads the headers. */
+  static final ScopedValue<Inbox> STARTING = ScopedValue.newInstance();
 
-  private final BodyBudget.Claim claim;
-  private @Nullable Results results;
+  private final BodyBudget budget;
+  private final IntObjectMap<Inbox> inboxes = new IntObjectHashMap<>(2);
 
-  Arrivals(BodyBudget budget) {
-    claim = budget.open();
+  private Arrivals(Http2ConnectionHandler handler, BodyBudget budget) {
+    super(handler.decoder().frameListener());
+    this.budget = budget;
   }
 
-  /** Gives the claim, to release after each message. The call is aborted if it cannot grow. */
-  BodyBudget.Claim guard(Results call) {
-    results = call;
-    return claim;
-  }
-
-  @Override
-  public Context filterContext(Context context) {
-    return context.withValue(OF_CALL, this);
-  }
-
-  @Override
-  public void inboundWireSize(long bytes) {
-    if (results == null || results.isClosed()) {
-      return;
-    }
-    try {
-      claim.grow(bytes);
-    } catch (FirthException full) {
-      results.abort(full);
-    }
+  static void watch(Http2ConnectionHandler handler, BodyBudget budget) {
+    Arrivals arrivals = new Arrivals(handler, budget);
+    handler.decoder().frameListener(arrivals);
+    handler
+        .connection()
+        .addListener(
+            new Http2ConnectionAdapter() {
+              @Override
+              public void onStreamClosed(Http2Stream stream) {
+                Inbox inbox = arrivals.inboxes.remove(stream.id());
+                if (inbox != null) {
+                  inbox.close();
+                }
+              }
+            });
   }
 
   @Override
-  public void streamClosed(Status status) {
-    if (results != null) {
-      results.cancelled();
+  public void onHeadersRead(
+      ChannelHandlerContext context,
+      int stream,
+      Http2Headers headers,
+      int dependency,
+      short weight,
+      boolean exclusive,
+      int padding,
+      boolean last)
+      throws Http2Exception {
+    ScopedValue.where(STARTING, inboxes.computeIfAbsent(stream, _ -> new Inbox(budget.open())))
+        .call(
+            () -> {
+              listener.onHeadersRead(
+                  context, stream, headers, dependency, weight, exclusive, padding, last);
+              return stream;
+            });
+  }
+
+  @Override
+  public int onDataRead(
+      ChannelHandlerContext context, int stream, ByteBuf data, int padding, boolean last)
+      throws Http2Exception {
+    Inbox inbox = inboxes.get(stream);
+    if (inbox != null) {
+      inbox.arrived(data.readableBytes());
     }
-    claim.release();
+    return super.onDataRead(context, stream, data, padding, last);
   }
 }

@@ -7,9 +7,6 @@ import dev.firth.server.ingest.Write;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
-import org.apache.arrow.flatbuf.Message;
-import org.apache.arrow.flatbuf.MessageHeader;
 import org.jspecify.annotations.Nullable;
 
 /** Converts a stream's batches to one schema of its table. For one thread at a time. */
@@ -41,21 +38,17 @@ final class BatchReader {
     return !sawDictionary && other.table().ref().equals(target.table().ref());
   }
 
-  static boolean isDictionary(FlightMessages.Data data) {
-    try {
-      ByteBuffer header = data.header().duplicate().order(ByteOrder.LITTLE_ENDIAN);
-      return Message.getRootAsMessage(header).headerType() == MessageHeader.DictionaryBatch;
-    } catch (IndexOutOfBoundsException _) {
-      return false; // Reading it as a batch will say what is wrong with it.
-    }
-  }
-
-  /** Throws if the dictionary is bad, after which the stream cannot be trusted. */
-  void keepDictionary(FlightMessages.Data data) {
+  /**
+   * Returns the bytes of all that it keeps. Throws if the dictionary is bad, after which the stream
+   * cannot be trusted.
+   */
+  long keepDictionary(FlightMessages.Data data) {
     sawDictionary = true;
-    if (rows != null) {
-      rows.acceptDictionary(data.header(), data.body());
+    if (rows == null) {
+      return 0;
     }
+    rows.acceptDictionary(data.header(), data.body());
+    return rows.dictionaryBytes();
   }
 
   Write read(String id, FlightMessages.Data data) {

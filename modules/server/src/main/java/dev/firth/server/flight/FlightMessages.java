@@ -13,8 +13,11 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.arrow.flatbuf.Message;
+import org.apache.arrow.flatbuf.MessageHeader;
 
 /** The protobuf messages of Flight's DoPut, read in place with no Arrow objects. */
 final class FlightMessages {
@@ -33,7 +36,20 @@ final class FlightMessages {
   private static final int RESULT_METADATA_FIELD = 1;
 
   /** A FlightData message. An absent field is an empty buffer. */
-  record Data(ByteBuffer descriptor, ByteBuffer header, ByteBuffer metadata, ByteBuffer body) {}
+  record Data(ByteBuffer descriptor, ByteBuffer header, ByteBuffer metadata, ByteBuffer body) {
+    /** One of {@link MessageHeader}'s types: NONE for a message that carries no Arrow data. */
+    byte type() {
+      if (!header.hasRemaining()) {
+        return MessageHeader.NONE;
+      }
+      try {
+        return Message.getRootAsMessage(header.duplicate().order(ByteOrder.LITTLE_ENDIAN))
+            .headerType();
+      } catch (IndexOutOfBoundsException _) {
+        return MessageHeader.RecordBatch; // Reading it as one will say what is wrong with it.
+      }
+    }
+  }
 
   private FlightMessages() {}
 

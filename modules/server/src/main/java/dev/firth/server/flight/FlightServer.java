@@ -4,6 +4,7 @@ import dev.firth.server.auth.Caller;
 import dev.firth.server.auth.Gate;
 import dev.firth.server.ingest.Intake;
 import dev.firth.server.net.BodyBudget;
+import dev.firth.server.net.Connections;
 import dev.firth.server.net.Refusals;
 import dev.firth.server.net.Threads;
 import dev.firth.server.net.Tls;
@@ -15,9 +16,15 @@ import io.grpc.Metadata;
 import io.grpc.Server;
 import io.grpc.ServerCall;
 import io.grpc.ServerServiceDefinition;
-import io.grpc.ServerStreamTracer;
+import io.grpc.netty.GrpcHttp2ConnectionHandler;
+import io.grpc.netty.InternalProtocolNegotiator.ProtocolNegotiator;
+import io.grpc.netty.InternalProtocolNegotiators;
 import io.grpc.netty.NettyServerBuilder;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.ReflectiveChannelFactory;
+import io.netty.channel.ServerChannel;
+import io.netty.util.AsciiString;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Objects;
@@ -36,12 +43,20 @@ public final class FlightServer {
   private static final int STREAMS_PER_CONNECTION = 4_096;
   private static final int BACKLOG = 65_535;
 
+  /** What a connection and a call take while idle. */
+  private static final int CONNECTION_BYTES = 8 << 10;
+
+  private static final int CALL_BYTES = 4 << 10;
+
   private final Threads threads;
+  private final Connections connections;
   private final Intake intake;
   private final Gate gate;
   private final BodyBudget budget;
 
-  public FlightServer(Threads threads, Intake intake, Gate gate, BodyBudget budget) {
+  public FlightServer(
+      Threads threads, Intake intake, Gate gate, BodyBudget budget, Connections connections) {
+    this.connections = connections;
     this.threads = threads;
     this.intake = intake;
     this.gate = gate;
@@ -53,7 +68,9 @@ public final class FlightServer {
         NettyServerBuilder.forAddress(address)
             .bossEventLoopGroup(threads.io())
             .workerEventLoopGroup(threads.io())
-            .channelType(Transport.serverSocket(threads.io()))
+            .channelFactory(
+                () -> listener(CONNECTION_BYTES + (tls == null ? 0 : Tls.CONNECTION_BYTES)))
+            .protocolNegotiator(negotiator(tls))
             .withOption(ChannelOption.SO_BACKLOG, BACKLOG)
             .directExecutor()
             .decompressorRegistry(DecompressorRegistry.emptyInstance())
@@ -64,20 +81,10 @@ public final class FlightServer {
             .keepAliveTime(2, TimeUnit.MINUTES)
             .permitKeepAliveTime(5, TimeUnit.SECONDS)
             .permitKeepAliveWithoutCalls(true)
-            .addStreamTracerFactory(
-                new ServerStreamTracer.Factory() {
-                  @Override
-                  public ServerStreamTracer newServerStreamTracer(String method, Metadata headers) {
-                    return new Arrivals(budget);
-                  }
-                })
             .addService(
                 ServerServiceDefinition.builder("arrow.flight.protocol.FlightService")
                     .addMethod(FlightMessages.DO_PUT, this::startPut)
                     .build());
-    if (tls != null) {
-      builder.sslContext(tls.flight());
-    }
     try {
       return builder.build().start();
     } catch (IOException e) {
@@ -85,17 +92,53 @@ public final class FlightServer {
     }
   }
 
+  private ServerChannel listener(int bytesEach) {
+    ServerChannel channel =
+        new ReflectiveChannelFactory<ServerChannel>(Transport.serverSocket(threads.io()))
+            .newChannel();
+    channel.pipeline().addLast(connections.acceptor(bytesEach, false));
+    return channel;
+  }
+
+  /** The only place where gRPC shows a connection's HTTP/2 before it reads from it. */
+  private ProtocolNegotiator negotiator(@Nullable Tls tls) {
+    ProtocolNegotiator usual =
+        tls == null
+            ? InternalProtocolNegotiators.serverPlaintext()
+            : InternalProtocolNegotiators.serverTls(tls.flight());
+    return new ProtocolNegotiator() {
+      @Override
+      public ChannelHandler newHandler(GrpcHttp2ConnectionHandler handler) {
+        Arrivals.watch(handler, budget);
+        return usual.newHandler(handler);
+      }
+
+      @Override
+      public AsciiString scheme() {
+        return usual.scheme();
+      }
+
+      @Override
+      public void close() {
+        usual.close();
+      }
+    };
+  }
+
   private ServerCall.Listener<byte[]> startPut(ServerCall<byte[], byte[]> call, Metadata headers) {
     Caller caller;
+    Connections.Seat seat;
     try {
       caller = gate.identify(headers.get(AUTHORIZATION));
+      seat = connections.seatCall(CALL_BYTES);
     } catch (FirthException e) {
       call.close(Results.statusOf(e), new Metadata());
       return new ServerCall.Listener<>() {};
     }
     Results results = new Results(call, budget.open());
-    BodyBudget.Claim arriving = Arrivals.OF_CALL.get().guard(results);
-    PutStream stream = new PutStream(results, intake, caller, threads.currentIo(), arriving);
+    Inbox inbox = Arrivals.STARTING.get();
+    inbox.open(results, seat);
+    PutStream stream = new PutStream(results, intake, caller, threads.currentIo(), inbox);
     results.pace();
     return stream;
   }

@@ -11,7 +11,6 @@ import dev.firth.server.ingest.Intake;
 import dev.firth.server.ingest.Receipt;
 import dev.firth.server.ingest.Target;
 import dev.firth.server.ingest.Write;
-import dev.firth.server.net.BodyBudget;
 import dev.firth.server.net.Refusals;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
@@ -22,6 +21,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import org.apache.arrow.flatbuf.MessageHeader;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,22 +43,22 @@ final class PutStream extends ServerCall.Listener<byte[]> {
   private final Intake intake;
   private final Caller caller;
   private final Executor home;
-  private final BodyBudget.Claim arriving;
+  private final Inbox inbox;
   private final Results results;
   private final StreamOrder order = new StreamOrder();
   private @Nullable TableName table;
   private @Nullable ByteBuffer schemaMessage;
   private @Nullable BatchReader reader;
+  private int messageBytes;
   private int reloads;
   private long reloadedAtNs;
 
-  PutStream(
-      Results results, Intake intake, Caller caller, Executor home, BodyBudget.Claim arriving) {
+  PutStream(Results results, Intake intake, Caller caller, Executor home, Inbox inbox) {
     this.results = results;
     this.intake = intake;
     this.caller = caller;
     this.home = home;
-    this.arriving = arriving;
+    this.inbox = inbox;
   }
 
   @Override
@@ -67,6 +67,7 @@ final class PutStream extends ServerCall.Listener<byte[]> {
       return;
     }
     results.beginMessage();
+    messageBytes = message.length;
     try {
       take(FlightMessages.data(message));
     } catch (RuntimeException e) {
@@ -79,17 +80,35 @@ final class PutStream extends ServerCall.Listener<byte[]> {
       table = FlightMessages.table(data.descriptor());
     }
     caller.require(Scope.WRITE, table);
-    if (!data.header().hasRemaining()) {
-      next();
-    } else if (schemaMessage == null) {
-      schemaMessage = data.header();
-      then(intake.targets().fresh(table), this::bind, this::fail);
-    } else if (BatchReader.isDictionary(data)) {
-      requireNonNull(reader).keepDictionary(data);
-      next();
-    } else {
-      takeBatch(data);
+    switch (data.type()) {
+      case MessageHeader.NONE -> next();
+      case MessageHeader.Schema -> takeSchema(data, table);
+      case MessageHeader.DictionaryBatch -> takeDictionary(data);
+      default -> takeBatch(data);
     }
+  }
+
+  private void takeSchema(Data data, TableName name) {
+    if (schemaMessage != null) {
+      throw new FirthException(
+          ErrorCode.INVALID, "A stream has one schema; open another for a new one");
+    }
+    schemaMessage = ByteBuffer.allocate(data.header().remaining()).put(data.header()).flip();
+    inbox.keep(schemaMessage.capacity());
+    then(intake.targets().fresh(name), this::bind, this::fail);
+  }
+
+  private void takeDictionary(Data data) {
+    long held = reader().keepDictionary(data);
+    inbox.keep(requireNonNull(schemaMessage).capacity() + held);
+    next();
+  }
+
+  private BatchReader reader() {
+    if (reader == null) {
+      throw new FirthException(ErrorCode.INVALID, "A stream must begin with its schema");
+    }
+    return reader;
   }
 
   private void bind(Target target) {
@@ -114,7 +133,7 @@ final class PutStream extends ServerCall.Listener<byte[]> {
   }
 
   private void convert(String id, Data data, boolean mayReload) {
-    BatchReader current = requireNonNull(reader);
+    BatchReader current = reader();
     then(
         intake.convert(data.body().remaining(), () -> current.read(id, data), home),
         this::submit,
@@ -139,7 +158,7 @@ final class PutStream extends ServerCall.Listener<byte[]> {
   }
 
   private void reloadFor(String id, Data data, FirthException refusal) {
-    BatchReader old = requireNonNull(reader);
+    BatchReader old = reader();
     then(
         intake.targets().fresh(requireNonNull(table)),
         fresh -> {
@@ -190,7 +209,7 @@ final class PutStream extends ServerCall.Listener<byte[]> {
   }
 
   private void next() {
-    arriving.release();
+    inbox.finished(messageBytes);
     results.endMessage();
   }
 
@@ -235,6 +254,11 @@ final class PutStream extends ServerCall.Listener<byte[]> {
 
   @Override
   public void onCancel() {
-    results.cancelled();
+    inbox.close();
+  }
+
+  @Override
+  public void onComplete() {
+    inbox.close();
   }
 }

@@ -6,6 +6,7 @@ import dev.firth.runtime.api.ApiResponse;
 import dev.firth.server.auth.Caller;
 import dev.firth.server.auth.Gate;
 import dev.firth.server.net.BodyBudget;
+import dev.firth.server.net.Connections;
 import dev.firth.server.net.Refusals;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
@@ -103,6 +104,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   private void begin(ChannelHandlerContext context, HttpRequest head) {
     HttpHeaders headers = head.headers();
+    boolean inLobby = Connections.seatOf(context.channel()).isInLobby();
+    if (inLobby) {
+      HttpUtil.setKeepAlive(head, false);
+    }
     gate.refuseOtherSites(
         headers.get(HttpHeaderNames.HOST, ""), headers.get(HttpHeaderNames.ORIGIN));
     String authorization = headers.get(HttpHeaderNames.AUTHORIZATION);
@@ -115,6 +120,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       return;
     }
     Router.Match route = router.find(head.method().name(), Uris.segments(head.uri()));
+    if (inLobby && route.needsToken()) {
+      throw Connections.full();
+    }
     Caller caller = route.needsToken() ? gate.identify(authorization) : Caller.NOBODY;
     if (!headers.get(HttpHeaderNames.CONTENT_ENCODING, "identity").equalsIgnoreCase("identity")) {
       throw new FirthException(ErrorCode.UNSUPPORTED_MEDIA_TYPE, "A body cannot be compressed");

@@ -2,6 +2,7 @@ package dev.firth.server.http;
 
 import dev.firth.server.auth.Gate;
 import dev.firth.server.net.BodyBudget;
+import dev.firth.server.net.Connections;
 import dev.firth.server.net.PackedReads;
 import dev.firth.server.net.Refusals;
 import dev.firth.server.net.Tls;
@@ -14,12 +15,11 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.RecvByteBufAllocator;
 import io.netty.channel.socket.SocketChannel;
-import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -36,11 +36,12 @@ public final class HttpServer extends ChannelInitializer<SocketChannel> {
       new AdaptiveRecvByteBufAllocator(32 << 10, 32 << 10, 256 << 10).maxMessagesPerRead(32);
 
   private static final int IDLE_S = 120;
-  private static final HttpDecoderConfig LIMITS =
-      new HttpDecoderConfig()
-          .setMaxInitialLineLength(8 << 10)
-          .setMaxHeaderSize(32 << 10)
-          .setMaxChunkSize(1 << 20);
+
+  /** How long a connection that came past the limit may stay, unless it is another node's. */
+  private static final int LOBBY_S = 5;
+
+  /** What a connection takes while idle, in HTTP or in the stream protocol. */
+  private static final int CONNECTION_BYTES = 2_500;
 
   private final Router router;
   private final Upgrades upgrades;
@@ -65,7 +66,9 @@ public final class HttpServer extends ChannelInitializer<SocketChannel> {
     this.tls = tls;
   }
 
-  public void listen(InetSocketAddress address, EventLoopGroup io) throws IOException {
+  public void listen(InetSocketAddress address, EventLoopGroup io, Connections connections)
+      throws IOException {
+    int bytesEach = CONNECTION_BYTES + (tls == null ? 0 : Tls.CONNECTION_BYTES);
     ChannelFuture bound =
         new ServerBootstrap()
             .group(io)
@@ -74,6 +77,7 @@ public final class HttpServer extends ChannelInitializer<SocketChannel> {
             .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childOption(
                 ChannelOption.RECVBUF_ALLOCATOR, tls == null ? new PackedReads(READS) : READS)
+            .handler(connections.acceptor(bytesEach, true))
             .childHandler(this)
             .bind(address)
             .awaitUninterruptibly();
@@ -82,8 +86,19 @@ public final class HttpServer extends ChannelInitializer<SocketChannel> {
     }
   }
 
+  private static void closeIfInLobby(SocketChannel channel) {
+    if (Connections.seatOf(channel).isInLobby()) {
+      var _ = channel.close();
+    }
+  }
+
   @Override
   protected void initChannel(SocketChannel channel) {
+    if (Connections.seatOf(channel).isInLobby()) {
+      var timer =
+          channel.eventLoop().schedule(() -> closeIfInLobby(channel), LOBBY_S, TimeUnit.SECONDS);
+      channel.closeFuture().addListener(_ -> timer.cancel(false));
+    }
     if (tls != null) {
       channel.pipeline().addLast(tls.http().newHandler(channel.alloc()));
     }
@@ -92,7 +107,7 @@ public final class HttpServer extends ChannelInitializer<SocketChannel> {
         .addLast(
             new IdleStateHandler(0, 0, IDLE_S),
             new HttpResponseEncoder(),
-            new HttpRequestDecoder(LIMITS),
+            new RequestDecoder(budget),
             new HttpConnection(
                 router, upgrades, gate, budget, leaving, new ResponseQueue(channel)));
   }

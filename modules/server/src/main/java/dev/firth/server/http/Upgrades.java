@@ -1,6 +1,7 @@
 package dev.firth.server.http;
 
 import dev.firth.server.auth.Caller;
+import dev.firth.server.net.Connections;
 import dev.firth.server.net.Upgrade;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
@@ -12,7 +13,6 @@ import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.timeout.IdleStateHandler;
@@ -34,6 +34,12 @@ public record Upgrades(Map<String, Upgrade> forAll, Map<String, Upgrade> forNode
   void start(Channel channel, HttpRequest request, Caller caller) {
     String protocol = request.headers().get(HttpHeaderNames.UPGRADE, "");
     Upgrade upgrade = find(protocol, caller);
+    Connections.Seat seat = Connections.seatOf(channel);
+    if (forNodes.containsKey(protocol)) {
+      seat.giveUp();
+    } else if (seat.isInLobby()) {
+      throw Connections.full();
+    }
     channel.config().setAutoRead(false);
     // The sender waits for the 101, so nothing arrives while the channel is between threads.
     channel
@@ -61,7 +67,7 @@ public record Upgrades(Map<String, Upgrade> forAll, Map<String, Upgrade> forNode
   private static void move(Channel channel, Upgrade upgrade, Runnable then) {
     ChannelPipeline pipeline = channel.pipeline();
     pipeline.remove(HttpConnection.class);
-    pipeline.remove(HttpRequestDecoder.class);
+    pipeline.remove(RequestDecoder.class);
     pipeline.remove(IdleStateHandler.class);
     ChannelFutureListener whenMoved =
         moved -> {

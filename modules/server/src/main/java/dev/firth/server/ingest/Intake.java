@@ -3,6 +3,7 @@ package dev.firth.server.ingest;
 import dev.firth.cluster.Writes;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Loop;
+import dev.firth.server.net.BodyBudget;
 import dev.firth.server.net.Refusals;
 import dev.firth.wire.Answer;
 import dev.firth.wire.Share;
@@ -22,20 +23,22 @@ public final class Intake {
   private static final int INLINE_BYTES = 256 << 10;
 
   /** As in the stream protocol's relay: a nap after a light turn makes the next wake worth more. */
-  private static final long NAP_NS = 3_000_000;
+  private static final long NAP_NS = 6_000_000;
 
   private static final int LIGHT_TURN_BYTES = 256 << 10;
 
   private final Loop loop;
   private final Writes writes;
   private final Executor parsers;
+  private final BodyBudget budget;
   private final Targets targets;
 
   /** What each I/O thread has submitted since it last waited for the network. */
   @SuppressWarnings("ThreadLocalUsage") // The threads end with the node that this belongs to.
   private final ThreadLocal<List<Submission>> turn = ThreadLocal.withInitial(ArrayList::new);
 
-  public Intake(Loop loop, Writes writes, Executor parsers) {
+  public Intake(Loop loop, Writes writes, Executor parsers, BodyBudget budget) {
+    this.budget = budget;
     this.loop = loop;
     this.writes = writes;
     this.parsers = parsers;
@@ -79,7 +82,13 @@ public final class Intake {
         bytes += share.rows().remaining();
       }
     }
-    loop.execute(() -> batch.forEach(Submission::handIn));
+    BodyBudget.Claim waiting = budget.open();
+    waiting.force(bytes);
+    loop.execute(
+        () -> {
+          batch.forEach(Submission::handIn);
+          waiting.release();
+        });
     if (bytes < LIGHT_TURN_BYTES) {
       LockSupport.parkNanos(NAP_NS);
     }

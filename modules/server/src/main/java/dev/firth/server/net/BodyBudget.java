@@ -41,6 +41,12 @@ public final class BodyBudget {
       held += bytes;
     }
 
+    /** Counts memory that is already in use, so that others are refused sooner. */
+    public void force(long bytes) {
+      used.addAndGet(bytes);
+      held += bytes;
+    }
+
     /** As {@link #grow}, but to a total, which may also be less than it holds. */
     public void resize(long bytes) {
       if (bytes > held) {

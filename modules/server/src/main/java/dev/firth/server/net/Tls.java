@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * @param peers checks that a node's certificate names the host in its URL
  */
 public record Tls(SslContext http, SslContext flight, SslContext peers) {
+  /** What TLS adds to the memory of an idle connection. */
+  public static final int CONNECTION_BYTES = 8 << 10;
+
   /** Loads PEM files. Without {@code trusted}, peers must be trusted by the system. */
   public static Tls load(Path certificates, Path key, @Nullable Path trusted) throws IOException {
     SslContextBuilder peers =

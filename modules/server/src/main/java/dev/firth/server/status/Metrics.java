@@ -3,6 +3,7 @@ package dev.firth.server.status;
 import dev.firth.cluster.NodeStatus;
 import dev.firth.runtime.api.ApiResponse;
 import dev.firth.server.net.BodyBudget;
+import dev.firth.server.net.Connections;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
 import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
@@ -28,8 +29,10 @@ public final class Metrics {
   private static final String PREFIX = "firth_";
 
   private final BodyBudget bodies;
+  private final Connections connections;
 
-  public Metrics(BodyBudget bodies) {
+  public Metrics(BodyBudget bodies, Connections connections) {
+    this.connections = connections;
     this.bodies = bodies;
   }
 
@@ -54,6 +57,11 @@ public final class Metrics {
         gauge(
             "buffered_bytes", "Rows that are not yet in a file.", (double) status.bufferedBytes()),
         gauge("body_bytes", "Requests that are held in memory.", (double) bodies.used()),
+        gauge("connections", "Clients' open connections.", (double) connections.open()),
+        gauge(
+            "connections_fullness",
+            "How near they are to their limit, from 0 to 1.",
+            connections.fullness()),
         perTable(
             "table_oldest_invisible_write_seconds",
             "Age of a table's oldest such write on this node.",

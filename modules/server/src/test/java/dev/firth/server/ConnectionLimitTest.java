@@ -1,0 +1,86 @@
+package dev.firth.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.firth.server.net.Connections;
+import dev.firth.server.peer.NettyPeers;
+import dev.firth.wire.Frames;
+import java.io.IOException;
+import java.net.Socket;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** A node that has as many clients as it may. */
+@Timeout(60)
+class ConnectionLimitTest {
+  private static final int MOST = 20;
+  private static final String ASK = "GET /api/tables HTTP/1.1\r\nHost: localhost\r\n\r\n";
+
+  private final List<Socket> sockets = new ArrayList<>();
+  private TestCluster cluster;
+
+  @BeforeEach
+  void fill() throws Exception {
+    cluster = new TestCluster(1, null, new Connections.Limits(64 << 20, MOST));
+    for (int i = 0; i < MOST; i++) {
+      assertThat(statusOf(ASK)).isEqualTo(200);
+    }
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+    for (Socket socket : sockets) {
+      socket.close();
+    }
+    cluster.close();
+  }
+
+  @Test
+  void refusesMoreClientsUntilOneLeaves() throws Exception {
+    assertThat(statusOf(ASK)).isEqualTo(429);
+    assertThat(statusOf(upgrade(Frames.PROTOCOL))).isEqualTo(429);
+    try (FlightWriter writer = new FlightWriter(cluster, 0, null, "fleet.any", "robot")) {
+      assertThatThrownBy(writer::read).hasMessageContaining("UNAVAILABLE");
+    }
+
+    sockets.getFirst().close();
+
+    while (statusOf(ASK) != 200) {
+      Thread.sleep(20);
+    }
+  }
+
+  @Test
+  void stillLetsInProbesAndNodesButNobodyWhoStaysSilent() throws Exception {
+    assertThat(statusOf("GET /ready HTTP/1.1\r\nHost: localhost\r\n\r\n")).isEqualTo(200);
+    assertThat(statusOf(upgrade(NettyPeers.PROTOCOL))).isEqualTo(101);
+    Socket node = sockets.getLast();
+
+    assertThat(connect().getInputStream().read()).isEqualTo(-1);
+
+    node.setSoTimeout(200);
+    assertThatThrownBy(node.getInputStream()::readAllBytes).hasMessage("Read timed out");
+  }
+
+  private static String upgrade(String protocol) {
+    return "GET %s HTTP/1.1\r\nHost: localhost\r\nUpgrade: %s\r\n\r\n"
+        .formatted(Frames.PATH, protocol);
+  }
+
+  private int statusOf(String request) throws IOException {
+    Socket socket = connect();
+    socket.getOutputStream().write(request.getBytes(UTF_8));
+    return Integer.parseInt(new String(socket.getInputStream().readNBytes(12), UTF_8).substring(9));
+  }
+
+  private Socket connect() throws IOException {
+    sockets.add(new Socket("127.0.0.1", cluster.port(0)));
+    return sockets.getLast();
+  }
+}
