@@ -8,6 +8,7 @@ import dev.firth.server.net.Connections;
 import dev.firth.server.peer.NettyPeers;
 import dev.firth.wire.Frames;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
@@ -80,7 +81,7 @@ class ConnectionLimitTest {
   }
 
   private Socket connect() throws IOException {
-    sockets.add(new Socket("127.0.0.1", cluster.port(0)));
+    sockets.add(new Socket(InetAddress.getLoopbackAddress(), cluster.port(0)));
     return sockets.getLast();
   }
 }
