@@ -40,12 +40,17 @@ final class Naps {
     return bulk || leftMs <= LAST_TURN_MS ? SHORT_MS : leftMs * 3 / 4;
   }
 
-  void take(boolean bulk) {
+  /** Runs {@code chores} at the start, and each time that it is woken, and then sleeps on. */
+  void take(boolean bulk, Runnable chores) {
     sleeper = Thread.currentThread();
-    LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(lengthMs(bulk)));
+    long endNs = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(lengthMs(bulk));
+    do {
+      chores.run();
+      LockSupport.parkNanos(endNs - System.nanoTime());
+    } while (endNs - System.nanoTime() > 0);
   }
 
-  /** Ends the present nap, or else the next. Any thread may call. */
+  /** Any thread may call. */
   void wake() {
     LockSupport.unpark(sleeper);
   }

@@ -10,6 +10,8 @@ import dev.firth.wire.Share;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
@@ -29,11 +31,11 @@ final class Relay {
   /** What a share weighs beyond its buffer, so that many tiny ones also reach the limit. */
   private static final int SHARE_KB = 4;
 
-  /** A batch this large goes to the loop at once, and no nap follows it. */
-  private static final int SMALL_BATCH_KB = 6 << 10;
+  /** A batch this large goes to the loop at once, which then works while the thread reads on. */
+  private static final int BATCH_KB = 2 << 10;
 
-  /** Most of what a socket's buffer holds before the kernel has grown it. */
-  private static final int BULK_BYTES = 96 << 10;
+  /** No nap follows a turn that read this much. */
+  private static final int FULL_TURN_KB = 6 << 10;
 
   /** A share on its way in, and then its answer on the way out. */
   private final class Trip implements Consumer<Answer> {
@@ -63,20 +65,24 @@ final class Relay {
   private final Loop loop;
   private final Writes writes;
   private final Executor thread;
+  private final Runnable flush;
   private final Naps naps;
+  private final Queue<List<Trip>> answered = new ConcurrentLinkedQueue<>();
   private final Semaphore room = new Semaphore(WAITING_KB);
 
   // Used on the stream thread.
   private List<Trip> inbound = new ArrayList<>();
   private List<ByteBuf> buffers = new ArrayList<>();
   private long batchKb;
-  private boolean sentThisTurn;
+  private long turnKb;
   private boolean bulkThisTurn;
 
   // Used on the protocol loop.
   private List<Trip> outbound = new ArrayList<>();
 
-  Relay(Loop loop, Writes writes, Executor thread) {
+  /** {@code flush} sends what the connections' {@link Answers} have gathered. */
+  Relay(Loop loop, Writes writes, Executor thread, Runnable flush) {
+    this.flush = flush;
     this.loop = loop;
     this.writes = writes;
     this.thread = thread;
@@ -94,29 +100,29 @@ final class Relay {
     weigh(1 + buffer.writerIndex() / 1024);
   }
 
-  /** Tells how much one connection has delivered in this turn. */
-  void delivered(long bytes) {
-    bulkThisTurn |= bytes >= BULK_BYTES;
+  /** Keeps the next nap short, since a connection has more to send than its socket holds. */
+  void hurry() {
+    bulkThisTurn = true;
   }
 
   private void weigh(int kb) {
-    if (batchKb == 0) {
+    if (turnKb == 0) {
       thread.execute(this::endTurn);
     }
+    turnKb += kb;
     batchKb += kb;
-    if (batchKb >= SMALL_BATCH_KB) {
+    if (batchKb >= BATCH_KB) {
       sendShares();
     }
   }
 
   /** Runs once the thread has read every connection that was ready. */
   private void endTurn() {
-    boolean small = batchKb > 0 && !sentThisTurn;
     sendShares();
-    if (small) {
-      naps.take(bulkThisTurn);
+    if (turnKb < FULL_TURN_KB) {
+      naps.take(bulkThisTurn, this::deliver);
     }
-    sentThisTurn = false;
+    turnKb = 0;
     bulkThisTurn = false;
   }
 
@@ -130,7 +136,6 @@ final class Relay {
     inbound = new ArrayList<>();
     buffers = new ArrayList<>();
     batchKb = 0;
-    sentThisTurn = true;
     room.acquireUninterruptibly(kb);
     loop.execute(
         () -> {
@@ -156,11 +161,17 @@ final class Relay {
   }
 
   private void sendAnswers() {
-    List<Trip> trips = outbound;
+    answered.add(outbound);
     outbound = new ArrayList<>();
-    thread.execute(
-        () -> trips.forEach(trip -> trip.answers.send(trip.tag, requireNonNull(trip.answer))));
+    thread.execute(this::deliver);
     naps.aimAt(writes.nextSegmentMs());
     naps.wake();
+  }
+
+  private void deliver() {
+    for (List<Trip> trips = answered.poll(); trips != null; trips = answered.poll()) {
+      trips.forEach(trip -> trip.answers.send(trip.tag, requireNonNull(trip.answer)));
+    }
+    flush.run();
   }
 }

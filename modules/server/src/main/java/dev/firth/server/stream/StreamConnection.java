@@ -23,6 +23,12 @@ final class StreamConnection extends ChannelInboundHandlerAdapter {
   private static final long STALLED_MS = 30_000;
   private static final long IDLE_MS = 600_000;
 
+  /** This much in one turn means that the socket's buffer may be what limits the sender. */
+  private static final int BULK_BYTES = 256 << 10;
+
+  /** As does this much, if it ends inside a frame: a new socket takes only about 64 kB. */
+  private static final int CUT_OFF_BYTES = 32 << 10;
+
   private final StreamServer server;
   private final Channel channel;
   private final Admission admission;
@@ -59,7 +65,9 @@ final class StreamConnection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
-    server.relay.delivered(turnBytes);
+    if (turnBytes >= (partial == null ? BULK_BYTES : CUT_OFF_BYTES)) {
+      server.relay.hurry();
+    }
     turnBytes = 0;
   }
 

@@ -34,7 +34,7 @@ final class StreamServer {
   StreamServer(Executor thread, Loop loop, Writes writes, Targets targets, BodyBudget budget) {
     this.thread = thread;
     this.budget = budget;
-    relay = new Relay(loop, writes, thread);
+    relay = new Relay(loop, writes, thread, this::flushAll);
     schemas = new Schemas(targets, thread);
   }
 
