@@ -10,6 +10,7 @@ import dev.firth.server.flight.FlightServer;
 import dev.firth.server.http.HttpServer;
 import dev.firth.server.http.Upgrades;
 import dev.firth.server.ingest.Intake;
+import dev.firth.server.net.BlockPool;
 import dev.firth.server.net.BodyBudget;
 import dev.firth.server.net.Connections;
 import dev.firth.server.net.NettyLoop;
@@ -23,7 +24,6 @@ import dev.firth.store.Store;
 import dev.firth.store.StoreProbe;
 import dev.firth.wire.Frames;
 import io.grpc.Server;
-import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.util.Map;
@@ -59,7 +59,7 @@ public final class NodeServer implements AutoCloseable {
             threads.pulse(),
             stores.apply(threads.pulse().events()),
             peers,
-            ByteBufAllocator.DEFAULT);
+            BlockPool.SHARED);
   }
 
   /** Checks the store, listens, and returns once the node has joined its cluster. */

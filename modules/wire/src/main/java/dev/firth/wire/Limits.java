@@ -10,5 +10,10 @@ public final class Limits {
 
   public static final int BUCKETS = 1024;
 
+  /** A node reuses direct buffers whose fixed size is a power of two from here to the next. */
+  public static final int LEAST_BLOCK_BYTES = 32 << 10;
+
+  public static final int BLOCK_BYTES = 256 << 10;
+
   private Limits() {}
 }

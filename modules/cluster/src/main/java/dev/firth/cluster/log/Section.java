@@ -1,6 +1,7 @@
 package dev.firth.cluster.log;
 
 import dev.firth.rows.LoggedRows;
+import dev.firth.wire.Limits;
 import dev.firth.wire.TableRef;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -14,8 +15,6 @@ import java.util.List;
  * chunks; the segment's put and the flush both read them there.
  */
 public final class Section {
-  private static final int MAX_CHUNK_BYTES = 256 << 10;
-
   private final TableRef table;
   private final long slot;
   private final long loggedWallMs;
@@ -34,8 +33,7 @@ public final class Section {
   int append(Entry entry, ByteBuffer rows, ByteBufAllocator allocator) {
     int before = memoryBytes;
     if (chunks.isEmpty() || chunks.getLast().writableBytes() < entry.length()) {
-      // Doubling keeps a quiet table's single share exact, and a busy table's chunks few.
-      int size = Math.max(entry.length(), Math.min(rowBytes, MAX_CHUNK_BYTES));
+      int size = chunkBytes(entry.length());
       chunks.add(allocator.ioBuffer(size, size));
       memoryBytes += size;
     }
@@ -48,6 +46,13 @@ public final class Section {
     rowBytes += entry.length();
     memoryBytes += entries.position() - start;
     return memoryBytes - before;
+  }
+
+  /** Doubling keeps a quiet table's single share nearly exact, and a busy table's chunks few. */
+  private int chunkBytes(int shareBytes) {
+    int size = Math.max(shareBytes, Math.min(Integer.highestOneBit(rowBytes), Limits.BLOCK_BYTES));
+    boolean fitsBlock = size > Limits.LEAST_BLOCK_BYTES / 2 && size < Limits.BLOCK_BYTES;
+    return fitsBlock ? 2 * Integer.highestOneBit(size - 1) : size;
   }
 
   /** Views of the shares, valid until {@link #release}. Any thread may ask once it is closed. */

@@ -1,6 +1,7 @@
 package dev.firth.rows.parquet;
 
 import dev.firth.rows.format.Bytes;
+import dev.firth.wire.Limits;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.CompositeByteBuf;
@@ -10,9 +11,6 @@ import java.util.List;
 
 /** A run of bytes held by reference, so that a file's contents are copied once, at the end. */
 final class Parts {
-  /** Allocators pool buffers up to this size. A larger one would be fresh pages from the kernel. */
-  private static final int POOLED_BYTES = 1 << 20;
-
   private static final int ZSTD_MAGIC = 0xFD2FB528;
   private static final int ZSTD_BLOCK_BYTES = 1 << 17;
 
@@ -75,7 +73,7 @@ final class Parts {
   }
 
   ByteBuf toByteBuf(ByteBufAllocator allocator) {
-    CompositeByteBuf whole = allocator.compositeBuffer(size / POOLED_BYTES + 2);
+    CompositeByteBuf whole = allocator.compositeBuffer(size / Limits.BLOCK_BYTES + 2);
     try {
       ByteBuffer piece = ByteBuffer.allocate(0);
       int filled = 0;
@@ -99,7 +97,7 @@ final class Parts {
   }
 
   private ByteBuffer extend(CompositeByteBuf whole, ByteBufAllocator allocator) {
-    int length = Math.min(POOLED_BYTES, size - whole.readableBytes());
+    int length = Math.min(Limits.BLOCK_BYTES, size - whole.readableBytes());
     ByteBuf piece = allocator.buffer(length, length).writerIndex(length);
     whole.addComponent(true, piece);
     return piece.nioBuffer().slice();

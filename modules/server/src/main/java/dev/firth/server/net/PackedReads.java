@@ -1,5 +1,6 @@
 package dev.firth.server.net;
 
+import dev.firth.wire.Limits;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
@@ -17,9 +18,7 @@ import org.jspecify.annotations.Nullable;
  * does, and never write to it. TLS's handler does both.
  */
 public final class PackedReads implements RecvByteBufAllocator {
-  private static final int SLAB_BYTES = 1 << 20;
   private static final int LEAST_READ_BYTES = 64 << 10;
-  private static final int MOST_READ_BYTES = 256 << 10;
 
   /** The buffer's writer index is where the next read goes. */
   private static final FastThreadLocal<@Nullable ByteBuf> SLAB =
@@ -61,12 +60,11 @@ public final class PackedReads implements RecvByteBufAllocator {
       }
       if (slab.writableBytes() < LEAST_READ_BYTES) {
         ByteBuf full = slab;
-        slab = allocator.ioBuffer(SLAB_BYTES, SLAB_BYTES);
+        slab = BlockPool.SHARED.directBuffer(Limits.BLOCK_BYTES, Limits.BLOCK_BYTES);
         SLAB.set(slab);
         full.release();
       }
-      int room = Math.min(slab.writableBytes(), MOST_READ_BYTES);
-      return slab.slice(slab.writerIndex(), room).retain().clear();
+      return slab.slice(slab.writerIndex(), slab.writableBytes()).retain().clear();
     }
 
     @Override
