@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import javax.net.ssl.HttpsURLConnection;
@@ -34,16 +33,20 @@ public final class LocalCluster implements AutoCloseable {
   private static final String USER_KEY = "firth";
   private static final int PROBE_TIMEOUT_MS = 1_000;
 
+  /** More of the environment for a node, given its index and the store that it will use. */
+  public interface NodeSettings {
+    Map<String, String> of(int index, ClusterInfo.Store store);
+  }
+
   private final ClusterPlan plan;
-  private final IntFunction<Map<String, String>> settingsOfNode;
+  private final NodeSettings settingsOfNode;
   private final int firstPort;
   private final String secret;
   private final @Nullable SSLContext tls;
   private final Map<Integer, FirthProcess> stores = new ConcurrentHashMap<>();
   private final Map<Integer, FirthProcess> nodes = new ConcurrentHashMap<>();
 
-  private LocalCluster(ClusterPlan plan, IntFunction<Map<String, String>> settingsOfNode)
-      throws IOException {
+  private LocalCluster(ClusterPlan plan, NodeSettings settingsOfNode) throws IOException {
     this.plan = plan;
     this.settingsOfNode = settingsOfNode;
     firstPort = Ports.claim(plan.port(), plan.storeProcesses() + 2 * plan.nodes());
@@ -54,12 +57,11 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Starts every process, waits until all are ready, and writes {@code cluster.json}. */
   public static LocalCluster start(ClusterPlan plan) throws IOException, InterruptedException {
-    return start(plan, _ -> Map.of());
+    return start(plan, (_, _) -> Map.of());
   }
 
-  /** As the other, with more of the environment for each node, by its index. */
-  public static LocalCluster start(
-      ClusterPlan plan, IntFunction<Map<String, String>> settingsOfNode)
+  /** As the other, with more of the environment for each node. */
+  public static LocalCluster start(ClusterPlan plan, NodeSettings settingsOfNode)
       throws IOException, InterruptedException {
     LocalCluster cluster = new LocalCluster(plan, settingsOfNode);
     try {
@@ -166,7 +168,7 @@ public final class LocalCluster implements AutoCloseable {
         "FIRTH_ENDPOINT", standIn ? storeUrl(index % plan.storeProcesses()) : store.endpoint());
     environment.put("AWS_ACCESS_KEY_ID", standIn ? name : store.accessKey());
     environment.put("AWS_SECRET_ACCESS_KEY", store.secretKey());
-    environment.putAll(settingsOfNode.apply(index));
+    environment.putAll(settingsOfNode.of(index, store));
     List<String> flags = List.of("-XX:MaxRAM=" + plan.nodeMemory());
     nodes.put(index, FirthProcess.start(arguments, flags, environment, logOf(name)));
   }

@@ -9,8 +9,10 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.regex.Pattern;
@@ -18,11 +20,14 @@ import java.util.regex.Pattern;
 /**
  * A TCP relay in front of a node, or between a node and the store. A cut holds bytes in both
  * directions and closes nothing, as a network that drops packets does; when it heals, what was held
- * arrives late.
+ * arrives late. A limit is shared evenly by the connections that have bytes to pass, as TCP would.
  */
 final class Relay implements AutoCloseable {
   private static final int BUFFER_BYTES = 16 << 10;
   private static final int BACKLOG = 4096;
+
+  /** How much unused time a limited link makes up for, as sleeps overshoot. */
+  private static final long SLACK_NANOS = 5_000_000;
 
   /** Who opened a connection. */
   enum Source {
@@ -35,26 +40,31 @@ final class Relay implements AutoCloseable {
 
   private final ServerSocket listener;
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+  private final CompletableFuture<URI> target = new CompletableFuture<>();
   private final List<Source> cuts = new ArrayList<>();
+
+  private double nanosPerByte;
+  private long freeAtNanos = System.nanoTime();
 
   Relay() throws IOException {
     listener = new ServerSocket(0, BACKLOG, InetAddress.getLoopbackAddress());
+    var _ =
+        threads.submit(
+            () -> {
+              while (true) {
+                Socket caller = listener.accept();
+                var _ = threads.submit(() -> serve(caller, target.join()));
+              }
+            });
   }
 
   String address() {
     return "127.0.0.1:" + listener.getLocalPort();
   }
 
-  /** Starts passing connections to a server. */
+  /** Names the server, for which connections wait until then. Only the first call counts. */
   void forwardTo(URI server) {
-    var _ =
-        threads.submit(
-            () -> {
-              while (true) {
-                Socket caller = listener.accept();
-                var _ = threads.submit(() -> serve(caller, server));
-              }
-            });
+    target.complete(server);
   }
 
   synchronized void cut(Source source) {
@@ -64,6 +74,17 @@ final class Relay implements AutoCloseable {
   synchronized void heal(Source source) {
     cuts.remove(source);
     notifyAll();
+  }
+
+  synchronized void limit(double mbPerS) {
+    nanosPerByte = 1_000 / mbPerS;
+  }
+
+  /** Books the link for some bytes, and tells how long they take to get through. */
+  private synchronized Duration book(int bytes) {
+    long nowNanos = System.nanoTime();
+    freeAtNanos = Math.max(freeAtNanos, nowNanos - SLACK_NANOS) + (long) (bytes * nanosPerByte);
+    return Duration.ofNanos(freeAtNanos - nowNanos);
   }
 
   private synchronized void awaitWhole(Source source) throws InterruptedException {
@@ -95,6 +116,7 @@ final class Relay implements AutoCloseable {
       for (int length = 0; length >= 0; ) {
         length = in.read(buffer);
         awaitWhole(source);
+        Thread.sleep(book(length));
         out.write(buffer, 0, Math.max(0, length));
       }
     }

@@ -79,6 +79,7 @@ public final class Saboteur {
       }
       case CUT_STORE ->
           Parallel.forEach(nodes, node -> takeDown(node, () -> cutStore(node, fault)));
+      case SLOW_STORE -> Parallel.forEach(nodes, node -> slowStore(node, fault));
       case STORE_ERRORS -> storeErrors(hit, fault);
       case CUT_PEERS, CUT_CLIENTS -> Parallel.forEach(nodes, node -> cutNetwork(node, fault));
       case KILL_STORE -> killStore(fault);
@@ -145,6 +146,12 @@ public final class Saboteur {
     testbed.cutFromStore(node);
     last(fault);
     testbed.joinToStore(node);
+  }
+
+  private void slowStore(int node, Fault fault) throws InterruptedException {
+    testbed.storeRelay(node).limit(fault.mbPerS());
+    last(fault);
+    testbed.storeRelay(node).limit(Double.POSITIVE_INFINITY);
   }
 
   private void storeErrors(List<String> nodes, Fault fault) throws InterruptedException {

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 public final class Testbed implements AutoCloseable {
   private final List<Relay> nodeRelays = new ArrayList<>();
 
-  /** One for each node, to an outside store. The stand-in can cut a node off by itself. */
+  /** One for each node, to the store. The stand-in can cut a node off without one. */
   private final List<Relay> storeRelays = new ArrayList<>();
 
   private final LocalCluster cluster;
@@ -49,9 +49,9 @@ public final class Testbed implements AutoCloseable {
       if (cuts) {
         nodeRelays.add(new Relay());
       }
-      if (outside != null && kinds.contains(Fault.Kind.CUT_STORE)) {
+      if (kinds.contains(Fault.Kind.SLOW_STORE)
+          || (outside != null && kinds.contains(Fault.Kind.CUT_STORE))) {
         storeRelays.add(new Relay());
-        storeRelays.getLast().forwardTo(URI.create(outside.endpoint()));
       }
     }
     cluster = LocalCluster.start(plan, this::relaySettings);
@@ -69,18 +69,20 @@ public final class Testbed implements AutoCloseable {
     if (kinds.contains(Fault.Kind.STORE_ERRORS) || kinds.contains(Fault.Kind.KILL_STORE)) {
       throw new IllegalArgumentException("store-errors and kill-store need the stand-in store");
     }
-    if (kinds.contains(Fault.Kind.CUT_STORE)
+    if ((kinds.contains(Fault.Kind.CUT_STORE) || kinds.contains(Fault.Kind.SLOW_STORE))
         && (!"http".equals(store.getScheme()) || store.getPort() < 0)) {
-      throw new IllegalArgumentException("cut-store needs an endpoint like http://HOST:PORT");
+      throw new IllegalArgumentException(
+          "cut-store and slow-store need an endpoint like http://HOST:PORT");
     }
   }
 
-  private Map<String, String> relaySettings(int node) {
+  private Map<String, String> relaySettings(int node, ClusterInfo.Store store) {
     Map<String, String> settings = new HashMap<>();
     if (!nodeRelays.isEmpty()) {
       settings.put("FIRTH_ADVERTISE", nodeRelays.get(node).address());
     }
     if (!storeRelays.isEmpty()) {
+      storeRelays.get(node).forwardTo(URI.create(store.endpoint()));
       settings.put("FIRTH_ENDPOINT", "http://" + storeRelays.get(node).address());
     }
     return settings;
@@ -125,6 +127,10 @@ public final class Testbed implements AutoCloseable {
 
   Relay relay(int node) {
     return nodeRelays.get(node);
+  }
+
+  Relay storeRelay(int node) {
+    return storeRelays.get(node);
   }
 
   StoreFaults storeFaults() {

@@ -9,6 +9,7 @@ import java.util.Locale;
  * Something that goes wrong during a run.
  *
  * @param fraction the share of store requests that fail, for {@link Kind#STORE_ERRORS}
+ * @param mbPerS what the link to the store carries, for {@link Kind#SLOW_STORE}
  * @param everyS if above 0, the fault comes again at this period until the load ends
  * @param jitterS the most by which each occurrence is delayed, so that it hits a random phase
  */
@@ -18,6 +19,7 @@ public record Fault(
     @JsonProperty("do") Kind kind,
     Target target,
     double fraction,
+    double mbPerS,
     double everyS,
     double jitterS) {
 
@@ -29,6 +31,8 @@ public record Fault(
     KILL,
     @JsonProperty("cut-store")
     CUT_STORE,
+    @JsonProperty("slow-store")
+    SLOW_STORE,
     @JsonProperty("reconnect")
     RECONNECT,
     @JsonProperty("store-errors")
@@ -75,6 +79,7 @@ public record Fault(
     target = requireNonNullElse(target, oneNode ? Target.RANDOM : Target.ALL);
     Rules.fraction(fraction, "fraction");
     Rules.require(kind != Kind.STORE_ERRORS || fraction > 0, "store-errors needs a fraction");
+    Rules.require(kind != Kind.SLOW_STORE || mbPerS > 0, "slow-store needs mb_per_s");
     Rules.notNegative(everyS, "every_s");
     Rules.notNegative(jitterS, "jitter_s");
   }
