@@ -14,9 +14,17 @@ import java.util.random.RandomGenerator;
  * identity-hash order, so that a seed decides a whole simulated run.
  */
 public interface Loop extends Executor {
-  /** Queues a task. This is the one method that other threads may call. */
+  /** Queues a task. Other threads may call this and {@link #admit}, and nothing else. */
   @Override
   void execute(Runnable task);
+
+  /**
+   * Queues a short task that takes in clients' writes. Such tasks keep their order, and let the
+   * loop's others go first, so that no flood of new writes delays the commit of older ones.
+   */
+  default void admit(Runnable task) {
+    execute(task);
+  }
 
   Timer schedule(long delayMs, Runnable task);
 
@@ -30,6 +38,14 @@ public interface Loop extends Executor {
 
   /** Runs CPU-heavy work that the 10 s depend on, off the loop. It shares no mutable state. */
   <T> CompletableFuture<T> compute(Callable<T> work);
+
+  /**
+   * Like {@link #compute}, for work that grows with the rows, so that commits never queue behind
+   * it.
+   */
+  default <T> CompletableFuture<T> bulk(Callable<T> work) {
+    return compute(work);
+  }
 
   /** Like {@link #compute}, for work that can wait and gets a bounded share of the CPU. */
   <T> CompletableFuture<T> background(Callable<T> work);

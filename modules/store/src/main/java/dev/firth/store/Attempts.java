@@ -12,22 +12,27 @@ final class Attempts<T> {
   private static final long DEADLINE_MS = 30_000;
   private static final long MAX_BACKOFF_MS = 400;
   private static final int MAX_IN_FLIGHT = 3;
+  private static final long HEDGE_RETRY_MS = 200;
 
   private final Loop loop;
   private final String what;
   private final long hedgeMs;
+  private final Hedges hedges;
   private final Supplier<CompletableFuture<T>> request;
   private final long startMs;
   private final CompletableFuture<T> result = new CompletableFuture<>();
   private Loop.Timer next = () -> {};
   private int sent;
   private int inFlight;
+  private boolean hedging;
   private String lastProblem = "no answer";
 
-  Attempts(Loop loop, String what, long hedgeMs, Supplier<CompletableFuture<T>> request) {
+  Attempts(
+      Loop loop, String what, long bytes, Hedges hedges, Supplier<CompletableFuture<T>> request) {
+    this.hedges = hedges;
     this.loop = loop;
     this.what = what;
-    this.hedgeMs = hedgeMs;
+    this.hedgeMs = Hedges.slowAfterMs(bytes);
     this.request = request;
     this.startMs = loop.nowMs();
   }
@@ -44,8 +49,12 @@ final class Attempts<T> {
 
   private void send() {
     // A process that was paused past the deadline still owes the request a few tries.
-    if ((loop.nowMs() - startMs > DEADLINE_MS && sent > MAX_IN_FLIGHT) || stalled()) {
+    if (pastDeadline() && (sent > MAX_IN_FLIGHT || inFlight == MAX_IN_FLIGHT)) {
       fail(lastProblem);
+      return;
+    }
+    if (inFlight > 0 && !mayHedge()) {
+      next = loop.schedule(HEDGE_RETRY_MS, this::send);
       return;
     }
     next = loop.schedule(hedgeMs << Math.min(inFlight, 2), this::send);
@@ -59,12 +68,23 @@ final class Attempts<T> {
     }
   }
 
-  private boolean stalled() {
-    return inFlight == MAX_IN_FLIGHT && loop.nowMs() - startMs > DEADLINE_MS;
+  private boolean mayHedge() {
+    if (!hedging && hedges.tryAcquire()) {
+      hedging = true;
+      var _ = result.whenComplete((_, _) -> hedges.release());
+    }
+    return (hedging && !hedges.crowded()) || pastDeadline();
+  }
+
+  private boolean pastDeadline() {
+    return loop.nowMs() - startMs > DEADLINE_MS;
   }
 
   private void succeeded(T value) {
     next.cancel();
+    if (!result.isDone()) {
+      hedges.succeeded(loop.nowMs() - startMs, hedgeMs);
+    }
     result.complete(value);
   }
 

@@ -22,20 +22,22 @@ import org.jspecify.annotations.Nullable;
  * fails so may still land, at any later time.
  */
 public final class Storage {
-  private static final long HEDGE_MS = 450;
-
-  /** The pace below which a transfer counts as slow. */
-  private static final long SLOW_BYTES_PER_MS = 10_000;
 
   /** A whole object's size is not known before it is read. */
   private static final long RECORD_BYTES = 1 << 20;
 
+  private static final long LARGE_BYTES = 256 << 10;
+
   private final Loop loop;
   private final Store store;
+  private final Hedges smallHedges;
+  private final Hedges largeHedges;
 
   public Storage(Loop loop, Store store) {
     this.loop = loop;
     this.store = store;
+    this.smallHedges = new Hedges(loop, 64);
+    this.largeHedges = new Hedges(loop, 3);
   }
 
   /** Reads an object of up to a few megabytes. Read larger ones by range. */
@@ -45,7 +47,7 @@ public final class Storage {
 
   /** See {@link Store#getRange}. */
   public CompletableFuture<Optional<Blob>> getRange(String key, long offset, int length) {
-    return attempts("read " + key, length, () -> store.getRange(key, offset, length)).run();
+    return transfer("read " + key, length, () -> store.getRange(key, offset, length)).run();
   }
 
   /** See {@link Store#refresh}. */
@@ -133,7 +135,7 @@ public final class Storage {
   }
 
   Attempts<PutResult> putIf(String key, @Nullable String etag, ByteBuf body) {
-    return attempts(
+    return transfer(
         "write " + key,
         body.readableBytes(),
         () ->
@@ -161,6 +163,13 @@ public final class Storage {
 
   private <T> Attempts<T> attempts(
       String what, long bytes, Supplier<CompletableFuture<T>> request) {
-    return new Attempts<>(loop, what, HEDGE_MS + bytes / SLOW_BYTES_PER_MS, request);
+    return new Attempts<>(loop, what, bytes, smallHedges, request);
+  }
+
+  /** A request that is known to move this many bytes. */
+  private <T> Attempts<T> transfer(
+      String what, long bytes, Supplier<CompletableFuture<T>> request) {
+    Hedges hedges = bytes > LARGE_BYTES ? largeHedges : smallHedges;
+    return new Attempts<>(loop, what, bytes, hedges, request);
   }
 }

@@ -24,6 +24,7 @@ import java.util.regex.Pattern;
  */
 final class Relay implements AutoCloseable {
   private static final int BUFFER_BYTES = 16 << 10;
+  private static final int WINDOW_BYTES = 256 << 10;
   private static final int BACKLOG = 4096;
 
   /** How much unused time a limited link makes up for, as sleeps overshoot. */
@@ -48,6 +49,8 @@ final class Relay implements AutoCloseable {
 
   Relay() throws IOException {
     listener = new ServerSocket(0, BACKLOG, InetAddress.getLoopbackAddress());
+    // Loopback's own buffer would hide megabytes of what a slow link has yet to carry.
+    listener.setReceiveBufferSize(WINDOW_BYTES);
     var _ =
         threads.submit(
             () -> {

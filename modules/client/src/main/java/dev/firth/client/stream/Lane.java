@@ -16,7 +16,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Lane {
   private static final long LONGEST_PAUSE_MS = 400;
-  private static final long LONGEST_OVERLOAD_PAUSE_MS = 2_000;
 
   final Route route;
 
@@ -27,6 +26,12 @@ final class Lane {
   private final Deque<Part> sent = new ArrayDeque<>(2);
 
   private final Deque<Part> waiting = new ArrayDeque<>(2);
+
+  /** The line that it is in or has just left, and whether it must still wait there. */
+  Lines.@Nullable Line line;
+
+  boolean held;
+
   private int window = Integer.MAX_VALUE;
   private int refusals;
   private long resumeAtMs;
@@ -41,7 +46,7 @@ final class Lane {
   }
 
   boolean wantsToSend(long nowMs) {
-    return !waiting.isEmpty() && nowMs >= resumeAtMs && sent.size() < window;
+    return !waiting.isEmpty() && !held && nowMs >= resumeAtMs && sent.size() < window;
   }
 
   void send(Connection connection, long nowMs) {
@@ -67,16 +72,18 @@ final class Lane {
     window += window < Integer.MAX_VALUE ? 1 : 0;
   }
 
-  /** Takes a refusal that may be retried. */
-  void retry(Part part, ErrorCode code, long nowMs) {
+  /** Takes a refusal that may be retried, and tells whether the lane should wait in line. */
+  boolean retry(Part part, ErrorCode code, long nowMs) {
     rewindTo(part);
     refusals++;
     if (code == ErrorCode.OVERLOADED) {
       window = Math.max(1, sent.size());
-      resumeAtMs = nowMs + Backoff.delayMs(refusals, LONGEST_OVERLOAD_PAUSE_MS);
-    } else if (code != ErrorCode.OUT_OF_ORDER || refusals > 1) {
+    }
+    if (code != ErrorCode.OUT_OF_ORDER || refusals > 1) {
       resumeAtMs = nowMs + Backoff.delayMs(refusals, LONGEST_PAUSE_MS);
     }
+    // One refusal may have hit a quiet table, which should not wait behind the flood.
+    return code == ErrorCode.OVERLOADED && refusals > 1;
   }
 
   /** Takes back everything from the first part that is out on a lost connection. */

@@ -1,5 +1,7 @@
 package dev.firth.client.stream;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.firth.client.net.FrameSocket;
 import dev.firth.client.net.IoThread;
 import dev.firth.client.net.Network;
@@ -31,6 +33,7 @@ public final class Session {
   private final long giveUpAfterMs;
   private final Connections connections;
   private final Lanes lanes = new Lanes();
+  private final Lines lines = new Lines();
   private final Runnable ticker = this::tick;
 
   /** Grows while nodes are slow, so that resending does not add to the load that slows them. */
@@ -108,6 +111,7 @@ public final class Session {
     if (lanes.all().isEmpty()) {
       return;
     }
+    lines.tick(nowMs);
     for (Lane lane : List.copyOf(lanes.all())) {
       tend(lane, nowMs);
     }
@@ -121,7 +125,7 @@ public final class Session {
       return;
     }
     Node owner = lane.route.owner();
-    if (ageMs > PATIENCE_MS && owner != null) {
+    if (ageMs > PATIENCE_MS && owner != null && !lane.held) {
       Connection direct = connections.bypassTo(owner, nowMs);
       if (direct != null) {
         lane.moveTo(direct);
@@ -176,6 +180,7 @@ public final class Session {
         patienceMs = Math.max(PATIENCE_MS, Math.min(2 * tookMs, SLOW_PATIENCE_MS));
         dialPatienceMs = PATIENCE_MS;
         lane.settle(part, ack);
+        lines.served(lane);
       } else {
         refused(connection, lane, part, (Answer.Refusal) answer, nowMs);
       }
@@ -189,7 +194,9 @@ public final class Session {
         // The connection's token has expired. A new connection asks for a new one.
         drop(connection, nowMs);
       } else if (refusal.code().retry() && refusal.code() != ErrorCode.STALE_TABLE) {
-        lane.retry(part, refusal.code(), nowMs);
+        if (lane.retry(part, refusal.code(), nowMs)) {
+          lines.join(lane, requireNonNullElse(lane.route.owner(), connection.node), nowMs);
+        }
         if (connection.isOverdue(part, nowMs, patienceMs)) {
           timedOut(connection, nowMs);
         }

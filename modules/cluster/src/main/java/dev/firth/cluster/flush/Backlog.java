@@ -1,39 +1,55 @@
 package dev.firth.cluster.flush;
 
 import dev.firth.cluster.Context;
-import java.util.ArrayList;
+import dev.firth.cluster.Stage;
+import dev.firth.cluster.log.LogWriter;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The rows that a node has taken on and not yet made visible, and whether it can take more. */
 public final class Backlog {
   /** A table whose oldest invisible write is older than this takes no more until it catches up. */
-  private static final long MAX_TABLE_AGE_MS = 6_000;
+  private static final long MAX_TABLE_AGE_MS = 7_000;
 
-  /** Encoding that waits longer than this means that the CPU is behind. */
-  private static final long MAX_ENCODE_WAIT_MS = 1_000;
+  /** Encoding that takes longer than this means that the CPU is behind. */
+  private static final long MAX_ENCODE_MS = 800;
+
+  /** Uploads that take longer than this mean that the link to the store is. */
+  private static final long MAX_UPLOAD_MS = 1_200;
+
+  /** What the quiet tables may hold between them, however far behind the node is. */
+  private static final long SPARE_BYTES = 4 << 20;
+
+  /** For how long after it was behind a node takes no large burst and no more buckets. */
+  private static final long STRAINED_MS = 10_000;
 
   /** With more active tables than this, the quiet ones flush less often, to save requests. */
   private static final int FEW_TABLES = 16;
 
   private final Context context;
   private final Set<TableFlusher> active = new LinkedHashSet<>();
-  private final List<Long> encodingSinceMs = new ArrayList<>();
+  private final LogWriter log;
+  private final Stage encoding;
+  private final Stage uploading;
   private long bytes;
   private long lastCommitMs;
-  private boolean cpuBehind;
+  private long strainedUntilMs = Long.MIN_VALUE;
+  private boolean behind;
+  private boolean strained;
 
-  public Backlog(Context context) {
+  public Backlog(Context context, LogWriter log) {
+    this.log = log;
+    this.encoding = new Stage(context.loop(), MAX_ENCODE_MS);
+    this.uploading = new Stage(context.loop(), MAX_UPLOAD_MS);
     this.context = context;
     this.lastCommitMs = context.loop().nowMs();
   }
 
   /**
-   * Why the table must take no more rows for now, or null. When the node is short of memory or CPU,
-   * the tables that hold the most are refused first, so a flood does not starve a quiet table.
+   * Why the table must take no more rows for now, or null. When the node is short of memory, CPU or
+   * bandwidth, the tables that hold the most are refused first, so a flood does not starve a quiet
+   * table.
    */
   public @Nullable String objection(TableFlusher table) {
     long limit = context.bufferBytes();
@@ -43,8 +59,8 @@ public final class Backlog {
     if (bytes >= limit) {
       return "the node's write buffer is full";
     }
-    boolean pressed = cpuBehind || bytes >= limit / 4 * 3;
-    if (pressed && table.bytes() > bytes / (2L * Math.max(4, active.size()))) {
+    boolean pressed = behind || log.window().full(strained) || bytes >= limit / 4 * 3;
+    if (pressed && table.bytes() > Math.max(bytes / 2, SPARE_BYTES) / Math.max(4, active.size())) {
       return "the node is behind, and this table is among the causes";
     }
     return null;
@@ -53,9 +69,17 @@ public final class Backlog {
   /** Looks at the ages that {@link #objection} goes by, so that a write need not. */
   public void review() {
     long nowMs = context.loop().nowMs();
-    cpuBehind =
-        !encodingSinceMs.isEmpty() && nowMs - encodingSinceMs.getFirst() > MAX_ENCODE_WAIT_MS;
+    log.window().age(nowMs);
+    log.setYielding(uploading.behind());
+    behind = log.behind() || encoding.behind() || uploading.behind();
+    strainedUntilMs = behind ? nowMs + STRAINED_MS : strainedUntilMs;
+    strained = nowMs < strainedUntilMs;
     active.forEach(table -> table.setLate(table.oldestInvisibleMs() > MAX_TABLE_AGE_MS));
+  }
+
+  /** Whether the node has lately been short of CPU or bandwidth. */
+  public boolean strained() {
+    return strained;
   }
 
   public long bytes() {
@@ -92,10 +116,12 @@ public final class Backlog {
     }
   }
 
-  <T> CompletableFuture<T> whileEncoding(CompletableFuture<T> encoding) {
-    Long sinceMs = context.loop().nowMs();
-    encodingSinceMs.add(sinceMs);
-    return encoding.whenComplete((_, _) -> encodingSinceMs.remove(sinceMs));
+  Stage encoding() {
+    return encoding;
+  }
+
+  Stage uploading() {
+    return uploading;
   }
 
   void committed() {

@@ -37,7 +37,7 @@ public final class FlushWriter {
     ByteBufAllocator allocator = context.allocator();
     return context
         .loop()
-        .compute(
+        .bulk(
             () -> {
               List<LoggedRows> rows = shares.get();
               return new Encoded(ranges(rows), ParquetEncoder.encode(layout, rows, allocator));

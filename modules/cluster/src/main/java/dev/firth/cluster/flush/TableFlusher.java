@@ -40,6 +40,7 @@ public final class TableFlusher {
 
   private static final long BUSY_BYTES_PER_MS = 1_000;
   private static final long RETRY_MS = 500;
+  private static final long SLOW_MS = 7_500;
 
   private static final class Job {
     final List<Section> sections = new ArrayList<>();
@@ -48,6 +49,9 @@ public final class TableFlusher {
     final long sinceMs;
     final long oldestAckWallMs;
     long bytes;
+    long cutMs;
+    long encodedMs;
+    long uploadedMs;
     boolean due;
     boolean urgent;
     @Nullable Flush uploaded;
@@ -182,6 +186,7 @@ public final class TableFlusher {
     if (filling != null) {
       Job job = filling;
       filling = null;
+      job.cutMs = context.loop().nowMs();
       write(job, context.loop().wallMs());
     }
   }
@@ -190,18 +195,25 @@ public final class TableFlusher {
     StreamTable current = table.current();
     List<Section> sections = List.copyOf(job.sections);
     Futures.on(
-        backlog.whileEncoding(
-            writer.encode(
-                current.layout(),
-                () -> sections.stream().flatMap(s -> s.rows().stream()).toList())),
+        backlog
+            .encoding()
+            .during(
+                writer.encode(
+                    current.layout(),
+                    () -> sections.stream().flatMap(s -> s.rows().stream()).toList())),
         encoded -> {
+          job.encodedMs = context.loop().nowMs();
           job.sections.forEach(Section::release);
           Futures.on(
-              writer
-                  .upload(current, context.self().id(), encoded, job.oldestAckWallMs, throughMs)
+              backlog
+                  .uploading()
+                  .during(
+                      writer.upload(
+                          current, context.self().id(), encoded, job.oldestAckWallMs, throughMs))
                   .whenComplete((_, _) -> charge(-job.bytes)),
               flush -> {
                 job.uploaded = flush;
+                job.uploadedMs = context.loop().nowMs();
                 maybeCommit();
               },
               // The rows are now only in the log, which an heir will read.
@@ -259,11 +271,24 @@ public final class TableFlusher {
       context.life().end("an heir has committed some of its rows of " + table);
       return;
     }
+    reportIfSlow(offered.getFirst());
     offered.forEach(_ -> jobs.removeFirst());
     backlog.committed();
     backlog.setActive(this, !jobs.isEmpty());
     offered.forEach(job -> job.committed.complete(null));
     maybeCommit();
+  }
+
+  private void reportIfSlow(Job job) {
+    if (oldestInvisibleMs() > SLOW_MS) {
+      LOG.warn(
+          "Rows of {} took {} ms to become visible: {} to encode, {} to upload and {} to commit",
+          table,
+          oldestInvisibleMs(),
+          job.encodedMs - job.cutMs,
+          job.uploadedMs - job.encodedMs,
+          context.loop().nowMs() - job.uploadedMs);
+    }
   }
 
   private static boolean covers(StreamTable head, Flush flush) {

@@ -38,7 +38,7 @@ public final class Ingest {
     this.context = context;
     this.ids = ids;
     this.log = new LogWriter(context, heartbeatsLand, this::durable);
-    this.backlog = new Backlog(context);
+    this.backlog = new Backlog(context, log);
     this.lastSampleMs = context.loop().nowMs();
     context.life().every(SAMPLE_MS, this::sample);
     context.life().onEnd(_ -> tables().forEach(OwnedTable::close));

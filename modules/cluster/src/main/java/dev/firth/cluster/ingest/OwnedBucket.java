@@ -114,6 +114,8 @@ public final class OwnedBucket {
   private void admit(Share share, boolean inOrder, Consumer<Answer> callback) {
     String objection = inOrder ? table.objection() : null;
     if (objection != null) {
+      // Or a node that turns writes away would seem to have room for more.
+      load.add(share.rows().remaining() + WRITE_COST_BYTES);
       callback.accept(overloaded(objection));
     } else if (inOrder) {
       append(share, callback);
@@ -195,8 +197,7 @@ public final class OwnedBucket {
 
   private Answer overloaded(String reason) {
     table.context().counters().add(Counters.Name.OVERLOAD_REFUSALS, 1);
-    return new Answer.Refusal(
-        ErrorCode.OVERLOADED, "%s takes no writes for now: %s".formatted(this, reason));
+    return new Answer.Refusal(ErrorCode.OVERLOADED, this + " takes no writes for now: " + reason);
   }
 
   private @Nullable CompletableFuture<Void> heldAhead(Share share) {

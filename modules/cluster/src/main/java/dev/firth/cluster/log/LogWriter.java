@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.cluster.Context;
 import dev.firth.cluster.Counters;
+import dev.firth.cluster.Stage;
 import dev.firth.runtime.Futures;
 import dev.firth.wire.Answer;
 import dev.firth.wire.ErrorCode;
@@ -33,6 +34,18 @@ public final class LogWriter {
   private static final int SEGMENT_BYTES = 16 << 20;
   private static final int MAX_IN_FLIGHT = 24;
 
+  /**
+   * With this many puts unanswered, only a full segment closes. Connections share a slow link
+   * evenly, and more would crowd out the flushes.
+   */
+  private static final int MAX_PUTS = 8;
+
+  /** The limit while flushes are behind. Their rows have been promised, and these have not. */
+  private static final int YIELDING_PUTS = 2;
+
+  /** Puts that take longer than this mean that the link to the store is full. */
+  private static final long MAX_PUT_MS = 1_000;
+
   private static final class Batch {
     final long slot;
     final Map<TableRef, Section> sections = new LinkedHashMap<>();
@@ -50,6 +63,9 @@ public final class LogWriter {
   private final BooleanSupplier heartbeatsLand;
   private final Consumer<Section> durable;
   private final ArrayDeque<Batch> inFlight = new ArrayDeque<>();
+  private final LogWindow window = new LogWindow();
+  private final Stage putting;
+  private boolean yielding;
   private Batch open = new Batch(0);
   private long lastCloseMs;
   private long position;
@@ -60,6 +76,7 @@ public final class LogWriter {
     this.context = context;
     this.heartbeatsLand = heartbeatsLand;
     this.durable = durable;
+    this.putting = new Stage(context.loop(), MAX_PUT_MS);
     this.lastCloseMs = context.loop().nowMs() - SEGMENT_MS;
     context.life().onEnd(this::abandon);
   }
@@ -78,6 +95,7 @@ public final class LogWriter {
       open.sections.put(table, section);
     }
     open.bytes += entry.length();
+    window.appended(entry.length());
     return section.append(entry, rows, context.allocator());
   }
 
@@ -117,6 +135,19 @@ public final class LogWriter {
     return lastCloseMs + SEGMENT_MS;
   }
 
+  public LogWindow window() {
+    return window;
+  }
+
+  public boolean behind() {
+    return putting.behind();
+  }
+
+  /** Whether to leave most of the link to the store to flushes. */
+  public void setYielding(boolean yielding) {
+    this.yielding = yielding;
+  }
+
   /** The end of the durable prefix. */
   public long position() {
     return position;
@@ -148,7 +179,7 @@ public final class LogWriter {
 
   /** A node that may have been frozen holds back, so that whoever seals it need not chase it. */
   private void closeIfAllowed(Batch batch) {
-    if (open != batch || inFlight.size() >= MAX_IN_FLIGHT || !heartbeatsLand.getAsBoolean()) {
+    if (open != batch || !hasRoomFor(batch) || !heartbeatsLand.getAsBoolean()) {
       return;
     }
     ByteBuf body =
@@ -159,20 +190,25 @@ public final class LogWriter {
     context.counters().add(Counters.Name.SEGMENTS, 1);
     String key = key(batch.slot);
     Futures.on(
-        context
-            .storage()
-            .createLarge(key, body)
+        putting
+            .during(context.storage().createLarge(key, body))
             .whenComplete((_, _) -> body.release())
             .thenCompose(won -> won ? completedFuture(true) : holdsOurSegment(key)),
         ours -> {
           if (ours) {
             batch.stored = true;
+            window.stored(batch.bytes, context.loop().nowMs());
             acknowledgePrefix();
           } else {
             context.life().end("its log was sealed");
           }
         },
         error -> context.life().end("its log could not be written: " + error.getMessage()));
+  }
+
+  private boolean hasRoomFor(Batch batch) {
+    int most = yielding ? YIELDING_PUTS : batch.bytes < SEGMENT_BYTES ? MAX_PUTS : MAX_IN_FLIGHT;
+    return inFlight.size() < MAX_IN_FLIGHT && putting.count() < most;
   }
 
   /** A lost put met either a seal or an earlier attempt of its own. */

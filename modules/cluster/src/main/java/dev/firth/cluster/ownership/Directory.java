@@ -45,7 +45,7 @@ public final class Directory {
   private final Watcher watcher;
   private final BucketRecords records;
   private final Map<Key, CompletableFuture<Read>> locating = new HashMap<>();
-  private final SharedReads<String, Boolean> retired;
+  private final SharedReads<String, NodeRecord.State> states;
 
   public Directory(
       Context context, KnownTables tables, Ingest ingest, Roster roster, Watcher watcher) {
@@ -55,11 +55,11 @@ public final class Directory {
     this.roster = roster;
     this.watcher = watcher;
     this.records = new BucketRecords(context);
-    this.retired =
+    this.states =
         new SharedReads<>(
             id ->
                 NodeRecord.read(context.storage(), id)
-                    .thenApply(r -> r.orElseThrow().value().state() == NodeRecord.State.RETIRED));
+                    .thenApply(r -> r.orElseThrow().value().state()));
     context.peers().serve(ADOPT, this::adoptAsked);
   }
 
@@ -122,7 +122,12 @@ public final class Directory {
    * never written to: its heirs moved on all that were, before they retired it.
    */
   CompletableFuture<Boolean> retired(Member member) {
-    return retired.read(member.id());
+    return states.read(member.id()).thenApply(NodeRecord.State.RETIRED::equals);
+  }
+
+  /** Whether an incarnation has yet to be frozen, by a read that begins now. */
+  public CompletableFuture<Boolean> live(Member member) {
+    return states.read(member.id()).thenApply(NodeRecord.State.LIVE::equals);
   }
 
   BucketRecords records() {

@@ -54,7 +54,7 @@ final class Rescue {
             (flushes, committers) ->
                 committers.isEmpty()
                     ? context.streams().commitHere(head.ref(), flushes)
-                    : context.streams().commit(head.ref(), flushes))
+                    : context.streams().commitUrgently(head.ref(), flushes))
         .thenCompose(
             next -> {
               if (next.isPresent() && next.get().committed().equals(head.committed())) {

@@ -1,5 +1,7 @@
 package dev.firth.cluster.routing;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import dev.firth.cluster.Context;
 import dev.firth.cluster.Counters;
 import dev.firth.cluster.Member;
@@ -14,7 +16,9 @@ import dev.firth.wire.Share;
 import dev.firth.wire.TableRef;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +31,13 @@ import org.jspecify.annotations.Nullable;
  * is harmless, and {@link Share#after} keeps the order.
  */
 final class Route {
-  private static final long POLL_MS = 150;
+  private static final long POLL_MS = 100;
+
+  /** An answer that takes longer than this is reason to see whether its owner has been replaced. */
+  private static final long OVERDUE_MS = 1_200;
+
+  /** How often the bucket's record is read while its owner is silent but not frozen. */
+  private static final long REREAD_MS = 2_000;
 
   /** How long a share waits out a handoff before its sender is told to retry. */
   private static final long HOLD_MS = 6_000;
@@ -57,6 +67,8 @@ final class Route {
   private long epoch;
   private boolean settled;
   private boolean polling;
+  private boolean timing;
+  private long rereadAtMs = Long.MIN_VALUE;
   private String problem = "its owner is being looked up";
 
   Route(Router router, Context context, TableRef table, int bucket) {
@@ -102,9 +114,30 @@ final class Route {
     } else if (passenger.mayForward) {
       context.counters().add(Counters.Name.FORWARDED, 1);
       context.peers().forward(owner.url(), passenger.share, callback);
+      timeAnswers();
     } else {
       finish(passenger, new Answer.Refusal(ErrorCode.NOT_OWNER, "it belongs to " + owner.name()));
     }
+  }
+
+  private void timeAnswers() {
+    if (timing || passengers.isEmpty()) {
+      return;
+    }
+    timing = true;
+    Passenger oldest = passengers.iterator().next();
+    context
+        .life()
+        .after(
+            Math.max(POLL_MS, oldest.deadlineMs - HOLD_MS + OVERDUE_MS - context.loop().nowMs()),
+            () -> {
+              timing = false;
+              if (!passengers.contains(oldest)) {
+                timeAnswers();
+              } else if (settled) {
+                unsettleForSilence();
+              }
+            });
   }
 
   private void answered(Passenger passenger, int attempt, Answer answer) {
@@ -116,8 +149,11 @@ final class Route {
       problem = refusal.message();
       if (refusal.code() == ErrorCode.UNAVAILABLE && owner != null && !context.isSelf(owner)) {
         router.doubt(owner);
+        unsettleForSilence();
+      } else {
+        rereadAtMs = Long.MIN_VALUE;
+        unsettle();
       }
-      unsettle();
       return;
     }
     finish(passenger, answer);
@@ -144,11 +180,19 @@ final class Route {
 
   private void settle() {
     settled = true;
+    rereadAtMs = Long.MIN_VALUE;
     for (Passenger passenger : List.copyOf(passengers)) {
       if (settled && !passenger.sent && passengers.contains(passenger)) {
         send(passenger);
       }
     }
+  }
+
+  private void unsettleForSilence() {
+    if (!polling) {
+      rereadAtMs = context.loop().nowMs() + REREAD_MS;
+    }
+    unsettle();
   }
 
   private void unsettle() {
@@ -167,14 +211,13 @@ final class Route {
     }
     Loop.Timer expiry = context.loop().schedule(HOLD_MS, this::expireWhilePolling);
     Futures.on(
-        router
-            .locate(table, bucket)
+        look()
             .whenComplete(
                 (_, _) -> {
                   expiry.cancel();
                   context.life().after(POLL_MS, this::poll);
                 }),
-        read -> located(read.record()),
+        this::located,
         error -> {
           problem = String.valueOf(error.getMessage());
           if (error instanceof FirthException e && e.code() == ErrorCode.STALE_TABLE) {
@@ -183,8 +226,29 @@ final class Route {
         });
   }
 
-  private void located(BucketRecord record) {
-    if (record.epoch() > epoch) {
+  /**
+   * The bucket's record, unless it is unlikely to have changed. A silent owner keeps its buckets
+   * until it is frozen, and one read of its node record tells that to all the routes that wait for
+   * it. So an owner that is only slow does not set off a storm of reads.
+   */
+  private CompletableFuture<Optional<BucketRecord>> look() {
+    if (owner != null && context.loop().nowMs() < rereadAtMs) {
+      return router
+          .live(owner)
+          .thenCompose(
+              live -> {
+                rereadAtMs = live ? rereadAtMs : Long.MIN_VALUE;
+                return live ? completedFuture(Optional.empty()) : look();
+              });
+    }
+    if (rereadAtMs != Long.MIN_VALUE) {
+      rereadAtMs = context.loop().nowMs() + REREAD_MS;
+    }
+    return router.locate(table, bucket).thenApply(read -> Optional.of(read.record()));
+  }
+
+  private void located(Optional<BucketRecord> found) {
+    if (found.orElse(null) instanceof BucketRecord record && record.epoch() > epoch) {
       epoch = record.epoch();
       owner = record.owner();
       passengers.forEach(passenger -> passenger.sent = false);

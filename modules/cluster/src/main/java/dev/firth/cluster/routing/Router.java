@@ -109,6 +109,10 @@ public final class Router {
     return directory.locate(table, bucket);
   }
 
+  CompletableFuture<Boolean> live(Member owner) {
+    return directory.live(owner);
+  }
+
   void doubt(Member owner) {
     reachability.doubt(owner);
   }

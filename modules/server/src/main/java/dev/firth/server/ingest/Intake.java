@@ -84,11 +84,8 @@ public final class Intake {
     }
     BodyBudget.Claim waiting = budget.open();
     waiting.force(bytes);
-    loop.execute(
-        () -> {
-          batch.forEach(Submission::handIn);
-          waiting.release();
-        });
+    batch.forEach(submission -> loop.admit(submission::handIn));
+    loop.admit(waiting::release);
     if (bytes < LIGHT_TURN_BYTES) {
       LockSupport.parkNanos(NAP_NS);
     }

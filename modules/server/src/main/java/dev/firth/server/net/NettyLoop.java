@@ -4,11 +4,14 @@ import dev.firth.runtime.Futures;
 import dev.firth.runtime.Loop;
 import io.netty.channel.EventLoop;
 import java.security.SecureRandom;
+import java.util.Queue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
 import java.util.random.RandomGeneratorFactory;
 import org.slf4j.Logger;
@@ -22,12 +25,19 @@ public final class NettyLoop implements Loop {
   /** One origin for all loops, since heartbeats compare their times. */
   private static final long START_NS = System.nanoTime();
 
+  /** How long admitted tasks may run before timers, sockets and other tasks get a turn. */
+  private static final long ADMIT_SLICE_NS = 2_000_000;
+
   private final EventLoop events;
   private final Executor compute;
+  private final Executor bulk;
   private final Executor background;
   private final RandomGenerator random;
+  private final Queue<Runnable> admitted = new ConcurrentLinkedQueue<>();
+  private final AtomicInteger admittedCount = new AtomicInteger();
 
-  NettyLoop(EventLoop events, Executor compute, Executor background) {
+  NettyLoop(EventLoop events, Executor compute, Executor bulk, Executor background) {
+    this.bulk = bulk;
     this.events = events;
     this.compute = compute;
     this.background = background;
@@ -43,6 +53,26 @@ public final class NettyLoop implements Loop {
   @Override
   public void execute(Runnable task) {
     events.execute(task);
+  }
+
+  @Override
+  public void admit(Runnable task) {
+    admitted.add(task);
+    if (admittedCount.getAndIncrement() == 0) {
+      events.execute(this::runAdmitted);
+    }
+  }
+
+  private void runAdmitted() {
+    long startNs = System.nanoTime();
+    do {
+      if (System.nanoTime() - startNs > ADMIT_SLICE_NS) {
+        // A timer, since Netty would run a plain task before it looked at sockets or timers.
+        schedule(0, this::runAdmitted);
+        return;
+      }
+      runLogged(admitted.remove());
+    } while (admittedCount.decrementAndGet() > 0);
   }
 
   @Override
@@ -72,6 +102,11 @@ public final class NettyLoop implements Loop {
   }
 
   @Override
+  public <T> CompletableFuture<T> bulk(Callable<T> work) {
+    return runOn(bulk, work);
+  }
+
+  @Override
   public <T> CompletableFuture<T> background(Callable<T> work) {
     return runOn(background, work);
   }
@@ -90,7 +125,7 @@ public final class NettyLoop implements Loop {
     try {
       task.run();
     } catch (RuntimeException | Error e) {
-      LOG.error("A timer failed", e);
+      LOG.error("A task failed", e);
     }
   }
 }

@@ -23,7 +23,8 @@ public final class Threads implements AutoCloseable {
   private final EventLoopGroup io = Transport.newGroup("io", Math.clamp(CORES / 2, 1, 4));
   private final EventLoopGroup streams = Transport.newGroup("stream", Math.clamp(CORES / 2, 1, 2));
   private final EventLoopGroup store = Transport.newGroup("store", Math.clamp(CORES / 4, 1, 2));
-  private final ExecutorService compute = pool("compute", Math.clamp(CORES, 2, 8));
+  private final ExecutorService compute = pool("compute", Math.clamp(CORES / 2, 2, 4));
+  private final ExecutorService bulk = pool("bulk", Math.clamp(CORES, 2, 8));
   private final ExecutorService parsers = pool("parse", Math.clamp(CORES / 2, 1, 4));
   private final ExecutorService background = pool("background", 1);
   private final NettyLoop protocol = loopOn(protocolGroup);
@@ -71,7 +72,7 @@ public final class Threads implements AutoCloseable {
 
   @Override
   public void close() {
-    List.of(compute, parsers, background).forEach(ExecutorService::shutdownNow);
+    List.of(compute, bulk, parsers, background).forEach(ExecutorService::shutdownNow);
     List.of(io, streams, protocolGroup, pulseGroup, store).stream()
         .map(group -> group.shutdownGracefully(0, 1, TimeUnit.SECONDS))
         .toList()
@@ -80,7 +81,7 @@ public final class Threads implements AutoCloseable {
 
   private NettyLoop loopOn(EventLoopGroup group) {
     return new NettyLoop(
-        group.next(), compute, task -> background.execute(() -> runThenRest(task)));
+        group.next(), compute, bulk, task -> background.execute(() -> runThenRest(task)));
   }
 
   /** Resting as long as the task ran holds background work to half a core. */

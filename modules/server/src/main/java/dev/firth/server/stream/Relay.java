@@ -37,6 +37,8 @@ final class Relay {
   /** No nap follows a turn that read this much. */
   private static final int FULL_TURN_KB = 6 << 10;
 
+  private static final int SHARES_PER_TASK = 128;
+
   /** A share on its way in, and then its answer on the way out. */
   private final class Trip implements Consumer<Answer> {
     final Answers answers;
@@ -137,9 +139,12 @@ final class Relay {
     buffers = new ArrayList<>();
     batchKb = 0;
     room.acquireUninterruptibly(kb);
-    loop.execute(
+    for (int from = 0; from < trips.size(); from += SHARES_PER_TASK) {
+      List<Trip> some = trips.subList(from, Math.min(from + SHARES_PER_TASK, trips.size()));
+      loop.admit(() -> some.forEach(this::takeIn));
+    }
+    loop.admit(
         () -> {
-          trips.forEach(this::takeIn);
           held.forEach(ByteBuf::release);
           room.release(kb);
           naps.aimAt(writes.nextSegmentMs());

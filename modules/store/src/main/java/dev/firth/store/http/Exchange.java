@@ -27,10 +27,11 @@ import org.jspecify.annotations.Nullable;
  * One request and its response on a pooled connection.
  *
  * <p>The body goes out a batch at a time. Direct memory reaches the socket by a gathering write,
- * with no copy. Netty must copy heap memory, and the batches keep that copy small.
+ * with no copy. Netty must copy heap memory, and the batches keep that copy small. Each batch is
+ * also a sign of progress, so a slow link is not taken for a dead one.
  */
 final class Exchange extends SimpleChannelInboundHandler<HttpObject> {
-  private static final int DIRECT_BATCH_BYTES = 4 << 20;
+  private static final int DIRECT_BATCH_BYTES = 1 << 20;
   private static final int HEAP_BATCH_BYTES = 256 << 10;
   private static final int MAX_REPLY_BYTES = 1 << 30;
 

@@ -1,0 +1,78 @@
+package dev.firth.client.stream;
+
+import dev.firth.client.route.Backoff;
+import dev.firth.client.route.Node;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Queue;
+
+/**
+ * Lanes that an overloaded node keeps turning away, in one line for each such node.
+ *
+ * <p>A refused write has cost the node nearly half of an accepted one. Were every lane to retry by
+ * itself, the retries would outnumber the writes and the node would never recover. So one lane of a
+ * line tries at a time, and each that gets through lets two more go.
+ */
+final class Lines {
+  private static final long LONGEST_PAUSE_MS = 2_000;
+  private static final int RELEASED_BY_SUCCESS = 2;
+
+  /** The lanes that wait for one node. */
+  static final class Line {
+    private final Queue<Lane> lanes = new ArrayDeque<>();
+    private int turns;
+    private long nextTurnAtMs;
+
+    private void pause(long nowMs) {
+      nextTurnAtMs = nowMs + Backoff.delayMs(++turns, LONGEST_PAUSE_MS);
+    }
+
+    /** Lets the first lane that still has writes go. The next tick sends them. */
+    private void release() {
+      while (!lanes.isEmpty()) {
+        Lane lane = lanes.remove();
+        lane.held = false;
+        if (lane.oldest() != null) {
+          return;
+        }
+      }
+    }
+  }
+
+  private final Map<Node, Line> lines = new HashMap<>(0);
+
+  void join(Lane lane, Node node, long nowMs) {
+    if (lane.held) {
+      return;
+    }
+    Line line = lines.computeIfAbsent(node, unused -> new Line());
+    if (line.lanes.isEmpty()) {
+      line.pause(nowMs);
+    }
+    line.lanes.add(lane);
+    lane.held = true;
+    lane.line = line;
+  }
+
+  /** Notes that a write of this lane has been acknowledged. */
+  void served(Lane lane) {
+    Line line = lane.line;
+    if (line != null && !lane.held) {
+      lane.line = null;
+      line.turns = 0;
+      for (int i = 0; i < RELEASED_BY_SUCCESS; i++) {
+        line.release();
+      }
+    }
+  }
+
+  void tick(long nowMs) {
+    for (Line line : lines.values()) {
+      if (!line.lanes.isEmpty() && nowMs >= line.nextTurnAtMs) {
+        line.release();
+        line.pause(nowMs);
+      }
+    }
+  }
+}

@@ -1,0 +1,63 @@
+package dev.firth.store;
+
+import dev.firth.runtime.Loop;
+
+/**
+ * Which slow requests may be sent again while they are still out. One that is slow has met a slow
+ * server, and a copy will overtake it. When all are slow the link or the CPU is full, and copies
+ * make that worse. So only a few are hedged at once, and none while hedging does not seem to help.
+ */
+final class Hedges {
+  private static final long HEDGE_MS = 450;
+
+  /** The pace below which a transfer counts as slow. */
+  private static final long SLOW_BYTES_PER_MS = 10_000;
+
+  /** For how long a sign of crowding stops hedging, unless a request is on time meanwhile. */
+  private static final long CROWDED_MS = 3_000;
+
+  private final Loop loop;
+  private int permits;
+  private long crowdedUntilMs = Long.MIN_VALUE;
+
+  Hedges(Loop loop, int most) {
+    this.loop = loop;
+    this.permits = most;
+  }
+
+  /** After how long a request that moves this many bytes counts as slow. */
+  static long slowAfterMs(long bytes) {
+    return HEDGE_MS + bytes / SLOW_BYTES_PER_MS;
+  }
+
+  boolean crowded() {
+    return loop.nowMs() < crowdedUntilMs;
+  }
+
+  boolean tryAcquire() {
+    if (permits == 0) {
+      crowd();
+    } else if (!crowded()) {
+      permits--;
+      return true;
+    }
+    return false;
+  }
+
+  void release() {
+    permits++;
+  }
+
+  void succeeded(long tookMs, long slowAfterMs) {
+    if (tookMs <= slowAfterMs) {
+      crowdedUntilMs = Long.MIN_VALUE;
+    } else if (tookMs > 2 * slowAfterMs) {
+      // Later than one hedge would explain.
+      crowd();
+    }
+  }
+
+  private void crowd() {
+    crowdedUntilMs = loop.nowMs() + CROWDED_MS;
+  }
+}
