@@ -21,12 +21,12 @@ TABLES_SAMPLED = 20
 
 
 def memory(pid: int) -> dict[str, int]:
-    """Resident memory, and the heap that survives a full collection."""
+    """Resident memory, and then the heap that survives a full collection."""
+    resident = subprocess.check_output(["ps", "-o", "rss=", "-p", str(pid)])
     home = subprocess.check_output([ROOT / "bin/find-java"], text=True).strip()
     classes = subprocess.check_output(
         [f"{home}/bin/jcmd", str(pid), "GC.class_histogram"], text=True, timeout=45
     )
-    resident = subprocess.check_output(["ps", "-o", "rss=", "-p", str(pid)])
     return {"pid": pid, "rss_mb": int(resident) >> 10, "heap_mb": int(classes.split()[-1]) >> 20}
 
 
