@@ -104,12 +104,12 @@ class Input:
 INPUTS = {
     "parquet": Input(telemetry, 2_000_000, 100, pq.write_table, ".parquet"),
     "csv": Input(telemetry, 1_000_000, 40, pyarrow.csv.write_csv, ".csv"),
-    "csv-text": Input(remarks, 300_000, 40, write_plain_csv, ".csv"),
-    "csv-wide": Input(wide, 60_000, 40, write_plain_csv, ".csv"),
-    "csv-gzip": Input(telemetry, 1_000_000, 30, pyarrow.csv.write_csv, ".csv.gz"),
-    "csv-small": Input(telemetry, 10_000, 2_000, pyarrow.csv.write_csv, ".csv"),
+    "csv-text": Input(remarks, 300_000, 20, write_plain_csv, ".csv"),
+    "csv-wide": Input(wide, 60_000, 20, write_plain_csv, ".csv"),
+    "csv-gzip": Input(telemetry, 1_000_000, 15, pyarrow.csv.write_csv, ".csv.gz"),
+    "csv-small": Input(telemetry, 10_000, 1_000, pyarrow.csv.write_csv, ".csv"),
     "csv-short": Input(telemetry, 1_000_000, 1, pyarrow.csv.write_csv, ".csv"),
     "jsonl": Input(telemetry, 500_000, 48, write_json_lines, ".jsonl"),
-    "jsonl-text": Input(remarks, 300_000, 40, write_json_lines, ".jsonl"),
-    "jsonl-wide": Input(wide, 30_000, 40, write_json_lines, ".jsonl"),
+    "jsonl-text": Input(remarks, 300_000, 20, write_json_lines, ".jsonl"),
+    "jsonl-wide": Input(wide, 30_000, 20, write_json_lines, ".jsonl"),
 }

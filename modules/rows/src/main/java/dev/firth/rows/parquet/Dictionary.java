@@ -25,6 +25,8 @@ final class Dictionary {
   /** A table below this size fits in a cache, and is kept emptier, to make collisions rare. */
   private static final int ROOMY_SLOTS = 1 << 14;
 
+  private static final long[] NO_SLOTS = {};
+
   private final int width;
   private final Bytes entries = new Bytes(256);
   private final long[] hashes = new long[BATCH];
@@ -63,6 +65,7 @@ final class Dictionary {
     if (lookUpAll(values, count, trial, indexes) && (!first || pays(values, count, lastPage))) {
       return true;
     }
+    slots = NO_SLOTS;
     size = sizeBefore;
     entries.truncate(bytesBefore);
     return false;
