@@ -52,6 +52,7 @@ final class TextOptions {
         noHeader,
         nullText,
         dateOrder,
-        decimalMark);
+        decimalMark,
+        false);
   }
 }

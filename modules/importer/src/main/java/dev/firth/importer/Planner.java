@@ -14,6 +14,7 @@ import dev.firth.importer.input.ObjectStores;
 import dev.firth.importer.input.Range;
 import dev.firth.importer.schema.Partitioning;
 import dev.firth.importer.schema.TypeText;
+import dev.firth.importer.text.ReadOptions;
 import dev.firth.runtime.Json;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
@@ -84,24 +85,26 @@ public final class Planner {
       throw new IllegalArgumentException("--parts must be from 1 to " + Parts.MAX_PARTS);
     }
     long bytes = files.stream().mapToLong(InputFile::size).sum();
-    JobOptions options =
-        new JobOptions(JobOptions.FORMAT, job.read(), job.split(), settings(job), bytes);
+    Optional<Schema> existing =
+        unlessMissing(() -> SchemaParser.fromJson(client.catalog().schema(job.table())));
+    ImportPlan target = target(job, existing, files, count);
+    boolean inferred = job.schema() == null && existing.isEmpty();
+    ReadOptions read = inferred ? job.read().forInferredColumns() : job.read();
+    JobOptions options = new JobOptions(JobOptions.FORMAT, read, job.split(), settings(job), bytes);
     List<JsonNode> parts =
         Parts.split(files, count, job.split()).stream()
             .map(Json.MAPPER::<JsonNode>valueToTree)
             .toList();
-    ImportPlan plan =
-        target(job, files, count).withInputs(parts).withOptions(Json.MAPPER.valueToTree(options));
+    ImportPlan plan = target.withInputs(parts).withOptions(Json.MAPPER.valueToTree(options));
     return client
         .bulkImport(id)
         .plan(job.expectedRows() == null ? plan : plan.withExpectedRows(job.expectedRows()));
   }
 
-  private ImportPlan target(Job job, List<InputFile> files, int parts) throws IOException {
+  private ImportPlan target(Job job, Optional<Schema> existing, List<InputFile> files, int parts)
+      throws IOException {
     Readers readers = new Readers(inputs, job.read(), _ -> {});
     requireNoFolderColumns(job, files.getFirst(), readers);
-    Optional<Schema> existing =
-        unlessMissing(() -> SchemaParser.fromJson(client.catalog().schema(job.table())));
     if (existing.isPresent()) {
       if (job.schema() != null || !job.partitionBy().isEmpty() || !job.properties().isEmpty()) {
         throw new FirthException(

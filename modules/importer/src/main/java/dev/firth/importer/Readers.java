@@ -11,6 +11,7 @@ import dev.firth.importer.schema.Widening;
 import dev.firth.importer.text.ReadOptions;
 import dev.firth.importer.text.TextFile;
 import dev.firth.rows.RowSchema;
+import dev.firth.rows.StreamLayout;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import java.io.IOException;
@@ -22,6 +23,7 @@ import java.util.stream.IntStream;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.Types;
 
 /** Reads files of any format, which is told by their content and not by their names. */
 record Readers(Inputs inputs, ReadOptions options, Consumer<String> notes) {
@@ -57,8 +59,10 @@ record Readers(Inputs inputs, ReadOptions options, Consumer<String> notes) {
   /** The schema that a sample of the files suggests. */
   Schema infer(List<InputFile> files) throws IOException {
     Type row = Widening.NOTHING;
+    boolean anyText = false;
     for (InputFile file : sample(files)) {
       boolean text = parquet(file.whole()).isEmpty();
+      anyText |= text;
       Type found =
           text
               ? new TextFile(inputs, file, options).rowType()
@@ -69,6 +73,14 @@ record Readers(Inputs inputs, ReadOptions options, Consumer<String> notes) {
       throw new FirthException(
           ErrorCode.INVALID,
           "The inputs show no columns, from " + files.getFirst().uri() + " on. Give a --schema");
+    }
+    for (Types.NestedField column : row.asStructType().fields()) {
+      if (anyText && StreamLayout.isPosition(column)) {
+        throw new FirthException(
+            ErrorCode.INVALID,
+            "Column '%s' has a name that Firth keeps for its own. Rename it"
+                .formatted(column.name()));
+      }
     }
     return Widening.finish(row);
   }

@@ -113,7 +113,7 @@ class TextFormsTest {
             "city;km\na;1.234\n", "'1.234' could be 1.234 or 1234. Say which with --decimal-mark"),
         refusal("city,km\na,\"1,234\"\n", "could be 1234 or 1.234"),
         refusal("city,km\n\"two\nlines\",1\nb,$5\n", "line 4, column 'km': '$5' is not a double"),
-        refusal("city,km\na,1\nb\n", "line 3: it has 1 cells, and 2 are expected"),
+        refusal("city,km\na,1\nb\n", "line 3: it has 1 cell(s), and 2 are expected"),
         refusal("city,km\na,1\nb,2,3\nc,4\n", "line 3: cell 3 has a value, but no column name"),
         refusal("city,km\na,1\nb,2,3,4,5,6\nc,4\n", "line 3: cell 3 has a value"),
         refusal("city,km\na,1\n\"b,2\nc,3\n", "line 3: malformed CSV"),
@@ -128,9 +128,16 @@ class TextFormsTest {
             "Latin-1",
             CLEAN.getBytes(ISO_8859_1),
             "line 2, column 'city': the text is not valid UTF-8. Name its --encoding"),
+        argumentSet(
+            "Latin-1 header",
+            "Größe,km\na,1".getBytes(ISO_8859_1),
+            "line 1: the text is not UTF-8"),
+        refusal("[[1, 2], [3, 4]]", "line 1: a row must be a JSON object"),
         argumentSet("Latin-1 JSON", JSON.getBytes(ISO_8859_1), "UTF-8"),
         argumentSet("cut gzip", Arrays.copyOf(gzip(CLEAN), 40), "truncated or corrupt gzip"),
-        argumentSet("binary", new byte[] {'P', 'K', 3, 4, 0, 0}, "is not Parquet, CSV or JSON"));
+        argumentSet(
+            "zip", new byte[] {'P', 'K', 3, 4, 0, 0}, "It is a zip archive or a spreadsheet"),
+        argumentSet("zeros", new byte[9], "is not Parquet, CSV or JSON"));
   }
 
   @ParameterizedTest
@@ -145,7 +152,7 @@ class TextFormsTest {
   @Test
   void optionsSettleWhatTheFileLeavesOpen() throws IOException {
     ReadOptions options =
-        new ReadOptions("windows-1252", '~', true, "-", DateOrder.MDY, DecimalMark.COMMA);
+        new ReadOptions("windows-1252", '~', true, "-", DateOrder.MDY, DecimalMark.COMMA, false);
     byte[] content = "Zürich~01/02/2024~1.234~1\n-~-~-~0\n".getBytes(ISO_8859_1);
 
     assertThat(new Sample(folder, content, options).rows(COLUMNS))
@@ -174,7 +181,7 @@ class TextFormsTest {
   @Test
   void lettersBeyondAsciiMayBeDelimitersAndNullTexts() throws IOException {
     for (char delimiter : ",§".toCharArray()) {
-      ReadOptions options = new ReadOptions(null, delimiter, false, "—", null, null);
+      ReadOptions options = new ReadOptions(null, delimiter, false, "—", null, null, false);
       String content = "city,km\n—,1\u00a0234.5\nKøge,—\n".replace(',', delimiter);
       assertThat(new Sample(folder, content.getBytes(UTF_8), options).rows(COLUMNS))
           .isEqualTo(text("{\"km\": 1234.5} {\"city\": \"Køge\"}").rows(COLUMNS));

@@ -22,7 +22,7 @@ public record StreamLayout(
   public static final String OFFSET_COLUMN = "_offset";
 
   /** Whether a top-level column is one of the two that Firth fills in. */
-  static boolean isPosition(NestedField column) {
+  public static boolean isPosition(NestedField column) {
     return column.name().equals(BUCKET_COLUMN) || column.name().equals(OFFSET_COLUMN);
   }
 

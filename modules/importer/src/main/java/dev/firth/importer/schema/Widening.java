@@ -9,6 +9,7 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.exceptions.ValidationException;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Type.TypeID;
 import org.apache.iceberg.types.TypeUtil;
@@ -23,6 +24,9 @@ public final class Widening {
   /** The type of a column in which only nulls have been seen. */
   public static final Type NOTHING = Types.UnknownType.get();
 
+  /** A long column with a value that a double would round. Known by its identity. */
+  private static final Type LARGE_LONG = Types.DecimalType.of(19, 0);
+
   private static final Set<TypeID> NUMBERS =
       EnumSet.of(TypeID.INTEGER, TypeID.LONG, TypeID.FLOAT, TypeID.DOUBLE, TypeID.DECIMAL);
   private static final Set<TypeID> SPELLED =
@@ -32,6 +36,13 @@ public final class Widening {
 
   public static NestedField field(String name, Type type) {
     return NestedField.optional(0, name, type);
+  }
+
+  /** The type that an integer suggests. */
+  public static Type integer(long value) {
+    return value != Long.MAX_VALUE && (long) (double) value == value
+        ? Types.LongType.get()
+        : LARGE_LONG;
   }
 
   public static Type list(Type element) {
@@ -78,7 +89,12 @@ public final class Widening {
   /** A schema with IDs, in which what was always null is a string. */
   public static Schema finish(Type row) {
     AtomicInteger lastId = new AtomicInteger();
-    return new Schema(number(row, lastId).asStructType().fields());
+    try {
+      return new Schema(number(row, lastId).asStructType().fields());
+    } catch (ValidationException e) {
+      throw new FirthException(
+          ErrorCode.INVALID, "The inputs' names cannot be a table's columns. " + e.getMessage(), e);
+    }
   }
 
   private static Type number(Type type, AtomicInteger lastId) {
@@ -91,7 +107,7 @@ public final class Widening {
                           NestedField.optional(
                               lastId.incrementAndGet(), f.name(), number(f.type(), lastId)))
                   .toList());
-      case Types.StructType _ -> number(map(NOTHING, NOTHING), lastId);
+      case Types.StructType _ -> number(map(Types.StringType.get(), NOTHING), lastId);
       case Types.ListType list ->
           Types.ListType.ofOptional(lastId.incrementAndGet(), number(list.elementType(), lastId));
       case Types.MapType map ->
@@ -100,6 +116,7 @@ public final class Widening {
               lastId.incrementAndGet(),
               number(map.keyType(), lastId),
               number(map.valueType(), lastId));
+      case Types.DecimalType _ when isLargeLong(type) -> Types.LongType.get();
       default -> type.equals(NOTHING) ? Types.StringType.get() : type;
     };
   }
@@ -136,7 +153,15 @@ public final class Widening {
     return a.typeId() == TypeID.DECIMAL || b.typeId() == TypeID.DECIMAL;
   }
 
+  @SuppressWarnings("ReferenceEquality")
+  private static boolean isLargeLong(Type type) {
+    return type == LARGE_LONG;
+  }
+
   private static String name(Type type) {
+    if (isLargeLong(type)) {
+      return "large integer";
+    }
     return type.isPrimitiveType() ? type.toString() : type.typeId().name().toLowerCase(Locale.ROOT);
   }
 }

@@ -25,7 +25,11 @@ final class BadLine extends RuntimeException {
 
   /** A decoder reads ahead, so it can only tell where the trouble starts at the earliest. */
   static BadLine undecodable(long line, Charset charset) {
-    return new BadLine(line, "here or a little later, the text is not " + charset + ENCODING_HINT);
+    return new BadLine(line, "here or a little later, " + notIn(charset));
+  }
+
+  static String notIn(Charset charset) {
+    return "the text is not " + charset + ENCODING_HINT;
   }
 
   FirthException in(String file, long linesBefore) {

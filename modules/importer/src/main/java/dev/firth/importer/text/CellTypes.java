@@ -3,6 +3,9 @@ package dev.firth.importer.text;
 import dev.firth.importer.schema.Widening;
 import dev.firth.importer.text.ReadOptions.DateOrder;
 import dev.firth.importer.text.ReadOptions.DecimalMark;
+import dev.firth.rows.format.Field;
+import dev.firth.rows.format.Kind;
+import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.regex.Pattern;
 import org.apache.iceberg.types.Type;
@@ -15,10 +18,15 @@ final class CellTypes {
   private static final Pattern NOT_FINITE =
       Pattern.compile("nan|[-+]?inf(inity)?", Pattern.CASE_INSENSITIVE);
 
-  /** Postal codes, serial numbers and telephone numbers, which would not survive as numbers. */
-  private static final Pattern CODE = Pattern.compile("0\\d.*|\\+\\d{7,}|[\\d ]+ \\d+");
+  /** Postal codes, serial and telephone numbers and IP addresses, which are not quantities. */
+  private static final Pattern CODE =
+      Pattern.compile("0\\d.*|\\+\\d{7,}|[\\d ]+ \\d+|\\d{1,3}(\\.(1\\d\\d|2[0-4]\\d|25[0-5])){3}");
 
   private static final Pattern INTEGER = Pattern.compile("-?\\d+");
+
+  private static final int LONG_DIGITS = 16;
+  private static final Pattern LONG_NUMBER =
+      Pattern.compile("-?\\d{%d,300}(\\.\\d{0,300})?".formatted(LONG_DIGITS));
 
   private CellTypes() {}
 
@@ -37,12 +45,37 @@ final class CellTypes {
     return number && !CODE.matcher(text).matches() ? Types.DoubleType.get() : ofString(text);
   }
 
-  /** For a number in standard form. An integer too long for a long is kept whole, as text. */
+  /** For a number in standard form. One that is too long for its type is kept whole, as text. */
   static Type ofNumber(String number) {
     if (!INTEGER.matcher(number).matches()) {
-      return Types.DoubleType.get();
+      return isRounded(number) ? STRING : Types.DoubleType.get();
     }
-    return new BigInteger(number).bitLength() < Long.SIZE ? Types.LongType.get() : STRING;
+    BigInteger integer = new BigInteger(number);
+    return integer.bitLength() < Long.SIZE ? Widening.integer(integer.longValue()) : STRING;
+  }
+
+  /** Whether a column of numbers would drop a cell's leading zero, or round its whole digits. */
+  static boolean wouldLose(Field column, char[] text, int from, int to) {
+    if (column.kind != Kind.DOUBLE && column.typeId != Type.TypeID.LONG) {
+      return false;
+    } else if (text[from] == '0') {
+      return to - from > 1 && isDigit(text[from + 1]);
+    }
+    int at = from + 1;
+    while (column.kind == Kind.DOUBLE && to - from >= LONG_DIGITS && at < to && isDigit(text[at])) {
+      at++;
+    }
+    return at - from >= LONG_DIGITS && isRounded(new String(text, from, to - from));
+  }
+
+  private static boolean isDigit(char c) {
+    return c >= '0' && c <= '9';
+  }
+
+  /** Whether a double would change a number that is written out with 16 or more whole digits. */
+  private static boolean isRounded(String number) {
+    return LONG_NUMBER.matcher(number).matches()
+        && new BigDecimal(number).compareTo(BigDecimal.valueOf(Double.parseDouble(number))) != 0;
   }
 
   /** For text that is no number. */

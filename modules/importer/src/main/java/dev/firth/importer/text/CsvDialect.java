@@ -3,7 +3,6 @@ package dev.firth.importer.text;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvRecord;
 import dev.firth.importer.input.RowFeed;
-import dev.firth.importer.schema.ColumnNames;
 import dev.firth.importer.schema.Widening;
 import dev.firth.rows.format.BadValue;
 import dev.firth.rows.format.Field;
@@ -14,7 +13,7 @@ import java.nio.charset.CharacterCodingException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.iceberg.types.Type;
@@ -25,12 +24,13 @@ import org.jspecify.annotations.Nullable;
 final class CsvDialect implements Dialect {
   private static final int SAMPLE_RECORDS = 10_000;
   private static final int PROBE_RECORDS = 20;
+  private static final Pattern TOTALS =
+      Pattern.compile("(?i)\\W*((grand )?total[es]?|sum|summe|gesamt|totaal):?\"?[,;\t|]");
 
   private final TextHead head;
   private final ReadOptions options;
   private final CsvSyntax syntax;
-  private final List<CsvRecord> titles;
-  private final @Nullable CsvRecord header;
+  private final @Nullable CsvHeader header;
 
   /** How many cells the first row has, or 0 if there is none. */
   private final int width;
@@ -41,49 +41,41 @@ final class CsvDialect implements Dialect {
     this.syntax = CsvSyntax.detect(head, options);
     List<CsvRecord> records =
         syntax.records(head.sample(), head.whole()).limit(PROBE_RECORDS + 1).toList();
-    int at = options.noHeader() || records.isEmpty() ? -1 : headerIndex(records);
-    this.titles = records.subList(0, Math.max(0, at));
-    this.header = at < 0 ? null : records.get(at);
-    this.width = at + 1 < records.size() ? records.get(at + 1).getFieldCount() : 0;
+    this.header =
+        options.noHeader() || records.isEmpty()
+            ? null
+            : CsvHeader.among(records.subList(0, Math.min(records.size(), PROBE_RECORDS)));
+    this.width = firstRow() < records.size() ? records.get(firstRow()).getFieldCount() : 0;
+    if (header != null && head.undecodableLine() <= header.line()) {
+      throw new BadLine(head.undecodableLine(), BadLine.notIn(head.charset()));
+    }
+  }
+
+  private int firstRow() {
+    return header == null ? 0 : header.titles().size() + 1;
   }
 
   private Stream<CsvRecord> sampledRows() {
-    return syntax
-        .records(head.sample(), head.whole())
-        .limit(SAMPLE_RECORDS)
-        .skip(header == null ? 0 : titles.size() + 1);
-  }
-
-  /** A title fills a cell or two. The header is the first record to fill most of what rows do. */
-  private static int headerIndex(List<CsvRecord> records) {
-    List<CsvRecord> first = records.subList(0, Math.min(records.size(), PROBE_RECORDS));
-    long[] filled =
-        first.stream().mapToLong(CsvSyntax::filled).filter(n -> n > 1).sorted().toArray();
-    long usual = filled.length == 0 ? 1 : filled[filled.length / 2];
-    return IntStream.range(0, first.size())
-        .filter(i -> 2 * CsvSyntax.filled(first.get(i)) > usual)
-        .findFirst()
-        .orElse(0);
+    return syntax.records(head.sample(), head.whole()).limit(SAMPLE_RECORDS).skip(firstRow());
   }
 
   @Override
   public Type rowType() {
-    List<String> names = header == null ? numbered() : names(header);
-    long odd = names.stream().filter(name -> !name.isEmpty() && looksLikeData(name)).count();
-    // Taking a row for the header loses it, and anything above it too.
-    if (header != null && odd > 0 && (2 * odd >= names.size() || !titles.isEmpty())) {
-      throw new BadLine(
-          header.getStartingLineNumber(),
-          "this looks like data, not like column names. Give --no-header or a --schema");
-    }
     List<CsvRecord> rows = sampledRows().toList();
+    if (header != null) {
+      header.requireFitToInferFrom(rows);
+    }
+    List<String> names =
+        header == null
+            ? IntStream.range(0, width).mapToObj(CsvHeader::numbered).toList()
+            : header.names();
     List<Type> rough = IntStream.range(0, names.size()).mapToObj(i -> roughType(rows, i)).toList();
     Spelling spelling = spelling(rough);
     List<Types.NestedField> fields = new ArrayList<>();
     for (int i = 0; i < names.size(); i++) {
       Type type = rough.get(i);
-      String name = names.get(i);
-      if (!name.isEmpty()) {
+      String name = names.get(i).isEmpty() ? CsvHeader.numbered(i) : names.get(i);
+      if (!names.get(i).isEmpty() || !type.equals(Widening.NOTHING)) {
         fields.add(
             Widening.field(
                 name, Spelling.isNumber(type) ? numberType(rows, i, name, spelling) : type));
@@ -109,9 +101,8 @@ final class CsvDialect implements Dialect {
         Arrays.stream(columns).map(f -> f == null ? Widening.NOTHING : f.type).toList();
     CellText text = CellText.of(head.charset(), syntax.delimiter());
     CsvRows cells =
-        new CsvRows(
-            feed.row(), columns, spelling(types), text, options.nullText(), syntax.padded());
-    long headerLine = header != null && body.isFirst() ? header.getStartingLineNumber() : 0;
+        new CsvRows(feed.row(), columns, spelling(types), text, options, syntax.padded());
+    long headerLine = header != null && body.isFirst() ? header.line() : 0;
     try (Reader content = text.reader(body.open())) {
       for (CsvRows record : syntax.reader().build(cells, content)) {
         if (record.line() > headerLine && !record.isBlank()) {
@@ -133,36 +124,31 @@ final class CsvDialect implements Dialect {
   }
 
   @Override
-  public Optional<String> note() {
-    return titles.stream()
-        .findFirst()
-        .map(
-            first ->
-                "%s: skipped %d line(s) above the header, starting with '%s'"
-                    .formatted(head.name(), titles.size(), BadValue.shorten(first.getField(0))));
+  public List<String> notes() {
+    List<String> notes = new ArrayList<>();
+    if (header != null && !header.titles().isEmpty()) {
+      notes.add(
+          "%s: skipped %d line(s) above the header, starting with '%s'"
+              .formatted(
+                  head.name(),
+                  header.titles().size(),
+                  BadValue.shorten(header.titles().getFirst().getField(0))));
+    }
+    String text = head.whole() ? head.sample().stripTrailing() : "";
+    String lastLine = text.substring(text.lastIndexOf('\n') + 1);
+    if (TOTALS.matcher(lastLine).lookingAt() && lastLine.length() < text.length()) {
+      notes.add(
+          "%s: the last line looks like totals, and is taken as a row: %s"
+              .formatted(head.name(), BadValue.shorten(lastLine)));
+    }
+    return notes;
   }
 
-  /** The table's column for each cell of a record; null for a cell that has no name. */
   private @Nullable Field[] columns(Field row) {
-    if (header == null) {
-      if (!options.noHeader() && !head.whole()) {
-        throw new BadLine(1, "there is no header within the first megabyte");
-      }
-      return row.children;
+    if (header == null && !options.noHeader() && !head.whole()) {
+      throw new BadLine(1, "there is no header within the first megabyte");
     }
-    List<String> names = names(header);
-    Field[] columns = new Field[names.size()];
-    for (int i = 0; i < columns.length; i++) {
-      int at = ColumnNames.indexOf(row, names.get(i));
-      if (at < 0 && !names.get(i).isEmpty()) {
-        throw new BadLine(
-            header.getStartingLineNumber(), BadValue.unknownColumn(row, names.get(i)));
-      } else if (at >= 0 && Arrays.asList(columns).contains(row.children[at])) {
-        throw twice(header, names.get(i));
-      }
-      columns[i] = at < 0 ? null : row.children[at];
-    }
-    return columns;
+    return header == null ? row.children : header.columns(row);
   }
 
   private Spelling spelling(List<Type> types) {
@@ -206,27 +192,5 @@ final class CsvDialect implements Dialect {
     return column < row.getFieldCount()
         && !Spelling.isNull(row.getField(column))
         && !row.getField(column).equals(options.nullText());
-  }
-
-  private static boolean looksLikeData(String name) {
-    return !CellTypes.of(name).equals(Types.StringType.get());
-  }
-
-  private List<String> numbered() {
-    return IntStream.rangeClosed(1, width).mapToObj(i -> "column_" + i).toList();
-  }
-
-  private static List<String> names(CsvRecord header) {
-    List<String> names = header.getFields().stream().map(String::strip).toList();
-    for (int i = 0; i < names.size(); i++) {
-      if (!names.get(i).isEmpty() && names.indexOf(names.get(i)) < i) {
-        throw twice(header, names.get(i));
-      }
-    }
-    return names;
-  }
-
-  private static BadLine twice(CsvRecord header, String name) {
-    return new BadLine(header.getStartingLineNumber(), new BadValue(name, "it is named twice"));
   }
 }

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CsvRows extends CsvCallbackHandler<CsvRows> implements TextRows.Encoder<IOException> {
   private final Field row;
+  private final boolean inferred;
   private final @Nullable Field[] columns;
   private final Spelling spelling;
   private final CellText cellText;
@@ -60,14 +61,15 @@ final class CsvRows extends CsvCallbackHandler<CsvRows> implements TextRows.Enco
       @Nullable Field[] columns,
       Spelling spelling,
       CellText cellText,
-      @Nullable String nullText,
+      ReadOptions options,
       boolean padded) {
     this.row = row;
+    this.inferred = options.inferred();
     this.columns = columns;
     this.spelling = spelling;
     this.cellText = cellText;
     this.mark = Arrays.stream(columns).anyMatch(CsvRows::hasFractions) ? markOf(spelling) : '.';
-    this.nullText = nullText == null ? null : cellText.spell(nullText);
+    this.nullText = options.nullText() == null ? null : cellText.spell(options.nullText());
     this.padded = padded;
     this.cellOf = Arrays.stream(row.children).mapToInt(Arrays.asList(columns)::indexOf).toArray();
     this.columnOf = Arrays.stream(columns).mapToInt(Arrays.asList(row.children)::indexOf).toArray();
@@ -105,7 +107,7 @@ final class CsvRows extends CsvCallbackHandler<CsvRows> implements TextRows.Enco
   @Override
   public void encode(RowParser unused, Bytes out) {
     if (cells < width) {
-      throw new BadValue(row, "it has %d cells, and %d are expected".formatted(cells, width));
+      throw new BadValue(row, "it has %d cell(s), and %d are expected".formatted(cells, width));
     } else if (strayCell >= 0) {
       throw new BadValue(row, "cell %d has a value, but no column name".formatted(strayCell + 1));
     } else if (problem != null) {
@@ -177,9 +179,20 @@ final class CsvRows extends CsvCallbackHandler<CsvRows> implements TextRows.Enco
       plain &= cellText.write(field, text, from, to, values);
       return true;
     }
+    if (inferred && from < to) {
+      requireNoLoss(field, text, from, to);
+    }
     return from < to
         && (PlainValues.write(field, text, from, to - from, mark, values)
             || respelled(field, cellText.string(field, text, from, to)));
+  }
+
+  /** A cell beyond the sample must not be changed by a type that the user never chose. */
+  private static void requireNoLoss(Field field, char[] text, int from, int to) {
+    if (CellTypes.wouldLose(field, text, from, to)) {
+      String cell = BadValue.shorten(new String(text, from, to - from));
+      throw new BadValue(field, "'%s' would lose digits as a %s".formatted(cell, field.type));
+    }
   }
 
   private boolean respelled(Field field, String value) {

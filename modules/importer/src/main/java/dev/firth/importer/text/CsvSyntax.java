@@ -23,6 +23,7 @@ import java.util.stream.Stream;
 record CsvSyntax(char delimiter, boolean padded) {
   private static final String DELIMITERS = ",;\t|";
   private static final int JUDGED_RECORDS = 100;
+  private static final int SEARCHED_CHARS = 64 << 10;
 
   /** How many records have the commonest number of cells, and that number. */
   private record Fit(CsvSyntax syntax, long records, int width) {}
@@ -33,10 +34,11 @@ record CsvSyntax(char delimiter, boolean padded) {
   /** The delimiter that cuts the most records into the same number of cells. */
   static CsvSyntax detect(TextHead head, ReadOptions options) {
     String candidates = options.delimiter() == null ? DELIMITERS : options.delimiter().toString();
+    int searched = Math.min(head.sample().length(), SEARCHED_CHARS);
     List<Fit> fits =
         candidates
             .chars()
-            .filter(c -> c == candidates.charAt(0) || head.sample().indexOf(c) >= 0)
+            .filter(c -> c == candidates.charAt(0) || head.sample().indexOf(c, 0, searched) >= 0)
             .mapToObj(c -> fit((char) c, head))
             .sorted(BETTER.reversed())
             .toList();

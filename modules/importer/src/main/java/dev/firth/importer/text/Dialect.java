@@ -3,7 +3,7 @@ package dev.firth.importer.text;
 import dev.firth.importer.input.RowFeed;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.Optional;
+import java.util.List;
 import org.apache.iceberg.types.Type;
 
 /** The form of one text, as judged from its head. Its methods throw {@link BadLine}. */
@@ -34,6 +34,6 @@ interface Dialect {
   /** Fails if the body ends within a record. Lines are counted from the body's start. */
   void read(Body body, RowFeed feed) throws IOException;
 
-  /** What the user should be told was left out. */
-  Optional<String> note();
+  /** What the user should be told was left out, or was taken though it may not be meant. */
+  List<String> notes();
 }

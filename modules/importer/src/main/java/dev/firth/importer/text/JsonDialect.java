@@ -18,7 +18,6 @@ import java.nio.charset.CharacterCodingException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
@@ -91,8 +90,8 @@ final class JsonDialect implements Dialect {
   }
 
   @Override
-  public Optional<String> note() {
-    return Optional.empty();
+  public List<String> notes() {
+    return List.of();
   }
 
   /** No row was read whole. Unless the first is only too long for the sample, say why. */
@@ -152,7 +151,10 @@ final class JsonDialect implements Dialect {
         }
       } catch (JsonProcessingException e) {
         long at = json.getParsingContext().inRoot() ? json.currentLocation().getLineNr() : line;
-        throw new BadLine(at, "malformed JSON: " + e.getOriginalMessage());
+        throw new BadLine(
+            at,
+            "malformed JSON: "
+                + e.getOriginalMessage().replaceAll(" \\((start marker|for ).*", ""));
       }
     } catch (BadValue bad) {
       throw new BadLine(line, bad);
@@ -183,7 +185,7 @@ final class JsonDialect implements Dialect {
       case VALUE_NUMBER_INT ->
           json.getNumberType() == JsonParser.NumberType.BIG_INTEGER
               ? Types.DecimalType.of(38, 0)
-              : Types.LongType.get();
+              : Widening.integer(json.getLongValue());
       case VALUE_NUMBER_FLOAT -> Types.DoubleType.get();
       case VALUE_TRUE, VALUE_FALSE -> Types.BooleanType.get();
       default -> Widening.NOTHING;

@@ -1,5 +1,6 @@
 package dev.firth.importer.text;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param encoding of files that have no byte-order mark; UTF-8 if null
  * @param noHeader whether CSV rows start at once, with the table's columns in order
  * @param nullText a CSV cell that stands for null in every column, strings included
+ * @param inferred whether the columns came from a sample of the files, and not from the user
  */
 public record ReadOptions(
     @Nullable String encoding,
@@ -16,8 +18,14 @@ public record ReadOptions(
     boolean noHeader,
     @Nullable String nullText,
     @Nullable DateOrder dateOrder,
-    @Nullable DecimalMark decimalMark) {
-  public static final ReadOptions NONE = new ReadOptions(null, null, false, null, null, null);
+    @Nullable DecimalMark decimalMark,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean inferred) {
+  public static final ReadOptions NONE =
+      new ReadOptions(null, null, false, null, null, null, false);
+
+  public ReadOptions forInferredColumns() {
+    return new ReadOptions(encoding, delimiter, noHeader, nullText, dateOrder, decimalMark, true);
+  }
 
   /** Whether 01/02/2024 is in February or in January. */
   public enum DateOrder {

@@ -32,12 +32,14 @@ public final class TextFile {
   private final Inputs inputs;
   private final InputFile file;
   private final boolean zipped;
+  private final boolean inferred;
   private final TextHead head;
   private final Dialect dialect;
 
   public TextFile(Inputs inputs, InputFile file, ReadOptions options) throws IOException {
     this.inputs = inputs;
     this.file = file;
+    this.inferred = options.inferred();
     this.zipped = isGzip(inputs.read(file, 0, GZIP_MAGIC.length));
     try (InputStream content = content(file.whole())) {
       byte[] sample = content.readNBytes(TextHead.SAMPLE_BYTES);
@@ -69,20 +71,26 @@ public final class TextFile {
     } else if (from == to) {
       return;
     } else if (from == 0) {
-      dialect.note().ifPresent(notes);
+      dialect.notes().forEach(notes);
     }
     try {
       dialect.read(new Records(new Range(file, from, to)), feed);
     } catch (BadLine bad) {
       FirthException refusal = bad.in(file.uri(), linesBefore(from));
-      boolean maybeCut = to < file.size() && refusal.getMessage().contains("malformed");
-      throw maybeCut
-          ? new FirthException(
-              ErrorCode.INVALID, refusal.getMessage() + ". If it is not, plan with --no-split")
-          : refusal;
+      throw new FirthException(ErrorCode.INVALID, refusal.getMessage() + advice(refusal, to));
     } catch (ZipException | EOFException e) {
       throw corrupt(file.uri(), e);
     }
+  }
+
+  private String advice(FirthException refusal, long rangeEnd) {
+    String message = refusal.getMessage();
+    if (rangeEnd < file.size() && message.contains("malformed")) {
+      return ". If it is not, plan with --no-split";
+    }
+    return inferred && message.contains(", column '") && !message.contains(" --")
+        ? ". The columns were inferred from the first rows: abort the import, and give a --schema"
+        : "";
   }
 
   static boolean isGzip(byte[] start) {

@@ -31,7 +31,7 @@ public final class TextPipe {
       boolean whole = readHead(content, sample);
       TextHead head = TextHead.of(name, sample.toByteArray(), whole, options);
       Dialect dialect = Dialect.of(head, options);
-      dialect.note().ifPresent(notes);
+      dialect.notes().forEach(notes);
       InputStream again =
           new SequenceInputStream(
               new ByteArrayInputStream(sample.toByteArray()), flushingWhenDry(content, feed));

@@ -1,0 +1,115 @@
+package dev.firth.importer.text;
+
+import de.siegmar.fastcsv.reader.CsvRecord;
+import dev.firth.importer.schema.ColumnNames;
+import dev.firth.rows.format.BadValue;
+import dev.firth.rows.format.Field;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.iceberg.types.Types;
+import org.jspecify.annotations.Nullable;
+
+/** The record that names a CSV text's columns, and the records that stand above it. */
+record CsvHeader(List<CsvRecord> titles, CsvRecord record) {
+  /** A title fills a cell or two. The header is the first record to fill most of what rows do. */
+  static CsvHeader among(List<CsvRecord> first) {
+    long[] filled =
+        first.stream().mapToLong(CsvSyntax::filled).filter(n -> n > 1).sorted().toArray();
+    long usual = filled.length == 0 ? 1 : filled[filled.length / 2];
+    int at =
+        IntStream.range(comments(first), first.size())
+            .filter(
+                i -> 2 * CsvSyntax.filled(first.get(i)) > usual || lacksOnlyItsFirstName(first, i))
+            .findFirst()
+            .orElse(0);
+    return new CsvHeader(first.subList(0, at), first.get(at));
+  }
+
+  /** What a column without a name is called. Cells are counted from 0. */
+  static String numbered(int cell) {
+    return "column_" + (cell + 1);
+  }
+
+  long line() {
+    return record.getStartingLineNumber();
+  }
+
+  List<String> names() {
+    List<String> names = record.getFields().stream().map(String::strip).toList();
+    for (int i = 0; i < names.size(); i++) {
+      if (!names.get(i).isEmpty() && names.indexOf(names.get(i)) < i) {
+        throw twice(names.get(i));
+      }
+    }
+    return names;
+  }
+
+  /** The table's column for each cell of a record; null for a cell that has none. */
+  @Nullable Field[] columns(Field row) {
+    List<String> names = names();
+    Field[] columns = new Field[names.size()];
+    for (int i = 0; i < columns.length; i++) {
+      String name = names.get(i);
+      int at = name.isEmpty() ? row.indexOf(numbered(i)) : ColumnNames.indexOf(row, name);
+      if (at < 0 && !name.isEmpty()) {
+        throw new BadLine(line(), BadValue.unknownColumn(row, name));
+      } else if (at >= 0 && Arrays.asList(columns).contains(row.children[at])) {
+        throw twice(name.isEmpty() ? numbered(i) : name);
+      }
+      columns[i] = at < 0 ? null : row.children[at];
+    }
+    return columns;
+  }
+
+  /** Taking a row for the header loses it, and taking a header for a row makes all columns text. */
+  void requireFitToInferFrom(List<CsvRecord> rows) {
+    List<String> names = names();
+    long odd = names.stream().filter(CsvHeader::looksLikeData).count();
+    if (odd > 0 && (2 * odd >= names.size() || !titles.isEmpty())) {
+      throw new BadLine(
+          line(),
+          "this looks like data, not like column names. Give --no-header or a --schema, or make"
+              + " the first line a name for each cell");
+    }
+    for (CsvRecord row : rows) {
+      if (names.size() > 1 && row.getFields().equals(record.getFields())) {
+        throw new BadLine(
+            row.getStartingLineNumber(),
+            "this repeats the header. Import files that were joined as they were before");
+      }
+    }
+  }
+
+  /** Lines that start with #, if what follows them is plainly names and then values. */
+  private static int comments(List<CsvRecord> first) {
+    int count = (int) first.stream().takeWhile(one -> one.getField(0).startsWith("#")).count();
+    return count > 0 && isNamesOverData(first, count) ? count : 0;
+  }
+
+  /** As pandas writes a series with its index. */
+  private static boolean lacksOnlyItsFirstName(List<CsvRecord> first, int at) {
+    CsvRecord record = first.get(at);
+    return at == 0
+        && record.getFieldCount() == 2
+        && record.getField(0).isEmpty()
+        && isNamesOverData(first, at);
+  }
+
+  private static boolean isNamesOverData(List<CsvRecord> first, int at) {
+    return at + 1 < first.size() && !hasData(first.get(at)) && hasData(first.get(at + 1));
+  }
+
+  private static boolean hasData(CsvRecord record) {
+    return record.getFields().stream()
+        .anyMatch(cell -> !Spelling.isNull(cell) && looksLikeData(cell));
+  }
+
+  private static boolean looksLikeData(String cell) {
+    return !cell.isBlank() && !CellTypes.of(cell).equals(Types.StringType.get());
+  }
+
+  private BadLine twice(String name) {
+    return new BadLine(line(), new BadValue(name, "it is named twice"));
+  }
+}
