@@ -1,0 +1,43 @@
+package dev.firth.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.firth.cluster.Fixtures.HoldingStore;
+import dev.firth.runtime.ManualLoop;
+import dev.firth.store.Storage;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class HedgingTest {
+  private final ManualLoop loop = new ManualLoop(1);
+  private final HoldingStore store = new HoldingStore(loop);
+  private final Storage storage = new Storage(loop, store);
+
+  @Test
+  void oneSlowUploadIsOvertakenByItsCopy() {
+    store.hold("slow");
+    CompletableFuture<Void> put = storage.put("slow", new byte[1 << 20]);
+    store.hold("nothing");
+
+    loop.advance(1_000);
+
+    assertThat(put).isCompleted();
+    assertThat(store.requests()).isEqualTo(2);
+  }
+
+  @Test
+  void aFullLinkIsNotFilledFurtherWithCopies() {
+    store.hold("slow");
+    List<CompletableFuture<Void>> puts =
+        IntStream.range(0, 20).mapToObj(i -> storage.put("slow" + i, new byte[1 << 20])).toList();
+
+    loop.advance(3_000);
+    assertThat(store.requests()).isEqualTo(20 + 3);
+
+    store.release();
+    loop.advance(100);
+    assertThat(puts).allMatch(CompletableFuture::isDone);
+  }
+}

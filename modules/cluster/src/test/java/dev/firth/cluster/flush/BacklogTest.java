@@ -1,0 +1,102 @@
+package dev.firth.cluster.flush;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.firth.cluster.Context;
+import dev.firth.cluster.Fixtures;
+import dev.firth.cluster.Fixtures.HoldingStore;
+import dev.firth.cluster.log.Entry;
+import dev.firth.cluster.log.LogWriter;
+import dev.firth.cluster.log.Section;
+import dev.firth.runtime.ManualLoop;
+import dev.firth.wire.TableName;
+import dev.firth.wire.TableRef;
+import java.nio.ByteBuffer;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class BacklogTest {
+  private static final TableRef TABLE = new TableRef(new UUID(1, 2), new TableName("a", "t"));
+  private static final int MB = 1 << 20;
+
+  private final ManualLoop loop = new ManualLoop(1);
+  private final HoldingStore store = new HoldingStore(loop);
+  private final Context context = Fixtures.context(loop, store, "writer");
+  private final LogWriter log = new LogWriter(context, () -> true, Section::release);
+  private final Backlog backlog = new Backlog(context, log);
+  private final TableFlusher flooded = new TableFlusher(context, null, backlog);
+  private final TableFlusher quiet = new TableFlusher(context, null, backlog);
+
+  @Test
+  void lateUploadsRefuseTheFloodedTableAndNotTheQuietOne() {
+    flooded.charge(50 * MB);
+    quiet.charge(10_000);
+    CompletableFuture<Void> uploads = new CompletableFuture<>();
+    var _ = backlog.uploading().during(uploads);
+    pass(1_500);
+    assertThat(backlog.objection(flooded)).as("one slow upload is only bad luck").isNull();
+
+    var _ = backlog.uploading().during(uploads);
+    pass(1_500);
+    assertThat(backlog.objection(flooded)).contains("behind");
+    assertThat(backlog.objection(quiet)).isNull();
+
+    uploads.complete(null);
+    pass(100);
+    assertThat(backlog.objection(flooded)).isNull();
+    assertThat(backlog.strained()).isTrue();
+    pass(11_000);
+    assertThat(backlog.strained()).isFalse();
+  }
+
+  @Test
+  void aBurstIsTakenOnlyAsFastAsTheLogHasBeenStoring() {
+    store.hold("logs/");
+    int first = fill();
+    store.release();
+    pass(200);
+    store.hold("logs/");
+    int second = fill();
+    store.release();
+    pass(200);
+
+    assertThat(first).isBetween(60, 70);
+    assertThat(second).isBetween(2 * first - 2, 2 * first + 2);
+  }
+
+  @Test
+  void theLogYieldsTheLinkToLateUploads() {
+    var _ = backlog.uploading().during(new CompletableFuture<>());
+    pass(3_000);
+    store.hold("logs/");
+    for (int i = 0; i < 5; i++) {
+      append();
+      pass(70);
+    }
+
+    assertThat(log.openSlot()).isEqualTo(2);
+    store.release();
+    pass(200);
+    assertThat(log.position()).isEqualTo(3);
+  }
+
+  /** Appends megabytes until they are refused, and counts them. */
+  private int fill() {
+    int taken = 0;
+    for (; backlog.objection(flooded) == null; taken++) {
+      append();
+    }
+    return taken;
+  }
+
+  private void append() {
+    Entry entry = new Entry(0, 1, 0, 1, 0, MB, 0, "id");
+    flooded.charge(log.append(TABLE, entry, ByteBuffer.allocate(MB)));
+  }
+
+  private void pass(long ms) {
+    loop.advance(ms);
+    backlog.review();
+  }
+}
