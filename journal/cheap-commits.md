@@ -11,24 +11,59 @@ and 14 s when it merged manifests. It also uses its own threads, clock and rando
 1. Iceberg's path on a buffering file layer. Ruled out by the CPU and by the simulation.
 2. Write all four objects ourselves. Five puts, and a metadata file of about 160 KB each time.
 3. Keep the latest snapshots in the head, and write the metadata file only for a checkpoint or for a reader.
-4. Keep the new *files* in the head too, and make manifests only for a reader. Two puts for a table that nobody reads. We did not build it:
-   every version needs its own manifest list for incremental readers, so a load could owe dozens of puts.
+4. Keep the new *files* in the head too, and make a version of them only for a reader. Built later; see below.
 
 ## What we chose
 
 Option 3. A load must name a metadata file that exists, since Spark's executors open it by that name. So the first load of a version writes it.
-That alone would add a trip to each such load, and a put for each node that is asked. So a node that serves a load tells the
+That alone would add a trip to each such load, and a put for each node that is asked. So a node that is asked for nearly every version tells the
 committer, which then writes the file alongside each commit for the next 30 s.
-
-A commit costs 3.2 puts and 25 KB besides its data file, and 0.2 to 0.4 ms of CPU once the JVM is warm (on a busy machine). **This misses the
-budget.** With their data files, 100 commits a second are 420 puts when no table is polled and 520 when all are, and the log leaves only 350.
-That allows 83 or 67 commits a second. Only option 4, with few readers, can do better.
 
 Owners encode their files' manifest entries, and the committer only joins the bytes. Merges are prepared off the commit path, eight
 manifests to one, and ride along with the next append. They cost no version, and cannot fail an outside writer's commit.
 
 History keeps 200 recent versions and at most about 50 older ones. From commit 500 to commit 50,000, the bytes of a commit grew by 7% and
 a load by 16%.
+
+## From 780 puts a second towards 500
+
+`fleet` made 780, and 480 of them were 288 quiet tables at five puts every 3 s. The log, the heartbeats and the busy tables leave those about 290.
+
+| Idea | Verdict |
+|---|---|
+| Only flush less often | Five puts need 5.2 s between flushes, which breaks the 5 s aim and leaves a takeover no room |
+| Name an older metadata file, or the head itself | An engine that opens the file would see another version than it loaded, and Iceberg's Java client ignores a load whose location has not changed. Not built. |
+| One object as both manifest and list | Every record would have to be valid as both. Not built. |
+| Let a reader decline the file | Chosen. The pollers that time `fleet` never open it, and were causing a fifth of its commits' puts. They get a null location, so no load names a file that is not there. |
+| Flush every 4.2 s, and busy tables every 2.1 s | Chosen. It is the longest that keeps a quiet table's p99 under 5 s. |
+| Absorb seven small manifests into the eighth, from memory | Chosen. It saves a merge's put and its eight gets, and parsing Avro's schema for each. |
+| A head that lists new files | Lost; see below |
+
+On 288 polled tables and two nodes, these took 532 puts a second to 313, and 1.42 cores to 0.99 (one run each, on four cores of a busy machine).
+**The first is a change to the readers, not a saving for all of them:** an engine that loads every version of every table still costs a put for each.
+
+The profile had nothing of ours above 6%. A store request costs a node more than building a commit does, mostly in system calls and in waking threads,
+so we cut requests and left the JSON alone. A load is still one conditional get, because nothing but the store can prove that a head is current.
+
+The slower pace spends some of the 10 s. In the simulation, with 40 quiet tables on each of four nodes, the slowest write was visible after 7.2 s when one node
+paused, and after 8.2 s when a second paused during the takeover (24 runs). With tables of 16 buckets it was 9.3 s, as their rows may also wait for a dead committer, so
+those keep the 2.1 s. We first measured with crashes, got 6.5 s, and doubted it: pauses are the worse case.
+
+### The head that lists files
+
+In `ef43003`, a commit of flushes only adds their manifest entries to the head. A load, any other change, or the 16th flush makes one version of them all. `CommitCosts` gives these
+puts for each commit, without its data file, and the mean time of a load that names a metadata file:
+
+| Commits for each load | A version every commit | Files in the head |
+|---|---|---|
+| 1 | 4.04 puts, 129 ms | 4.04 puts, 130 ms |
+| 4 | 3.31 puts, 254 ms | 2.00 puts, 524 ms |
+| 16 | 3.13 puts, 310 ms | 1.20 puts, 245 ms |
+| 256 | 3.08 puts, 441 ms | 1.14 puts, 302 ms |
+
+The last two rows flatter it, because their loads fall just after a 16th flush. It would halve the bill of a table that is seldom read, data files included. But it saves nothing on one that is
+polled, as all of `fleet`'s are. It also turns a load into a commit, which a dead committer can delay, and "in a committed version within 10 s" would hold only for a reader
+who asks. Older nodes would drop the listed files from a head, so it needs a new format too. We reverted it. For a fleet whose tables are mostly unread, it is the next thing to build.
 
 ## What went wrong
 

@@ -60,7 +60,8 @@ chunks to the socket without the last copy (3%); and an ahead-of-time cache for 
 ## Requests
 
 A quiet table's commit is five puts while somebody polls it: data, manifest, manifest list, metadata and head. 288 of them, every 3 s, are 480 puts a second before the log's
-100 and the busy tables' 120. Getting the whole under 500 needs a flush every 5 s or more, which breaks the 5 s aim for visibility and leaves a takeover no room in the 10 s. We kept the time.
+100 and the busy tables' 120. Getting the whole under 500 needs a flush every 5 s or more, which breaks the 5 s aim for visibility and leaves a takeover no room in the 10 s.
+We kept the time at first; [cheap-commits.md](cheap-commits.md) has what came later.
 Segments close every 60 ms, not every 25. An acknowledgement waits for all earlier segments too, and by arithmetic on a uniform 50-200 ms the median is the same to within 10 ms
 from 40 to 70.
 

@@ -1,5 +1,6 @@
 package dev.firth.cluster.ownership;
 
+import dev.firth.cluster.KnownTable;
 import dev.firth.cluster.Member;
 import dev.firth.wire.TableRef;
 import java.util.List;
@@ -9,8 +10,6 @@ import java.util.List;
  * load, and nothing's safety rests on it.
  */
 public final class Placement {
-  /** A table with fewer buckets is taken to be quiet, and starts on one node. */
-  private static final int SPREAD_FROM_BUCKETS = 16;
 
   private Placement() {}
 
@@ -40,6 +39,6 @@ public final class Placement {
   }
 
   static boolean spreads(int buckets) {
-    return buckets >= SPREAD_FROM_BUCKETS;
+    return buckets >= KnownTable.SPREAD_FROM_BUCKETS;
   }
 }
