@@ -48,13 +48,39 @@ Each share names the stream's previous unacknowledged write to its bucket. Two c
 ## Memory
 
 gRPC gathers a whole message before it shows any of it, so 32 MB could be held for each stream with
-nothing counting it. A stream tracer is told of bytes as they arrive, and charges them to the same
-budget as HTTP bodies. Charging the announced length instead would let a few idle senders hold it all.
-What gRPC has received for a stream that is paused is not counted, and is up to 1 MB a connection.
+nothing counting it. Bytes are charged as they arrive, to the same budget as HTTP bodies. Charging the
+announced length instead would let a few idle senders hold it all.
+
+At first a stream tracer did the charging. It hears only of bytes that gRPC has begun to parse, so a paused stream's window of 1 MB
+went uncounted, and every new stream pauses while its table is read.
+
+| Option | Verdict |
+|---|---|
+| Reserve a window for each paused stream | A thousand robots that reconnect would be refused before they had sent anything. Not built. |
+| Never pause, and queue what arrives | Gives up flow control: a fast sender would be cut off, not slowed. Not built. |
+| Count HTTP/2 data frames beneath gRPC | Chosen. It is exact, and its price is one interface that gRPC calls internal. |
+
+The same review found that nothing counted a stream's dictionaries (up to 64 MB), HTTP headers that had arrived only in part, or converted rows
+on their way to the loop. All are charged now. Responses that a client does not read are still bounded only for each connection.
 
 The first version stopped reading from a sender with 1 MB of unread results. That is ordinary flow
 control, but the plainest pyarrow program writes everything and then reads, and would have hung for
 good. Unread results are now charged to the budget, and past it the stream ends with a message.
+
+## Connections
+
+Clients could open connections until the node had no file left for the store. They now have a budget, of memory and of files. Each is charged what
+an idle one was measured to take, over 600 to 5,000 of them, after a full collection:
+
+| Connection | Heap | With TLS |
+|---|---|---|
+| HTTP | 2.3 kB | 3.6 kB |
+| Stream protocol | 1.3 kB | 2.7 kB, and 6 kB outside the heap |
+| Flight | 7.8 kB, and 3.5 kB for each stream | 9.1 kB |
+
+Our guess for TLS had been 48 kB. A plain cap at the listener would have been a fault of its own: nodes and health probes use the clients' port, and
+a node that others cannot reach is frozen. So up to 256 connections past the limit get five seconds to say who they are. The machine allowed a process 20,000
+files, so the most that one node has held is 17,500 connections, where it answered the next with 429 and `/health` with 200.
 
 ## Tokens
 
