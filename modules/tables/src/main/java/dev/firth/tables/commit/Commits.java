@@ -78,9 +78,6 @@ public final class Commits {
   }
 
   CompletableFuture<Head> submit(TableName name, Change change, boolean urgent) {
-    if (change instanceof Change.Flushes) {
-      return submitHere(name, change);
-    }
     StoredHead cached = context.heads().cached(name);
     CompletableFuture<StoredHead> known =
         cached.head().visible().isPresent() ? completedFuture(cached) : context.heads().read(name);

@@ -225,6 +225,11 @@ final class Swapper {
       context.counters().add(Counters.Event.COMMIT_CONFLICTS, 1);
       StoredHead stored = context.heads().seen(name, current);
       losses++;
+      if (mailbox.pending(stored.head())) {
+        contendedUntilMs = loop.nowMs() + CONTENDED_MS;
+        var _ = mailbox.exchange();
+        return attempt(stored, true);
+      }
       return losses == 1 ? attempt(stored, true) : backOff().thenCompose(_ -> readAndAttempt());
     }
   }
