@@ -48,14 +48,51 @@ We kept the first for the JIT's sake. On two-core VMs a cold node spent 35 to 50
 We had guessed that less inlining would halve that, and it saved a quarter. The second stopped two to five needless moves in each warm-up: while load climbed, every
 node compared its own fresh figure with the others' older ones and took itself for the busiest. It did not make the generator cheaper, as we had hoped.
 
+## Memory and the compiler, a second time
+
+These pairs ran at the same time on the same six cores of a busy machine, once each, on a sixteenth of `fleet` (94 MB/s, 2,500 connections, 30 tables).
+Figures are per cent of a core over 12 s, from 35 s after the load began. A node this small overstates the compiler's share by two or three times.
+The stream threads have [their own page](reading-in-step-with-the-log.md).
+
+| First | Second | Node | Of which C2 | CPU-seconds since the start | Verdict |
+|---|---|---|---|---|---|
+| Default thresholds | Every threshold a twentieth, and a larger heap | 77, 71 | 11.0, 10.0 | 53, 70 | Too much compiling in all |
+| Default thresholds | Lower thresholds for calls only, and that heap | 77, 70 | 11.0, 8.0 | 53, 58 | Kept |
+| A twentieth | The same, with the JVM's usual inlining | 69, 147 | 6.2, 70.2 | 62, 78 | No |
+| Inlining to depth 9 | Depth 6, smaller methods, less unrolling | 91, 87 | 8.8, 6.1 | 73, 63 | Kept |
+| Netty's allocator | Blocks of our own for the log, files and reads | 103, 97 | 14.4, 12.6 | 73, 76 | Kept; resident memory 1,128 and 938 MB |
+| As it is | The log's puts leave out the rows | 90, 86 | 6.1, 6.2 | 58, 58 | A bound; see below |
+
+The first three rows had three nodes on the six cores, which was too many: their acknowledgements were slow.
+
+**Thresholds.** The compiler's own threads were only part of its cost. Commits and store requests run tens of times a second, so they stayed for minutes in the
+code that gathers a profile. Compiling them sooner took a seventh off the protocol loop. It also moves work into a node's first half minute, and so partly out of
+a benchmark's window. With every change here, a busy node has used about as much CPU after a minute as before, and a lightly loaded one 4 or 5 seconds more. With C1 alone, and Netty's other allocator, the node took 1.21 cores against 1.04.
+An ahead-of-time cache with profiles was not tried. It needs a training run under load in every build, and in JDK 25 it holds no compiled code, so C2's work would only come earlier.
+
+**The heap** stayed at 128 to 160 MB and was collected twice a second. A fixed initial size stops a JVM that is given a smaller `-Xmx`, so we lowered G1's tolerance for collecting instead.
+
+**Blocks.** A flush frees 32 MB at once. Netty gave most of that back, and then paid for fresh pages and for zeroing them: about 4% of a node. Our first pool had one size,
+and made the protocol loop dearer (12.8, then 15.2), since the odd sizes that were left to Netty now emptied and refilled its chunks. The log's chunks are now powers of two, and all come from the pool.
+We had planned to send large values from the log's chunks without copying them into the file. But 2 of that step's 5% were the allocator, and the copy would have
+given way to two buffers for each value. It was not built.
+
+**Writing each byte once** can save at most the log's copy of the rows on its way to the store. Leaving the rows out of the segments, which no real design could better on that side, took the
+store's threads from 18.1 to 12.3: **6% of the node**. The copy into the log is another 2%. A file for each busy table every 60 ms would be 200 puts a second from each node, against 17, and each would need a footer and later a merge.
+The profile does not point at it, and it was not built.
+
+**Checksums** are 5%: one pass for each share's digest, and one for each put. Deriving a segment's from its shares' would save about 1%, and was not built.
+
+**zstd** is 7 to 8%, nearly all on text. On the events' `message`, level 1 made 235 MB/s and 0.384 of the size. Level -1 made 242 and 0.428, and level -7 made 346 and 0.636.
+A hash table of 4,096 entries made 294 and 0.419, and on English 336 against 197, for a tenth more bytes. That would put a table of text at the limit of 1.1 times pyarrow's size for 2% of the CPU, so level 1 stays.
+
+**Elsewhere.** With TLS the pair was 137 before all these changes and 111 after. With writes of 1 MB it was 51 and 49.
+
 ## What limits `fleet`
 
 On 32 vCPUs the generator takes 12.7, the nodes 12.5 and the store 4.1. In the good runs the full 1.5 GB/s holds until the import starts, and the machine then has no idle core, so
 no run counts. A write costs the generator about as much as it costs a node, and mostly in the same places: 40,000 connections that each carry four writes a second leave
 nothing to batch.
-
-Next to try, by the profile: the generator's garbage and its JDK HTTP readers; io_uring for the acknowledgements; handing large incompressible values from the log's
-chunks to the socket without the last copy (3%); and an ahead-of-time cache for the JIT.
 
 ## Requests
 

@@ -35,6 +35,11 @@ Files were 0.52 to 1.03 times the size of pyarrow's with zstd, over five row sha
 - The first check bounded the nested values in a row but not in a write. A null list element is one bit on the wire and a level in every column
   under it, so one write could have held a flush for far longer than 10 s. This was found by reading, not by the fuzzer, whose inputs are small.
 
+## Levels by the run
+
+On a quieter machine the level for each value did show: a quarter of dealing rows out. A top-level column's levels are now written when its presence changes, or
+at the end of a stride, and values of up to eight bytes take a short path. Against zstd's time in the same profile, dealing out events fell from 0.65 to 0.42, which is about a tenth of a flush.
+
 ## Arrow and JSON
 
 Both are converted to the row format and then pass the same check as the Java client's bytes, so each rule exists once. Arrow is read
