@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** The rows that a node has taken on and not yet made visible, and whether it can take more. */
 public final class Backlog {
   /** A table whose oldest invisible write is older than this takes no more until it catches up. */
-  private static final long MAX_TABLE_AGE_MS = 7_000;
+  private static final long MAX_TABLE_AGE_MS = 6_500;
 
   /** Encoding that takes longer than this means that the CPU is behind. */
   private static final long MAX_ENCODE_MS = 800;

@@ -31,7 +31,7 @@ public final class TableFlusher {
   private static final long INTERVAL_MS = 1_500;
 
   /** On a node with many active tables, whose commits are most of its requests. */
-  private static final long BUSY_INTERVAL_MS = 2_100;
+  private static final long BUSY_INTERVAL_MS = 1_800;
 
   private static final long QUIET_INTERVAL_MS = 2 * BUSY_INTERVAL_MS;
 
@@ -161,8 +161,10 @@ public final class TableFlusher {
   }
 
   private long untilTickMs() {
+    // A spread table's rows may also have to wait out the death of a committer on another node.
+    boolean brisk = busy || table.buckets() >= KnownTable.SPREAD_FROM_BUCKETS;
     long intervalMs =
-        !backlog.manyTables() ? INTERVAL_MS : busy ? BUSY_INTERVAL_MS : QUIET_INTERVAL_MS;
+        !backlog.manyTables() ? INTERVAL_MS : brisk ? BUSY_INTERVAL_MS : QUIET_INTERVAL_MS;
     long phaseMs = context.loop().wallMs() + table.ref().hashCode();
     return intervalMs - Math.floorMod(phaseMs, intervalMs);
   }
