@@ -51,8 +51,12 @@ Each of these was the simulation's own mistake.
 The first run of `bin/remove-safeguards` caught 32 of 33 removals, each within the first 50 seeds. Three of them were stopped by a node's own check, before the simulation's saw any harm.
 It missed the rule that write IDs are not collected during a takeover, in 1,500 seeds: another heir always finished before the collector came by. A fault that holds one step for all heirs was added for it.
 
-Four more entries followed. Two of them needed faults of their own: a slow join, and a compactor that sleeps until its files are orphans. One removal has never been caught, in 1,200 seeds, and is not in the list:
-the fence by which a search for orphans stops rewrites that are under way. We did not find out whether other rules cover it or the seeds miss it.
+Four more entries followed. Two of them needed faults of their own: a slow join, and a compactor that sleeps until its files are orphans.
+
+One removal escaped 1,200 seeds: the fence by which a search for orphans stops rewrites that are under way. No other rule covers it. In a directed test
+(`UpkeepTest.aRewriteThatSleptWhileItsFileWasDiscardedCannotCommit`), without it a compactor woke and committed a file that had been deleted.
+From reading the code, the seeds missed it for two reasons. The sleeping compactor mostly slept *before* it asked whether it was frozen, so that question stopped it. And when it slept later, its manifest
+was already on the store, where the collector of a table with a short grace soon fences it for reasons of its own. A fault that pauses it just before that put catches the removal at seed 287.
 
 ## 103,050 seeds
 

@@ -29,6 +29,9 @@ final class TestNode implements Peers, Owners {
   final Tables tables;
   boolean paused;
 
+  /** Whether a node is frozen is read at once, but answered only when this completes. */
+  CompletableFuture<Void> awake = Futures.done();
+
   private final TestCluster cluster;
   private final int index;
   private final Map<String, Function<byte[], CompletableFuture<byte[]>>> handlers = new HashMap<>();
@@ -128,6 +131,7 @@ final class TestNode implements Peers, Owners {
 
   @Override
   public CompletableFuture<Boolean> frozen(String incarnation) {
-    return completedFuture(cluster.frozen.contains(incarnation));
+    boolean frozen = cluster.frozen.contains(incarnation);
+    return awake.thenApply(_ -> frozen);
   }
 }

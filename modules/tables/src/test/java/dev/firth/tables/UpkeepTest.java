@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.DataFile;
@@ -148,6 +149,30 @@ final class UpkeepTest {
     cluster.loop.advance(4 * GRACE_MS);
     assertThat(files(cluster.read().newScan())).hasSize(5);
     Reachable.checkNothingElseIsLeft(cluster);
+  }
+
+  @Test
+  void aRewriteThatSleptWhileItsFileWasDiscardedCannotCommit() {
+    TestCluster cluster = new TestCluster(1, 2);
+    StreamTable table = cluster.create(1);
+    cluster.node(0).tables.start();
+    cluster.trickle(table, 3);
+    DataFile copy = cluster.file(table, 3);
+    String key = copy.location().substring(cluster.store.root().length());
+    TestNode sleeper = cluster.node(1);
+    sleeper.awake = new CompletableFuture<>();
+    CompletableFuture<Boolean> rewrite =
+        sleeper.tables.files().rewrite(table.ref(), live(cluster), List.of(copy), "node-1");
+    cluster.loop.advance(1_000);
+
+    cluster.frozen.add("node-1");
+    cluster.loop.await(cluster.node(0).tables.files().discard(table.ref(), List.of(key)));
+    cluster.loop.advance(3 * GRACE_MS);
+    assertThat(cluster.store.keys(table.dataPrefix())).doesNotContain(key);
+    sleeper.awake.complete(null);
+
+    assertThat(cluster.loop.await(rewrite)).isFalse();
+    Reachable.checkNothingIsMissing(cluster);
   }
 
   @Test

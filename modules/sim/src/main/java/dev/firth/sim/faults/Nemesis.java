@@ -5,6 +5,7 @@ import dev.firth.sim.world.Host;
 import dev.firth.sim.world.Network;
 import dev.firth.sim.world.Request;
 import dev.firth.sim.world.World;
+import dev.firth.tables.head.Keys;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -38,6 +39,7 @@ public final class Nemesis {
     STALLED_TAKEOVER,
     SLOW_JOIN,
     SLEEPING_COMPACTOR,
+    SLEEPING_REWRITE,
     STORE_OUTAGE,
     STORE_NOISE,
     STEP_FAILS,
@@ -130,6 +132,7 @@ public final class Nemesis {
       }
       case SLOW_JOIN -> slowJoin(host, ms);
       case SLEEPING_COMPACTOR -> sleepingCompactor();
+      case SLEEPING_REWRITE -> sleepingRewrite();
       case STORE_OUTAGE -> faults.cutFromStore(_ -> true, world.chance(0.2), 3 * ms);
       case STORE_NOISE -> faults.noise(world.oneOf(0.05, 0.2, 0.5), 4_000, ms);
       case STEP_FAILS -> failStep(host, world.oneOf(Step.values()), 3 * ms);
@@ -205,12 +208,35 @@ public final class Nemesis {
         ms);
   }
 
-  /**
-   * A node sleeps with a compaction half done, for long enough that its files count as orphans.
-   * Nobody else can compact meanwhile, so the compaction still applies when it wakes.
-   */
+  /** A compactor sleeps at one of its next uploads, mostly before it has asked if it is frozen. */
   private void sleepingCompactor() {
     Step step = world.oneOf(Step.DATA, Step.MANIFEST);
+    sleepInCompaction(request -> Step.of(request) == step, Mishap.PAUSE_AFTER);
+  }
+
+  /**
+   * A compactor that has found itself not frozen sleeps with its manifest unsent. If that were on
+   * the store, the collector would raise the head's counter past it for reasons of its own.
+   */
+  private void sleepingRewrite() {
+    sleepInCompaction(this::isLeasedManifest, Mishap.PAUSE_BEFORE);
+  }
+
+  /** A commit's own manifest has the deadline of its list, and a rewrite's lies a lease ahead. */
+  private boolean isLeasedManifest(Request request) {
+    String key = request.key();
+    return Step.of(request) == Step.MANIFEST
+        && key.endsWith(Keys.MANIFEST)
+        && rig.store().keysUnder(key.substring(0, key.lastIndexOf('/') + 1)).stream()
+            .filter(other -> other.endsWith(Keys.MANIFEST_LIST))
+            .allMatch(list -> Keys.deadline(list) + Keys.LEASE / 2 < Keys.deadline(key));
+  }
+
+  /**
+   * A node sleeps with a compaction half done, for long enough that its files count as orphans.
+   * Nobody else can compact meanwhile, so the compaction may still apply when it wakes.
+   */
+  private void sleepInCompaction(Predicate<Request> where, Mishap pause) {
     Predicate<Request> readsData =
         r -> !r.writes() && r.key().contains("/rows/") && r.key().endsWith(".parquet");
     List<Host> compactors = new ArrayList<>();
@@ -219,14 +245,14 @@ public final class Nemesis {
           if (readsData.test(request)) {
             compactors.add(request.from());
           }
-          if (Step.of(request) != step || !compactors.contains(request.from())) {
+          if (!compactors.contains(request.from()) || !where.test(request)) {
             return false;
           }
           faults.cutFromStore(readsData, false, 20_000);
           world.after(4_000, () -> world.skip(200_000));
           return true;
         },
-        Mishap.PAUSE_AFTER,
+        pause,
         13_000);
   }
 
