@@ -186,9 +186,9 @@ class HandoffStoriesTest {
       story.faults.crash(story.owner(0), 3_000);
     }
     story.writeFor(stream, 30_000);
-    // The owner names a minute of checkpoints for their digests, and so does the bucket's record.
+    // A minute of checkpoints is kept for their digests. About 40 packs have been written by now.
     int checkpointsInAMinute = 15;
-    assertThat(story.rig.store().keysUnder("ids/")).hasSizeLessThan(14 + 2 * checkpointsInAMinute);
+    assertThat(story.rig.store().keysUnder("ids/")).hasSizeLessThan(14 + checkpointsInAMinute);
 
     // A handoff after a quiet minute leaves none of those named.
     story.world.run(61_000);
