@@ -42,6 +42,12 @@ A forwarded write does wait: its owner's log keeps other times, so it loses half
 - **Sorting answers** was meant to walk the kernel's socket structures in the order of their addresses. It did nothing.
 - **Holding acknowledgements to merge them** was not tried. They already leave in clumps, one write for each connection, and the median has 10 ms to spare.
 
+## At the fleet's load
+
+With one stream thread carrying what each of `fleet`'s does (125 MB/s, 3,333 connections), naps of 6 ms against the long ones took 123 and 113% of a core. Ack p50 was 0.214 and 0.215 s, and p99 0.308 and 0.325.
+So the naps are not why the median passes 0.2 s there, when it is 0.185 on a node with less to do. We suspect the time to send a clump of a thousand acknowledgements, and to put 10 MB behind a file.
+Two stream threads and two store threads in place of one each gave 0.213 s against 0.235, at about the same CPU. That is one pair on cores that were short, and no default was changed for it.
+
 ## What is left
 
 At a quarter of `small-events`, two runs half an hour apart on the busy machine took 54 µs a write before these changes and those in [hot-path.md](hot-path.md), and 39 after. Half is now the kernel's. Sending acknowledgements is 30% of the node.
