@@ -25,6 +25,12 @@ final class Connection implements FrameSocket.Listener {
   /** A sound node holds a share for no longer than this, however long a handoff takes. */
   private static final long STUCK_MS = 6_000;
 
+  /**
+   * Silence that a handoff explains. Leaving sooner would put a copy of every waiting share on
+   * another node, and the new owner would get them all.
+   */
+  private static final long HANDOFF_MS = 4_500;
+
   /** Hears of what happens on a connection. */
   interface Events {
     void answered(Connection connection, Part part, Answer answer);
@@ -78,7 +84,9 @@ final class Connection implements FrameSocket.Listener {
     lastTag = Frames.nextTag(lastTag);
     part.connection = this;
     part.tag = lastTag;
-    part.direct = part.route.owner() == node;
+    Node owner = part.route.owner();
+    part.direct = owner == node;
+    part.awaitsHandoff = owner != null && !part.direct && owner.isShunned();
     unanswered.put(lastTag, part);
     unsent.add(new FrameSocket.Tagged(lastTag, share));
     socket.flushSoon();
@@ -106,7 +114,8 @@ final class Connection implements FrameSocket.Listener {
     long waitedMs = nowMs - Math.max(part.waitingSinceMs, progressAtMs);
     long silentMs = nowMs - (part.direct ? servedAsOwnerAtMs : servedAtMs);
     overdueAsOwner = part.direct;
-    return Math.min(waitedMs, silentMs) > patienceMs || waitedMs > STUCK_MS + patienceMs;
+    long allowedMs = part.awaitsHandoff ? Math.max(patienceMs, HANDOFF_MS) : patienceMs;
+    return Math.min(waitedMs, silentMs) > allowedMs || waitedMs > STUCK_MS + patienceMs;
   }
 
   private boolean seemsOverdue(long nowMs, long patienceMs) {

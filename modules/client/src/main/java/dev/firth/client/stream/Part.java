@@ -27,6 +27,9 @@ final class Part {
   /** Whether that connection was thought to reach the owner itself. */
   boolean direct;
 
+  /** Whether it was sent round an owner that seemed to be down. */
+  boolean awaitsHandoff;
+
   /** Since when that connection has had it, counting attempts that the node could not serve. */
   long waitingSinceMs;
 

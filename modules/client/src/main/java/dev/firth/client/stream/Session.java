@@ -1,7 +1,5 @@
 package dev.firth.client.stream;
 
-import static java.util.Objects.requireNonNullElse;
-
 import dev.firth.client.net.FrameSocket;
 import dev.firth.client.net.IoThread;
 import dev.firth.client.net.Network;
@@ -14,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNullElse;
 
 /**
  * Carries one client's writes to their owners, through refusals and failures. Its public methods
@@ -127,7 +126,8 @@ public final class Session {
     Node owner = lane.route.owner();
     if (ageMs > PATIENCE_MS && owner != null && !lane.held) {
       Connection direct = connections.bypassTo(owner, nowMs);
-      if (direct != null) {
+      // Whoever held the lane's shares for a new owner has only just passed them on.
+      if (direct != null && nowMs - lane.route.learnedAtMs() > PATIENCE_MS) {
         lane.moveTo(direct);
       }
     }
