@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Queue;
+import java.util.function.Consumer;
 
 /**
  * Lanes that an overloaded node keeps turning away, in one line for each such node.
@@ -15,7 +16,7 @@ import java.util.Queue;
  * line tries at a time, and each that gets through lets two more go.
  */
 final class Lines {
-  private static final long LONGEST_PAUSE_MS = 2_000;
+  private static final long LONGEST_PAUSE_MS = 1_200;
   private static final int RELEASED_BY_SUCCESS = 2;
 
   /** The lanes that wait for one node. */
@@ -28,12 +29,13 @@ final class Lines {
       nextTurnAtMs = nowMs + Backoff.delayMs(++turns, LONGEST_PAUSE_MS);
     }
 
-    /** Lets the first lane that still has writes go. The next tick sends them. */
-    private void release() {
+    /** Lets the first lane that still has writes go. */
+    private void release(Consumer<Lane> send) {
       while (!lanes.isEmpty()) {
         Lane lane = lanes.remove();
         lane.held = false;
         if (lane.oldest() != null) {
+          send.accept(lane);
           return;
         }
       }
@@ -41,6 +43,12 @@ final class Lines {
   }
 
   private final Map<Node, Line> lines = new HashMap<>(0);
+
+  private final Consumer<Lane> send;
+
+  Lines(Consumer<Lane> send) {
+ this.send = send;
+ }
 
   void join(Lane lane, Node node, long nowMs) {
     if (lane.held) {
@@ -62,7 +70,7 @@ final class Lines {
       lane.line = null;
       line.turns = 0;
       for (int i = 0; i < RELEASED_BY_SUCCESS; i++) {
-        line.release();
+        line.release(send);
       }
     }
   }
@@ -70,7 +78,7 @@ final class Lines {
   void tick(long nowMs) {
     for (Line line : lines.values()) {
       if (!line.lanes.isEmpty() && nowMs >= line.nextTurnAtMs) {
-        line.release();
+        line.release(send);
         line.pause(nowMs);
       }
     }

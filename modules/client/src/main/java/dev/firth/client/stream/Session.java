@@ -32,7 +32,7 @@ public final class Session {
   private final long giveUpAfterMs;
   private final Connections connections;
   private final Lanes lanes = new Lanes();
-  private final Lines lines = new Lines();
+  private final Lines lines = new Lines(lane -> pump(lane, Node.nowMs()));
   private final Runnable ticker = this::tick;
 
   /** Grows while nodes are slow, so that resending does not add to the load that slows them. */

@@ -1,7 +1,5 @@
 package dev.firth.client.stream;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import dev.firth.client.route.Node;
 import dev.firth.client.route.Nodes;
 import dev.firth.client.route.Route;
@@ -12,12 +10,13 @@ import java.util.List;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
 
 class LinesTest {
   private static final TableRef TABLE = new TableRef(new UUID(1, 2), new TableName("a", "t"));
 
   private final Node node = new Nodes(List.of("http://127.0.0.1:1")).pick(null);
-  private final Lines lines = new Lines();
+  private final Lines lines = new Lines(lane -> {});
   private final List<Lane> lanes = IntStream.range(0, 10).mapToObj(this::refused).toList();
 
   @Test
