@@ -30,8 +30,8 @@ public final class Route {
 
   /** When the owner last changed. */
   public long learnedAtMs() {
- return learnedAtMs;
- }
+    return learnedAtMs;
+  }
 
   public void learn(@Nullable Node node) {
     // Every ack comes here, from every I/O thread: a needless write would bounce the cache line.

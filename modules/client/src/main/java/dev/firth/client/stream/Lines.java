@@ -47,8 +47,8 @@ final class Lines {
   private final Consumer<Lane> send;
 
   Lines(Consumer<Lane> send) {
- this.send = send;
- }
+    this.send = send;
+  }
 
   void join(Lane lane, Node node, long nowMs) {
     if (lane.held) {

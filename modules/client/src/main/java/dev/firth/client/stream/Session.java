@@ -1,5 +1,7 @@
 package dev.firth.client.stream;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.firth.client.net.FrameSocket;
 import dev.firth.client.net.IoThread;
 import dev.firth.client.net.Network;
@@ -12,7 +14,6 @@ import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNullElse;
 
 /**
  * Carries one client's writes to their owners, through refusals and failures. Its public methods

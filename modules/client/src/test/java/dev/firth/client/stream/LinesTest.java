@@ -1,5 +1,7 @@
 package dev.firth.client.stream;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.firth.client.route.Node;
 import dev.firth.client.route.Nodes;
 import dev.firth.client.route.Route;
@@ -10,7 +12,6 @@ import java.util.List;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class LinesTest {
   private static final TableRef TABLE = new TableRef(new UUID(1, 2), new TableName("a", "t"));
