@@ -3,12 +3,13 @@
     PYTHONPATH=python python tests/write_id_figures.py numbered 100000000
     PYTHONPATH=python python tests/write_id_figures.py uuid 10000000
 
-The Java client fills one bucket with one-row writes, on three nodes and a 50-200 ms store. The
-owner is then killed, and later its heir is paused. Each fault comes at once after a burst of
-writes, so the heir has a log to replay. The time runs from the signal until the very first ID is
+The Java client fills one bucket with one-row writes, on four nodes and a 50-200 ms store. Each
+owner in turn then takes a burst of writes and is killed or paused: at once, so that its heir has a
+long log to replay, or after a rest. The time runs from the signal until the very first ID is
 answered as a duplicate.
 """
 
+import itertools
 import os
 import signal
 import subprocess
@@ -26,7 +27,7 @@ from spark import java_home
 
 TABLE = "load.ids"
 BURST = 500_000
-SAMPLES = 2_000
+SAMPLES = 200
 
 
 class JavaClient:
@@ -65,22 +66,22 @@ def stored_rows(cluster: DevCluster) -> int:
     return sum(task.file.record_count for task in tasks)
 
 
-def fail_over(cluster: DevCluster, client: JavaClient, fault: signal.Signals, ids: range) -> None:
-    client.write(ids)
+def fail_over(cluster: DevCluster, client: JavaClient, fault: signal.Signals, count: int) -> float:
     victim = owner(cluster)
+    cluster.nodes.remove(victim)
+    cluster.url = cluster.nodes[0].http
     os.kill(victim.pid, fault)
     start = time.monotonic()
     try:
         client.resend(range(1))
         seconds = time.monotonic() - start
-        cluster.nodes.remove(victim)
-        cluster.url = cluster.nodes[0].http
-        client.resend(range(ids.stop - 1, ids.stop))
-        client.resend(range(0, ids.stop, ids.stop // SAMPLES))
-        print(f"{fault.name}: {seconds:.2f} s; the heir: {memory(owner(cluster).pid)}", flush=True)
+        client.resend(range(count - 1, count))
+        client.resend(range(0, count, count // SAMPLES + 1))
     finally:
         if fault == signal.SIGSTOP:
             os.kill(victim.pid, signal.SIGCONT)
+            cluster.nodes.append(victim)
+    return seconds
 
 
 def measure(cluster: DevCluster, client: JavaClient, count: int) -> None:
@@ -89,9 +90,13 @@ def measure(cluster: DevCluster, client: JavaClient, count: int) -> None:
     client.write(range(count))
     rate = count / (time.monotonic() - start)
     print(f"Filled at {rate:.0f} writes/s; the owner: {memory(owner(cluster).pid)}", flush=True)
-    for fault in (signal.SIGKILL, signal.SIGSTOP):
-        fail_over(cluster, client, fault, range(count, count + BURST))
+    for rest_s, fault in itertools.product((0, 10), (signal.SIGKILL, signal.SIGSTOP)):
+        client.write(range(count, count + BURST))
         count += BURST
+        time.sleep(rest_s)
+        seconds = fail_over(cluster, client, fault, count)
+        heir = memory(owner(cluster).pid)
+        print(f"{fault.name} after {rest_s} s: {seconds:.2f} s; the heir: {heir}", flush=True)
 
     time.sleep(10)  # Whatever was acknowledged is now visible.
     rows = stored_rows(cluster)
@@ -102,7 +107,7 @@ def measure(cluster: DevCluster, client: JavaClient, count: int) -> None:
 def main(form: str, count: int) -> None:
     with (
         tempfile.TemporaryDirectory() as folder,
-        dev_cluster(Path(folder), nodes=3, latency="50-200") as cluster,
+        dev_cluster(Path(folder), nodes=4, latency="50-200") as cluster,
     ):
         schema = pa.schema([("robot", pa.string())])
         firth.Client(cluster.url).create_table(TABLE, schema, key="robot", buckets=1)
