@@ -27,6 +27,11 @@ public final class Report {
   /** A write that a fault delays is answered, and seen, within this long of the fault's end. */
   private static final int FAULT_ECHO_S = 5;
 
+  /** A fault can delay the sighting of a write that was acknowledged this long before it. */
+  private static final int VISIBLE_LEAD_S = 10;
+
+  private static final int ACK_LEAD_S = 3;
+
   private static final List<String> LOCAL_KEYS =
       List.of(
           "node_cores",
@@ -177,18 +182,24 @@ public final class Report {
     fault.nodes().forEach(entry.putArray("nodes")::add);
     put(entry, "at_s", fault.atS());
     put(entry, "end_s", fault.endS());
-    Collection<Figures.Second> around =
-        paced.timeline.subMap((int) fault.atS() - 3, (int) fault.endS() + FAULT_ECHO_S).values();
-    put(entry, "ack_max_s", longest(around, second -> second.longestAckMicros));
-    put(entry, "visible_max_s", longest(around, second -> second.longestVisibleMicros));
+    put(entry, "ack_max_s", longest(fault, ACK_LEAD_S, second -> second.longestAckMicros));
+    put(
+        entry,
+        "visible_max_s",
+        longest(fault, VISIBLE_LEAD_S, second -> second.longestVisibleMicros));
     if (!fault.nodes().isEmpty() && !bystanders.isEmpty()) {
       put(entry, "others_ack_p99_s", bystanders.seconds(99));
     }
   }
 
-  private static double longest(
-      Collection<Figures.Second> seconds, ToLongFunction<Figures.Second> micros) {
-    return seconds.stream().mapToLong(micros).max().orElse(0) / 1e6;
+  private double longest(
+      Saboteur.Inflicted fault, int leadS, ToLongFunction<Figures.Second> micros) {
+    Collection<Figures.Second> around =
+        paced
+            .timeline
+            .subMap((int) fault.atS() - leadS, (int) fault.endS() + FAULT_ECHO_S)
+            .values();
+    return around.stream().mapToLong(micros).max().orElse(0) / 1e6;
   }
 
   private void putImport(Planner.Result result) {
