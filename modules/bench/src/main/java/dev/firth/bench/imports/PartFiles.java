@@ -10,6 +10,7 @@ import dev.firth.store.s3.S3Store;
 import dev.firth.wire.RowWriter;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.UnpooledByteBufAllocator;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.ByteBuffer;
@@ -26,6 +27,9 @@ import org.apache.iceberg.Schema;
  */
 public final class PartFiles implements AutoCloseable {
   private static final int UPLOAD_TRIES = 60;
+
+  /** A shard's heap has its pages already. Direct buffers of this size would get fresh ones. */
+  private static final ByteBufAllocator ON_HEAP = new UnpooledByteBufAllocator(false);
 
   private final Function<URI, S3Settings> settings;
   private final Map<String, S3Store> buckets = new ConcurrentHashMap<>();
@@ -48,7 +52,7 @@ public final class PartFiles implements AutoCloseable {
       ByteBuffer bytes = encoder.encodeRow(load.robot(row), load.ts(row));
       rows.add((_, out) -> out.put(bytes, 0, bytes.limit()));
     }
-    return rows.encode(ByteBufAllocator.DEFAULT).getFirst().bytes();
+    return rows.encode(ON_HEAP).getFirst().bytes();
   }
 
   /** Outlasts a restart of the store, and releases the file. */
