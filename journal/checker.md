@@ -29,7 +29,7 @@ run takes, with no room to keep a copy of what was sent.
 
 Payload cut from a pool of noise repeats, and a compressor with a long window may find that. Text
 padded with zeros hits its ratio at almost no CPU. Both would flatter the nodes. Values here are
-fresh noise mixed with words from a vocabulary of 256. The first model charged zstd 2.2 bytes a word
+noise that never repeats ([how](generator.md)), mixed with words from a vocabulary of 256. The first model charged zstd 2.2 bytes a word
 and nothing for noise beyond its length, and missed the asked ratio by up to 0.04. Charging more for
 a word among noise made it worse (0.58 for 0.5). The cost is really per run of noise: 2.0 a word and
 0.75 a run is within 0.03 at each of the seven points that the test measures.
