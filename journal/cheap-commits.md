@@ -34,20 +34,21 @@ a load by 16%.
 | Only flush less often | Five puts need 5.2 s between flushes, which breaks the 5 s aim and leaves a takeover no room |
 | Name an older metadata file, or the head itself | An engine that opens the file would see another version than it loaded, and Iceberg's Java client ignores a load whose location has not changed. Not built. |
 | One object as both manifest and list | Every record would have to be valid as both. Not built. |
-| Let a reader decline the file | Chosen. The pollers that time `fleet` never open it, and were causing a fifth of its commits' puts. They get a null location, so no load names a file that is not there. |
-| Flush every 4.2 s, and busy tables every 2.1 s | Chosen. It is the longest that keeps a quiet table's p99 under 5 s. |
+| Let a reader decline the file | Built. A poller that never opens it saves a fifth of a quiet table's puts. It gets a null location, so no load names a file that is not there. |
+| Flush every 4.2 s, and busy tables every 2.1 s | The longest that keeps a quiet table's p99 under 5 s. Tried, and then shortened to 3.6 and 1.8 s. |
 | Absorb seven small manifests into the eighth, from memory | Chosen. It saves a merge's put and its eight gets, and parsing Avro's schema for each. |
 | A head that lists new files | Lost; see below |
 
 On 288 polled tables and two nodes, these took 532 puts a second to 313, and 1.42 cores to 0.99 (one run each, on four cores of a busy machine).
-**The first is a change to the readers, not a saving for all of them:** an engine that loads every version of every table still costs a put for each.
+The whole of `fleet` then made 518 with pollers that decline the file, and 596 with stock ones. **Both miss 500**, and declining is a change to the readers, so `fleet` keeps
+its stock ones. The busy tables' p99 was 3.4 to 4.0 s, against an aim of 3.5. With the puts out of reach either way, we took the time back: 1.8 and 3.6 s.
 
 The profile had nothing of ours above 6%. A store request costs a node more than building a commit does, mostly in system calls and in waking threads,
 so we cut requests and left the JSON alone. A load is still one conditional get, because nothing but the store can prove that a head is current.
 
-The slower pace spends some of the 10 s. In the simulation, with 40 quiet tables on each of four nodes, the slowest write was visible after 7.2 s when one node
+A slower pace also spends some of the 10 s. In the simulation at 4.2 s, with 40 quiet tables on each of four nodes, the slowest write was visible after 7.2 s when one node
 paused, and after 8.2 s when a second paused during the takeover (24 runs). With tables of 16 buckets it was 9.3 s, as their rows may also wait for a dead committer, so
-those keep the 2.1 s. We first measured with crashes, got 6.5 s, and doubted it: pauses are the worse case.
+those keep the busy pace. Real nodes confirmed it: 9.0 s, when such a table's committer was cut off from the store. We first measured with crashes, got 6.5 s, and doubted it: pauses are the worse case.
 
 ### The head that lists files
 

@@ -14,7 +14,7 @@ from pathlib import Path
 import pyarrow as pa
 from pyarrow import flight
 
-from dev_cluster import DevCluster, dev_cluster
+from dev_cluster import DevCluster, dev_cluster, eventually
 
 ROBOTS = 2_000
 WRITES_PER_S = 100
@@ -59,6 +59,17 @@ def stream(cluster: DevCluster, seconds: int) -> None:
             writer.close()
 
 
+def await_rows(cluster: DevCluster, name: str, rows: int) -> None:
+    """Goes by the summary, since one scan of an hour's flushes can take minutes."""
+
+    def committed() -> bool | None:
+        snapshot = cluster.catalog().load_table(f"costs.{name}").current_snapshot()
+        summary = snapshot.summary if snapshot else None
+        return (summary is not None and summary["total-records"] == str(rows)) or None
+
+    eventually(committed, f"{rows} rows in {name}")
+
+
 def measure(cluster: DevCluster, name: str, query: str, row_filter: str) -> None:
     catalog = cluster.catalog()
     times = []
@@ -88,7 +99,7 @@ def main(seconds: int) -> None:
             "everything": "true",
         }
         for name in TABLES:
-            cluster.read(f"costs.{name}", seconds * WRITES_PER_S * ROWS_PER_WRITE)
+            await_rows(cluster, name, seconds * WRITES_PER_S * ROWS_PER_WRITE)
         for query, row_filter in queries.items():
             for name in TABLES:
                 measure(cluster, name, query, row_filter)
