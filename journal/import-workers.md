@@ -13,19 +13,39 @@ clean file: a row of totals is a row, `""` is an empty string, and no-break spac
 The run found bare `Infinity` refused in JSON. Our own tests found a worse fault: the header was "the first row that fills most of the fullest
 row's cells", so one overlong row became the header and the rows above it a title. It now goes by the median.
 
-**Speed.** The first measurement was far behind pyarrow.
+**Starting in an outage.** The client gave up at once if no node had ever answered, to spare whoever mistypes a URL. A fault run killed all
+nodes as workers started, and they all failed. The two cases look alike, so import calls now say at once that nothing answers, and try for 30 s.
+
+**What inference changed.** Some eighty files made the way people make them found silent changes, all in inferred columns: `9007199254740993`
+beside `1.5` was rounded, `192.168.100.200` became a long, and `01234` after the first megabyte lost its zero. The first two are now strings.
+The third cannot be known in time, so the plan records that its columns were inferred, and a worker then refuses such a cell. With a type that
+the user gave, it is converted as before. JSON is guarded only within the sample. The same files crashed inference on `{}`, and caught a fault
+that was twenty minutes old: once UTF-8 was no longer decoded, a header in Latin-1 became a column name with replacement characters.
+
+**Speed.** The aim is pyarrow's speed for each core. JSON Lines of short values passed it. CSV came from half of it to nine tenths, and is still behind.
+The machine's speed changed twofold from one second to the next, so we compared profiles by their ratio to zstd's share, which no step changed.
 
 | Step, in MB per CPU second | Parquet | CSV | JSON Lines |
 |---|---|---|---|
 | First version (5.7 GB; about 1 GB with a profiler attached) | 347 | 25 | 41 |
 | Times, booleans and short doubles parsed from the parser's buffer; JSON names predicted (1 GB) | | 33 | 51 |
-| The same with the serial collector and huge pages | | 32 | 38 |
-| pyarrow on the same 1 GB, in two runs | | 68, 84 | 63, 52 |
+| The same on 4.4 GB, where starting and compiling weigh less | | 60 | 73, 91 |
+| Rows encoded 64 KB at a time; dictionary look-ups in batches; the sample read on demand (2.2 GB) | | 62 | 66 |
+| One conversion for each core (2.2 GB) | | 65 | 79 |
+| Plain rows not checked again; own collector and compiler settings (4.4 GB) | | 83 to 90 | 104 to 115 |
 
-For Parquet, the profile showed freeing each piece's buffer at nearly the cost of reading the file, so blocks are now reused.
-For text, a gigabyte is too little: starting and compiling take a large share of the run. docs/performance.md uses larger inputs.
-What is left in the CSV profile is flat: dictionary look-ups 17%, the parser 12%, zstd 10%. Rows are built row by row and then dealt out to
-columns, where pyarrow parses straight into columns from bytes; that, and FastCSV's need for decoded characters, are what to try next.
+- For Parquet, freeing each piece's buffer cost nearly as much as reading the file, so blocks are reused.
+- We had blamed FastCSV's need for characters. Alone, it cuts 650 to 750 MB/s, and Deephaven's parser of bytes 480 to 600, so FastCSV stayed.
+  Giving it UTF-8 as Latin-1, a character for each byte, took text with accents from about 400 to 530 MB/s, and saves encoding it again.
+- Dictionaries were 27% of the first profile: four dependent cache misses for a column of 40,000 names. Two, overlapped for 64 values, left 12%.
+- Pages lived long enough to be promoted, and every collector grew the old generation instead of collecting it: up to 5 GB for a wide file, and
+  9 to 11 s in the kernel of about 40. With large survivor spaces of a fixed size it is under 800 MB and 2 s. Capping the young generation alone made it worse.
+- No gain: the JVM's usual inlining limits, which doubled the compiler's time, and turning loop unrolling off. zstd's level -1 took nearly as long
+  and nearly doubled hexadecimal text. A smaller zstd hash table compressed numbers a fifth faster, but made a wide file 6% larger, and was taken out.
+
+What is left for CSV, with zstd as 100: cells 110, dictionaries 70 to 85, FastCSV 70 to 85, reading 40 to 55, dealing rows to columns 40.
+Parsing straight into columns would save about 6% by that profile, and would need a second copy of the rules for rows. It was not built.
+Starting and compiling cost 5 to 8 CPU seconds, which a worker with under a gigabyte cannot make up. A class archive was not tried.
 
 **A mistake.** The first `firth import` looked for the store's address in the catalog's configuration, which did not carry it yet, and so
 fell back to Amazon's host name. The name did not resolve. The configuration now has the address, and the tests also set it outright.
