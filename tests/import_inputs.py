@@ -54,7 +54,7 @@ def remarks(first: int, count: int) -> pa.Table:
 def wide(first: int, count: int) -> pa.Table:
     """200 columns of counts, doubles in all their digits, prices and codes. A tenth is null."""
     random = np.random.default_rng(first)
-    kinds = [
+    kinds: list[Callable[[], object]] = [
         lambda: random.integers(1000, size=count),
         lambda: random.normal(size=count),
         lambda: random.uniform(0, 500, count).round(2),
