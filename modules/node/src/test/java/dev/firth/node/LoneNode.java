@@ -1,7 +1,6 @@
 package dev.firth.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -12,7 +11,6 @@ import dev.firth.rows.RowSchema;
 import dev.firth.rows.TextRows;
 import dev.firth.runtime.Json;
 import dev.firth.runtime.ManualLoop;
-import dev.firth.runtime.Peers;
 import dev.firth.runtime.api.Access;
 import dev.firth.runtime.api.ApiHandler;
 import dev.firth.runtime.api.ApiRequest;
@@ -20,8 +18,6 @@ import dev.firth.runtime.api.ApiResponse;
 import dev.firth.store.MemoryStore;
 import dev.firth.tables.StreamTable;
 import dev.firth.wire.Answer;
-import dev.firth.wire.ErrorCode;
-import dev.firth.wire.FirthException;
 import dev.firth.wire.Share;
 import dev.firth.wire.TableName;
 import io.netty.buffer.ByteBufAllocator;
@@ -32,8 +28,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import java.util.function.Function;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.PartitionSpecParser;
 import org.apache.iceberg.Schema;
@@ -51,7 +45,7 @@ import org.apache.iceberg.io.InputFile;
  * A whole node that can reach no other, and its clients. All tables are in the namespace {@code
  * fleet}. In JSON, single quotes stand for double ones.
  */
-final class LoneNode implements Peers {
+final class LoneNode {
   static final long GRACE_MS = 60_000;
 
   private final ManualLoop loop;
@@ -64,7 +58,7 @@ final class LoneNode implements Peers {
     this.store = store;
     node =
         new Node(
-            new Environment(loop, store, loop, store, this, allocator),
+            new Environment(loop, store, loop, store, new NoPeers(), allocator),
             new NodeSettings(name, name, name, 64 << 20, 1 << 20, 16 << 20, Map.of(), GRACE_MS));
     loop.await(node.start());
   }
@@ -158,19 +152,5 @@ final class LoneNode implements Peers {
 
   private static byte[] json(String text) {
     return text.replace('\'', '"').getBytes(UTF_8);
-  }
-
-  @Override
-  public CompletableFuture<byte[]> call(String url, String operation, byte[] body, long limitMs) {
-    return failedFuture(new FirthException(ErrorCode.UNAVAILABLE, url + " is gone"));
-  }
-
-  @Override
-  public void serve(String operation, Function<byte[], CompletableFuture<byte[]>> handler) {}
-
-  @Override
-  public void forward(String url, Share share, Consumer<Answer> callback) {
-    loop.execute(
-        () -> callback.accept(new Answer.Refusal(ErrorCode.UNAVAILABLE, url + " is gone")));
   }
 }

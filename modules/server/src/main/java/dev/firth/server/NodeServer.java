@@ -2,6 +2,7 @@ package dev.firth.server;
 
 import dev.firth.node.Environment;
 import dev.firth.node.Node;
+import dev.firth.node.Rehearsal;
 import dev.firth.runtime.Futures;
 import dev.firth.server.api.Notice;
 import dev.firth.server.api.Routes;
