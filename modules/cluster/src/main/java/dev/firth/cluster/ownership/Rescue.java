@@ -3,6 +3,7 @@ package dev.firth.cluster.ownership;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.cluster.Context;
+import dev.firth.cluster.Stage;
 import dev.firth.cluster.flush.FlushWriter;
 import dev.firth.cluster.log.DeadLog;
 import dev.firth.cluster.log.Part;
@@ -22,6 +23,8 @@ import java.util.concurrent.CompletableFuture;
  * the log's own writer among them: the head's offsets take each row from only one.
  */
 final class Rescue {
+  private static final long SLOW_MS = 2_000;
+
   private final Context context;
   private final Owners owners;
   private final FlushWriter writer;
@@ -29,16 +32,30 @@ final class Rescue {
   /** Bounds the rows in memory, over all the logs that this node is rescuing. */
   private final Gate memory;
 
+  private final Stage running;
+  private long slowUntilMs = Long.MIN_VALUE;
+
   Rescue(Context context, Owners owners) {
     this.context = context;
     this.owners = owners;
+    this.running = new Stage(context.loop(), SLOW_MS);
     this.writer = new FlushWriter(context);
     this.memory = new Gate(context.bufferBytes() / 3);
   }
 
   /** Answers with a head that covers the parts, or with nothing if the table has been dropped. */
   CompletableFuture<Optional<StreamTable>> run(DeadLog log, Estate estate) {
-    return context.streams().load(estate.table()).thenCompose(head -> from(head, log, estate));
+    return running.during(
+        context.streams().load(estate.table()).thenCompose(head -> from(head, log, estate)));
+  }
+
+  /**
+   * Whether rescues here are slow now, or were a moment ago. It is asked several times a second.
+   */
+  boolean slow() {
+    long nowMs = context.loop().nowMs();
+    slowUntilMs = running.behind() ? nowMs + SLOW_MS : slowUntilMs;
+    return nowMs < slowUntilMs;
   }
 
   private CompletableFuture<Optional<StreamTable>> from(

@@ -46,7 +46,10 @@ import org.slf4j.LoggerFactory;
 final class Takeover {
   private static final Logger LOG = LoggerFactory.getLogger(Takeover.class);
 
-  /** How long an heir leaves a table to each heir before it that still seems well. */
+  /**
+   * How long an heir leaves a table to each heir before it that still seems well. It is doubled
+   * while its own rescues are slow: the others' then are too, and repeating them would slow all.
+   */
   private static final long TURN_MS = 3_500;
 
   private static final long LOOK_MS = 500;
@@ -164,8 +167,9 @@ final class Takeover {
   }
 
   private boolean ourTurn(Estate estate) {
-    TableRef table = estate.table();
-    return waiting(estate) && context.loop().nowMs() - startMs >= rank(table) * TURN_MS;
+    int rank = rank(estate.table());
+    long turnMs = tools.rescue().slow() ? 2 * TURN_MS : TURN_MS;
+    return waiting(estate) && context.loop().nowMs() - startMs >= rank * turnMs;
   }
 
   private boolean waiting(Estate estate) {
