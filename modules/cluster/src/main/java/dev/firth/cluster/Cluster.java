@@ -123,7 +123,7 @@ public final class Cluster implements Writes, Owners {
 
   @Override
   public long nextSegmentMs() {
-    return Long.MIN_VALUE / 2; // Each log has its own clock.
+    return current.ingest.log().nextCloseMs();
   }
 
   @Override

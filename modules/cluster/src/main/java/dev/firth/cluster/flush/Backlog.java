@@ -2,6 +2,7 @@ package dev.firth.cluster.flush;
 
 import dev.firth.cluster.Context;
 import dev.firth.cluster.Stage;
+import dev.firth.cluster.log.LogWriter;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,7 @@ public final class Backlog {
 
   private final Context context;
   private final Set<TableFlusher> active = new LinkedHashSet<>();
+  private final LogWriter log;
   private final Stage encoding;
   private final Stage uploading;
   private long bytes;
@@ -36,7 +38,8 @@ public final class Backlog {
   private boolean behind;
   private boolean strained;
 
-  public Backlog(Context context) {
+  public Backlog(Context context, LogWriter log) {
+    this.log = log;
     this.encoding = new Stage(context.loop(), MAX_ENCODE_MS);
     this.uploading = new Stage(context.loop(), MAX_UPLOAD_MS);
     this.context = context;
@@ -56,7 +59,7 @@ public final class Backlog {
     if (bytes >= limit) {
       return "the node's write buffer is full";
     }
-    boolean pressed = behind || bytes >= limit / 4 * 3;
+    boolean pressed = behind || log.window().full(strained) || bytes >= limit / 4 * 3;
     if (pressed && table.bytes() > Math.max(bytes / 2, SPARE_BYTES) / Math.max(4, active.size())) {
       return "the node is behind, and this table is among the causes";
     }
@@ -66,7 +69,9 @@ public final class Backlog {
   /** Looks at the ages that {@link #objection} goes by, so that a write need not. */
   public void review() {
     long nowMs = context.loop().nowMs();
-    behind = encoding.behind() || uploading.behind();
+    log.window().age(nowMs);
+    log.setYielding(uploading.behind());
+    behind = log.behind() || encoding.behind() || uploading.behind();
     strainedUntilMs = behind ? nowMs + STRAINED_MS : strainedUntilMs;
     strained = nowMs < strainedUntilMs;
     active.forEach(table -> table.setLate(table.oldestInvisibleMs() > MAX_TABLE_AGE_MS));

@@ -45,7 +45,7 @@ public final class TableFlusher {
   private static final class Job {
     final List<Section> sections = new ArrayList<>();
     final CompletableFuture<Void> committed = new CompletableFuture<>();
-    long firstSlot;
+    final long firstSlot;
     final long sinceMs;
     final long oldestAckWallMs;
     long bytes;
@@ -106,7 +106,6 @@ public final class TableFlusher {
       jobs.addLast(job);
       backlog.setActive(this, true);
     }
-    job.firstSlot = Math.min(job.firstSlot, section.slot());
     job.sections.add(section);
     job.bytes += section.memoryBytes();
     bytesSinceTick += section.memoryBytes();
@@ -146,7 +145,7 @@ public final class TableFlusher {
   }
 
   long firstNeededSlot() {
-    return jobs.stream().mapToLong(job -> job.firstSlot).min().orElse(Long.MAX_VALUE);
+    return jobs.isEmpty() ? Long.MAX_VALUE : jobs.getFirst().firstSlot;
   }
 
   long bytes() {

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.firth.cluster.Context;
 import dev.firth.cluster.KnownTable;
 import dev.firth.cluster.flush.Backlog;
-import dev.firth.cluster.log.BucketLogs;
+import dev.firth.cluster.log.LogWriter;
 import dev.firth.cluster.log.Section;
 import dev.firth.ids.IdSnapshot;
 import dev.firth.ids.WriteIds;
@@ -26,7 +26,7 @@ public final class Ingest {
 
   private final Context context;
   private final WriteIds ids;
-  private final BucketLogs log;
+  private final LogWriter log;
   private final Backlog backlog;
   private final Map<TableRef, OwnedTable> tables = new LinkedHashMap<>();
   private final Set<TableRef> dropped = new HashSet<>();
@@ -37,8 +37,8 @@ public final class Ingest {
   public Ingest(Context context, WriteIds ids, BooleanSupplier heartbeatsLand) {
     this.context = context;
     this.ids = ids;
-    this.log = new BucketLogs(context, heartbeatsLand, this::durable);
-    this.backlog = new Backlog(context);
+    this.log = new LogWriter(context, heartbeatsLand, this::durable);
+    this.backlog = new Backlog(context, log);
     this.lastSampleMs = context.loop().nowMs();
     context.life().every(SAMPLE_MS, this::sample);
     context.life().onEnd(_ -> tables().forEach(OwnedTable::close));
@@ -111,7 +111,7 @@ public final class Ingest {
     return tables.values().stream().flatMap(table -> table.buckets().stream()).toList();
   }
 
-  public BucketLogs log() {
+  public LogWriter log() {
     return log;
   }
 

@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.cluster.Counters;
 import dev.firth.cluster.log.Entry;
-import dev.firth.cluster.log.LogWriter;
 import dev.firth.ids.BucketIds;
 import dev.firth.ids.Sighting;
 import dev.firth.runtime.Futures;
@@ -30,7 +29,6 @@ public final class OwnedBucket {
   private static final int MAX_HELD = 10_000;
 
   private final OwnedTable table;
-  private final LogWriter log;
   private final int number;
   private final long epoch;
   private final String recordEtag;
@@ -54,7 +52,6 @@ public final class OwnedBucket {
   OwnedBucket(
       OwnedTable table, int number, long epoch, String recordEtag, BucketIds ids, long nextOffset) {
     this.table = table;
-    this.log = table.log().of(table.known().ref(), number);
     this.number = number;
     this.epoch = epoch;
     this.recordEtag = recordEtag;
@@ -131,11 +128,13 @@ public final class OwnedBucket {
       Share share, Sighting seen, boolean inOrder, Consumer<Answer> callback) {
     if (inOrder) {
       repeatsOutOfOrder.remove(share.id());
-      log.answer(
-          seen instanceof Sighting.Recent first
-              ? repeat(share, first)
-              : duplicate(Answer.Ack.NO_OFFSET, share.rowCount()),
-          callback);
+      table
+          .log()
+          .answer(
+              seen instanceof Sighting.Recent first
+                  ? repeat(share, first)
+                  : duplicate(Answer.Ack.NO_OFFSET, share.rowCount()),
+              callback);
     } else {
       repeatsOutOfOrder.add(share.id());
       if (repeatsOutOfOrder.size() > MAX_HELD) {
@@ -160,7 +159,7 @@ public final class OwnedBucket {
     Entry entry =
         new Entry(number, epoch, offset, rowCount, share.schemaId(), length, digest, share.id());
     try {
-      table.append(log, entry, share.rows());
+      table.append(entry, share.rows());
       ids.add(share.id(), new Sighting.Recent(offset, rowCount, share.schemaId(), digest));
     } catch (RuntimeException | Error e) {
       // The log, the IDs and the offset may no longer agree. The store still does.
@@ -169,7 +168,7 @@ public final class OwnedBucket {
     nextOffset += rowCount;
     bytes.add(length);
     load.add(length + WRITE_COST_BYTES);
-    log.answer(ack(offset, rowCount, false), callback);
+    table.log().answer(ack(offset, rowCount, false), callback);
   }
 
   private Answer repeat(Share share, Sighting.Recent first) {

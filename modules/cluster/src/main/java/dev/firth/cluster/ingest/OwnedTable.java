@@ -5,7 +5,6 @@ import dev.firth.cluster.Counters;
 import dev.firth.cluster.KnownTable;
 import dev.firth.cluster.flush.Backlog;
 import dev.firth.cluster.flush.TableFlusher;
-import dev.firth.cluster.log.BucketLogs;
 import dev.firth.cluster.log.Entry;
 import dev.firth.cluster.log.LogWriter;
 import dev.firth.rows.Retries;
@@ -26,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 public final class OwnedTable {
   private final Context context;
   private final KnownTable known;
-  private final BucketLogs log;
+  private final LogWriter log;
   private final Backlog backlog;
   private final TableFlusher flusher;
   private final @Nullable OwnedBucket[] buckets;
@@ -36,7 +35,7 @@ public final class OwnedTable {
 
   private boolean closed;
 
-  OwnedTable(Context context, KnownTable known, BucketLogs log, Backlog backlog) {
+  OwnedTable(Context context, KnownTable known, LogWriter log, Backlog backlog) {
     this.context = context;
     this.known = known;
     this.log = log;
@@ -93,8 +92,8 @@ public final class OwnedTable {
     flusher.close();
   }
 
-  void append(LogWriter own, Entry entry, ByteBuffer rows) {
-    flusher.charge(own.append(known.ref(), entry, rows));
+  void append(Entry entry, ByteBuffer rows) {
+    flusher.charge(log.append(known.ref(), entry, rows));
     context.counters().add(Counters.Name.WRITES, 1);
     context.counters().add(Counters.Name.WRITE_BYTES, entry.length());
   }
@@ -133,7 +132,7 @@ public final class OwnedTable {
     return context;
   }
 
-  BucketLogs log() {
+  LogWriter log() {
     return log;
   }
 }

@@ -21,7 +21,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 
 /**
@@ -52,7 +51,6 @@ public final class LogWriter {
     final Map<TableRef, Section> sections = new LinkedHashMap<>();
     final List<Answer> answers = new ArrayList<>();
     final List<Consumer<Answer>> callbacks = new ArrayList<>();
-    long number = Long.MAX_VALUE;
     long bytes;
     boolean stored;
 
@@ -72,23 +70,9 @@ public final class LogWriter {
   private long lastCloseMs;
   private long position;
   private long trimmed;
-  private final String name;
-  private final LongSupplier numbers;
-  private final ArrayDeque<Long> untrimmed = new ArrayDeque<>();
 
   /** {@code durable} is given each section, and its memory, once the prefix includes it. */
   public LogWriter(Context context, BooleanSupplier heartbeatsLand, Consumer<Section> durable) {
-    this(context, context.self().id(), () -> 0, heartbeatsLand, durable);
-  }
-
-  LogWriter(
-      Context context,
-      String name,
-      LongSupplier numbers,
-      BooleanSupplier heartbeatsLand,
-      Consumer<Section> durable) {
-    this.name = name;
-    this.numbers = numbers;
     this.context = context;
     this.heartbeatsLand = heartbeatsLand;
     this.durable = durable;
@@ -103,12 +87,11 @@ public final class LogWriter {
       closeIfAllowed(open);
     }
     if (open.sections.isEmpty()) {
-      open.number = numbers.getAsLong();
       scheduleClose(open, Math.max(LINGER_MS, nextCloseMs() - context.loop().nowMs()));
     }
     Section section = open.sections.get(table);
     if (section == null) {
-      section = new Section(table, open.number, context.loop().wallMs());
+      section = new Section(table, open.slot, context.loop().wallMs());
       open.sections.put(table, section);
     }
     open.bytes += entry.length();
@@ -181,17 +164,6 @@ public final class LogWriter {
     return context.storage().delete(keys).thenRun(() -> trimmed = Math.max(trimmed, replayStart));
   }
 
-  long openNumber() {
-    return open.number;
-  }
-
-  void takeKeysBelow(long number, List<String> keys) {
-    while (!untrimmed.isEmpty() && untrimmed.getFirst() < number) {
-      untrimmed.removeFirst();
-      keys.add(key(trimmed++));
-    }
-  }
-
   private void scheduleClose(Batch batch, long delayMs) {
     context
         .life()
@@ -251,7 +223,6 @@ public final class LogWriter {
     while (!context.life().over() && !inFlight.isEmpty() && inFlight.peekFirst().stored) {
       Batch batch = inFlight.peekFirst();
       position = batch.slot + 1;
-      untrimmed.addLast(batch.number);
       batch.sections.values().forEach(durable);
       // The batch stays queued meanwhile, so an answer added by a callback takes its turn.
       for (int i = 0; i < batch.answers.size(); i++) {
@@ -278,6 +249,6 @@ public final class LogWriter {
   }
 
   private String key(long slot) {
-    return Segment.key(name, slot);
+    return Segment.key(context.self().id(), slot);
   }
 }

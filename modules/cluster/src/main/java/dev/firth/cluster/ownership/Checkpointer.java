@@ -46,7 +46,7 @@ public final class Checkpointer {
   /** What the node's record may say now. */
   public Progress progress() {
     return new Progress(
-        0,
+        ingest.log().position(),
         ingest.backlog().firstNeededSlot(idsSafeBelowSlot),
         published.isEmpty() ? null : published.getLast(),
         ingest.load(),
