@@ -13,15 +13,13 @@ from pathlib import Path
 
 import pyarrow as pa
 from pyarrow import flight
-from pyiceberg.transforms import BucketTransform
 
 from dev_cluster import DevCluster, dev_cluster, eventually
 
 ROBOTS = 2_000
 WRITES_PER_S = 100
 ROWS_PER_WRITE = 20
-BUCKETS = 64
-TABLES = {"flushed": "false", "compacted": "true", "b_flushed": "false", "b_compacted": "true"}
+TABLES = {"flushed": "false", "compacted": "true"}
 SCHEMA = pa.schema(
     [
         ("robot", pa.string()),
@@ -80,40 +78,28 @@ def measure(cluster: DevCluster, name: str, query: str, row_filter: str) -> None
         scan = catalog.load_table(f"costs.{name}").scan(row_filter)
         rows = scan.to_arrow().num_rows
         times.append(time.monotonic() - start)
-    sizes = [task.file.file_size_in_bytes for task in scan.plan_files()]
-    files = len(sizes)
-    print(sum(sizes), "bytes;", [round(t, 2) for t in times], flush=True)
+    files = len(list(scan.plan_files()))
     print(f"{query:16} {name:10} {rows:8} rows {files:5} files {statistics.median(times):6.2f} s")
 
 
 def main(seconds: int) -> None:
     with (
         tempfile.TemporaryDirectory() as directory,
-        dev_cluster(Path(directory), nodes=2, latency="50-200") as cluster,
+        dev_cluster(Path(directory), nodes=1, latency="50-200") as cluster,
     ):
         cluster.catalog().create_namespace("costs")
         for name, enabled in TABLES.items():
             properties = {"firth.bucket-key": "robot", "firth.compaction.enabled": enabled}
-            properties["firth.buckets"] = str(BUCKETS)
-            table = cluster.catalog().create_table(f"costs.{name}", SCHEMA, properties=properties)
-            if name.startswith("b_"):
-                with table.update_spec() as spec:
-                    spec.add_field("robot", BucketTransform(BUCKETS))
+            cluster.catalog().create_table(f"costs.{name}", SCHEMA, properties=properties)
         stream(cluster, seconds)
-        time.sleep(10)
-        minute_ago = dt.datetime.now(dt.UTC) - dt.timedelta(seconds=70)
-        robot = "robot = 'robot-01017'"
+        minute_ago = dt.datetime.now(dt.UTC) - dt.timedelta(minutes=1)
         queries = {
-            "its last minute": f"{robot} and ts >= '{minute_ago.isoformat()}'",
-            "one robot": robot,
+            "the last minute": f"ts >= '{minute_ago.isoformat()}'",
+            "one robot": "robot = 'robot-01017'",
+            "everything": "true",
         }
         for name in TABLES:
             await_rows(cluster, name, seconds * WRITES_PER_S * ROWS_PER_WRITE)
-            files = [
-                task.file
-                for task in cluster.catalog().load_table(f"costs.{name}").scan().plan_files()
-            ]
-            print(name, len(files), "files of", sum(f.file_size_in_bytes for f in files), "bytes")
         for query, row_filter in queries.items():
             for name in TABLES:
                 measure(cluster, name, query, row_filter)

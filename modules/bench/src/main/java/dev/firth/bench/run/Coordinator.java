@@ -24,7 +24,6 @@ import dev.firth.bench.model.TableModel;
 import dev.firth.bench.report.Report;
 import dev.firth.bench.report.Results;
 import dev.firth.bench.workload.Group;
-import dev.firth.client.Catalog;
 import dev.firth.client.ClientGroup;
 import dev.firth.client.FirthClient;
 import dev.firth.local.ClusterInfo;
@@ -41,8 +40,6 @@ import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
-import org.apache.iceberg.PartitionSpec;
-import org.apache.iceberg.PartitionSpecParser;
 import org.apache.iceberg.SchemaParser;
 import org.apache.iceberg.io.FileIO;
 import org.jspecify.annotations.Nullable;
@@ -129,14 +126,7 @@ final class Coordinator {
     try {
       client
           .catalog()
-          .createTable(
-              table.name().toString(),
-              schema,
-              PartitionSpecParser.toJson(
-                  PartitionSpec.builderFor(table.shape().schema())
-                      .bucket(Group.KEY_COLUMN, table.group().buckets())
-                      .build()),
-              Catalog.streamProperties(Group.KEY_COLUMN, table.group().buckets()));
+          .createTable(table.name().toString(), schema, Group.KEY_COLUMN, table.group().buckets());
     } catch (FirthException e) {
       // The namespace is this run's alone, so a conflict is with our own unanswered request.
       if (e.code() != ErrorCode.CONFLICT) {
