@@ -13,7 +13,7 @@ import time
 from pathlib import Path
 
 from audit.checks.verdict import judge
-from audit.cluster.faults import KINDS, Faults
+from audit.cluster.faults import KINDS, NEED_THE_STAND_IN, Faults
 from audit.cluster.local import local_cluster
 from audit.cluster.target import Node, Store, Target
 from audit.record import Record, Recorder, Run
@@ -27,10 +27,13 @@ def _arguments() -> argparse.Namespace:
     add("--seconds", type=float, default=240, help="the least time under load (240)")
     add("--dir", type=Path, help="a new folder for the record and logs (a temporary one)")
     add("--grace", type=int, default=20, help="the nodes' --grace in seconds (20)")
+    add("--crowd", action="store_true", help="so many more tables that nodes flush less often")
+    add("--flood", action="store_true", help="bursts that overload one more table")
     add("--judge", type=Path, metavar="DIR", help="only check an earlier run's record")
     add = parser.add_argument_group("a new cluster").add_argument
     add("--nodes", type=int, default=4, help="at least 3 (4)")
-    add("--faults", nargs="+", choices=KINDS, default=KINDS, metavar="KIND", help=" ".join(KINDS))
+    add("--faults", nargs="*", choices=KINDS, metavar="KIND", help=" ".join(KINDS))
+    add("--minio", action="store_true", help="on the minio in PATH, not on the stand-in store")
     add = parser.add_argument_group(
         "a running cluster, which you harm yourself",
         "Store keys come from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY.",
@@ -46,6 +49,11 @@ def _arguments() -> argparse.Namespace:
         parser.error("--node needs --endpoint and the store's keys")
     if arguments.nodes < 3:
         parser.error("--nodes must be at least 3, so that one outlives kill-two")
+    possible = [kind for kind in KINDS if not (arguments.minio and kind in NEED_THE_STAND_IN)]
+    if arguments.faults is None:
+        arguments.faults = possible
+    if not set(arguments.faults) <= set(possible):
+        parser.error(f"{' and '.join(NEED_THE_STAND_IN)} need the stand-in store")
     if arguments.dir and (arguments.dir / "record").exists():
         parser.error(f"{arguments.dir} already holds a record")
     return arguments
@@ -62,14 +70,16 @@ def _record(arguments: argparse.Namespace, folder: Path) -> None:
     seed, record = arguments.seed, folder / "record"
     recorder = Recorder(record)
     clock_error = 1.0 if arguments.node else 0.01
-    recorder.add(Run(seed, arguments.grace, time.time() - time.monotonic(), clock_error))
+    clocks = time.time() - time.monotonic(), clock_error
+    run = Run(seed, arguments.grace, *clocks, arguments.crowd, arguments.flood)
+    recorder.add(run)
     if arguments.node:
-        with workload(_running_cluster(arguments), seed, record):
+        with workload(_running_cluster(arguments), run, record):
             time.sleep(arguments.seconds)
         return
     with (
-        local_cluster(folder, arguments.nodes, arguments.grace) as cluster,
-        workload(cluster.target, seed, record),
+        local_cluster(folder, arguments.nodes, arguments.grace, arguments.minio) as cluster,
+        workload(cluster.target, run, record),
     ):
         Faults(cluster, recorder, seed).run(arguments.faults, time.monotonic() + arguments.seconds)
 

@@ -36,6 +36,8 @@ class Run:
     grace: float
     wall_minus_monotonic: float
     clock_error: float
+    crowd: bool = False
+    flood: bool = False
 
 
 @dataclass(frozen=True)
@@ -62,6 +64,15 @@ class Dropped:
     uuid: str
     sent: float
     answered: float
+
+
+@dataclass(frozen=True)
+class Flood:
+    """The table was sent more than the cluster can take, so its writes may wait for any time."""
+
+    table: str
+    began: float
+    ended: float
 
 
 @dataclass(frozen=True)
@@ -133,6 +144,17 @@ class Load:
     version: int = 0
     snapshot: int | None = None
     retained: int = 0
+    thrifty: bool = False
+    """It asked for the current version alone, and for no metadata file."""
+
+
+@dataclass(frozen=True)
+class MetadataFile:
+    """A load's metadata, and that in the file which it named. No `location` means it named none."""
+
+    location: str | None
+    answered: str
+    stored: str
 
 
 @dataclass(frozen=True)
@@ -147,6 +169,16 @@ class Owner:
 class File:
     path: str
     rows: list[Row]
+
+
+@dataclass(frozen=True)
+class Entry:
+    """What a manifest says of a file. `bounds` are by field of `Row`; tables partition by `n`."""
+
+    path: str
+    rows: int
+    partition: tuple[int | None, ...]
+    bounds: tuple[tuple[str, int | str, int | str], ...]
 
 
 @dataclass(frozen=True)
@@ -211,6 +243,19 @@ class ImportCall:
 
 
 @dataclass(frozen=True)
+class EngineCommit:
+    """An engine's try to add, or to delete, the rows of one `tag`, as version `number`."""
+
+    uuid: str
+    verb: Literal["append", "delete"]
+    tag: str
+    rows: list[SentRow]
+    number: int
+    answered: float
+    outcome: Literal["committed", "refused", "unknown"]
+
+
+@dataclass(frozen=True)
 class Note:
     """Something that happened, to show what a run exercised."""
 
@@ -228,6 +273,7 @@ class Crash:
 Event = (
     Run | Fault | Created | Dropped | Write | Try | Delivery | Question | Load | Owner | File
     | Version | Unreadable | Scan | Import | Attempt | ImportCall | Note | Crash
+    | Flood | MetadataFile | Entry | EngineCommit
 )  # fmt: skip
 E = TypeVar("E", bound=Event)
 _ADAPTERS: dict[str, TypeAdapter[Any]] = {k.__name__: TypeAdapter(k) for k in get_args(Event)}

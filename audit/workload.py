@@ -11,13 +11,15 @@ from secrets import token_hex
 
 from audit.clients.admin import Admin
 from audit.clients.context import Context, Setup, join
+from audit.clients.engine import Engine
 from audit.clients.flight_writer import FlightWriter
+from audit.clients.flood import flood_now_and_then
 from audit.clients.http_writer import HttpWriter
 from audit.clients.importer import import_again_and_again
 from audit.clients.reader import Reader
 from audit.clients.rows import Table
 from audit.cluster.target import Target
-from audit.record import Crash, Recorder
+from audit.record import Crash, Recorder, Run
 
 _PROCESSES = multiprocessing.get_context("spawn")
 _PAST_THE_VISIBILITY_LIMIT = 11
@@ -28,6 +30,20 @@ def _tables(namespace: str) -> tuple[Table, Table, Table]:
     names = [("wide", 32), ("changing", 4), ("dropped", 3)]
     wide, changing, dropped = (Table(f"{namespace}.{name}", count) for name, count in names)
     return wide, changing, dropped
+
+
+def _engine_tables(namespace: str) -> tuple[Table, Table]:
+    """One that is partitioned, and one that an engine commits to."""
+    return Table(f"{namespace}.partitioned", 8, partitioned=True), Table(f"{namespace}.edited", 2)
+
+
+def _crowd(namespace: str) -> list[Table]:
+    """Each is spread over all nodes, so that every node has enough tables to flush less often."""
+    return [Table(f"{namespace}.quiet_{index}", 16) for index in range(18)]
+
+
+def _flooded(namespace: str) -> Table:
+    return Table(f"{namespace}.flooded", 2)
 
 
 def _http_writers(context: Context) -> None:
@@ -62,8 +78,31 @@ def _admins_and_importers(context: Context) -> None:
     join(threads)
 
 
-def _reader(context: Context, table: str) -> None:
-    Reader(context, table, context.setup.stop_reading.wait).run()
+def _engine_and_its_writers(context: Context) -> None:
+    partitioned, edited = _engine_tables(context.setup.namespace)
+    engine = Engine(context, edited)
+    threads = [
+        context.spawn(HttpWriter(context, partitioned, "http-0").run, True),
+        context.spawn(FlightWriter(context, partitioned, "flight-0", 40).run),
+        context.spawn(engine.stream_in_spells),
+        context.spawn(engine.run),
+    ]
+    join(threads)
+
+
+def _crowd_writers(context: Context) -> None:
+    writers = [HttpWriter(context, table, "http-0") for table in _crowd(context.setup.namespace)]
+    join([context.spawn(writer.run, True) for writer in writers])
+
+
+def _flooders(context: Context) -> None:
+    flood_now_and_then(context, _flooded(context.setup.namespace))
+
+
+def _readers(context: Context, tables: list[Table]) -> None:
+    """A scan of the flooded table would not fit in memory."""
+    stop, flooded = context.setup.stop_reading.wait, _flooded(context.setup.namespace)
+    join([context.spawn(Reader(context, x.name, stop).run, x != flooded) for x in tables])
 
 
 def _main(setup: Setup, group: Callable[..., None], *arguments: object) -> None:
@@ -74,19 +113,25 @@ def _main(setup: Setup, group: Callable[..., None], *arguments: object) -> None:
 
 
 @contextmanager
-def workload(target: Target, seed: int, record: Path) -> Iterator[None]:
+def workload(target: Target, run: Run, record: Path) -> Iterator[None]:
     """Clients work during the block. After it they finish, and readers take a last look."""
     namespace = f"audit_{token_hex(4)}"
-    setup = Setup(target, namespace, seed, record, _PROCESSES.Event(), _PROCESSES.Event())
+    flags = _PROCESSES.Event(), _PROCESSES.Event()
+    setup = Setup(target, namespace, run.seed, run.grace, record, *flags)
     context = Context(setup)
-    for table in _tables(namespace):
-        Admin(context, table).create()
-    groups = [_http_writers, _flight_writers, _admins_and_importers]
+    groups = [_http_writers, _flight_writers, _admins_and_importers, _engine_and_its_writers]
+    shelves = [[table] for table in _tables(namespace) + _engine_tables(namespace)]
+    if run.crowd:
+        groups.append(_crowd_writers)
+        shelves += [_crowd(namespace)[half::2] for half in range(2)]
+    if run.flood:
+        groups.append(_flooders)
+        shelves.append([_flooded(namespace)])
+    for shelf in shelves:
+        for table in shelf:
+            Admin(context, table).create()
     writers = [_PROCESSES.Process(target=_main, args=[setup, group]) for group in groups]
-    readers = [
-        _PROCESSES.Process(target=_main, args=[setup, _reader, table.name])
-        for table in _tables(namespace)
-    ]
+    readers = [_PROCESSES.Process(target=_main, args=[setup, _readers, x]) for x in shelves]
     for process in readers + writers:
         process.start()
     try:

@@ -8,6 +8,7 @@ from audit.checks.verdict import judge
 from audit.record import Record
 
 NEED_A_LONG_RUN = {"data files collected", "imports aborted", "rebalancing", "drops"}
+NEED_A_LONG_RUN |= {"engine appends", "engine deletes", "engine commits refused"}
 
 
 def test_stock_clients_find_every_promise_kept_under_faults(tmp_path: Path) -> None:

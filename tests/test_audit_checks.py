@@ -13,12 +13,16 @@ from audit.record import (
     Created,
     Delivery,
     Dropped,
+    EngineCommit,
+    Entry,
     Event,
     Fault,
     File,
+    Flood,
     Import,
     ImportCall,
     Load,
+    MetadataFile,
     Owner,
     Part,
     Question,
@@ -79,6 +83,8 @@ FAULTLESS: dict[str, Event] = {
     "f2": File("f2", [B, C]),
     "parts": File("parts", [P0, P1]),
     "merged": File("merged", [A2, C, B, A1, A0]),
+    "entry": Entry("f2", 2, (0,), (("offset", 2, 3), ("tag", "b", "c"))),
+    "metadata": MetadataFile("m", "version 1", "version 1"),
     "v1": Version("u", 1, ["f1"], {"firth.offsets": "2,1", "firth.complete-through-ms": "2000"}),
     "v2": Version("u", 2, ["f1", "f2"], {}),
     "v3": Version("u", 3, ["f1", "f2", "parts"], {}),
@@ -110,8 +116,15 @@ def last_version_adds(row: Row) -> dict[str, Event | None]:
 
 
 NO_C = edit("f2", rows=[B]) | edit("merged", rows=[A0, A1, A2, B]) | {"scan": None}
+NO_C |= {"entry": None}
 LATE = {"l2": load(8, 1), "l3": load(14, 1)}
 Changes = dict[str, Any]
+
+E = Row("e", 0, 80, None, None)
+APPEND = EngineCommit("u", "append", "e", [SentRow(0, 80)], 4, 19, "committed")
+DELETE = EngineCommit("u", "delete", "c", [SentRow(0, 30)], 4, 19, "committed")
+APPENDED = last_version_adds(E) | {"engine": APPEND}
+DELETED = edit("merged", rows=[A0, A1, A2, B]) | {"engine": DELETE}
 
 PLANTED: list[tuple[str, str, Changes]] = [
     ("P1", "a write was invisible for over 10 s", LATE),
@@ -202,6 +215,27 @@ PLANTED: list[tuple[str, str, Changes]] = [
     ("D1", "a row that was not sent to this table", edit("created", sent=2, answered=2)),
     ("S1", "a wrong token is not refused", edit("try_forbidden", outcome="ack", code="")),
     ("S1", "a forbidden write is in the table", last_version_adds(Row("forbidden", 0, 70, 0, 4))),
+    ("catalog", "a load names no metadata file of its version", edit("metadata", stored="other")),
+    ("catalog", "a manifest miscounts a file's rows", edit("entry", rows=3)),
+    ("catalog", "a row is in the wrong partition", edit("entry", partition=(None,))),
+    ("catalog", "a row is outside its file's bounds", edit("entry", bounds=(("offset", 2, 2),))),
+    ("catalog", "an engine's commit is not in its version", {"engine": APPEND}),
+    ("catalog", "an engine's commit is not in its version", {"engine": DELETE}),
+    ("catalog", "a load lacks an engine's commit", APPENDED | {"x": load(19.2, 3)}),
+    (
+        "catalog",
+        "a refused commit took effect",
+        DELETED | {"engine": replace(DELETE, outcome="refused")},
+    ),
+    (
+        "catalog",
+        "an engine's rows are not there exactly once",
+        APPENDED | edit("parts", rows=[P0, P1, E]),
+    ),
+    ("P2", "a write is doubled", DELETED | {"x": Version("u", 5, ["f1", "f2", "parts"], {})}),
+    ("P5", "a row left the table", DELETED | edit("merged", rows=[A0, A1, A2])),
+    ("P6", "a write waited over 15 s", edit("delivery", ended=20) | {"x": Flood("other", 0, 20)}),
+    ("P1", "a write was invisible for over 10 s", {**LATE, "x": Flood("t", 0, 20)}),
     ("run", "a client failed", {"x": Crash("a client", "")}),
 ]
 
@@ -211,6 +245,10 @@ ALLOWED: dict[str, Changes] = {
     "a version that was not read": {"v2": None, "scan": None},
     "a file gone after the grace": {"x": Unreadable("u", 1, 2, 23, "")},
     "an unanswered write that is absent": NO_C | edit("try_c", outcome="silent", parts=()),
+    "an engine's append": APPENDED,
+    "an engine's delete": DELETED,
+    "a commit with no answer": APPENDED | {"engine": replace(APPEND, outcome="unknown")},
+    "a long wait in a flood": edit("delivery", ended=20) | {"x": Flood("t", 0, 20)},
     "a long wait in an outage": edit("delivery", ended=20) | {"x": Fault("kill", [], 2, 9, True)},
 }
 

@@ -6,7 +6,7 @@ from collections import Counter
 from collections.abc import Iterator
 
 from audit.checks.facts import Facts, Violation, grouped
-from audit.record import Delivery, Owner, Try, Write
+from audit.record import Delivery, Flood, Owner, Try, Write
 
 HANDOFF_LIMIT = 15.0
 RECENT = 30.0
@@ -33,7 +33,9 @@ def check_answers(facts: Facts) -> Iterator[Violation]:
 
 
 def longest_wait(facts: Facts) -> tuple[float, Delivery | None]:
-    waits = ((facts.waited(x.began, x.ended), x) for x in facts.record.all(Delivery))
+    flooded = {flood.table for flood in facts.record.all(Flood)}
+    deliveries = (x for x in facts.record.all(Delivery) if facts.writes[x.tag].table not in flooded)
+    waits = ((facts.waited(x.began, x.ended), x) for x in deliveries)
     return max(waits, key=lambda pair: pair[0], default=(0, None))
 
 

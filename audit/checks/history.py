@@ -4,7 +4,7 @@ from collections import Counter, defaultdict
 from dataclasses import dataclass
 
 from audit.checks.facts import Facts, Violation, grouped
-from audit.record import Attempt, File, Row, Version
+from audit.record import Attempt, EngineCommit, File, Row, SentRow, Version
 
 
 @dataclass(frozen=True)
@@ -23,11 +23,16 @@ class History:
         self.shares: dict[tuple[str, int], Placed] = {}
         self.imported: dict[str, int] = {}
         """For each attempt whose rows came, the first version that was read with them."""
+        self.edited: dict[str, int] = {}
+        """For each tag that an engine added or deleted, the first version that was read so."""
         self.totals = {0: (0, 0)}
         """For each version that was read, its number of rows and the sum of their digests."""
         self._facts = facts
         self._files = {file.path: file.rows for file in facts.record.all(File)}
         self._attempts = {attempt.tag: attempt for attempt in facts.record.all(Attempt)}
+        edits = facts.record.all(EngineCommit)
+        self._appends = {edit.tag: edit for edit in edits if edit.verb == "append"}
+        self._deletes = {edit.tag: edit for edit in edits if edit.verb == "delete"}
         self._ends: dict[int, int] = defaultdict(int)
         self._ids: dict[tuple[str, int], str] = {}
         previous = Version("", 0, [], {})
@@ -39,8 +44,7 @@ class History:
         old, new = Counter(previous.files), Counter(version.files)
         came, went = self._rows(new - old), self._rows(old - new)
         added, removed = list((came - went).elements()), list((went - came).elements())
-        if removed:
-            self._broke("P5", "a row left the table", version, removed[0])
+        self._remove(version, removed)
         count, digest = self.totals[previous.number]
         digest += sum(row.digest for row in added) - sum(row.digest for row in removed)
         self.totals[version.number] = count + len(added) - len(removed), digest
@@ -48,6 +52,8 @@ class History:
         for (tag, bucket), rows in grouped(added, lambda row: (row.tag, row.bucket)).items():
             if tag in self._attempts:
                 self._add_attempt(version, self._attempts[tag], rows)
+            elif tag in self._appends:
+                self._add_engine_rows(version, self._appends[tag], rows)
             elif tag in self._facts.writes and bucket is not None:
                 self._add_share(version, tag, bucket, rows)
             else:
@@ -55,6 +61,12 @@ class History:
 
     def _rows(self, files: Counter[str]) -> Counter[Row]:
         return Counter(row for path in files.elements() for row in self._files[path])
+
+    def _remove(self, version: Version, removed: list[Row]) -> None:
+        for tag, rows in grouped(removed, lambda row: row.tag).items():
+            if tag not in self._deletes or len(rows) != len(self._deletes[tag].rows):
+                self._broke("P5", "a row left the table", version, rows[0])
+            self.edited.setdefault(tag, version.number)
 
     def _check_offsets(self, version: Version, added: list[Row]) -> None:
         for bucket, rows in grouped(added, lambda row: row.bucket).items():
@@ -95,13 +107,21 @@ class History:
         self.shares.setdefault((tag, bucket), Placed(tag, bucket, first, version.number))
 
     def _add_attempt(self, version: Version, attempt: Attempt, rows: list[Row]) -> None:
-        written = [
-            Row(attempt.tag, n, row.digest, None, None) for n, row in enumerate(attempt.rows)
-        ]
-        if attempt.tag in self.imported or Counter(rows) != Counter(written):
+        if attempt.tag in self.imported or Counter(rows) != _as_read(attempt.tag, attempt.rows):
             self._broke("P4", "a part is not there exactly once", version, attempt.tag)
         self.imported.setdefault(attempt.tag, version.number)
+
+    def _add_engine_rows(self, version: Version, append: EngineCommit, rows: list[Row]) -> None:
+        if append.tag in self.edited or Counter(rows) != _as_read(append.tag, append.rows):
+            kind = "an engine's rows are not there exactly once"
+            self._broke("catalog", kind, version, append.tag)
+        self.edited.setdefault(append.tag, version.number)
 
     def _broke(self, promise: str, kind: str, version: Version, detail: object) -> None:
         where = f"version {version.number} of {version.uuid}"
         self.violations.append(Violation(promise, kind, f"{where}: {detail}"))
+
+
+def _as_read(tag: str, rows: list[SentRow]) -> Counter[Row]:
+    """Rows that come by no stream have no bucket and no offset."""
+    return Counter(Row(tag, n, row.digest, None, None) for n, row in enumerate(rows))

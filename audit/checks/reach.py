@@ -3,7 +3,24 @@
 from collections import Counter
 
 from audit.checks.facts import Facts
-from audit.record import Dropped, Fault, ImportCall, Load, Note, Question, Scan, Try, Version
+from audit.record import (
+    Dropped,
+    EngineCommit,
+    Entry,
+    Fault,
+    Flood,
+    ImportCall,
+    Load,
+    MetadataFile,
+    Note,
+    Owner,
+    Question,
+    Scan,
+    Try,
+    Version,
+)  # fmt: skip
+
+MANY_TABLES = 16
 
 
 def reached(facts: Facts) -> dict[str, int]:
@@ -15,6 +32,9 @@ def reached(facts: Facts) -> dict[str, int]:
     calls = record.all(ImportCall)
     endings = Counter(call.body.get("state") for call in calls if call.verb == "status")
     notes = Counter(note.what for note in record.all(Note))
+    edits = Counter((edit.verb, edit.outcome) for edit in record.all(EngineCommit))
+    full_loads = [load for load in record.all(Load) if not load.thrifty]
+    entries = record.all(Entry)
     counts = {
         "acknowledgements over HTTP": sum(ack.node.startswith("http") for ack in acks),
         "acknowledgements over Flight": sum(ack.node.startswith("grpc") for ack in acks),
@@ -26,14 +46,32 @@ def reached(facts: Facts) -> dict[str, int]:
         "versions read": len(versions),
         "scans": len(record.all(Scan)),
         "compactions": sum(each.summary.get("operation") == "replace" for each in versions),
-        "loads after an expiry": sum(load.retained < load.version for load in record.all(Load)),
+        "loads after an expiry": sum(load.retained < load.version for load in full_loads),
         "data files collected": notes["data files collected"],
         "schema changes": notes["schema changes"],
         "drops": len(record.all(Dropped)),
         "imports committed": endings["committed"],
         "imports aborted": endings["aborted"],
         "losing attempts": sum(call.body.get("accepted") is False for call in calls),
+        "metadata files compared": len(record.all(MetadataFile)),
+        "loads answered 304": notes["not modified"],
+        "versions found whole late in their grace": notes["whole late in its grace"],
+        "files with bounds": sum(bool(entry.bounds) for entry in entries),
+        "files in partitions": sum(bool(entry.partition) for entry in entries),
+        "engine appends": edits["append", "committed"],
+        "engine deletes": edits["delete", "committed"],
+        "engine commits refused": edits["append", "refused"] + edits["delete", "refused"],
     }
+    if facts.run.crowd:
+        tables = Counter(node for node, _ in {(x.node, x.uuid) for x in record.all(Owner)})
+        counts["nodes with many tables"] = sum(count > MANY_TABLES for count in tables.values())
+    if facts.run.flood:
+        overloaded = [each for each in tries if each.code == "overloaded"]
+        counts |= {
+            "floods": len(record.all(Flood)),
+            "overloaded over HTTP": sum(each.node.startswith("http") for each in overloaded),
+            "overloaded over Flight": sum(each.node.startswith("grpc") for each in overloaded),
+        }
     if faults := record.all(Fault):
         counts |= {
             "faults": len(faults),

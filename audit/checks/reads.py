@@ -14,7 +14,7 @@ BLIND_LIMIT = 10.0
 def check_reads(facts: Facts, histories: dict[str, History]) -> Iterator[Violation]:
     for loads in grouped(facts.record.all(Load), lambda load: load.table).values():
         yield from _forward(facts, loads)
-        yield from _available(facts, loads)
+        yield from _available(facts, [load for load in loads if not load.thrifty])
     for same in grouped(facts.record.all(Load), lambda x: (x.uuid, x.version)).values():
         if len({load.snapshot for load in same}) > 1:
             yield Violation("P5", "one number names two versions", str(same))

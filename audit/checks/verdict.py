@@ -4,6 +4,7 @@ from collections import defaultdict
 from dataclasses import dataclass
 
 from audit.checks.answers import check_answers, longest_wait
+from audit.checks.catalog import check_catalog
 from audit.checks.facts import Facts, Violation, grouped
 from audit.checks.history import History
 from audit.checks.imports import ImportCheck
@@ -57,6 +58,7 @@ def judge(record: Record) -> Verdict:
     for plan in record.all(Import):
         violations += ImportCheck(facts, plan, histories).check()
     violations += [*check_answers(facts), *check_reads(facts, histories)]
+    violations += check_catalog(facts, histories)
     invisible = max(table.longest_invisible()[0] for table in tables)
     unread = len(record.all(Unreadable))
     return Verdict(violations, reached(facts), invisible, longest_wait(facts)[0], unread)

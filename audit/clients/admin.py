@@ -12,7 +12,7 @@ from pyiceberg.types import LongType
 from audit.clients.context import Context
 from audit.clients.http import PAST_ANY_PAUSE, Reply
 from audit.clients.http_writer import JSON, HttpWriter
-from audit.clients.rows import ICEBERG_SCHEMA, Table
+from audit.clients.rows import BY_N, ICEBERG_SCHEMA, Table
 from audit.record import Created, Dropped, Note
 
 BUSY_UPKEEP = {
@@ -34,6 +34,8 @@ class Admin:
         self._call("POST", "namespaces", {"namespace": [self._namespace]}, (200, 409))
         stream = {"firth.bucket-key": "robot", "firth.buckets": str(self._table.buckets)}
         body = {"name": self._name, "schema": ICEBERG_SCHEMA, "properties": stream | BUSY_UPKEEP}
+        if self._table.partitioned:
+            body["partition-spec"] = BY_N
         sent = time.monotonic()
         reply = self._call("POST", f"namespaces/{self._namespace}/tables", body, (200, 409))
         self._context.recorder.add(Created(self._table.name, self._uuid(), sent, reply.answered))

@@ -1,12 +1,13 @@
 """What the clients in one process share."""
 
+import copy
 import os
 import random
 import threading
 import time
 import traceback
 from collections.abc import Callable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from multiprocessing.synchronize import Event as Flag
 from pathlib import Path
 from typing import Any
@@ -27,6 +28,7 @@ class Setup:
     target: Target
     namespace: str
     seed: int
+    grace: float
     record: Path
     stop_writing: Flag
     stop_reading: Flag
@@ -48,6 +50,12 @@ class Context:
 
     def writing(self, after: float = 0) -> bool:
         return not self.setup.stop_writing.wait(after)
+
+    def until(self, stop_writing: Flag) -> "Context":
+        """For clients that stop before the others."""
+        context = copy.copy(self)
+        context.setup = replace(self.setup, stop_writing=stop_writing)
+        return context
 
     def nodes_in_turn(self, draw: random.Random) -> Iterator[Node]:
         """The nodes for one request's tries. Raises once it has been tried for too long."""

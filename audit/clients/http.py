@@ -26,6 +26,7 @@ class Reply:
     answered: float
     status: int
     body: bytes
+    etag: str
 
     @property
     def final(self) -> bool:
@@ -66,11 +67,11 @@ class Http:
         try:
             connection.request(method, url.removeprefix(node), data, fields)
             response = connection.getresponse()
-            status, answer = response.status, response.read()
+            status, answer, etag = response.status, response.read(), response.getheader("ETag", "")
         except (OSError, HTTPException) as error:
             connection.close()
-            status, answer = 0, repr(error).encode()
-        return Reply(node, sent, time.monotonic(), status, answer)
+            status, answer, etag = 0, repr(error).encode(), ""
+        return Reply(node, sent, time.monotonic(), status, answer, etag)
 
     def _connection(self, scheme: str, host: str, timeout: float) -> HTTPConnection:
         kept: dict[str, HTTPConnection] = vars(self._connections)

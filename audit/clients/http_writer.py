@@ -12,16 +12,18 @@ from audit.cluster.target import Node
 from audit.record import Delivery, Question, Try, Write
 
 JSON = "application/json"
-MEDIA_TYPES = [JSON, "application/x-ndjson", "application/vnd.apache.arrow.stream"]
+ARROW = "application/vnd.apache.arrow.stream"
+MEDIA_TYPES = [JSON, "application/x-ndjson", ARROW]
 
 
 class HttpWriter:
     """Sends one write at a time. Writers of the same name use the same IDs in every table."""
 
-    def __init__(self, context: Context, table: Table, name: str) -> None:
+    def __init__(self, context: Context, table: Table, name: str, frame_bytes: int = 40) -> None:
         self._context = context
         self._table = table
         self._name = name
+        self._frame_bytes = frame_bytes
         self._draw = context.draws(f"{table.name}/{name}")
         self._count = 0
         self._acknowledged: list[Batch] = []
@@ -42,7 +44,8 @@ class HttpWriter:
     def batch(self, **extra: object) -> Batch:
         """The next good write, with `extra` values in each row."""
         tag = self._next_tag()
-        values = [row | extra for row in make_values(self._draw, tag, draw_robots(self._draw))]
+        usual = make_values(self._draw, tag, draw_robots(self._draw), self._frame_bytes)
+        values = [row | extra for row in usual]
         rows = sent_rows(self._table, values)
         return Batch(Write(self._table.name, tag, self._next_id(), "good", rows), values)
 

@@ -1,49 +1,39 @@
-"""Loads a table through every node, and reads each version down to its rows."""
+"""Loads a table through every node, in each way that the catalog offers."""
 
-import threading
 import time
 from collections.abc import Callable
-from concurrent.futures import Future, ThreadPoolExecutor
-from typing import Any, TypeVar
+from dataclasses import replace
 
-import pyarrow as pa
-import pyarrow.parquet as pq
 from pyiceberg.exceptions import NoSuchTableError, RESTError
-from pyiceberg.io import InputFile
-from pyiceberg.io.pyarrow import PyArrowFileIO
-from pyiceberg.manifest import ManifestFile, read_manifest_list
 
-from audit.clients.context import GIVE_UP, Context, join
-from audit.clients.http import PAST_ANY_PAUSE
+from audit.clients.context import Context, join
+from audit.clients.http import PAST_ANY_PAUSE, Reply
 from audit.clients.rows import read_rows
+from audit.clients.versions import Json, Versions
 from audit.cluster.target import Node
-from audit.record import File, Load, Note, Owner, Scan, Unreadable, Version
+from audit.record import Load, Note, Owner, Scan, Unreadable
 
-T = TypeVar("T")
+_LISTING_SECONDS = 2
 
 
 class Reader:
-    """Versions are read as they appear, since their files are soon collected."""
-
     def __init__(self, context: Context, table: str, stop: Callable[[float], bool]) -> None:
         self._context = context
         self._table = table
         self._stop = stop
-        self._io = PyArrowFileIO(context.target.store.iceberg_properties())
-        self._store = context.target.store.filesystem()
-        self._lock = threading.Lock()
-        self._versions: dict[tuple[str, int], threading.Thread] = {}
-        self._fetched: dict[str, Future[Any]] = {}
-        self._pool = ThreadPoolExecutor(16)
+        self._versions = Versions(context)
         self._owed_a_last_load = set(context.target.nodes)
+        self._latest: tuple[Json, float] | None = None
 
-    def run(self) -> None:
+    def run(self, scans: bool = True) -> None:
         """Reads until `stop`, which waits for at most the seconds that it is given."""
         spawn = self._context.spawn
         polls = [spawn(self._poll, node) for node in self._context.target.nodes]
-        join([*polls, spawn(self._scan_now_and_then), spawn(self._watch_owners)])
-        join(list(self._versions.values()))
-        self._look_for_first_file()
+        others = [self._poll_thriftily, self._linger, self._watch_owners]
+        if scans:
+            others.append(self._scan_now_and_then)
+        join([*polls, *map(spawn, others)])
+        self._versions.finish()
 
     def _poll(self, node: Node) -> None:
         """Goes on until every node has had its last load, so that a paused one leaves no gap."""
@@ -57,50 +47,47 @@ class Reader:
                 absent = Load(self._table, node.url, reply.sent, reply.answered, None)
                 self._context.recorder.add(absent)
             elif reply.final:
-                self._loaded(node, reply.sent, reply.answered, reply.json()["metadata"])
+                body = reply.json()
+                self._context.recorder.add(self._load(reply, body["metadata"]))
+                self._versions.read(body["metadata"], reply.sent)
+                self._versions.compare_metadata_file(body, reply.sent)
+                self._latest = body, reply.sent
             if last:
                 self._owed_a_last_load.discard(node)
 
-    def _loaded(self, node: Node, sent: float, answered: float, metadata: dict[str, Any]) -> None:
+    def _poll_thriftily(self) -> None:
+        """Polls as docs/catalog.md advises. A 304 counts as a load of the version that it had."""
+        draw = self._context.draws(f"{self._table}/thrifty")
+        etag, load = "", None
+        while not self._stop(draw.uniform(0, 1)):
+            url = self._context.table_url(draw.choice(self._context.target.nodes), self._table)
+            headers = {"If-None-Match": etag, "Prefer": "no-metadata-file"}
+            reply = self._context.http.call("GET", url + "?snapshots=refs", None, headers)
+            if reply.status == 200:
+                metadata = reply.json()["metadata"]
+                etag, load = reply.etag, replace(self._load(reply, metadata), thrifty=True)
+                self._context.recorder.add(load)
+                self._versions.read(metadata, reply.sent)
+            elif reply.status == 304 and load:
+                same = replace(load, node=reply.node, sent=reply.sent, answered=reply.answered)
+                self._context.recorder.add(same)
+                self._context.recorder.add(Note("not modified"))
+
+    def _load(self, reply: Reply, metadata: Json) -> Load:
         uuid, current = metadata["table-uuid"], metadata.get("current-snapshot-id")
         snapshots = {each["snapshot-id"]: each for each in metadata.get("snapshots", [])}
         number = snapshots[current]["sequence-number"] if snapshots else 0
-        load = Load(self._table, node.url, sent, answered, uuid, number, current, len(snapshots))
-        self._context.recorder.add(load)
-        with self._lock:
-            for snapshot in snapshots.values():
-                if (key := (uuid, snapshot["sequence-number"])) not in self._versions:
-                    self._versions[key] = self._context.spawn(self._read, uuid, snapshot, sent)
+        times = reply.sent, reply.answered
+        return Load(self._table, reply.node, *times, uuid, number, current, len(snapshots))
 
-    def _read(self, uuid: str, snapshot: dict[str, Any], listed: float) -> None:
-        number = snapshot["sequence-number"]
-        try:
-            manifests = _patiently(self._manifests, self._io.new_input(snapshot["manifest-list"]))
-            lists = [self._once(each.manifest_path, self._paths, each) for each in manifests]
-            paths = [path for each in lists for path in each.result()]
-            for file in [self._once(path, self._record_file, path) for path in paths]:
-                file.result()
-            self._context.recorder.add(Version(uuid, number, paths, snapshot["summary"]))
-        except FileNotFoundError as error:
-            failure = Unreadable(uuid, number, listed, time.monotonic(), str(error))
-            self._context.recorder.add(failure)
-
-    def _once(self, path: str, fetch: Callable[[Any], T], argument: object) -> Future[T]:
-        with self._lock:
-            if path not in self._fetched:
-                self._fetched[path] = self._pool.submit(_patiently, fetch, argument)
-            return self._fetched[path]
-
-    def _manifests(self, manifest_list: InputFile) -> list[ManifestFile]:
-        return list(read_manifest_list(manifest_list))
-
-    def _paths(self, manifest: ManifestFile) -> list[str]:
-        return [entry.data_file.file_path for entry in manifest.fetch_manifest_entry(self._io)]
-
-    def _record_file(self, path: str) -> None:
-        with self._store.open_input_file(path.removeprefix("s3://")) as file:
-            data = pq.ParquetFile(pa.BufferReader(file.read())).read(use_threads=False)
-        self._context.recorder.add(File(path, read_rows(data)))
+    def _linger(self) -> None:
+        """Comes back to a load just before its grace ends, as a slow query would."""
+        while not self._stop(1):
+            if self._latest:
+                load, listed = self._latest
+                due = listed + self._context.setup.grace - _LISTING_SECONDS
+                if not self._stop(max(0, due - time.monotonic())):
+                    self._versions.look_again(load, listed)
 
     def _scan_now_and_then(self) -> None:
         """Reads the whole table as a user would. The scan after `stop` has to succeed."""
@@ -141,20 +128,3 @@ class Reader:
                 if owner not in seen:
                     seen.add(owner)
                     self._context.recorder.add(owner)
-
-    def _look_for_first_file(self) -> None:
-        paths = [path.removeprefix("s3://") for path in self._fetched if path.endswith(".parquet")]
-        if paths and not self._store.get_file_info(paths[0]).is_file:
-            self._context.recorder.add(Note("data files collected"))
-
-
-def _patiently(fetch: Callable[[Any], T], argument: object) -> T:
-    """Waits out a store that is down, but not a file that is missing."""
-    deadline = time.monotonic() + GIVE_UP
-    while True:
-        try:
-            return fetch(argument)
-        except OSError as error:
-            if isinstance(error, FileNotFoundError) or time.monotonic() > deadline:
-                raise
-            time.sleep(0.5)

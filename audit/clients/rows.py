@@ -34,6 +34,11 @@ ICEBERG_SCHEMA = {
         for index, (name, kind, _) in enumerate(_COLUMNS)
     ],
 }
+BY_N = {
+    "spec-id": 0,
+    "fields": [{"source-id": 3, "field-id": 1000, "name": "n", "transform": "identity"}],
+}
+_NOISE_BYTES = 4096
 _RENAMED = re.compile(r"_v\d+$")
 
 
@@ -41,6 +46,8 @@ _RENAMED = re.compile(r"_v\d+$")
 class Table:
     name: str
     buckets: int
+    partitioned: bool = False
+    """By `n`, so that every share of several rows lies in several files."""
 
     def bucket_of(self, robot: str) -> int | None:
         return BucketTransform(self.buckets).transform(StringType())(robot)
@@ -87,10 +94,15 @@ def make_values(draw: random.Random, tag: str, robots: list[str], frame: int = 4
             "reading": draw.randint(-(2**31), 2**31 - 1),
             "charge": draw.choice([None, 0.0, draw.random(), draw.uniform(-1e300, 1e300)]),
             "label": draw.choice([None, "", "dock", 'é"\\\n\x00🤖', str(draw.random())]),
-            "frame": draw.randbytes(draw.randint(0, frame)),
+            "frame": _frame(draw, draw.randint(0, frame)),
         }
         for n, robot in enumerate(robots)
     ]
+
+
+def _frame(draw: random.Random, size: int) -> bytes:
+    """A large one repeats itself, so that it costs a node far more than its writer and reader."""
+    return draw.randbytes(min(size, _NOISE_BYTES)) * max(1, size // _NOISE_BYTES)
 
 
 def draw_robots(draw: random.Random) -> list[str]:
@@ -113,7 +125,8 @@ def read_rows(data: Any) -> list[Row]:
 def digest(row: Values) -> int:
     """The same under every schema: nulls are left out, and `label_v2` counts as `label`."""
     cells = [(_RENAMED.sub("", k), v) for k, v in row.items() if v is not None and k[0] != "_"]
-    return zlib.crc32(repr(sorted(cells)).encode())
+    brief = [(k, (len(v), zlib.crc32(v)) if isinstance(v, bytes) else v) for k, v in cells]
+    return zlib.crc32(repr(sorted(brief)).encode())
 
 
 def _json(value: object) -> bytes:

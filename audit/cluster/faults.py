@@ -16,6 +16,7 @@ KINDS = (
     "kill", "pause", "long-pause", "cut-store", "cut-peers", "drain", "store-errors",
     "kill-two", "kill-all", "kill-store", "storm",
 )  # fmt: skip
+NEED_THE_STAND_IN = "cut-store", "store-errors"
 
 
 class Faults:
@@ -34,6 +35,7 @@ class Faults:
             if done >= len(order) and time.monotonic() > until:
                 return
             self._inflict(kind)
+        time.sleep(max(0, until - time.monotonic()))
 
     def _inflict(self, kind: str) -> None:
         cluster, draw = self._cluster, self._random
@@ -105,7 +107,8 @@ class Faults:
         draws = [random.Random(self._random.random()) for _ in victims]
         with ThreadPoolExecutor(len(victims)) as pool:
             harassed = pool.map(self._harass, victims, draws, itertools.repeat(until))
-            self._store_errors(victims, seconds)
+            if not self._cluster.minio:
+                self._store_errors(victims, seconds)
             list(harassed)
 
     def _harass(self, victim: Process, draw: random.Random, until: float) -> None:

@@ -1,4 +1,4 @@
-"""A stand-in store and some nodes on this machine, with TLS and tokens."""
+"""A store and some nodes on this machine, with TLS and tokens."""
 
 import json
 import os
@@ -21,18 +21,19 @@ from audit.cluster.relay import Relay
 from audit.cluster.target import Node, Store, Target
 
 FIRTH = str(Path(__file__).resolve().parents[2] / "bin" / "firth")
+_SETTINGS = "FIRTH_", "AWS_", "MINIO_"
 
 
 class Process:
-    """A `firth` command that can be started again with the same arguments."""
+    """A command that can be started again with the same arguments."""
 
     def __init__(
-        self, name: str, arguments: list[str], env: dict[str, str], ready_url: str, logs: Path
+        self, name: str, command: list[str], env: dict[str, str], ready_url: str, logs: Path
     ) -> None:
         self.name = name
         self.ready_url = ready_url
-        self._command = [FIRTH, *arguments]
-        inherited = {k: v for k, v in os.environ.items() if not k.startswith(("FIRTH_", "AWS_"))}
+        self._command = command
+        inherited = {k: v for k, v in os.environ.items() if not k.startswith(_SETTINGS)}
         self._env = inherited | env | {"AWS_EC2_METADATA_DISABLED": "true"}
         self._log = logs / f"{name}.log"
         self._child: subprocess.Popen[bytes] | None = None
@@ -63,7 +64,8 @@ class Process:
 class LocalCluster:
     """Nodes reach each other through `relays`, and clients reach them directly."""
 
-    def __init__(self, folder: Path, nodes: int, grace: int) -> None:
+    def __init__(self, folder: Path, nodes: int, grace: int, minio: bool) -> None:
+        self.minio = minio
         logs = folder / "logs"
         logs.mkdir()
         certificate, key = _make_certificate(folder)
@@ -71,13 +73,7 @@ class LocalCluster:
         store = Store(f"http://127.0.0.1:{store_port}", "us-east-1", "audit", secrets.token_hex(16))
         token_secret = secrets.token_hex(32)
         self.target = Target([], store, certificate, token_secret)
-        self.store = Process(
-            "store",
-            ["store", f"--dir={folder / 'store'}", f"--port={store_port}"],
-            {"FIRTH_STORE_SECRET": store.secret_key},
-            store.endpoint + "/_firth/ready",
-            logs,
-        )
+        self.store = (_minio if minio else _stand_in)(store, store_port, folder / "store", logs)
         self.nodes: list[Process] = []
         self.relays: dict[str, Relay] = {}
         for index in range(nodes):
@@ -89,7 +85,7 @@ class LocalCluster:
                 f" --advertise 127.0.0.1:{relay} --memory 1g --grace {grace}s"
             )
             env = {
-                "AWS_ACCESS_KEY_ID": name,
+                "AWS_ACCESS_KEY_ID": store.access_key if minio else name,
                 "AWS_SECRET_ACCESS_KEY": store.secret_key,
                 "FIRTH_TOKEN_SECRET": token_secret,
                 "FIRTH_TLS_CERT": certificate,
@@ -98,7 +94,8 @@ class LocalCluster:
             }
             self.target.nodes.append(node)
             self.relays[name] = Relay(relay, http)
-            self.nodes.append(Process(name, arguments.split(), env, node.url + "/ready", logs))
+            command = [FIRTH, *arguments.split()]
+            self.nodes.append(Process(name, command, env, node.url + "/ready", logs))
 
     def start(self, processes: Sequence[Process]) -> None:
         for process in processes:
@@ -122,17 +119,37 @@ class LocalCluster:
 
 
 @contextmanager
-def local_cluster(folder: Path, nodes: int, grace: int) -> Iterator[LocalCluster]:
+def local_cluster(folder: Path, nodes: int, grace: int, minio: bool) -> Iterator[LocalCluster]:
     """Leaves the logs and the store's data in `folder`."""
-    cluster = LocalCluster(folder, nodes, grace)
+    cluster = LocalCluster(folder, nodes, grace, minio)
     with ExitStack() as stack:
         for process in [cluster.store, *cluster.nodes]:
             stack.callback(process.kill)
         for relay in cluster.relays.values():
             stack.callback(relay.close)
         cluster.start([cluster.store])
+        if minio:
+            cluster.target.store.filesystem(allow_bucket_creation=True).create_dir("firth")
         cluster.start(cluster.nodes)
         yield cluster
+
+
+def _stand_in(store: Store, port: int, data: Path, logs: Path) -> Process:
+    command = [FIRTH, "store", f"--dir={data}", f"--port={port}"]
+    env = {"FIRTH_STORE_SECRET": store.secret_key}
+    return Process("store", command, env, store.endpoint + "/_firth/ready", logs)
+
+
+def _minio(store: Store, port: int, data: Path, logs: Path) -> Process:
+    command = ["minio", "server", str(data), f"--address=127.0.0.1:{port}", f"--certs-dir={logs}"]
+    env = {
+        "MINIO_ROOT_USER": store.access_key,
+        "MINIO_ROOT_PASSWORD": store.secret_key,
+        "MINIO_UPDATE": "off",
+        "MINIO_BROWSER": "off",
+        "MINIO_CALLHOME_ENABLE": "off",
+    }
+    return Process("store", command, env, store.endpoint + "/minio/health/cluster", logs)
 
 
 def _make_certificate(folder: Path) -> tuple[str, str]:

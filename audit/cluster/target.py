@@ -23,12 +23,13 @@ class Store:
     access_key: str
     secret_key: str
 
-    def filesystem(self) -> Any:
+    def filesystem(self, **options: object) -> Any:
         return fs.S3FileSystem(
             endpoint_override=self.endpoint,
             region=self.region,
             access_key=self.access_key,
             secret_key=self.secret_key,
+            **options,
         )
 
     def iceberg_properties(self) -> dict[str, str]:

@@ -1,0 +1,162 @@
+"""Reads from the store all that a table's loads name, down to the rows."""
+
+import gzip
+import json
+import threading
+import time
+from collections.abc import Callable
+from concurrent.futures import Future, ThreadPoolExecutor
+from typing import Any, TypeVar
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+from pyarrow import fs
+from pyiceberg.io import InputFile
+from pyiceberg.io.pyarrow import PyArrowFileIO
+from pyiceberg.manifest import DataFile, ManifestFile, read_manifest_list
+
+from audit.clients.context import GIVE_UP, Context, join
+from audit.clients.rows import read_rows
+from audit.record import Entry, File, MetadataFile, Note, Unreadable, Version
+
+T = TypeVar("T")
+Json = dict[str, Any]
+_BOUNDED = {"tag": "tag", "n": "n", "_bucket": "bucket", "_offset": "offset"}
+
+
+class Versions:
+    """Versions are read as they appear, since their files are soon collected."""
+
+    def __init__(self, context: Context) -> None:
+        self._context = context
+        self._io = PyArrowFileIO(context.target.store.iceberg_properties())
+        self._store = context.target.store.filesystem()
+        self._lock = threading.Lock()
+        self._reads: dict[object, threading.Thread] = {}
+        self._fetched: dict[str, Future[Any]] = {}
+        self._pool = ThreadPoolExecutor(16)
+        self._bounded: dict[int, str] = {}
+        self._entries: set[Entry] = set()
+        self._needs: dict[tuple[str, int], list[str]] = {}
+
+    def read(self, metadata: Json, listed: float) -> None:
+        """Starts on each version in a load that is new."""
+        uuid, fields = metadata["table-uuid"], metadata["schemas"][0]["fields"]
+        self._bounded = {x["id"]: _BOUNDED[x["name"]] for x in fields if x["name"] in _BOUNDED}
+        for snapshot in metadata.get("snapshots", []):
+            self._start((uuid, snapshot["sequence-number"]), self._read, uuid, snapshot, listed)
+
+    def compare_metadata_file(self, load: Json, listed: float) -> None:
+        key = load["metadata-location"], _gist(load["metadata"])
+        self._start(key, self._compare, load["metadata"], *key, listed)
+
+    def look_again(self, load: Json, listed: float) -> None:
+        """Lists the table's folder, for every file that an earlier load offered."""
+        metadata = load["metadata"]
+        uuid, folder = metadata["table-uuid"], metadata["location"].removeprefix("s3://")
+        numbers = [snapshot["sequence-number"] for snapshot in metadata.get("snapshots", [])]
+        needs = {n: self._needs[uuid, n] for n in numbers if (uuid, n) in self._needs}
+        everything = fs.FileSelector(folder, allow_not_found=True, recursive=True)
+        there = {f"s3://{x.path}" for x in _patiently(self._store.get_file_info, everything)}
+        now = time.monotonic()
+        for number, paths in needs.items():
+            if gone := {load["metadata-location"], *paths} - there:
+                self._context.recorder.add(Unreadable(uuid, number, listed, now, str(gone)))
+            else:
+                self._context.recorder.add(Note("whole late in its grace"))
+
+    def finish(self) -> None:
+        join(list(self._reads.values()))
+        paths = [path.removeprefix("s3://") for path in self._fetched if path.endswith(".parquet")]
+        if paths and not self._store.get_file_info(paths[0]).is_file:
+            self._context.recorder.add(Note("data files collected"))
+
+    def _start(self, key: object, work: Callable[..., None], *arguments: object) -> None:
+        with self._lock:
+            if key not in self._reads:
+                self._reads[key] = self._context.spawn(work, *arguments)
+
+    def _compare(self, metadata: Json, location: str | None, gist: str, listed: float) -> None:
+        try:
+            stored = _gist(_patiently(self._metadata, location)) if location else ""
+            self._context.recorder.add(MetadataFile(location, gist, stored))
+        except FileNotFoundError as error:
+            uuid, number = metadata["table-uuid"], metadata["last-sequence-number"]
+            failure = Unreadable(uuid, number, listed, time.monotonic(), str(error))
+            self._context.recorder.add(failure)
+
+    def _read(self, uuid: str, snapshot: Json, listed: float) -> None:
+        number, manifest_list = snapshot["sequence-number"], snapshot["manifest-list"]
+        try:
+            manifests = _patiently(self._manifests, self._io.new_input(manifest_list))
+            lists = [self._once(each.manifest_path, self._paths, each) for each in manifests]
+            paths = [path for each in lists for path in each.result()]
+            for file in [self._once(path, self._record_file, path) for path in paths]:
+                file.result()
+            self._context.recorder.add(Version(uuid, number, paths, snapshot["summary"]))
+            names = [manifest.manifest_path for manifest in manifests]
+            self._needs[uuid, number] = [manifest_list, *names, *paths]
+        except FileNotFoundError as error:
+            failure = Unreadable(uuid, number, listed, time.monotonic(), str(error))
+            self._context.recorder.add(failure)
+
+    def _once(self, path: str, fetch: Callable[[Any], T], argument: object) -> Future[T]:
+        with self._lock:
+            if path not in self._fetched:
+                self._fetched[path] = self._pool.submit(_patiently, fetch, argument)
+            return self._fetched[path]
+
+    def _bytes(self, path: str) -> bytes:
+        with self._store.open_input_file(path.removeprefix("s3://")) as file:
+            return bytes(file.read())
+
+    def _metadata(self, path: str) -> Any:
+        data = self._bytes(path)
+        return json.loads(gzip.decompress(data) if path.endswith(".gz.metadata.json") else data)
+
+    def _manifests(self, manifest_list: InputFile) -> list[ManifestFile]:
+        return list(read_manifest_list(manifest_list))
+
+    def _paths(self, manifest: ManifestFile) -> list[str]:
+        entries = [self._entry(x.data_file) for x in manifest.fetch_manifest_entry(self._io)]
+        for entry in set(entries) - self._entries:
+            self._entries.add(entry)
+            self._context.recorder.add(entry)
+        return [entry.path for entry in entries]
+
+    def _entry(self, file: DataFile) -> Entry:
+        lower, upper = file.lower_bounds or {}, file.upper_bounds or {}
+        bounds = tuple(
+            (field, _bound(field, lower[column]), _bound(field, upper[column]))
+            for column, field in self._bounded.items()
+            if column in lower and column in upper
+        )
+        partition = tuple(file.partition[index] for index in range(len(file.partition)))
+        return Entry(file.file_path, file.record_count, partition, bounds)
+
+    def _record_file(self, path: str) -> None:
+        data = pq.ParquetFile(pa.BufferReader(self._bytes(path))).read(use_threads=False)
+        self._context.recorder.add(File(path, read_rows(data)))
+
+
+def _gist(metadata: Json) -> str:
+    """What tells one state of a table from another."""
+    names = ["table-uuid", "current-snapshot-id", "current-schema-id", "default-spec-id"]
+    snapshots = sorted(each["sequence-number"] for each in metadata.get("snapshots", []))
+    return json.dumps([*map(metadata.get, names), snapshots])
+
+
+def _bound(field: str, value: bytes) -> int | str:
+    return value.decode() if field == "tag" else int.from_bytes(value, "little", signed=True)
+
+
+def _patiently(fetch: Callable[[Any], T], argument: object) -> T:
+    """Waits out a store that is down, but not a file that is missing."""
+    deadline = time.monotonic() + GIVE_UP
+    while True:
+        try:
+            return fetch(argument)
+        except OSError as error:
+            if isinstance(error, FileNotFoundError) or time.monotonic() > deadline:
+                raise
+            time.sleep(0.5)
