@@ -6,7 +6,6 @@ import dev.firth.importer.input.ObjectStores;
 import dev.firth.importer.input.Range;
 import dev.firth.importer.input.RowFeed;
 import dev.firth.importer.parquet.CopiedFile;
-import dev.firth.importer.parquet.ParquetRows;
 import dev.firth.importer.parquet.ParquetSlice;
 import dev.firth.rows.EncodedFile;
 import dev.firth.rows.RowSchema;
@@ -77,7 +76,7 @@ final class PartWriter {
 
   private void write(ParquetSlice slice) throws IOException {
     if (!slice.fits(spec)) {
-      convert(slice.bytes(), 2 * slice.bytes(), feed -> ParquetRows.read(slice, feed));
+      convert(slice.bytes(), 2 * slice.bytes(), feed -> readers.readParquet(slice, feed));
       return;
     }
     try (var _ = memory.reserve(slice.bytes());

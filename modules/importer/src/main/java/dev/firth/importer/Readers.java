@@ -8,6 +8,7 @@ import dev.firth.importer.parquet.ParquetRows;
 import dev.firth.importer.parquet.ParquetSchema;
 import dev.firth.importer.parquet.ParquetSlice;
 import dev.firth.importer.schema.Widening;
+import dev.firth.importer.text.Lossless;
 import dev.firth.importer.text.ReadOptions;
 import dev.firth.importer.text.TextFile;
 import dev.firth.rows.RowSchema;
@@ -39,7 +40,18 @@ record Readers(Inputs inputs, ReadOptions options, Consumer<String> notes) {
   }
 
   void readText(Range range, RowFeed feed) throws IOException {
-    new TextFile(inputs, range.file(), options).read(range, feed, notes);
+    new TextFile(inputs, range.file(), options).read(range, screened(feed), notes);
+  }
+
+  void readParquet(ParquetSlice slice, RowFeed feed) throws IOException {
+    ParquetRows.read(slice, screened(feed));
+  }
+
+  private RowFeed screened(RowFeed feed) {
+    if (options.inferred()) {
+      feed.screenWith(Lossless::check);
+    }
+    return feed;
   }
 
   /** Decodes a whole file, a piece at a time. */
@@ -51,7 +63,7 @@ record Readers(Inputs inputs, ReadOptions options, Consumer<String> notes) {
     for (Range piece : file.whole().cut(Parts.PIECE_BYTES)) {
       ParquetSlice slice = new ParquetSlice(inputs, piece);
       if (!slice.isEmpty()) {
-        ParquetRows.read(slice, feed);
+        readParquet(slice, feed);
       }
     }
   }

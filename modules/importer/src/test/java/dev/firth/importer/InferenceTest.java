@@ -26,7 +26,8 @@ class InferenceTest {
           id/9007199254740993/1 | id long
           id/9007199254740993/1.5 | id string
           id/1234567890123456789.0 | id string
-          x/1000000000000000000.0/0.12345678901234567890 | x double
+          x/1000000000000000000.0/0.10000000000000001/1.000000000000000056e-01 | x double
+          x/0.5/0.12345678901234567890 | x string
           ip,n/192.168.100.200,1 | ip string, n long
           ,a,b/0,x,1 | column_1 long, a string, b long
           ,a/0,x/1,y | column_1 long, a string
@@ -58,14 +59,80 @@ class InferenceTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"01234, long", "007.5, double", "-9007199254740993, double"})
-  void aLateCellLosesDigitsOnlyInATypeThatTheUserGave(String cell, String type) throws IOException {
-    String content = "n/0/0.0/" + cell;
-    assertThat(sample(content, ReadOptions.NONE).rows("n " + type)).isNotEmpty();
-    assertThatThrownBy(
-            () -> sample(content, ReadOptions.NONE.forInferredColumns()).rows("n " + type))
-        .hasMessageContaining("line 4, column 'n': '" + cell + "' would lose digits")
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          %s | 7 | 01234
+          %s | 7 | ` 01234`
+          %s | 7 | +4915112345678
+          %s | 0.5 | 007.5
+          %s | 0.5 | -9007199254740993
+          %s | 0.5 | +9007199254740993
+          %s | 0.5 | 9'007'199'254'740'993
+          %s | 0.5 | 1700000000123000001
+          %s | 0.5 | 123456789012345.678
+          %s | true | 1
+          %s | true | N
+          %s | 2027-01-05 10:00 | 2027-01-05 10:00+02
+          %s | 2027-01-05 10:00 | 5 Jan 2027 10:00 -0330
+          {"v": %s} | 0.5 | 9007199254740993
+          {"v": %s} | 0.5 | 123456789012345678901234567891
+          {"v": %s} | 0.5 | 9.007199254740993e15
+          {"v": %s} | 0.5 | "9007199254740993"
+          {"v": %s} | 7 | "01234"
+          {"v": %s} | true | "yes"
+          {"v": %s} | "2027-01-05T10:00" | "2027-01-05T10:00:00+02:00"
+          {"v": %s} | "2027-01-05T10:00" | 1700000000000000
+          {"v": [{"w": %s}]} | 0.5 | 9007199254740993
+          """)
+  void aLateValueIsChangedOnlyByATypeThatTheUserGave(String row, String usual, String late)
+      throws IOException {
+    String content = beyondTheSample(row, usual, late);
+    Sample inferred = sample(content, ReadOptions.NONE.forInferredColumns());
+    String columns = inferred.inferred();
+    assertThat(sample(content, ReadOptions.NONE).rows(columns)).isNotEmpty();
+    assertThatThrownBy(() -> inferred.rows(columns))
+        .hasMessageStartingWith(folder.toString())
+        .hasMessageContaining("line %d, column 'v".formatted(content.split("/").length))
+        .hasMessageContaining("'%s' would be changed".formatted(late.replace("\"", "")))
         .hasMessageEndingWith("give a --schema");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          %s | 0.5 | 9007199254740992
+          %s | 0.5 | 0.10000000000000000000
+          %s | true | FALSE
+          %s | 2027-01-05 10:00 | 2027-01-05
+          {"v": %s} | 0.5 | 5.684341886080802e-14
+          {"v": %s} | 7 | 9007199254740993
+          {"v": %s} | "2027-01-05T10:00Z" | "2027-01-05T10:00+02:00"
+          """)
+  void aLateValueThatIsKeptIsTaken(String row, String usual, String late) throws IOException {
+    String content = beyondTheSample(row, usual, late);
+    Sample inferred = sample(content, ReadOptions.NONE.forInferredColumns());
+    String columns = inferred.inferred();
+    assertThat(inferred.rows(columns)).isEqualTo(sample(content, ReadOptions.NONE).rows(columns));
+  }
+
+  @Test
+  void aLateCommaIsNotGuessedAt() {
+    String content = beyondTheSample("%s", "7", "\"1,234\"");
+    assertThatThrownBy(() -> sample(content, ReadOptions.NONE).rows("pad string, v double"))
+        .hasMessageContaining("'1,234' could be 1234 or 1.234");
+  }
+
+  /** Rows with a column v, and a long first column that soon takes them past a megabyte. */
+  private static String beyondTheSample(String value, String usual, String late) {
+    String pad = "x".repeat(1000);
+    boolean json = value.startsWith("{");
+    String row = json ? "{\"pad\": \"" + pad + "\", " + value.substring(1) : pad + "," + value;
+    return (json ? "" : "pad,v/") + (row.formatted(usual) + "/").repeat(1100) + row.formatted(late);
   }
 
   /** A job is known again by a digest of these. */

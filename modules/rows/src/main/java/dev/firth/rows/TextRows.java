@@ -46,6 +46,11 @@ public final class TextRows {
     }
   }
 
+  /** Applies to what the encoders give to the parser as JSON. */
+  public void screenWith(RowParser.Screen screen) {
+    parser.screenWith(screen);
+  }
+
   /** Makes room for this many bytes of rows at once, to save growing by steps. */
   public void reserve(int bytes) {
     out.truncate(kept);

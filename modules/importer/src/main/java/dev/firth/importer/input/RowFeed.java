@@ -3,6 +3,7 @@ package dev.firth.importer.input;
 import dev.firth.rows.RowSchema;
 import dev.firth.rows.TextRows;
 import dev.firth.rows.format.Field;
+import dev.firth.rows.text.RowParser;
 import java.io.IOException;
 
 /** Where every reader puts its rows. They are passed on in batches. For one thread. */
@@ -26,6 +27,10 @@ public final class RowFeed {
 
   public void reserve(int bytes) {
     rows.reserve(bytes);
+  }
+
+  public void screenWith(RowParser.Screen screen) {
+    rows.screenWith(screen);
   }
 
   /** The table's columns. */

@@ -3,9 +3,7 @@ package dev.firth.importer.text;
 import dev.firth.importer.schema.Widening;
 import dev.firth.importer.text.ReadOptions.DateOrder;
 import dev.firth.importer.text.ReadOptions.DecimalMark;
-import dev.firth.rows.format.Field;
 import dev.firth.rows.format.Kind;
-import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.regex.Pattern;
 import org.apache.iceberg.types.Type;
@@ -24,10 +22,6 @@ final class CellTypes {
 
   private static final Pattern INTEGER = Pattern.compile("-?\\d+");
 
-  private static final int LONG_DIGITS = 16;
-  private static final Pattern LONG_NUMBER =
-      Pattern.compile("-?\\d{%d,300}(\\.\\d{0,300})?".formatted(LONG_DIGITS));
-
   private CellTypes() {}
 
   /** For a CSV cell. Every number is a double until the file's decimal mark is known. */
@@ -35,47 +29,31 @@ final class CellTypes {
     String text = cell.strip();
     if (Spelling.isNull(text)) {
       return Widening.NOTHING;
-    } else if (TRUTH.matcher(text).matches()) {
+    } else if (isTruth(text)) {
       return Types.BooleanType.get();
     }
     boolean number =
         Numbers.read(text, DecimalMark.POINT) != null
             || Numbers.read(text, DecimalMark.COMMA) != null
             || NOT_FINITE.matcher(text).matches();
-    return number && !CODE.matcher(text).matches() ? Types.DoubleType.get() : ofString(text);
+    return number && !isCode(text) ? Types.DoubleType.get() : ofString(text);
   }
 
   /** For a number in standard form. One that is too long for its type is kept whole, as text. */
   static Type ofNumber(String number) {
     if (!INTEGER.matcher(number).matches()) {
-      return isRounded(number) ? STRING : Types.DoubleType.get();
+      return Rounding.changes(number, Kind.DOUBLE) ? STRING : Types.DoubleType.get();
     }
     BigInteger integer = new BigInteger(number);
     return integer.bitLength() < Long.SIZE ? Widening.integer(integer.longValue()) : STRING;
   }
 
-  /** Whether a column of numbers would drop a cell's leading zero, or round its whole digits. */
-  static boolean wouldLose(Field column, char[] text, int from, int to) {
-    if (column.kind != Kind.DOUBLE && column.typeId != Type.TypeID.LONG) {
-      return false;
-    } else if (text[from] == '0') {
-      return to - from > 1 && isDigit(text[from + 1]);
-    }
-    int at = from + 1;
-    while (column.kind == Kind.DOUBLE && to - from >= LONG_DIGITS && at < to && isDigit(text[at])) {
-      at++;
-    }
-    return at - from >= LONG_DIGITS && isRounded(new String(text, from, to - from));
+  static boolean isTruth(String text) {
+    return TRUTH.matcher(text).matches();
   }
 
-  private static boolean isDigit(char c) {
-    return c >= '0' && c <= '9';
-  }
-
-  /** Whether a double would change a number that is written out with 16 or more whole digits. */
-  private static boolean isRounded(String number) {
-    return LONG_NUMBER.matcher(number).matches()
-        && new BigDecimal(number).compareTo(BigDecimal.valueOf(Double.parseDouble(number))) != 0;
+  static boolean isCode(String text) {
+    return CODE.matcher(text).matches();
   }
 
   /** For text that is no number. */

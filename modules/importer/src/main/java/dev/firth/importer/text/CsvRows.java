@@ -79,6 +79,9 @@ final class CsvRows extends CsvCallbackHandler<CsvRows> implements TextRows.Enco
         IntStream.range(0, cellOf.length).anyMatch(i -> cellOf[i] < 0 && row.children[i].required);
     this.width = Arrays.stream(used).max().orElse(-1) + 1;
     this.parser = new RowParser(row, values);
+    if (inferred) {
+      parser.screenWith(Lossless::check);
+    }
     this.starts = new int[width + 1];
     starts[0] = RowBytes.bitmapBytes(cellOf.length);
   }
@@ -179,20 +182,14 @@ final class CsvRows extends CsvCallbackHandler<CsvRows> implements TextRows.Enco
       plain &= cellText.write(field, text, from, to, values);
       return true;
     }
-    if (inferred && from < to) {
-      requireNoLoss(field, text, from, to);
+    if (from == to) {
+      return false;
+    } else if (!PlainValues.write(field, text, from, to - from, mark, values)) {
+      return respelled(field, cellText.string(field, text, from, to));
+    } else if (inferred) {
+      Lossless.checkPlain(field, text, from, to);
     }
-    return from < to
-        && (PlainValues.write(field, text, from, to - from, mark, values)
-            || respelled(field, cellText.string(field, text, from, to)));
-  }
-
-  /** A cell beyond the sample must not be changed by a type that the user never chose. */
-  private static void requireNoLoss(Field field, char[] text, int from, int to) {
-    if (CellTypes.wouldLose(field, text, from, to)) {
-      String cell = BadValue.shorten(new String(text, from, to - from));
-      throw new BadValue(field, "'%s' would lose digits as a %s".formatted(cell, field.type));
-    }
+    return true;
   }
 
   private boolean respelled(Field field, String value) {
@@ -200,8 +197,13 @@ final class CsvRows extends CsvCallbackHandler<CsvRows> implements TextRows.Enco
       return false;
     }
     plain = false;
+    String standard = value;
     if (!asItStands(field, value)) {
-      parser.text(field, spelling.standard(field.type, field.path, value));
+      standard = spelling.standard(field.type, field.path, value);
+      parser.text(field, standard);
+    }
+    if (inferred) {
+      Lossless.check(field, value, standard);
     }
     return true;
   }

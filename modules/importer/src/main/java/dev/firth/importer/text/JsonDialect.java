@@ -114,7 +114,14 @@ final class JsonDialect implements Dialect {
     Spelling.Sample sample =
         types -> seen.stream().filter(one -> types.test(one.getKey())).map(Map.Entry::getValue);
     Spelling spelling = new Spelling(options, sample, false);
-    return new JsonRespeller((field, text) -> spelling.standard(field.type, field.path, text));
+    return new JsonRespeller(
+        (field, text) -> {
+          String standard = spelling.standard(field.type, field.path, text);
+          if (options.inferred()) {
+            Lossless.check(field, text, standard);
+          }
+          return standard;
+        });
   }
 
   private JsonParser open(Body body) throws IOException {

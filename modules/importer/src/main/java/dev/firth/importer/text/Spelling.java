@@ -39,13 +39,14 @@ final class Spelling {
   }
 
   private final Supplier<Optional<DateOrder>> order;
+  private final Supplier<Optional<DecimalMark>> settledMark;
   private final Supplier<Optional<DecimalMark>> mark;
 
   /** Semicolons between cells come with decimal commas. */
   Spelling(ReadOptions options, Sample sample, boolean semicolons) {
     order = once(() -> Optional.ofNullable(options.dateOrder()).or(() -> orderIn(sample)));
-    mark =
-        once(() -> Optional.ofNullable(options.decimalMark()).or(() -> markIn(sample, semicolons)));
+    settledMark = once(() -> Optional.ofNullable(options.decimalMark()).or(() -> markIn(sample)));
+    mark = once(() -> settledMark.get().or(() -> assumedMark(sample, semicolons)));
   }
 
   /** Whether the text, in a column that is not of strings, is a way to write "no value". */
@@ -74,21 +75,22 @@ final class Spelling {
         .findFirst();
   }
 
-  /**
-   * In a file with no comma in its numbers and no semicolons, 1.234 is what programs mean by it.
-   */
-  private static Optional<DecimalMark> markIn(Sample sample, boolean semicolons) {
+  private static Optional<DecimalMark> markIn(Sample sample) {
     return sample
         .values(Spelling::isNumber)
         .map(String::strip)
         .filter(text -> text.contains(".") || text.contains(","))
         .flatMap(text -> only(Numbers.read(text, POINT), POINT, Numbers.read(text, COMMA), COMMA))
-        .findFirst()
-        .or(
-            () ->
-                semicolons || sample.values(Spelling::isNumber).anyMatch(text -> text.contains(","))
-                    ? Optional.empty()
-                    : Optional.of(POINT));
+        .findFirst();
+  }
+
+  /**
+   * In a file with no comma in its numbers and no semicolons, 1.234 is what programs mean by it.
+   */
+  private static Optional<DecimalMark> assumedMark(Sample sample, boolean semicolons) {
+    return semicolons || sample.values(Spelling::isNumber).anyMatch(text -> text.contains(","))
+        ? Optional.empty()
+        : Optional.of(POINT);
   }
 
   private static <T> Supplier<T> once(Supplier<T> source) {
@@ -123,9 +125,14 @@ final class Spelling {
   private String number(String column, String text) {
     String point = Numbers.read(text, POINT);
     String comma = Numbers.read(text, COMMA);
-    String meant = choose(mark(), POINT, point, comma);
+    // What was assumed for want of commas says nothing about 1,234.
+    DecimalMark known =
+        point != null && comma != null && text.contains(",")
+            ? settledMark.get().orElse(null)
+            : mark();
+    String meant = choose(known, POINT, point, comma);
     if (meant == null && (point != null || comma != null)) {
-      throw unclear(column, text, mark(), point, comma, "--decimal-mark point or comma");
+      throw unclear(column, text, known, point, comma, "--decimal-mark point or comma");
     }
     return requireNonNullElse(meant, text);
   }

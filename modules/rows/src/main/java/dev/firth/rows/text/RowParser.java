@@ -40,13 +40,23 @@ public final class RowParser {
 
   private static final long MOST_MICROS = 100_000_000_000_000_000L;
 
+  /** Sees each string and number before it is encoded, and may throw {@link BadValue}. */
+  public interface Screen {
+    void check(Field field, JsonParser atValue) throws IOException;
+  }
+
   private final Field row;
   private final Bytes out;
   private final IdentityHashMap<Field, StructBuilder> builders = new IdentityHashMap<>(2);
+  private @Nullable Screen screen;
 
   public RowParser(Field row, Bytes out) {
     this.row = row;
     this.out = out;
+  }
+
+  public void screenWith(Screen screen) {
+    this.screen = screen;
   }
 
   /** Reads the object that starts at the parser's current token. */
@@ -93,6 +103,9 @@ public final class RowParser {
 
   private void value(Field field, JsonParser json) throws IOException {
     JsonToken token = json.currentToken();
+    if (screen != null && token != null && (token == JsonToken.VALUE_STRING || token.isNumeric())) {
+      screen.check(field, json);
+    }
     if (token == JsonToken.VALUE_STRING) {
       string(field, json);
     } else if (token != null && token.isNumeric()) {

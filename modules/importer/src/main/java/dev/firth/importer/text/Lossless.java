@@ -1,0 +1,96 @@
+package dev.firth.importer.text;
+
+import com.fasterxml.jackson.core.JsonParser;
+import dev.firth.importer.text.ReadOptions.DateOrder;
+import dev.firth.rows.format.BadValue;
+import dev.firth.rows.format.Field;
+import dev.firth.rows.format.Kind;
+import java.io.IOException;
+import java.time.ZoneOffset;
+import java.util.stream.Stream;
+import org.apache.iceberg.types.Type.TypeID;
+import org.apache.iceberg.types.Types;
+
+/**
+ * Refuses a value that its column would take, but not as it is written. This is for inferred
+ * columns, whose types the user never chose, and which were fitted only to a sample.
+ */
+public final class Lossless {
+  private static final int DATE_CHARS = "2027-01-05".length();
+
+  private Lossless() {}
+
+  /** Checks the string or number at a parser's token. */
+  public static void check(Field column, JsonParser json) throws IOException {
+    if (column.kind == Kind.STRING || column.typeId == TypeID.LONG) {
+      return;
+    } else if (column.typeId == TypeID.TIMESTAMP && json.currentToken().isNumeric()) {
+      throw changed(column, json.getText());
+    }
+    int from = json.getTextOffset();
+    checkPlain(column, json.getTextCharacters(), from, from + json.getTextLength());
+  }
+
+  /** Checks text in any spelling, given also its standard form. */
+  static void check(Field column, String cell, String standard) {
+    String text = cell.strip();
+    boolean changes =
+        switch (column.typeId) {
+          case BOOLEAN -> !CellTypes.isTruth(text);
+          case INTEGER, LONG, DECIMAL -> CellTypes.isCode(text);
+          case FLOAT, DOUBLE -> CellTypes.isCode(text) || Rounding.changes(standard, column.kind);
+          case TIMESTAMP -> !isZoned(column) && isOffUtc(text);
+          default -> false;
+        };
+    if (changes) {
+      throw changed(column, cell);
+    }
+  }
+
+  /** Checks a number or an ISO 8601 time that has no spaces or grouping, mostly at a glance. */
+  static void checkPlain(Field column, char[] text, int from, int to) {
+    boolean doubtful =
+        to - from > 1
+            && switch (column.kind) {
+              case DOUBLE -> hasLeadingZero(text, from) || !Rounding.surelyKeeps(text, from, to);
+              case FLOAT -> true;
+              default ->
+                  column.typeId == TypeID.TIMESTAMP
+                      ? mayHaveOffset(text, from, to) && !isZoned(column)
+                      : hasLeadingZero(text, from);
+            };
+    if (doubtful) {
+      String cell = new String(text, from, to - from);
+      check(column, cell, cell);
+    }
+  }
+
+  private static boolean hasLeadingZero(char[] text, int from) {
+    return text[from] == '0' && text[from + 1] >= '0';
+  }
+
+  private static boolean isZoned(Field column) {
+    return ((Types.TimestampType) column.type).shouldAdjustToUTC();
+  }
+
+  /** +01, +0100 or +01:00. */
+  private static boolean mayHaveOffset(char[] text, int from, int to) {
+    return to - from > DATE_CHARS
+        && (isSign(text[to - 3]) || isSign(text[to - 5]) || isSign(text[to - 6]));
+  }
+
+  private static boolean isSign(char c) {
+    return c == '+' || c == '-';
+  }
+
+  private static boolean isOffUtc(String text) {
+    return Stream.of(DateOrder.values())
+        .map(order -> Moment.read(text, order))
+        .anyMatch(m -> m != null && m.offset() != null && !m.offset().equals(ZoneOffset.UTC));
+  }
+
+  private static BadValue changed(Field column, String text) {
+    return new BadValue(
+        column, "'%s' would be changed as a %s".formatted(BadValue.shorten(text), column.type));
+  }
+}

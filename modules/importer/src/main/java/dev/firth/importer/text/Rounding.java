@@ -1,0 +1,87 @@
+package dev.firth.importer.text;
+
+import com.fasterxml.jackson.core.io.NumberInput;
+import dev.firth.rows.format.Kind;
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.math.RoundingMode;
+import java.util.regex.Pattern;
+import java.util.stream.DoubleStream;
+
+/**
+ * Whether floating point changes a number. An integer must be held exactly. Any other is kept if
+ * its digits come back when the value is printed, which is true of all that a program has printed.
+ */
+final class Rounding {
+  private static final Pattern NUMBER =
+      Pattern.compile("[-+]?(?=\\.?\\d)\\d*+(\\.\\d*+)?([eE][-+]?0*\\d{1,9})?");
+
+  /** Longer text is refused as a number anyway. */
+  private static final int NUMBER_CHARS = 1000;
+
+  /** A double keeps every number of this many digits. */
+  private static final int KEPT_DIGITS = 15;
+
+  private static final long ROOM_FOR_A_DIGIT = Long.MAX_VALUE / 100;
+
+  /** Those that a double holds exactly. */
+  private static final double[] POWERS_OF_TEN =
+      DoubleStream.iterate(1, n -> n * 10).limit(23).toArray();
+
+  private Rounding() {}
+
+  /** For the kind FLOAT or DOUBLE. False for text that is no number, or is out of range. */
+  static boolean changes(String text, Kind kind) {
+    if ((kind == Kind.DOUBLE && surelyKeeps(text.toCharArray(), 0, text.length()))
+        || text.length() > NUMBER_CHARS
+        || !NUMBER.matcher(text).matches()) {
+      return false;
+    }
+    double nearest = kind == Kind.FLOAT ? Float.parseFloat(text) : Double.parseDouble(text);
+    if (!Double.isFinite(nearest)) {
+      return false;
+    }
+    BigDecimal written = new BigDecimal(text);
+    if (text.chars().noneMatch(c -> c == '.' || c == 'e' || c == 'E')) {
+      return written.compareTo(new BigDecimal(nearest)) != 0;
+    }
+    String shortest = kind == Kind.FLOAT ? "" + (float) nearest : "" + nearest;
+    int digits = written.stripTrailingZeros().precision();
+    return written.compareTo(new BigDecimal(shortest)) != 0
+        && !printsAs(nearest, written, new MathContext(digits, RoundingMode.HALF_EVEN))
+        && !printsAs(nearest, written, new MathContext(digits, RoundingMode.HALF_UP));
+  }
+
+  private static boolean printsAs(double value, BigDecimal written, MathContext printer) {
+    return written.compareTo(new BigDecimal(value, printer)) == 0;
+  }
+
+  /** For a double, without garbage. False only means that {@link #changes} must be asked. */
+  static boolean surelyKeeps(char[] text, int from, int to) {
+    return to - from <= KEPT_DIGITS || isWithinHalfADigit(text, from, to);
+  }
+
+  private static boolean isWithinHalfADigit(char[] text, int from, int to) {
+    int first = text[from] == '-' ? from + 1 : from;
+    int places = -1;
+    long digits = 0;
+    for (int i = first; i < to; i++) {
+      char digit = (char) (text[i] - '0');
+      if (digit <= 9 && digits < ROOM_FOR_A_DIGIT) {
+        digits = digits * 10 + digit;
+      } else if (text[i] == '.' && places < 0) {
+        places = to - i - 1;
+      } else {
+        return false;
+      }
+    }
+    if (places >= POWERS_OF_TEN.length) {
+      return false;
+    }
+    double nearest = NumberInput.parseDouble(text, first, to - first, true);
+    double scale = POWERS_OF_TEN[Math.max(0, places)];
+    long scaled = (long) (nearest * scale);
+    // The fused operation gives what the product lost, both to rounding and to the cast.
+    return Math.abs((scaled - digits) + Math.fma(nearest, scale, (double) -scaled)) < 0.499;
+  }
+}
