@@ -86,7 +86,11 @@ final class Connection implements FrameSocket.Listener {
     part.tag = lastTag;
     Node owner = part.route.owner();
     part.direct = owner == node;
-    part.awaitsHandoff = owner != null && !part.direct && owner.isShunned();
+    // An owner whose answers all come too late must not be asked afresh for ever.
+    part.patienceMs =
+        owner != null && !part.direct && owner.isShunned()
+            ? HANDOFF_MS
+            : Math.min(part.waitingSinceMs - part.write.submittedAtMs, HANDOFF_MS);
     unanswered.put(lastTag, part);
     unsent.add(new FrameSocket.Tagged(lastTag, share));
     socket.flushSoon();
@@ -114,7 +118,7 @@ final class Connection implements FrameSocket.Listener {
     long waitedMs = nowMs - Math.max(part.waitingSinceMs, progressAtMs);
     long silentMs = nowMs - (part.direct ? servedAsOwnerAtMs : servedAtMs);
     overdueAsOwner = part.direct;
-    long allowedMs = part.awaitsHandoff ? Math.max(patienceMs, HANDOFF_MS) : patienceMs;
+    long allowedMs = Math.max(patienceMs, part.patienceMs);
     return Math.min(waitedMs, silentMs) > allowedMs || waitedMs > STUCK_MS + patienceMs;
   }
 

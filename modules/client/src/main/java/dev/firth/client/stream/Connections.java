@@ -35,7 +35,7 @@ final class Connections {
   private @Nullable Node silent;
   private int failures;
   private long dialAtMs;
-  private long reviewedAtMs;
+  private long reviewedAtMs = Node.nowMs();
   private long reviewAtMs;
 
   Connections(Network network, Nodes nodes, Function<Node, Connection> dialer) {

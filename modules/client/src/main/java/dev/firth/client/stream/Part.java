@@ -27,8 +27,8 @@ final class Part {
   /** Whether that connection was thought to reach the owner itself. */
   boolean direct;
 
-  /** Whether it was sent round an owner that seemed to be down. */
-  boolean awaitsHandoff;
+  /** The silence that this attempt is allowed, whatever the client's other writes have met. */
+  long patienceMs;
 
   /** Since when that connection has had it, counting attempts that the node could not serve. */
   long waitingSinceMs;

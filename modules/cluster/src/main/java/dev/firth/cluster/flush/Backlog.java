@@ -3,8 +3,11 @@ package dev.firth.cluster.flush;
 import dev.firth.cluster.Context;
 import dev.firth.cluster.Stage;
 import dev.firth.cluster.log.LogWriter;
+import dev.firth.runtime.Futures;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The rows that a node has taken on and not yet made visible, and whether it can take more. */
@@ -21,6 +24,11 @@ public final class Backlog {
   /** What the quiet tables may hold between them, however far behind the node is. */
   private static final long SPARE_BYTES = 4 << 20;
 
+  /** While uploads are behind, a flush larger than this lets them finish first, for a time. */
+  private static final long LARGE_FLUSH_BYTES = 1 << 20;
+
+  private static final long MAX_DEFERRAL_MS = 3_000;
+
   /** For how long after it was behind a node takes no large burst and no more buckets. */
   private static final long STRAINED_MS = 10_000;
 
@@ -32,6 +40,7 @@ public final class Backlog {
   private final LogWriter log;
   private final Stage encoding;
   private final Stage uploading;
+  private CompletableFuture<Void> uploadsCaughtUp = Futures.done();
   private long bytes;
   private long lastCommitMs;
   private long strainedUntilMs = Long.MIN_VALUE;
@@ -70,11 +79,21 @@ public final class Backlog {
   public void review() {
     long nowMs = context.loop().nowMs();
     log.window().age(nowMs);
-    log.setYielding(uploading.behind());
+    log.setYielding(uploading.behind() || log.behind());
+    if (!uploading.behind()) {
+      uploadsCaughtUp.complete(null);
+    } else if (uploadsCaughtUp.isDone()) {
+      uploadsCaughtUp = new CompletableFuture<>();
+    }
     behind = log.behind() || encoding.behind() || uploading.behind();
     strainedUntilMs = behind ? nowMs + STRAINED_MS : strainedUntilMs;
     strained = nowMs < strainedUntilMs;
     active.forEach(table -> table.setLate(table.oldestInvisibleMs() > MAX_TABLE_AGE_MS));
+  }
+
+  /** Whether work is queueing now, so that handing a bucket on would stop it for long. */
+  public boolean behind() {
+    return behind;
   }
 
   /** Whether the node has lately been short of CPU or bandwidth. */
@@ -120,8 +139,15 @@ public final class Backlog {
     return encoding;
   }
 
-  Stage uploading() {
-    return uploading;
+  /**
+   * Connections share a slow link evenly, so the oldest flush is done soonest if newer ones wait.
+   */
+  <T> CompletableFuture<T> upload(long flushBytes, Supplier<CompletableFuture<T>> upload) {
+    CompletableFuture<Void> turn =
+        flushBytes <= LARGE_FLUSH_BYTES || uploadsCaughtUp.isDone()
+            ? Futures.done()
+            : uploadsCaughtUp.acceptEither(context.loop().sleep(MAX_DEFERRAL_MS), _ -> {});
+    return turn.thenCompose(_ -> uploading.during(upload.get()));
   }
 
   void committed() {

@@ -208,10 +208,15 @@ public final class TableFlusher {
           job.sections.forEach(Section::release);
           Futures.on(
               backlog
-                  .uploading()
-                  .during(
-                      writer.upload(
-                          current, context.self().id(), encoded, job.oldestAckWallMs, throughMs))
+                  .upload(
+                      job.bytes,
+                      () ->
+                          writer.upload(
+                              current,
+                              context.self().id(),
+                              encoded,
+                              job.oldestAckWallMs,
+                              throughMs))
                   .whenComplete((_, _) -> charge(-job.bytes)),
               flush -> {
                 job.uploaded = flush;

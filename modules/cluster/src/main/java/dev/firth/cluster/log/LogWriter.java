@@ -40,7 +40,9 @@ public final class LogWriter {
    */
   private static final int MAX_PUTS = 8;
 
-  /** The limit while flushes are behind. Their rows have been promised, and these have not. */
+  /**
+   * The limit while the link is full. The rows of flushes have been promised, and these have not.
+   */
   private static final int YIELDING_PUTS = 2;
 
   /** Puts that take longer than this mean that the link to the store is full. */

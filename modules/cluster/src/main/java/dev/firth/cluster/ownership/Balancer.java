@@ -70,7 +70,11 @@ public final class Balancer {
     lastLoad = ingest.load();
     // The others' figures are a second older than ours, so while load climbs each seems the
     // busiest.
-    if (ingest.load() < MIN_LOAD || !steady || ingest.draining() || recovering) {
+    if (ingest.load() < MIN_LOAD
+        || !steady
+        || ingest.draining()
+        || recovering
+        || ingest.backlog().behind()) {
       return Futures.done();
     }
     List<Member> others = new ArrayList<>(watcher.healthy());

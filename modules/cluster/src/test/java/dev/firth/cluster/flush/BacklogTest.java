@@ -8,6 +8,7 @@ import dev.firth.cluster.Fixtures.HoldingStore;
 import dev.firth.cluster.log.Entry;
 import dev.firth.cluster.log.LogWriter;
 import dev.firth.cluster.log.Section;
+import dev.firth.runtime.Futures;
 import dev.firth.runtime.ManualLoop;
 import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
@@ -33,11 +34,11 @@ class BacklogTest {
     flooded.charge(50 * MB);
     quiet.charge(10_000);
     CompletableFuture<Void> uploads = new CompletableFuture<>();
-    var _ = backlog.uploading().during(uploads);
+    var _ = backlog.upload(1, () -> uploads);
     pass(1_500);
     assertThat(backlog.objection(flooded)).as("one slow upload is only bad luck").isNull();
 
-    var _ = backlog.uploading().during(uploads);
+    var _ = backlog.upload(1, () -> uploads);
     pass(1_500);
     assertThat(backlog.objection(flooded)).contains("behind");
     assertThat(backlog.objection(quiet)).isNull();
@@ -67,7 +68,7 @@ class BacklogTest {
 
   @Test
   void theLogYieldsTheLinkToLateUploads() {
-    var _ = backlog.uploading().during(new CompletableFuture<>());
+    var _ = backlog.upload(1, CompletableFuture::new);
     pass(3_000);
     store.hold("logs/");
     for (int i = 0; i < 5; i++) {
@@ -79,6 +80,25 @@ class BacklogTest {
     store.release();
     pass(200);
     assertThat(log.position()).isEqualTo(3);
+  }
+
+  @Test
+  void aLargeFlushWaitsForLateUploadsButNotForLong() {
+    CompletableFuture<Void> late = new CompletableFuture<>();
+    var _ = backlog.upload(1, () -> late);
+    pass(3_000);
+    CompletableFuture<Void> first = backlog.upload(8 * MB, Futures::done);
+    assertThat(backlog.upload(1_000, Futures::done)).isDone();
+    pass(2_000);
+    CompletableFuture<Void> second = backlog.upload(8 * MB, Futures::done);
+    assertThat(first).isNotDone();
+
+    pass(1_100);
+    assertThat(first).isDone();
+    assertThat(second).isNotDone();
+    late.complete(null);
+    pass(100);
+    assertThat(second).isDone();
   }
 
   /** Appends megabytes until they are refused, and counts them. */
