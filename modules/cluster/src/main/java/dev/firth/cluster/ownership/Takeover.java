@@ -59,19 +59,18 @@ final class Takeover {
   record Tools(
       Context context, Watcher watcher, Directory directory, Rescue rescue, WriteIds ids) {}
 
+  /** What one reading of the sealed log found. After a failure the log is read afresh. */
+  private record Legacy(DeadLog log, long end, List<Estate> estates) {}
+
   private final Tools tools;
   private final Context context;
   private final Watch watch;
   private final Member dead;
   private DeadLog log;
 
-  /** The reading of the log that the estates came from. A failure may since have replaced it. */
-  private DeadLog estatesLog;
-
   private final Set<TableRef> running = new HashSet<>();
   private final Set<TableRef> finished = new HashSet<>();
-  private DeadLog.@Nullable Sealed sealed;
-  private List<Estate> estates = List.of();
+  private @Nullable Legacy legacy;
   private String cause = "it gave up or was frozen by another heir";
   private boolean readAhead;
   private boolean stepping;
@@ -86,7 +85,6 @@ final class Takeover {
     this.watch = watch;
     this.dead = watch.member();
     this.log = new DeadLog(context.storage(), dead.id());
-    this.estatesLog = log;
   }
 
   /** Does whatever can be done now. It is called several times a second. */
@@ -108,14 +106,14 @@ final class Takeover {
         readAhead = true;
         var _ = readAhead(progress);
       }
-    } else if (sealed == null) {
+    } else if (!(legacy instanceof Legacy found)) {
       startMs = startMs < 0 ? context.loop().nowMs() : startMs;
       step(seal(progress));
-    } else if (finished.size() < estates.size()) {
-      estates.stream().filter(this::ourTurn).toList().forEach(this::start);
-      maybeLookAtOthers();
+    } else if (finished.size() < found.estates().size()) {
+      found.estates().stream().filter(this::ourTurn).toList().forEach(e -> start(found, e));
+      maybeLookAtOthers(found);
     } else {
-      long end = sealed.end();
+      long end = found.end();
       step(move(record, NodeRecord.State.RETIRED, new Progress(end, end, null, 0, false)));
     }
   }
@@ -143,11 +141,8 @@ final class Takeover {
         .seal(progress.replayStart(), progress.position())
         .thenAcceptBoth(
             Holdings.read(context.storage(), progress.holdings()),
-            (result, holdings) -> {
-              estates = Estate.of(holdings, result.parts());
-              estatesLog = source;
-              sealed = result;
-            });
+            (result, holdings) ->
+                legacy = new Legacy(source, result.end(), Estate.of(holdings, result.parts())));
   }
 
   private void step(CompletableFuture<Void> step) {
@@ -181,21 +176,18 @@ final class Takeover {
    * it is retired. So the first heir does not sit out its turns: it goes over each table as soon as
    * another has begun to hand that on.
    */
-  private void maybeLookAtOthers() {
+  private void maybeLookAtOthers(Legacy found) {
     boolean first = tools.watcher().heirs(dead).indexOf(context.self()) == 0;
     if (!first || !running.isEmpty() || context.loop().nowMs() < nextLookMs) {
       return;
     }
     nextLookMs = context.loop().nowMs() + LOOK_MS;
-    for (Estate estate : estates.stream().filter(this::waiting).toList()) {
+    for (Estate estate : found.estates().stream().filter(this::waiting).toList()) {
       Futures.on(
           tools.directory().records().read(estate.table(), estate.anyBucket()),
           read -> {
-            if (!read.record().ownedBy(dead)
-                && waiting(estate)
-                && sealed != null
-                && estates.contains(estate)) {
-              start(estate);
+            if (!read.record().ownedBy(dead) && waiting(estate) && found.equals(legacy)) {
+              start(found, estate);
             }
           },
           _ -> {});
@@ -209,10 +201,10 @@ final class Takeover {
     return self < 0 ? heirs.size() : Math.floorMod(self - (long) table.hashCode(), heirs.size());
   }
 
-  private void start(Estate estate) {
+  private void start(Legacy found, Estate estate) {
     running.add(estate.table());
     Futures.on(
-        recover(estate).whenComplete((_, _) -> running.remove(estate.table())),
+        recover(found.log(), estate).whenComplete((_, _) -> running.remove(estate.table())),
         _ -> {
           finished.add(estate.table());
           if (running.isEmpty()) {
@@ -222,10 +214,10 @@ final class Takeover {
         this::failed);
   }
 
-  private CompletableFuture<Void> recover(Estate estate) {
+  private CompletableFuture<Void> recover(DeadLog source, Estate estate) {
     Map<Integer, List<Entry>> entries = estate.entriesByBucket();
     BucketRecords records = tools.directory().records();
-    CompletableFuture<Optional<StreamTable>> rescued = tools.rescue().run(estatesLog, estate);
+    CompletableFuture<Optional<StreamTable>> rescued = tools.rescue().run(source, estate);
     return Futures.map(entries.keySet(), bucket -> records.read(estate.table(), bucket))
         .thenCompose(
             all -> {
@@ -294,6 +286,6 @@ final class Takeover {
     }
     notBeforeMs = context.loop().nowMs() + RETRY_MS;
     log = new DeadLog(context.storage(), dead.id());
-    sealed = null;
+    legacy = null;
   }
 }

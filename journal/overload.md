@@ -1,0 +1,74 @@
+# Keeping the 10 s on a node that cannot keep up
+
+## The problem
+
+On 106 small machines, the node that inherited the hottest bucket ran out of CPU. Its rows took 47 s to become visible, its
+writes 92 s to be acknowledged, and it logged nothing. Backpressure had passed its test, a flood of one table on a fast machine,
+because there memory filled first. It looked at memory, at one table's age and at the queue for encoding, and at nothing else.
+
+Two rigs reproduced it on one machine. Each figure is one run, on eight cores of a machine that was busy with other work, and
+other changes were making nodes cheaper meanwhile. So the order of the rows means more than their numbers.
+
+- **A slow link** (`workloads/faults/slow-link.json`). The hot node's link to the store drops at once to 25 MB/s, where it needs about 90.
+- **A cold, starved node.** Two nodes, each held to one core, get a seventh of `fleet` 5 s after they start.
+
+The first thing built was a log line that says where a late flush's time went. It showed that the two rigs failed differently:
+one spent 14 to 21 s uploading, the other 4 to 9 s committing.
+
+## The slow link
+
+| Step | Longest to be visible | Quiet tables' longest wait |
+|---|---|---|
+| Before | 22.6 s | 23.2 s |
+| Late uploads count as pressure; a window on the log; few hedges at once | 23.6 s | 34.9 s |
+| The log yields to late uploads; a strained node takes no buckets; progress is noted each 1 MB, not each 4 | 12.8 s | 15.2 s |
+| The client's refused lanes wait in line | 13.8 s | 15.7 s |
+| At most 8 unanswered log puts; no hedges once several requests are late | 7.6, 9.5 and 12.1 s | 24.4, 31.2 and 15.2 s |
+| Patience for each write; no move while behind; the oldest upload first | 9.5 s | 5.9 s |
+
+The first attempt made things worse, and each later step came from a trace of what the node was really doing.
+
+- **TCP shares a link by connection.** The log kept 19 small puts going, so the one large flush, which held the oldest rows, got a twentieth
+  of the link. Then it was hedged twice, and started again from its first byte.
+- **The balancer fed the sick node.** A node that refuses writes shows a low load, so the others gave it 44 more buckets. Refused writes now count as load.
+- **A planned move from a node that is behind** stopped its buckets for 10 to 21 s, as it must wait for the late flush.
+- **The client could wait for ever.** Its patience grew with each timeout, and fell back with any acknowledgement. A robot that also wrote to a healthy node
+  therefore left the slow one after 1.75 s, every time, just before its answer came. That is the likeliest cause of the 92 s. A write's patience now grows with its own age.
+
+9.5 s is close to the limit, and arithmetic says why. When the link drops, the node owes 1.5 s of rows waiting for their tick, and about a second more that must be
+sent twice. At 3.6 times the link that is 7 s. A steeper sudden drop will break the 10 s for the rows caught in it.
+
+## The starved node
+
+| Step | Longest to be visible | MB/s taken, of 210 |
+|---|---|---|
+| Before | 47.0 s | 144 |
+| Commits go ahead of new shares on the loop, and no longer share threads with Parquet; earlier refusals | 21.0, 12.7 and 28.4 s | 35, 30 and 25 |
+| Refused lanes wait in line; routes share one read of a silent owner's record | 11.2 s | 93 |
+| The same, with the slow link's later steps and a cheaper write path | 6.9 s, and every promise held | 210 |
+
+From the third row on, the JVMs were told that they had two cores, where before they saw eight.
+
+Refusing earlier cut throughput to a fifth, which we had not expected. A refused write has already been received and checked, which is nearly half
+its cost, and each of a robot's dozen lanes retried by itself about once a second. By arithmetic that is three times the load that caused the overload.
+Now one lane tries at a time and each success lets two more go, so retries are clocked by what the node really takes.
+
+The profile showed a second loop of the same kind. When a forwarding link timed out, every bucket behind it polled its own record three times a second, on nodes
+whose store threads were already full. A live owner's buckets do not move unannounced, so one read of its node record now answers for all.
+
+## Options not taken
+
+| Option | Why not |
+|---|---|
+| Stop reading sockets, and let TCP push back | Costs the node nothing, but clients take silence for death, reconnect and send again. It also stops quiet tables. |
+| A rate limit that halves when behind | It lets the first burst in whole, and a store's hiccup would slow the catching up after it. A window on the log clocks itself. |
+| Lower the OS priority of the threads that read, or of the JIT | The JVM's flag for it warns unless run as root. A slower JIT also lengthens the very overload. We capped it at three threads. |
+
+## After a node dies
+
+With a third of a fifth of `fleet` killed, the worst acknowledgement took 10.8 s, long after the 2.6 s takeover. Clients took a forwarder that was holding their write for a dead node, and left a copy
+on each node that they tried. When they learned of the new owner they sent everything once more. With both stopped it was 8.4 s, and the other buckets' p99 went from 3.6 s to 1.6.
+
+With all six nodes killed and restarted on eight cores, rows took 11.5 s to become visible. The compiler's threads had over half the CPU, and heirs repeated each other's work after 3.5 s.
+Rehearsing a commit before joining moved 1.2 CPU-seconds out of the first one, and did not help here (12.6 s). Waiting longer for a slow heir gave 11.0 s, and three compiler threads in place of
+a number fit for the whole machine gave 9.7 s. Those are single runs, and their differences are near the noise.
