@@ -30,7 +30,7 @@ The first attempt made things worse, and each later step came from a trace of wh
 
 - **TCP shares a link by connection.** The log kept 19 small puts going, so the one large flush, which held the oldest rows, got a twentieth
   of the link. Then it was hedged twice, and started again from its first byte.
-- **The balancer fed the sick node.** A node that refuses writes shows a low load, so the others gave it 44 more buckets. Refused writes now count as load.
+- **The balancer fed the sick node.** A node that refuses writes shows a low load, so the others gave it 54 more buckets. Refused writes now count as load.
 - **A planned move from a node that is behind** stopped its buckets for 10 to 21 s, as it must wait for the late flush.
 - **The client could wait for ever.** Its patience grew with each timeout, and fell back with any acknowledgement. A robot that also wrote to a healthy node
   therefore left the slow one after 1.75 s, every time, just before its answer came. That is the likeliest cause of the 92 s. A write's patience now grows with its own age.
