@@ -102,11 +102,6 @@ We kept the time at first; [cheap-commits.md](cheap-commits.md) has what came la
 Segments close every 60 ms, not every 25. An acknowledgement waits for all earlier segments too, and by arithmetic on a uniform 50-200 ms the median is the same to within 10 ms
 from 40 to 70.
 
-## Not built
-
-Two trade-offs have only arithmetic behind them. A log per bucket would make `fleet`'s 1,920 buckets cost some 15,000 puts a second, against 100. A file per bucket would make
-each busy table's flush 64 files, against one per node; compaction's sort by key gives one robot's query most of the same benefit later.
-
 ## The import workers were part of it
 
 A profile of the generator during an import put 26% in Iceberg's stock writer and S3 client (Hadoop's XML parsed for each file, a SHA-256 of each chunk), and 19% in the JIT, much of it for them.

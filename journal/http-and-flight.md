@@ -60,6 +60,8 @@ went uncounted, and every new stream pauses while its table is read.
 | Never pause, and queue what arrives | Gives up flow control: a fast sender would be cut off, not slowed. Not built. |
 | Count HTTP/2 data frames beneath gRPC | Chosen. It is exact, and its price is one interface that gRPC calls internal. |
 
+With 600 pyarrow streams that each sent 1.6 MB at once to a node of 768 MB, its memory peaked at 868 MB before and 598 MB after, in one run each. It then ended 211 of the streams, with a message to try again.
+
 The same review found that nothing counted a stream's dictionaries (up to 64 MB), HTTP headers that had arrived only in part, or converted rows
 on their way to the loop. All are charged now. Responses that a client does not read are still bounded only for each connection.
 

@@ -21,6 +21,24 @@ Eight owners are already too many for backoff: the worst waits were 15 s and 35 
 because a swap carries one flush, and flushes arrive faster than swaps can be won. The last three rows came from
 throwaway edits (no committer to ask; the mailbox switched off) to the commit "Name the snapshot in every manifest entry".
 
+### On real processes
+
+`bin/firth bench workloads/trade-offs/many-owners.json --warm-up 10 --node-jvm-flag=-XX:TieredStopAtLevel=1`: one table on 16 nodes, at 134 writes/s for 30 s, on a 50-200 ms store. The three ran in turn, three times.
+They shared four cores of a busy machine, and in every run the nodes waited longer for a core than they ran. The commits named have the same edits, on a slightly later tree.
+
+| 16 owners | One committer | Each for itself, with the mailbox (`25f01a1`) | With backoff alone (`9eed641`) |
+|---|---|---|---|
+| Lost swaps | 0, 0, 0 | 400, 317, 345 | 444, 384, 409 |
+| Puts/s | 179, 180, 180 | 257, 234, 249 | 206, 187, 198 |
+| Gets/s | 366, 379, 363 | 604, 563, 587 | 1,506, 1,379, 1,270 |
+| Node cores | 1.4, 1.5, 1.5 | 2.0, 1.9, 2.1 | 2.5, 2.6, 2.6 |
+| Acknowledgement, p99 | 0.40, 0.38, 0.37 s | 0.38, 5.9, 1.8 s | 24, 27, 21 s |
+| To visible, p50 | 1.6, 1.5, 1.5 s | 2.9, 2.9, 2.9 s | 8.8, 6.8, 7.2 s |
+| To visible, p99 | 2.5, 2.3, 2.2 s | 4.5, 6.0, 5.1 s | 18, 23, 16 s |
+| The slowest, warm-up included | 5.4, 3.5, 4.7 s | 6.0, **10.9**, 8.2 s | **24, 27, 23 s** |
+
+Backoff broke the 10 s and the 15 s in every run, though it lost and doubled nothing. Acknowledgements suffer because a node refuses writes to a table whose commits are late. The mailbox broke the 10 s once, during the cold start.
+
 ## What we chose
 
 A committer, then a deputy, then the mailbox. An owner that loses a swap leaves a copy of its flush on the store and picks up
