@@ -130,6 +130,7 @@ final class Incarnation {
   private void report() {
     Backlog backlog = ingest.backlog();
     backlog.review();
+    checkpointer.review();
     pulse.report(checkpointer.progress());
     long stuckMs = Math.min(backlog.oldestInvisibleMs(), backlog.sinceLastCommitMs());
     // While the store is down for everyone, giving way would only add a takeover to the recovery.

@@ -56,9 +56,7 @@ final class HeldIds implements BucketIds {
     this.salt = loop.random().nextLong();
     this.through = snapshot.through();
     this.details = snapshot.recent();
-    this.inherited =
-        new Inheritance(
-            loop, reader, details, batch -> memory.remember(recent, batch, loop.nowMs()));
+    this.inherited = new Inheritance(loop, reader, memory, details, recent);
     stored.forEach(this::addRun);
   }
 
@@ -84,9 +82,9 @@ final class HeldIds implements BucketIds {
   }
 
   private Sighting withDetails(IdKey key) {
-    Sighting pending = inherited.pending();
+    Sighting.Pending pending = inherited.pending();
     return pending != null
-        ? pending
+        ? await(key, pending.ready().thenApply(_ -> Sighting.LONG_AGO))
         : Objects.requireNonNullElse(findIn(recent, key), Sighting.LONG_AGO);
   }
 
@@ -211,11 +209,15 @@ final class HeldIds implements BucketIds {
   }
 
   private Sighting askStore(IdKey key, List<SortedRun> unread) {
+    return await(key, Futures.map(unread, run -> readAndFind(run, key)).thenCompose(this::verdict));
+  }
+
+  private Sighting await(IdKey key, CompletableFuture<Sighting> answer) {
     CompletableFuture<Void> ready = new CompletableFuture<>();
     Sighting pending = new Sighting.Pending(ready);
     verdicts.put(key, pending);
     Futures.on(
-        Futures.map(unread, run -> readAndFind(run, key)).thenCompose(this::verdict),
+        answer,
         verdict -> {
           verdicts.put(key, verdict);
           loop.schedule(VERDICT_LIFE_MS, () -> verdicts.remove(key, verdict));

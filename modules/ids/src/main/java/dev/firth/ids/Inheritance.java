@@ -2,26 +2,34 @@ package dev.firth.ids;
 
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Loop;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The details of writes that a bucket's earlier owners accepted lately. They are read from the
- * store only when a known ID comes back, so they add nothing to a handoff.
+ * store only when a known ID comes back, so they add nothing to a handoff. A busy minute's may not
+ * fit in memory, and then the oldest are left out.
  */
 final class Inheritance {
   private final Loop loop;
   private final PackReader reader;
-  private final Consumer<Batch> keep;
+  private final Memory memory;
+  private final List<Batch> home;
   private List<IdSnapshot.Details> unread;
   private Sighting.@Nullable Pending reading;
 
-  Inheritance(Loop loop, PackReader reader, List<IdSnapshot.Details> named, Consumer<Batch> keep) {
+  Inheritance(
+      Loop loop,
+      PackReader reader,
+      Memory memory,
+      List<IdSnapshot.Details> named,
+      List<Batch> home) {
     this.loop = loop;
     this.reader = reader;
-    this.keep = keep;
+    this.memory = memory;
+    this.home = home;
     this.unread = named;
   }
 
@@ -33,14 +41,22 @@ final class Inheritance {
     }
     Sighting.Pending started = new Sighting.Pending(new CompletableFuture<>());
     reading = started;
+    List<IdSnapshot.Details> booked = bookNewest();
     Futures.pipe(
-        Futures.map(unread, this::read)
+        Futures.map(booked, this::read)
             .thenAccept(
                 all -> {
-                  all.forEach(batches -> batches.forEach(keep));
+                  all.stream()
+                      .flatMap(List::stream)
+                      .forEach(b -> memory.remember(home, b, loop.nowMs()));
+                  memory.trim(loop.nowMs());
                   unread = List.of();
                 })
-            .whenComplete((_, _) -> reading = null),
+            .whenComplete(
+                (_, _) -> {
+                  booked.forEach(details -> memory.endInheriting(details.length()));
+                  reading = null;
+                }),
         started.ready());
     return unread.isEmpty() ? null : started;
   }
@@ -48,6 +64,16 @@ final class Inheritance {
   /** Leaves out those that are no longer recent. */
   static List<IdSnapshot.Details> current(List<IdSnapshot.Details> all, long wallMs) {
     return all.stream().filter(details -> wallMs - details.wallMs() <= Memory.RECENT_MS).toList();
+  }
+
+  private List<IdSnapshot.Details> bookNewest() {
+    List<IdSnapshot.Details> booked = new ArrayList<>();
+    for (IdSnapshot.Details details : unread.reversed()) {
+      if (memory.beginInheriting(details.length())) {
+        booked.addFirst(details);
+      }
+    }
+    return booked;
   }
 
   private CompletableFuture<List<Batch>> read(IdSnapshot.Details details) {

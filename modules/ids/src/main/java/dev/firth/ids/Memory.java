@@ -25,6 +25,7 @@ final class Memory {
   private long filterBytes;
   private long recentBytes;
   private long pinnedBytes;
+  private long inheritingBytes;
 
   Memory(long budget) {
     this.budget = budget;
@@ -61,6 +62,17 @@ final class Memory {
       pin(bytes);
     }
     return fits;
+  }
+
+  /** Books the reading of an earlier owner's details, unless the node is reading too many. */
+  boolean beginInheriting(int bytes) {
+    boolean fits = inheritingBytes + bytes <= budget / 4;
+    inheritingBytes += fits ? bytes : 0;
+    return fits;
+  }
+
+  void endInheriting(int bytes) {
+    inheritingBytes -= bytes;
   }
 
   void cacheFilter(Block block, byte[] filter) {

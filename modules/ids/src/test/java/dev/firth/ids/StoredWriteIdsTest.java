@@ -39,6 +39,22 @@ class StoredWriteIdsTest {
   }
 
   @Test
+  void anHeirReadsOnlyTheNewestDetailsOfABusyMinute() {
+    int budget = 1 << 20;
+    Rig rig = new Rig(1, 1, budget);
+    List<IdSnapshot> snapshots = List.of();
+    for (int n = 0; n < 50_000; n++) {
+      rig.write(0, "robot:" + n);
+      snapshots = n % 5_000 == 4_999 ? rig.checkpoint() : snapshots;
+    }
+    rig.takeOver(snapshots);
+
+    assertThat(rig.find(0, "robot:49999")).isEqualTo(new Sighting.Recent(49_999, 1, 0, 0));
+    assertThat(rig.find(0, "robot:10000")).isEqualTo(Sighting.LONG_AGO);
+    assertThat(rig.ids.usedBytes()).isLessThan(budget);
+  }
+
+  @Test
   void detailsSurviveTwoHandoffsAndThenExpire() {
     Rig rig = new Rig(1, 1, ROOMY);
     Sighting.Recent first = new Sighting.Recent(0, 7, 2, -5);

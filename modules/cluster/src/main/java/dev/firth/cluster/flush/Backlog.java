@@ -8,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** The rows that a node has taken on and not yet made visible, and whether it can take more. */
@@ -42,6 +43,7 @@ public final class Backlog {
   private final Stage uploading;
   private CompletableFuture<Void> uploadsCaughtUp = Futures.done();
   private long bytes;
+  private long replayBytes;
   private long lastCommitMs;
   private long strainedUntilMs = Long.MIN_VALUE;
   private boolean behind;
@@ -68,7 +70,11 @@ public final class Backlog {
     if (bytes >= limit) {
       return "the node's write buffer is full";
     }
-    boolean pressed = behind || log.window().full(strained) || bytes >= limit / 4 * 3;
+    if (replayBytes >= replayLimit()) {
+      return "too many of the node's writes are only in its log";
+    }
+    boolean nearlyFull = bytes >= limit / 4 * 3 || replayBytes >= replayLimit() / 4 * 3;
+    boolean pressed = behind || log.window().full(strained) || nearlyFull;
     if (pressed && table.bytes() > Math.max(bytes / 2, SPARE_BYTES) / Math.max(4, active.size())) {
       return "the node is behind, and this table is among the causes";
     }
@@ -94,6 +100,24 @@ public final class Backlog {
   /** Whether work is queueing now, so that handing a bucket on would stop it for long. */
   public boolean behind() {
     return behind;
+  }
+
+  /**
+   * Measures what an heir would have to replay. A late table is left out: it takes no more writes,
+   * and if it is stuck it must not stop the others.
+   */
+  public void measureReplay(long idsSafeBelowSlot) {
+    LongStream needed =
+        active.stream().filter(t -> !t.late()).mapToLong(TableFlusher::firstNeededSlot);
+    replayBytes = log.replayBytesFrom(needed.reduce(idsSafeBelowSlot, Math::min));
+  }
+
+  /**
+   * The most heap that replaying the log may take. Tiny writes reach this long before their bytes
+   * fill the buffer.
+   */
+  public long replayLimit() {
+    return Math.max(SPARE_BYTES, context.bufferBytes());
   }
 
   /** Whether the node has lately been short of CPU or bandwidth. */

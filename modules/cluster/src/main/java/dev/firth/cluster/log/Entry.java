@@ -28,6 +28,11 @@ public record Entry(
     return offset + rowCount;
   }
 
+  /** About how much heap an heir needs for the share, apart from its rows. Its owner needs less. */
+  int replayBytes() {
+    return 450 + 3 * id.length();
+  }
+
   /** The CRC32C of a buffer's remaining bytes. Its position does not move. */
   public static int digestOf(ByteBuffer bytes) {
     CRC32C crc = new CRC32C();

@@ -1,6 +1,7 @@
 package dev.firth.cluster.log;
 
 import static dev.firth.cluster.Writes.SEGMENT_MS;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.cluster.Context;
@@ -18,6 +19,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -67,6 +70,11 @@ public final class LogWriter {
   private final ArrayDeque<Batch> inFlight = new ArrayDeque<>();
   private final LogWindow window = new LogWindow();
   private final Stage putting;
+
+  /** For each slot that has not been trimmed, {@link #replayBytes} as it was when that opened. */
+  private final NavigableMap<Long, Long> replayBytesBefore = new TreeMap<>(Map.of(0L, 0L));
+
+  private long replayBytes;
   private boolean yielding;
   private Batch open = new Batch(0);
   private long lastCloseMs;
@@ -97,6 +105,7 @@ public final class LogWriter {
       open.sections.put(table, section);
     }
     open.bytes += entry.length();
+    replayBytes += entry.replayBytes();
     window.appended(entry.length());
     return section.append(entry, rows, context.allocator());
   }
@@ -160,8 +169,14 @@ public final class LogWriter {
     return open.slot;
   }
 
+  /** The heap that it would take to replay the log from a slot on, apart from the rows. */
+  public long replayBytesFrom(long slot) {
+    return replayBytes - requireNonNull(replayBytesBefore.ceilingEntry(slot)).getValue();
+  }
+
   /** Deletes the segments below a replay start that is already in the node's record. */
   public CompletableFuture<Void> trim(long replayStart) {
+    replayBytesBefore.headMap(replayStart).clear();
     List<String> keys = LongStream.range(trimmed, replayStart).mapToObj(this::key).toList();
     return context.storage().delete(keys).thenRun(() -> trimmed = Math.max(trimmed, replayStart));
   }
@@ -187,6 +202,7 @@ public final class LogWriter {
     ByteBuf body =
         Segment.encode(batch.slot, List.copyOf(batch.sections.values()), context.allocator());
     open = new Batch(batch.slot + 1);
+    replayBytesBefore.put(open.slot, replayBytes);
     inFlight.addLast(batch);
     lastCloseMs = context.loop().nowMs();
     context.counters().add(Counters.Name.SEGMENTS, 1);

@@ -34,12 +34,13 @@ public final class Checkpointer {
 
   private List<OwnedBucket> checkpointed = List.of();
   private long idsSafeBelowSlot;
+  private boolean running;
 
   public Checkpointer(Context context, Ingest ingest, Pulse pulse) {
     this.context = context;
     this.ingest = ingest;
     this.pulse = pulse;
-    context.life().repeat(CHECKPOINT_MS, "A checkpoint of write IDs", this::checkpoint);
+    context.life().repeat(CHECKPOINT_MS, "A checkpoint of write IDs", this::checkpointAlone);
     context.life().repeat(TRIM_MS, "Trimming the log", this::trim);
   }
 
@@ -51,6 +52,22 @@ public final class Checkpointer {
         published.isEmpty() ? null : published.getLast(),
         ingest.load(),
         ingest.draining());
+  }
+
+  /** Tells the backlog what is stored, and checkpoints early to spare writes a refusal. */
+  public void review() {
+    ingest.backlog().measureReplay(idsSafeBelowSlot);
+    if (ingest.log().replayBytesFrom(idsSafeBelowSlot) >= ingest.backlog().replayLimit() / 3) {
+      Futures.logFailure(checkpointAlone(), "An early checkpoint of write IDs");
+    }
+  }
+
+  private CompletableFuture<Void> checkpointAlone() {
+    if (running) {
+      return Futures.done();
+    }
+    running = true;
+    return Futures.done().thenCompose(_ -> checkpoint()).whenComplete((_, _) -> running = false);
   }
 
   private CompletableFuture<Void> checkpoint() {

@@ -101,6 +101,25 @@ class BacklogTest {
     assertThat(second).isDone();
   }
 
+  @Test
+  void tinyWritesAreRefusedByTheirNumberUntilTheirIdsAreStored() {
+    Entry tiny = new Entry(0, 1, 0, 1, 0, 1, 0, "robot:1");
+    long taken = 0;
+    while (backlog.objection(flooded) == null) {
+      for (int i = 0; i < 20_000; i++, taken++) {
+        flooded.charge(log.append(TABLE, tiny, ByteBuffer.allocate(1)));
+      }
+      pass(100);
+      backlog.measureReplay(0);
+    }
+    assertThat(taken).isBetween(1_500_000L, 2_000_000L);
+    assertThat(backlog.bytes()).isLessThan(context.bufferBytes() / 10);
+    assertThat(backlog.objection(quiet)).isNull();
+
+    backlog.measureReplay(log.openSlot());
+    assertThat(backlog.objection(flooded)).isNull();
+  }
+
   /** Appends megabytes until they are refused, and counts them. */
   private int fill() {
     int taken = 0;
