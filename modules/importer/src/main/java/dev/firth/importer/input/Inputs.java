@@ -2,6 +2,7 @@ package dev.firth.importer.input;
 
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -29,7 +30,7 @@ public final class Inputs {
   /** A store's reads cost a round trip each. A disk's should stay in the processor's cache. */
   private static final int STORE_READ_BYTES = 16 << 20;
 
-  private static final int DISK_READ_BYTES = 256 << 10;
+  private static final int DISK_READ_BYTES = 64 << 10;
 
   private final ObjectStores stores;
 
@@ -77,8 +78,32 @@ public final class Inputs {
 
   /** Fills the buffer. */
   public void read(InputFile file, long offset, ByteBuffer target) throws IOException {
-    long origin = offset - target.position();
-    if (onStore(file.uri())) {
+    try (Source source = source(file)) {
+      source.fill(offset, target);
+    }
+  }
+
+  /** The bytes of exactly this range. */
+  public InputStream open(Range range) throws IOException {
+    int blockBytes = onStore(range.file().uri()) ? STORE_READ_BYTES : DISK_READ_BYTES;
+    return new RangeStream(source(range.file()), range, blockBytes);
+  }
+
+  private Source source(InputFile file) throws IOException {
+    return onStore(file.uri())
+        ? new OnStore(stores, file)
+        : new OnDisk(FileChannel.open(Path.of(file.uri())), file);
+  }
+
+  /** An open file. */
+  interface Source extends Closeable {
+    void fill(long offset, ByteBuffer target) throws IOException;
+  }
+
+  private record OnStore(ObjectStores stores, InputFile file) implements Source {
+    @Override
+    public void fill(long offset, ByteBuffer target) throws IOException {
+      long origin = offset - target.position();
       while (target.hasRemaining()) {
         int length = Math.min(target.remaining(), STORE_READ_BYTES);
         byte[] bytes = stores.read(file.uri(), origin + target.position(), length);
@@ -87,21 +112,27 @@ public final class Inputs {
         }
         target.put(bytes);
       }
-      return;
     }
-    try (FileChannel channel = FileChannel.open(Path.of(file.uri()))) {
+
+    @Override
+    public void close() {}
+  }
+
+  private record OnDisk(FileChannel channel, InputFile file) implements Source {
+    @Override
+    public void fill(long offset, ByteBuffer target) throws IOException {
+      long origin = offset - target.position();
       while (target.hasRemaining()) {
         if (channel.read(target, origin + target.position()) < 0) {
           throw changed(file, "has become shorter");
         }
       }
     }
-  }
 
-  /** The bytes of exactly this range. The stream holds nothing that needs closing. */
-  public InputStream open(Range range) {
-    return new RangeStream(
-        this, range, onStore(range.file().uri()) ? STORE_READ_BYTES : DISK_READ_BYTES);
+    @Override
+    public void close() throws IOException {
+      channel.close();
+    }
   }
 
   private List<InputFile> findOnStore(String place) throws IOException {

@@ -8,14 +8,14 @@ import java.nio.ByteBuffer;
 final class RangeStream extends InputStream {
   private static final int FIRST_BLOCK_BYTES = 256 << 10;
 
-  private final Inputs inputs;
+  private final Inputs.Source source;
   private final Range range;
   private final int maxBlockBytes;
   private ByteBuffer block = ByteBuffer.allocate(0);
   private long next;
 
-  RangeStream(Inputs inputs, Range range, int maxBlockBytes) {
-    this.inputs = inputs;
+  RangeStream(Inputs.Source source, Range range, int maxBlockBytes) {
+    this.source = source;
     this.range = range;
     this.maxBlockBytes = maxBlockBytes;
     this.next = range.start();
@@ -41,12 +41,17 @@ final class RangeStream extends InputStream {
     return Math.clamp(range.end() - next + block.remaining(), 0, Integer.MAX_VALUE);
   }
 
+  @Override
+  public void close() throws IOException {
+    source.close();
+  }
+
   private boolean fill() throws IOException {
     if (!block.hasRemaining() && next < range.end()) {
-      int wanted = Math.clamp(8L * block.capacity(), FIRST_BLOCK_BYTES, maxBlockBytes);
+      int wanted = Math.min(Math.max(8 * block.capacity(), FIRST_BLOCK_BYTES), maxBlockBytes);
       int length = (int) Math.min(wanted, range.end() - next);
       block = length > block.capacity() ? ByteBuffer.allocate(length) : block.clear().limit(length);
-      inputs.read(range.file(), next, block);
+      source.fill(next, block);
       block.flip();
       next += length;
     }

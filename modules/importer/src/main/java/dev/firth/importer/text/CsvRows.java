@@ -44,6 +44,12 @@ final class CsvRows extends CsvCallbackHandler<CsvRows> implements TextRows.Enco
   /** How many cells a record needs. Nameless ones at the end may be missing. */
   private final int width;
 
+  /** The bitmap of a row that has a value in every cell. */
+  private final Bytes allPresent = new Bytes(0);
+
+  /** Whether a cell means what it holds, with no padding to skip and no text for null. */
+  private final boolean literal;
+
   /** The row's bitmap, and then the cells' values in the file's order. */
   private final Bytes values = new Bytes(1024);
 
@@ -83,7 +89,10 @@ final class CsvRows extends CsvCallbackHandler<CsvRows> implements TextRows.Enco
       parser.screenWith(Lossless::check);
     }
     this.starts = new int[width + 1];
+    this.literal = !padded && nullText == null;
     starts[0] = RowBytes.bitmapBytes(cellOf.length);
+    allPresent.putZeros(starts[0]);
+    Arrays.stream(used).forEach(cell -> allPresent.setBit(0, columnOf[cell]));
   }
 
   private static boolean hasFractions(@Nullable Field field) {
@@ -141,60 +150,69 @@ final class CsvRows extends CsvCallbackHandler<CsvRows> implements TextRows.Enco
     plain = !lacksRequiredColumn;
     problem = null;
     values.truncate(0);
-    values.putZeros(starts[0]);
+    values.put(allPresent, 0, allPresent.size());
   }
 
+  /** This and what it calls for a plain value are named in bin/import.options. */
   @Override
   protected void addField(char[] buffer, int offset, int length, boolean inQuotes) {
     int cell = cells++;
     Field field = cell < width ? columns[cell] : null;
-    if ((blank || field == null)
-        && (!isSpace(buffer, offset, length) || (inQuotes && width == 1 && field != null))) {
+    if (field != null && literal && length > 0 && buffer[offset] > ' ') {
       blank = false;
-      strayCell = field != null || strayCell >= 0 ? strayCell : cell;
+      addValue(cell, field, buffer, offset, offset + length);
+    } else {
+      addUnusual(cell, field, buffer, offset, offset + length, inQuotes);
     }
-    if (field != null) {
-      int skipped = padded && !inQuotes && cell > 0 && length > 0 && buffer[offset] == ' ' ? 1 : 0;
-      try {
-        if (value(field, buffer, offset + skipped, offset + length, inQuotes)) {
-          values.setBit(0, columnOf[cell]);
-        } else if (field.required) {
-          plain = false;
-        }
-      } catch (BadValue bad) {
-        // It counts only if the record turns out to be a row, and to have the right shape.
-        problem = problem == null ? bad : problem;
-      }
-    }
-    if (cell < width) {
+    if (!inTableOrder && cell < width) {
       starts[cell + 1] = values.size();
     }
   }
 
-  /** Returns false for a null. An empty cell is one, unless it is a string in quotes. */
-  private boolean value(Field field, char[] text, int from, int to, boolean quoted) {
-    if (nullText != null && Arrays.equals(text, from, to, nullText, 0, nullText.length)) {
-      return false;
-    } else if (field.kind == Kind.STRING) {
-      if (from == to && !quoted) {
-        return false;
-      }
-      plain &= cellText.write(field, text, from, to, values);
-      return true;
+  private void addUnusual(
+      int cell, @Nullable Field field, char[] text, int from, int to, boolean quoted) {
+    if ((blank || field == null)
+        && (!isSpace(text, from, to) || (quoted && width == 1 && field != null))) {
+      blank = false;
+      strayCell = field != null || strayCell >= 0 ? strayCell : cell;
     }
-    if (from == to) {
-      return false;
-    } else if (!PlainValues.write(field, text, from, to - from, mark, values)) {
-      return respelled(field, cellText.string(field, text, from, to));
-    } else if (inferred) {
-      Lossless.checkPlain(field, text, from, to);
+    if (field == null) {
+      return;
     }
-    return true;
+    int start = padded && !quoted && cell > 0 && from < to && text[from] == ' ' ? from + 1 : from;
+    // An empty cell is a null, unless it is a string in quotes.
+    if ((start == to && !(quoted && field.kind == Kind.STRING))
+        || (nullText != null && Arrays.equals(text, start, to, nullText, 0, nullText.length))) {
+      addNull(cell, field);
+    } else {
+      addValue(cell, field, text, start, to);
+    }
   }
 
-  private boolean respelled(Field field, String value) {
+  private void addNull(int cell, Field field) {
+    values.array()[columnOf[cell] >>> 3] &= (byte) ~(1 << (columnOf[cell] & 7));
+    plain &= !field.required;
+  }
+
+  private void addValue(int cell, Field field, char[] text, int from, int to) {
+    try {
+      if (field.kind == Kind.STRING) {
+        plain &= cellText.write(field, text, from, to, values);
+      } else if (!PlainValues.write(field, text, from, to - from, mark, values)) {
+        addRespelled(cell, field, cellText.string(field, text, from, to));
+      } else if (inferred) {
+        Lossless.checkPlain(field, text, from, to);
+      }
+    } catch (BadValue bad) {
+      // It counts only if the record turns out to be a row, and to have the right shape.
+      problem = problem == null ? bad : problem;
+    }
+  }
+
+  private void addRespelled(int cell, Field field, String value) {
     if (Spelling.isNull(value)) {
-      return false;
+      addNull(cell, field);
+      return;
     }
     plain = false;
     String standard = value;
@@ -205,7 +223,6 @@ final class CsvRows extends CsvCallbackHandler<CsvRows> implements TextRows.Enco
     if (inferred) {
       Lossless.check(field, value, standard);
     }
-    return true;
   }
 
   private boolean asItStands(Field field, String value) {
@@ -222,9 +239,9 @@ final class CsvRows extends CsvCallbackHandler<CsvRows> implements TextRows.Enco
     }
   }
 
-  private static boolean isSpace(char[] buffer, int offset, int length) {
-    for (int i = offset; i < offset + length; i++) {
-      if (buffer[i] > ' ') {
+  private static boolean isSpace(char[] text, int from, int to) {
+    for (int i = from; i < to; i++) {
+      if (text[i] > ' ') {
         return false;
       }
     }

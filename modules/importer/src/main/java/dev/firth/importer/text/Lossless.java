@@ -49,24 +49,19 @@ public final class Lossless {
 
   /** Checks a number or an ISO 8601 time that has no spaces or grouping, mostly at a glance. */
   static void checkPlain(Field column, char[] text, int from, int to) {
-    boolean doubtful =
-        to - from > 1
-            && switch (column.kind) {
-              case DOUBLE -> hasLeadingZero(text, from) || !Rounding.surelyKeeps(text, from, to);
-              case FLOAT -> true;
-              default ->
-                  column.typeId == TypeID.TIMESTAMP
-                      ? mayHaveOffset(text, from, to) && !isZoned(column)
-                      : hasLeadingZero(text, from);
-            };
+    boolean doubtful;
+    if (column.typeId == TypeID.TIMESTAMP) {
+      doubtful = mayHaveOffset(text, from, to) && !isZoned(column);
+    } else {
+      doubtful =
+          (to - from > 1 && text[from] == '0' && text[from + 1] >= '0')
+              || (column.kind == Kind.DOUBLE && !Rounding.surelyKeeps(text, from, to))
+              || column.kind == Kind.FLOAT;
+    }
     if (doubtful) {
       String cell = new String(text, from, to - from);
       check(column, cell, cell);
     }
-  }
-
-  private static boolean hasLeadingZero(char[] text, int from) {
-    return text[from] == '0' && text[from + 1] >= '0';
   }
 
   private static boolean isZoned(Field column) {

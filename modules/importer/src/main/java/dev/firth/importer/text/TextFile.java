@@ -8,6 +8,8 @@ import dev.firth.importer.input.Range;
 import dev.firth.importer.input.RowFeed;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
+import java.io.BufferedInputStream;
+import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -26,6 +28,7 @@ import org.apache.iceberg.types.Type;
  */
 public final class TextFile {
   private static final int WINDOW_BYTES = 256 << 10;
+  private static final int ZIPPED_BYTES = 64 << 10;
   private static final int CANDIDATES = 500;
   private static final byte[] GZIP_MAGIC = {0x1f, (byte) 0x8b};
 
@@ -41,7 +44,8 @@ public final class TextFile {
     this.file = file;
     this.inferred = options.inferred();
     this.zipped = isGzip(inputs.read(file, 0, GZIP_MAGIC.length));
-    try (InputStream content = content(file.whole())) {
+    try (InputStream stored = inputs.open(file.whole());
+        InputStream content = content(stored)) {
       byte[] sample = content.readNBytes(TextHead.SAMPLE_BYTES);
       head = TextHead.of(file.uri(), sample, sample.length < TextHead.SAMPLE_BYTES, options);
       dialect = Dialect.of(head, options);
@@ -73,8 +77,8 @@ public final class TextFile {
     } else if (from == 0) {
       dialect.notes().forEach(notes);
     }
-    try {
-      dialect.read(new Records(new Range(file, from, to)), feed);
+    try (Records records = new Records(new Range(file, from, to))) {
+      dialect.read(records, feed);
     } catch (BadLine bad) {
       FirthException refusal = bad.in(file.uri(), linesBefore(from));
       throw new FirthException(ErrorCode.INVALID, refusal.getMessage() + advice(refusal, to));
@@ -131,23 +135,28 @@ public final class TextFile {
 
   /** Slow, and needed only to name a line in a refusal. */
   private long linesBefore(long end) throws IOException {
-    InputStream before = inputs.open(new Range(file, 0, end));
     byte[] block = new byte[WINDOW_BYTES];
     long lines = 0;
-    for (int count = before.read(block); count > 0; count = before.read(block)) {
-      for (int i = 0; i < count; i++) {
-        lines += block[i] == '\n' ? 1 : 0;
+    try (InputStream before = inputs.open(new Range(file, 0, end))) {
+      for (int count = before.read(block); count > 0; count = before.read(block)) {
+        for (int i = 0; i < count; i++) {
+          lines += block[i] == '\n' ? 1 : 0;
+        }
       }
     }
     return lines;
   }
 
-  private InputStream content(Range range) throws IOException {
-    return zipped ? new GZIPInputStream(inputs.open(range), WINDOW_BYTES) : inputs.open(range);
+  /** Each call to zlib starts and ends slowly, and saves its window, so it is asked for much. */
+  private InputStream content(InputStream stored) throws IOException {
+    return zipped
+        ? new BufferedInputStream(new GZIPInputStream(stored, ZIPPED_BYTES), WINDOW_BYTES)
+        : stored;
   }
 
-  private final class Records implements Dialect.Body {
+  private final class Records implements Dialect.Body, Closeable {
     private final Range range;
+    private InputStream stored = InputStream.nullInputStream();
 
     Records(Range range) {
       this.range = range;
@@ -155,7 +164,9 @@ public final class TextFile {
 
     @Override
     public InputStream open() throws IOException {
-      InputStream content = content(range);
+      stored.close();
+      stored = inputs.open(range);
+      InputStream content = content(stored);
       content.skipNBytes(isFirst() ? head.markBytes() : 0);
       return content;
     }
@@ -168,6 +179,11 @@ public final class TextFile {
     @Override
     public boolean canReopen() {
       return true;
+    }
+
+    @Override
+    public void close() throws IOException {
+      stored.close();
     }
   }
 }
