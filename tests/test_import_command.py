@@ -117,6 +117,23 @@ def test_a_bad_row_deep_in_a_split_file_is_named(
     assert not cluster.catalog().table_exists(table)
 
 
+def test_an_inferred_double_does_not_round_a_late_integer(
+    cluster: DevCluster, table: str, tmp_path: Path
+) -> None:
+    large = 2**53 + 1
+    lines, files = tmp_path / "v.jsonl", tmp_path / "parquet"
+    lines.write_text('{"v": 0.5}\n' * 200_000 + json.dumps({"v": large}))
+    files.mkdir()
+    pq.write_table(pa.table({"v": [0.5]}), files / "a.parquet")
+    pq.write_table(pa.table({"v": [1, large]}), files / "b.parquet")
+
+    for source, place in (lines, "v.jsonl, line 200001"), (files, "b.parquet, row 2"):
+        name = f"{table}_{source.stem}"
+        message = failure(cluster, "import", name, str(source), "--parts", "2")
+        assert f"{place}, column 'v': '{large}' would be changed as a double" in message
+        assert not cluster.catalog().table_exists(name)
+
+
 def test_a_column_that_is_only_in_folder_names_is_not_dropped(
     cluster: DevCluster, table: str, tmp_path: Path
 ) -> None:
