@@ -63,3 +63,21 @@ accepted knowingly as shortcuts. Digests lived only in the memory of the owner t
   appends its writes' offsets and digests (40 bytes each) to its pack. A new owner reads them only when a known ID comes back, so a handoff is no slower.
 - **Schemas.** A digest that ignores the schema would mean decoding every value of every write. Instead the rare retry that arrives in another schema is
   encoded again in the first try's. That at once showed that the simulation's own late retries were not the same rows: they filled in columns added since.
+
+## On real processes, the nodes ran out of memory
+
+All the figures above are of the ID structures alone. The first attempt to put 100 million IDs through real 2 GB nodes ran at about 400,000 one-row writes a second,
+and after 34 million the owner died with its heap full. The takeover took 20 s, and then two heirs died the same way. Trials with 2 million IDs had passed.
+We took no heap dump. Reading the code gave two causes, and with both fixed the run ends with 163 MB of live heap.
+
+- **Budgets counted bytes, not writes.** A tiny write takes about 50 bytes of the buffer, but by our estimate 500 of heap on an heir, as its entry, ID, view of rows and place in a batch.
+  IDs that were not yet stored could not be evicted, and nothing slowed their arrival. Now a node refuses writes when replaying its log would take more than its buffer's size, and
+  checkpoints early at a third of that. Charging the buffer for each write would have been simpler, but the buffer is freed at the upload, and an heir's work is not.
+- **An heir read the whole minute of digests at the first retry**: 40 bytes a write, or about a gigabyte at that rate. It now reads the newest that fit a quarter of the budget.
+  With that, the model test found that a lookup could wait twice, if its block was evicted while the digests were being read. Such an answer is now kept like any other from the store.
+
+A first version looked for an early checkpoint on a timer of its own. That changed nothing but the order of simulated events, yet one seed of `BalanceTest` then made three
+more moves after its 50 s of settling. The version on an existing tick does not, so that test passes with little to spare.
+
+What remains slow is an heir that has never taken a write. In small trials on shared cores, replaying a burst took it 2.6 to 7.2 s, against 1.4 s for one that had and 0.6 s for a quiet log.
+A profile showed mostly the JVM's own threads. And an ordered stream of UUIDs stops for a trip to the store at each false positive of a filter, which is the likely reason why it slows as runs pile up.
