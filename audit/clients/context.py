@@ -30,7 +30,7 @@ class Setup:
     seed: int
     grace: float
     record: Path
-    stop_writing: Flag
+    stop_writing: Flag | threading.Event
     stop_reading: Flag
 
 
@@ -51,7 +51,7 @@ class Context:
     def writing(self, after: float = 0) -> bool:
         return not self.setup.stop_writing.wait(after)
 
-    def until(self, stop_writing: Flag) -> "Context":
+    def until(self, stop_writing: threading.Event) -> "Context":
         """For clients that stop before the others."""
         context = copy.copy(self)
         context.setup = replace(self.setup, stop_writing=stop_writing)

@@ -1,7 +1,7 @@
 """Sends one table, in bursts, more than its owner can take."""
 
 import itertools
-import multiprocessing
+import threading
 import time
 
 from audit.clients.context import Context, join
@@ -21,7 +21,7 @@ def flood_now_and_then(context: Context, table: Table) -> None:
     for turn in itertools.count():
         if not context.writing(after=draw.uniform(15, 30)):
             return
-        over, began = multiprocessing.Event(), time.monotonic()
+        over, began = threading.Event(), time.monotonic()
         burst = context.until(over)
         writers = [
             context.spawn(_post, burst, table, f"http-{turn}-{index}")
