@@ -1,5 +1,6 @@
 """Loads a table through every node, in each way that the catalog offers."""
 
+import threading
 import time
 from collections.abc import Callable
 from dataclasses import replace
@@ -23,6 +24,7 @@ class Reader:
         self._stop = stop
         self._versions = Versions(context)
         self._owed_a_last_load = set(context.target.nodes)
+        self._lock = threading.Lock()
         self._latest: tuple[Json, float] | None = None
 
     def run(self, scans: bool = True) -> None:
@@ -38,8 +40,7 @@ class Reader:
     def _poll(self, node: Node) -> None:
         """Goes on until every node has had its last load, so that a paused one leaves no gap."""
         draw = self._context.draws(f"{self._table}/poll/{node.url}")
-        while self._owed_a_last_load:
-            time.sleep(draw.uniform(0, 0.2 * len(self._context.target.nodes)))
+        while self._begin_load(node, after=draw.uniform(0, 0.2 * len(self._context.target.nodes))):
             last = self._stop(0)
             url = self._context.table_url(node, self._table)
             reply = self._context.http.call("GET", url, timeout=PAST_ANY_PAUSE)
@@ -54,6 +55,15 @@ class Reader:
                 self._latest = body, reply.sent
             if last:
                 self._owed_a_last_load.discard(node)
+
+    def _begin_load(self, node: Node, after: float) -> bool:
+        """A load that is on its way is owed too, and none begins once nothing is owed."""
+        time.sleep(after)
+        with self._lock:
+            if not self._owed_a_last_load:
+                return False
+            self._owed_a_last_load.add(node)
+            return True
 
     def _poll_thriftily(self) -> None:
         """Polls as docs/catalog.md advises. A 304 counts as a load of the version that it had."""
