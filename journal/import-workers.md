@@ -19,10 +19,15 @@ nodes as workers started, and they all failed. The two cases look alike, so impo
 **What inference changed.** Some eighty files made the way people make them found silent changes, all in inferred columns: `9007199254740993`
 beside `1.5` was rounded, `192.168.100.200` became a long, and `01234` after the first megabyte lost its zero. The first two are now strings.
 The third cannot be known in time, so the plan records that its columns were inferred, and a worker then refuses such a cell. With a type that
-the user gave, it is converted as before. JSON is guarded only within the sample. The same files crashed inference on `{}`, and caught a fault
+the user gave, it is converted as before. The same files crashed inference on `{}`, and caught a fault
 that was twenty minutes old: once UTF-8 was no longer decoded, a header in Latin-1 became a column name with replacement characters.
 
-**Speed.** The aim is pyarrow's speed for each core. JSON Lines of short values passed it. CSV came from half of it to nine tenths, and is still behind.
+That guard looked only at plain CSV cells, and a large integer late in JSON Lines was still rounded. Looking for its kin found more: the same
+integer in Parquet, or in CSV with a plus sign or grouping; `123456789012345.678`; an offset in a column without a zone; `N` among booleans; and
+a late `1,234`, read as 1234 because the sample had no comma. One class now judges all three formats. For fractions, a limit on digits would have
+refused `0.10000000000000001`, which is only a printed double. So a number is kept if printing its double gives its digits back.
+
+**Speed.** The aim is pyarrow's speed for each core. JSON Lines of short values passed it. CSV came from half of it to about level.
 The machine's speed changed twofold from one second to the next, so we compared profiles by their ratio to zstd's share, which no step changed.
 
 | Step, in MB per CPU second | Parquet | CSV | JSON Lines |
@@ -33,6 +38,7 @@ The machine's speed changed twofold from one second to the next, so we compared 
 | Rows encoded 64 KB at a time; dictionary look-ups in batches; the sample read on demand (2.2 GB) | | 62 | 66 |
 | One conversion for each core (2.2 GB) | | 65 | 79 |
 | Plain rows not checked again; own collector and compiler settings (4.4 GB) | | 83 to 90 | 104 to 115 |
+| The file kept open; a short path for usual cells, inlined by name (4.4 GB) | | 89 to 103 | 83 to 95, on a busier machine |
 
 - For Parquet, freeing each piece's buffer cost nearly as much as reading the file, so blocks are reused.
 - We had blamed FastCSV's need for characters. Alone, it cuts 650 to 750 MB/s, and Deephaven's parser of bytes 480 to 600, so FastCSV stayed.
@@ -43,9 +49,21 @@ The machine's speed changed twofold from one second to the next, so we compared 
 - No gain: the JVM's usual inlining limits, which doubled the compiler's time, and turning loop unrolling off. zstd's level -1 took nearly as long
   and nearly doubled hexadecimal text. A smaller zstd hash table compressed numbers a fifth faster, but made a wide file 6% larger, and was taken out.
 
-What is left for CSV, with zstd as 100: cells 110, dictionaries 70 to 85, FastCSV 70 to 85, reading 40 to 55, dealing rows to columns 40.
-Parsing straight into columns would save about 6% by that profile, and would need a second copy of the rules for rows. It was not built.
-Starting and compiling cost 5 to 8 CPU seconds, which a worker with under a gigabyte cannot make up. A class archive was not tried.
+The last step was measured in a better way: all variants run at once on one core, so that they meet the same noise. Flags that change nothing
+then agreed to 1%. The code gained 2 to 5%, and inlining the cell's path 4 to 10%. The usual inlining limits do gain as much, which we had missed
+before, but cost 1 to 2 s more of compiling. Asking zlib for 256 KB instead of 8 gained 8% on gzip, together with that code.
+
+- No gain: AVX2 only, no jump tables, no range check elimination, full object headers, smaller batches, inlining the dictionary, compiling in the
+  foreground. Without the first compiler, a 110 MB job took 7.8 CPU seconds instead of 6.5.
+- zstd with a hash table of 256 entries took 156 ns for a row instead of 210, of about 900 in all. It stores 4% more for good, and was left out again.
+- A class archive took the 110 MB job from 6.5 to 4.7 CPU seconds. It must be made for each JDK and build, by workers that start together, perhaps
+  in a read-only folder. That was not built, and would not have caught pyarrow on a short job.
+- One run of the three at once on a core gave 108 MB per CPU second before this step, 115 after, and 87 for pyarrow. Taking turns, the two are level.
+  We do not know why sharing a core hurt pyarrow more, and publish the turns.
+
+What is left for CSV, with zstd as 100: cells 135, FastCSV 100, dictionaries 75, dealing rows to columns 40, reading 25.
+Parsing straight into columns would save 6 to 10%, and would need a second copy of the rules for rows. It was not built.
+Long text in JSON is decoded by Jackson and encoded again, which is a third of that job.
 
 **A mistake.** The first `firth import` looked for the store's address in the catalog's configuration, which did not carry it yet, and so
 fell back to Amazon's host name. The name did not resolve. The configuration now has the address, and the tests also set it outright.
