@@ -38,8 +38,9 @@ def _engine_tables(namespace: str) -> tuple[Table, Table]:
 
 
 def _crowd(namespace: str) -> list[Table]:
-    """Each is spread over all nodes, so that every node has enough tables to flush less often."""
-    return [Table(f"{namespace}.quiet_{index}", 16) for index in range(18)]
+    """The spread tables give every node many. The small ones are then flushed least often."""
+    buckets = [16] * 18 + [2] * 8
+    return [Table(f"{namespace}.quiet_{index}", count) for index, count in enumerate(buckets)]
 
 
 def _flooded(namespace: str) -> Table:
