@@ -149,6 +149,16 @@ class Load:
 
 
 @dataclass(frozen=True)
+class FailedLoad:
+    """`status` is 0 if no answer came."""
+
+    table: str
+    node: str
+    sent: float
+    status: int
+
+
+@dataclass(frozen=True)
 class MetadataFile:
     """A load's metadata, and that in the file which it named. No `location` means it named none."""
 
@@ -273,7 +283,7 @@ class Crash:
 Event = (
     Run | Fault | Created | Dropped | Write | Try | Delivery | Question | Load | Owner | File
     | Version | Unreadable | Scan | Import | Attempt | ImportCall | Note | Crash
-    | Flood | MetadataFile | Entry | EngineCommit
+    | Flood | FailedLoad | MetadataFile | Entry | EngineCommit
 )  # fmt: skip
 E = TypeVar("E", bound=Event)
 _ADAPTERS: dict[str, TypeAdapter[Any]] = {k.__name__: TypeAdapter(k) for k in get_args(Event)}

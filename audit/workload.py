@@ -2,6 +2,7 @@
 
 import multiprocessing
 import os
+import threading
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -102,8 +103,12 @@ def _flooders(context: Context) -> None:
 
 def _readers(context: Context, tables: list[Table]) -> None:
     """A scan of the flooded table would not fit in memory."""
-    stop, flooded = context.setup.stop_reading.wait, _flooded(context.setup.namespace)
-    join([context.spawn(Reader(context, x.name, stop).run, x != flooded) for x in tables])
+    # Each look at a flag of several processes takes their one lock, so a busy one would stall all.
+    stop, flooded = threading.Event(), _flooded(context.setup.namespace)
+    readers = [context.spawn(Reader(context, x.name, stop.wait).run, x != flooded) for x in tables]
+    context.setup.stop_reading.wait()
+    stop.set()
+    join(readers)
 
 
 def _main(setup: Setup, group: Callable[..., None], *arguments: object) -> None:

@@ -1,12 +1,13 @@
 """Checks what the catalog told readers."""
 
 import math
+from collections import Counter
 from collections.abc import Iterator
 from itertools import pairwise
 
 from audit.checks.facts import Facts, Violation, grouped
 from audit.checks.history import History
-from audit.record import Load, Scan, Unreadable
+from audit.record import FailedLoad, Load, Scan, Unreadable
 
 BLIND_LIMIT = 10.0
 
@@ -53,5 +54,8 @@ def _available(facts: Facts, loads: list[Load]) -> Iterator[Violation]:
     """A write that no node will show is as late as one that is not committed."""
     for one, other in pairwise(sorted(load.answered for load in loads)):
         if (wait := facts.waited(one, other)) > BLIND_LIMIT:
-            detail = f"{loads[0].table} for {wait:.1f} s, from {facts.when(one)}"
+            table = loads[0].table
+            failed = (x for x in facts.record.all(FailedLoad) if x.table == table)
+            tries = Counter((x.node, x.status) for x in failed if one <= x.sent <= other)
+            detail = f"{table} for {wait:.1f} s, from {facts.when(one)}; the tries got {tries}"
             yield Violation("P1", "no node would load a table", detail)

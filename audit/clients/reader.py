@@ -12,7 +12,7 @@ from audit.clients.http import PAST_ANY_PAUSE, Reply
 from audit.clients.rows import read_rows
 from audit.clients.versions import Json, Versions
 from audit.cluster.target import Node
-from audit.record import Load, Note, Owner, Scan, Unreadable
+from audit.record import FailedLoad, Load, Note, Owner, Scan, Unreadable
 
 _LISTING_SECONDS = 2
 
@@ -53,6 +53,9 @@ class Reader:
                 self._versions.read(body["metadata"], reply.sent)
                 self._versions.compare_metadata_file(body, reply.sent)
                 self._latest = body, reply.sent
+            else:
+                failed = FailedLoad(self._table, node.url, reply.sent, reply.status)
+                self._context.recorder.add(failed)
             if last:
                 self._owed_a_last_load.discard(node)
 
