@@ -142,6 +142,11 @@ public final class Cluster implements Writes, Owners {
   }
 
   @Override
+  public boolean reachesStore() {
+    return current.reachesStore();
+  }
+
+  @Override
   public boolean soleOwner(TableRef table) {
     return current.ingest.ownsAll(table);
   }

@@ -6,6 +6,7 @@ import static dev.firth.sim.Story.TABLE;
 import static dev.firth.sim.Story.at;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.firth.cluster.ownership.Placement;
 import dev.firth.sim.check.Write;
 import dev.firth.sim.faults.Mishap;
 import dev.firth.sim.faults.Step;
@@ -125,6 +126,30 @@ class CommitStoriesTest {
       }
       story.world.run(300);
     }
+    story.end();
+  }
+
+  @Stories
+  void anOwnerSoonPassesOverACommitterAndADeputyThatHaveLostTheStore(long seed) {
+    Story story = new Story(seed, 16);
+    story.keepTime();
+    int first = Placement.committerBucket(story.table.ref(), 16);
+    List<Integer> buckets = IntStream.range(0, 4).mapToObj(i -> (first + i) % 16).toList();
+    buckets.forEach(bucket -> story.write(story.stream(bucket)));
+    Host last = buckets.stream().map(story::owner).distinct().toList().getLast();
+    int bucket = buckets.stream().filter(b -> story.owner(b) == last).findAny().orElseThrow();
+    Stream stream = story.stream(bucket).via(last.name());
+    story.writeFor(stream, 6_000);
+    Write previous = story.write(stream);
+    story.until(previous::visible);
+    // The cut comes just before the next tick, so that the owner does not suspect them yet.
+    Write write = story.write(stream);
+    story.world.run(200);
+    story.faults.cutFromStore(request -> request.from() != last, false, FOREVER);
+
+    story.world.run(4_500);
+
+    assertThat(write.visible()).isTrue();
     story.end();
   }
 

@@ -18,6 +18,9 @@ public interface Owners {
   /** Whether this node owns every bucket of the table, so that no other has flushes to wait for. */
   boolean soleOwner(TableRef table);
 
+  /** Whether this node's heartbeats are landing. If not, its commits are unlikely to. */
+  boolean reachesStore();
+
   /**
    * Makes sure that no node will ever again acknowledge a write to a table whose head is a
    * tombstone. It must succeed before the table's name is used again. Can be repeated.

@@ -106,6 +106,11 @@ final class TestNode implements Peers, Owners {
   }
 
   @Override
+  public boolean reachesStore() {
+    return true;
+  }
+
+  @Override
   public boolean soleOwner(TableRef table) {
     return cluster.nodes.size() == 1;
   }

@@ -142,6 +142,11 @@ final class OneNode implements Owners, Peers {
   }
 
   @Override
+  public boolean reachesStore() {
+    return true;
+  }
+
+  @Override
   public boolean soleOwner(TableRef table) {
     return true;
   }

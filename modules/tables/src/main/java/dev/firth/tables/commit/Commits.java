@@ -27,7 +27,8 @@ import org.slf4j.LoggerFactory;
  * queue. Which of them swaps the head is only a matter of speed.
  *
  * <p>A node that is offered a change answers within {@link #REPLY_MS}, if only to say that it is
- * still at work. So a silent node is found out fast, however long a commit lingers or is held.
+ * still at work. So a silent node is found out fast, however long a commit lingers or is held. One
+ * that has lost the store says so.
  */
 public final class Commits {
   /** How often a node that serves loads of a table tells its committer so. */
@@ -168,6 +169,9 @@ public final class Commits {
   }
 
   private CompletableFuture<byte[]> answer(Offer offer) {
+    if (!context.owners().reachesStore()) {
+      return failedFuture(new FirthException(ErrorCode.UNAVAILABLE, "It cannot reach the store"));
+    }
     Committer committer = committer(offer.table());
     CompletableFuture<Outcome> outcome = tickets.get(offer.ticket());
     if (outcome == null) {
