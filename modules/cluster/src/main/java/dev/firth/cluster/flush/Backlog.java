@@ -142,6 +142,15 @@ public final class Backlog {
     return active.stream().mapToLong(TableFlusher::firstNeededSlot).reduce(otherwise, Math::min);
   }
 
+  /**
+   * The size at which a flush is cut without waiting for its tick. Rows that wait take memory, so a
+   * node whose buffer is filling writes smaller files before it refuses anything.
+   */
+  long flushBytes() {
+    long limit = context.bufferBytes();
+    return Math.min(FlushWriter.FLUSH_BYTES, bytes > limit / 2 ? limit / 128 : limit / 8);
+  }
+
   boolean manyTables() {
     return active.size() > FEW_TABLES;
   }

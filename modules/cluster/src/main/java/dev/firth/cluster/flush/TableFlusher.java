@@ -109,7 +109,7 @@ public final class TableFlusher {
     job.sections.add(section);
     job.bytes += section.memoryBytes();
     bytesSinceTick += section.memoryBytes();
-    if (job.bytes >= Math.min(FlushWriter.FLUSH_BYTES, context.bufferBytes() / 8)) {
+    if (job.bytes >= backlog.flushBytes()) {
       cut();
     }
     if (!tickSet) {

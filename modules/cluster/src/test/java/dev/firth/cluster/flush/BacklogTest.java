@@ -120,6 +120,16 @@ class BacklogTest {
     assertThat(backlog.objection(flooded)).isNull();
   }
 
+  @Test
+  void aFillingBufferCutsFlushesSmallerBeforeItRefuses() {
+    assertThat(backlog.flushBytes()).isEqualTo(32 * MB);
+
+    flooded.charge(context.bufferBytes() * 5 / 8);
+
+    assertThat(backlog.flushBytes()).isEqualTo(8 * MB);
+    assertThat(backlog.objection(flooded)).isNull();
+  }
+
   /** Appends megabytes until they are refused, and counts them. */
   private int fill() {
     int taken = 0;
