@@ -77,6 +77,9 @@ class StoreCommandTest {
           }
         }
         awaitProgress(writers);
+      } catch (InterruptedException timedOut) {
+        threads.shutdownNow();
+        throw timedOut;
       } finally {
         stopping.set(true);
       }
