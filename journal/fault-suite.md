@@ -50,11 +50,25 @@ The last two were run once more, side by side, after two changes: nodes that nob
 | `second-failure` | 32 | 7.8 s | 9.7 s | Held |
 | `many-nodes`, four rounds (starved) | 20 | 13.0 s | 14.3 s | P1 broke for some writes after all nodes were killed, and an import that began then failed |
 
+## On a quieter machine
+
+Most of the 7.8 s was the machine. With eight cores to itself, the same code refused for at most 5.3 s in `one-node`, and typically 4.2. That is about 2.2 s to
+notice, 1 to 1.9 s for the takeover, and 0.8 s for the new owner to be found and to log the write.
+
+| Change | Longest refusal in `one-node` |
+|---|---|
+| None | 5.3 s |
+| A rescue's commit skips the committer's pace; a route looks for a new owner after 1.2 s, not 2 | 6.9 s, on a machine that had become busier |
+| The client's and the JIT's changes in [overload.md](overload.md) | 5.2 s |
+
+So they bought nothing that one run can show. The worst cases are now all of one kind: a pause of 2.2 s, whose node wakes as it is frozen, commits what it had
+in hand, and makes its heirs encode their rescue again. Holding a woken node's commits until its next heartbeat lands is the next thing to try. Declaring death sooner than 1.5 s would
+also do it, and we did not, as cold and starved nodes already come near that.
+
+`many-nodes` found one more fault that had nothing to do with CPU. A committer that had lost the store kept saying that it was at work, so owners gave it 2.5 s and
+more, and then its deputy the same: 10.2 s when both were cut off. Such a node now refuses offers once its heartbeats stop landing. A story fails without that.
+
 ## Open
 
-- A client that has never reached a node gives up at once, taking its address for a mistake. That is the likely reason why
-  the workers that started while every node was down never reported. The import stayed open and invisible.
-- After all six nodes were killed, their cold successors took 7 to 13 s over each takeover, and
-  several worked on the same dead node at once. How much of that was the busy machine is not known.
-- Cold nodes that are short of CPU fall far behind even a light load. Several starved runs of
-  `failures` acknowledged almost nothing in their first 20 s, at 3 to 30 MB/s offered.
+- Six cold JVMs that take over from six dead ones need more than a core each to keep the limits. A class archive would shorten their start.
+- `slow-link` passes or fails by about half a second; see [overload.md](overload.md).

@@ -35,8 +35,9 @@ The first attempt made things worse, and each later step came from a trace of wh
 - **The client could wait for ever.** Its patience grew with each timeout, and fell back with any acknowledgement. A robot that also wrote to a healthy node
   therefore left the slow one after 1.75 s, every time, just before its answer came. That is the likeliest cause of the 92 s. A write's patience now grows with its own age.
 
-9.5 s is close to the limit, and arithmetic says why. When the link drops, the node owes 1.5 s of rows waiting for their tick, and about a second more that must be
-sent twice. At 3.6 times the link that is 7 s. A steeper sudden drop will break the 10 s for the rows caught in it.
+A later run of the same test gave 10.7 s, and one on MinIO 8.9 s. So the test does not pass reliably, and arithmetic says why. When the link drops, the node owes 1.5 s of rows waiting for their tick, and about a second more that must be
+sent twice. At 3.6 times the link that is 7 s, and the oldest flush shares the link with all that began before the node noticed. Once it has noticed, rows take under 8 s.
+Pausing uploads that are already under way would be the cure.
 
 ## The starved node
 
@@ -68,6 +69,11 @@ whose store threads were already full. A live owner's buckets do not move unanno
 
 With a third of a fifth of `fleet` killed, the worst acknowledgement took 10.8 s, long after the 2.6 s takeover. Clients took a forwarder that was holding their write for a dead node, and left a copy
 on each node that they tried. When they learned of the new owner they sent everything once more. With both stopped it was 8.4 s, and the other buckets' p99 went from 3.6 s to 1.6.
+
+That was not all. On the whole fleet, killing the hottest node broke the 15 s in three runs of three, with idle cores: the worst wait grew by a second each second.
+We had tested with twice the memory for each MB/s. Rows waiting for their tick filled three quarters of the buffer at a little over 300 MB/s a node, which is
+what the survivors needed before any catching up. Now a node whose buffer is half full cuts flushes early. At a fifth of the load, with memory cut to match, the
+worst acknowledgement went from 27.7 s to 5.6 s, and the other buckets' p99 from 16.9 s to 0.8. It costs smaller files while it lasts.
 
 With all six nodes killed and restarted on eight cores, rows took 11.5 s to become visible. The compiler's threads had over half the CPU, and heirs repeated each other's work after 3.5 s.
 Rehearsing a commit before joining moved 1.2 CPU-seconds out of the first one, and did not help here (12.6 s). Waiting longer for a slow heir gave 11.0 s, and three compiler threads in place of

@@ -63,3 +63,10 @@ was already on the store, where the collector of a table with a short grace soon
 They ran on ee36ef5, spread over rented machines, and one failed. In seed 249010 a takeover that had just failed, and so begun a new reading of the log,
 went on with a table that the old reading described. It threw, logged an error and succeeded a second later, so no promise broke. Our first guess at the path
 was wrong, and the seed said so. Estates now keep the reading that they came from. That seed passes with the fix; the whole range has not been run again.
+
+## 100,000 more
+
+Seeds 200,000 to 299,999 ran on 8c9bf9a (the first 20,000) and c7c546a, and again one failed. In seed 270779 a node with a buffer of 8 kB was still working off
+a storm's backlog 15 s after it should have finished, with writes going through all the while. Its rows sat in the buffer until their tick. That is the cause that
+broke the fleet after a kill ([overload.md](overload.md)), at a hundred-thousandth of the size, and 504e45f is its fix. A change of protocol changes what
+a seed does, so replaying it there proves little, and the range has not been run on that commit.
