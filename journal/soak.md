@@ -1,6 +1,6 @@
 # What an hour showed, and what moving buckets costs
 
-Every figure here comes from a 32-vCPU machine that other work kept at a load of 30 to 135. The final ones are in
+Every figure here comes from a 32-vCPU machine that other work kept at a load of 10 to 135. The final ones are in
 [performance.md](../docs/performance.md#an-hour-under-faults).
 
 ## Two soaks, not one
@@ -53,7 +53,27 @@ never showed more than 69: only the versions' own summaries did. No test pins th
 **P6 broke once in the hour.** Two writes, sent about 6 s into a node's 20 s cut from the store, were answered only after it healed. That fits a defect that the fault suite found
 while the soak ran: such a node answered "overloaded" once its rows were 6 s old, so clients stayed with it. I did not confirm the cause. The shorter soak on the fixed code had two such cuts, and a longest wait of 6.2 s.
 
+## Where the memory went
+
+In the first hour a node's live heap grew from 48 to 93 MB, and its resident memory from 637 to 874 MB of 1 GB. Native memory tracking, in short soaks, split that up:
+
+| Cause | Size | Remedy |
+|---|---|---|
+| Every node kept the whole history of every table that it had been asked for | About 200 KB a table, with no limit on tables | A commit or a poll needs only the current snapshot. History is read when a metadata file is written, and all of these caches share a budget. |
+| glibc kept freed memory, in a pool for nearly every thread | 45 to 90 MB with four cores in view, and 200 to 245 MB with 32 | Four pools, trimmed each minute. Resident memory is now within about 20 MB of what the JVM counts. |
+| The collector grows the heap in steps, and shrinks it again | Up to the heap's limit | Left. A heap fixed at its limit would be flat, but an idle node would hold all of it. |
+
+The second hour held every promise, and no node passed 590 MB. **It missed our aim of flat memory within 15 minutes:** the heap rose until about minute 40.
+Histograms at minutes 33 and 42 showed why. Every table is polled, so a node writes metadata files and keeps those histories, which lengthen until they fill their budget.
+Write IDs added some 8 MB, within a budget of their own. The last 20 minutes are too few to rule out a slow leak.
+
+The restarted node's 129 MB did not come back: the three restarted nodes stayed under 73 MB, but for one sample of 88. We still do not know its cause.
+
+A segment whose put landed after its log had been erased stayed for good, because heirs erase once. The node that collects write IDs now also lists the logs, and erases again for a retired writer.
+
+The first hour of data for the query figures was wasted. The script waited for the last rows by scanning, for at most 60 s, and one scan of 2,400 files takes twice that.
+
 ## Wrong guesses
 
 - My first garbage check seemed to hang, and then met a missing manifest. It read each manifest once for every version, at 50-200 ms, and so outlasted a grace period of 15 s. Read again, the table was whole.
-- The heap's slow rise looked like a leak. A histogram showed the snapshots of 300 tables, which stop at a little over 200 each: 55,511 were cached at minute 50, of at most about 70,000. Resident memory also rose, in steps, and I did not find out how much of that is not heap.
+- The heap's slow rise looked like a leak. A histogram showed the snapshots of 300 tables, which stop at a little over 200 each: 55,511 were cached at minute 50, of at most about 70,000. It was a leak all the same, in the number of tables.
