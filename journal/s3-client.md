@@ -22,6 +22,7 @@ A profile of large puts is 62% kernel (the copy into the socket is 20%) and 11% 
 **Our own SigV4 code.** The SDK's signer was 54% of the Java samples for small puts, so we wrote one, shared with the stand-in, and it passed the tests.
 It saved about 35 µs a request when warm (274 against 309). At a node's real rate of 100 requests/s it cost about the same for the first
 minute, and then 1.0 ms against 1.4. That is at most 0.04 of a core, which did not justify owning signing code that we cannot test against Amazon. Reverted.
+It came back later for another reason: the SDK cannot sign the [padded puts](minio.md) that a MinIO cluster needs. A test now compares the two signers.
 
 That run showed something else: at 100 requests/s a request costs about 4 ms in the first 20 s, 2 ms in the next 40, and 0.6 to 0.8 ms once warm.
 Short benchmarks of a lightly loaded node mostly measure JVM warm-up.

@@ -4,21 +4,7 @@ The aim was the full fleet load on small machines, a scaling curve, and a cluste
 be had only at the very end, 232 of them for under half an hour, so each real run was made once, and the
 scaling curve is one offered rate per node, up to 74 nodes. The rest comes from `LargeClusterTest`, which runs the real protocol code for
 1,000 nodes on one thread. It counts requests and protocol waits, and cannot show CPU or bandwidth running out.
-The figures are in docs/performance.md.
-
-## A MinIO cluster lost acknowledged writes (open)
-
-Killing one of four MinIO processes on one machine lost nothing, and cost no write more than 0.5 s. That proved
-little: a killed process resets its connections. When a machine vanished silently, MinIO stalled for most of a minute.
-
-In the first run, files that versions named were answered with 404. The nodes' collectors had deleted nothing.
-One such data file had two bodies on one drive, written 3 s apart, and no metadata on another. That fits a hedged
-put replacing an object and failing halfway. So every put of an immutable object became a put-if-absent.
-
-In the second run no file was missing, but a head went back from version 27 to 25, and two tables lost rows.
-The guess is that MinIO skips a put's condition, or serves an old copy, when it cannot read a quorum. That is
-not shown, and neither is the absence of a fault of ours. The next step is a bare loop of conditional puts
-against such a cluster, with no Firth in it, and a newer MinIO.
+The figures are in docs/performance.md. What a MinIO cluster did is in [minio.md](minio.md).
 
 ## One saturated node broke the time limits (open)
 
