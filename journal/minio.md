@@ -65,9 +65,20 @@ It rests on behaviour that nobody promises, so it is used only for a store whose
 on a real MinIO and requires the put to land. With the padding set to zero, that test fails. The costs are 8 KiB a put, one `HEAD` before a
 client's first put, and signing code of our own, which `SignerTest` compares with the SDK's.
 
+## With Firth on it, and a second trap
+
+The first run on four VMs with the padding was reported as losing rows again. They were not lost. A log segment that was being written when the machine
+was destroyed could not be read, so the takeover of that log could not finish. MinIO's list of locks showed the put still holding its key, and its
+socket to the dead machine still had bytes to send. No request's cancellation reaches that upload. It ends with the socket's timeout, 10 minutes by default. At 10 minutes
+and 3 seconds the takeover finished and committed the log's rows. The check had ended by then, so those rows were not compared one by one.
+
+A client cannot get round this: skipping the segment would lose whatever it holds. With `MINIO_CONN_USER_TIMEOUT=20s` and half the load, two more runs on VMs lost nothing,
+with every row checked. Three on one machine lost nothing either; they used the default timeout, and did not meet the trap.
+
 ## What is left
 
 The stall is MinIO's. It takes 20 to 30 s to give up on a silent server, and finishes no put meanwhile: 25 s in the bare loop.
+Firth adds 10 to 25 s to that, because a node whose request has failed for 30 s drops its state and must be taken over, just as the store comes back.
 
 By the source, a put that really loses its quorum halfway takes the same undo. With two of four servers cut off for 35 s (in network namespaces,
 one run), the padded loop stayed sound on its 20 keys and the plain one went back on two. One run does not show that it is safe.
