@@ -1,28 +1,46 @@
 # Large clusters
 
 The aim was the full fleet load on small machines, a scaling curve, and a cluster of 1,000. Machines could
-be had only at the very end, 232 of them for under half an hour, so each real run was made once, and the
-scaling curve is one offered rate per node, up to 74 nodes. The rest comes from `LargeClusterTest`, which runs the real protocol code for
+be had only in short spells, 357 at most, so each real run was made once. The rest comes from `LargeClusterTest`, which runs the real protocol code for
 1,000 nodes on one thread. It counts requests and protocol waits, and cannot show CPU or bandwidth running out.
 The figures are in docs/performance.md. What a MinIO cluster did is in [minio.md](minio.md).
 
-## One saturated node broke the time limits (open)
+## One saturated node broke the time limits (smaller, and still open)
 
-106 two-core nodes took 1.5 GB/s at the first attempt, at a median of 13.5 MB/s each. The hot owner took 46 MB/s
-and kept up. When it was paused, its buckets and their backlog went to a node that reached 65 MB/s and then had 6% idle
-CPU, a quarter stolen, and more time in the network tunnel than in Firth. Writes queued for 90 s, until the end.
+In the first fleet run, on 106 two-core nodes, the hot owner was paused. Its buckets and their backlog went to a node that reached 65 MB/s and ran out of
+CPU. Writes queued for 90 s, until the end, and rows stayed invisible for up to 47 s.
 
-Backpressure should have kept the 10 s even so, and it did not: single tables on that node lagged 30 to 47 s while its
-others lagged 5 s, and one planned move took 35.6 s. Nothing was logged. One suspect is that an upload slower than
-10 MB/s is hedged twice, which on a full link triples the traffic. Another is that refusing one late table frees
-too little for its uploads. Neither was tested.
+After backpressure was reworked, the same pause on 70 nodes kept the 10 s (8.1 s at worst), and the heir caught up. The machines were also
+less contended, so the two runs do not measure the fix alone. But the heir took 54 to 69 MB/s where the paused owner had taken 50, so working off a handoff took it 40 s, and
+writes waited up to 32 s. A bucket cannot be split, so its owner needs well over its rate to spare. At an eighth of the load, on 13 nodes with a hot owner at 38 MB/s, the
+longest wait was 11.8 s. The cut between nodes also held the busiest tail table's writes for 25 s, and the logs do not say why.
+
+## Clocks, or a reordering
+
+That run at an eighth reported two pairs of writes as reordered. The first pair was due about 78 ms apart. The client machines' clocks turned out to be up to 81 ms apart,
+and the check assumes 50. We then set the clocks from one machine before the runs, and no order was broken in the 45 million writes of the fleet run.
+That points to the clocks, and is no proof.
+
+## One-core nodes in a large cluster (open)
+
+200 nodes, 157 of them with one core, were offered 30 MB/s each after a 60 s warm-up from cold. They fenced each other, and levelled off near 3.2 GB/s. 96
+two-core nodes on the same store then took 5 GB/s, so the table and its one committer were not the limit at that rate.
+
+With 3,000 tables on 125 nodes, 70 with one core, writes through a few live nodes timed out until their clients gave up. Every 30 s, about 100 nodes logged that they
+could not reach one or two others. The tunnel between the VMs is slow to reopen a link after 30 idle seconds, but something of ours that has every node call the same one would look alike.
+The machines had to be given back before either run was checked. The next step is that second run without the kills, on at most 256 machines.
+
+## Imports beside the fleet load
+
+The first fleet run imported at 0.41 GB/s, with 100 MB for each worker, in two waves. With 225 MB each and the planner's crash after 199 reports, four imports ran at 1.0 to 1.5 GB/s.
+The next two, which overlapped, ran at 0.55 GB/s each. The cause was not found.
 
 ## The checker took a broken download for lost rows
 
 Reading 500 GB back, 60 downloads ended early, and the checker reported every row in them as lost. The files that were fetched
 again were whole. A stand-in process that relays a download closes its connection to the holder after 15 s without
 traffic, which a starved reader can cause; that is the likely source. It happened again to 3 files of a one-table run.
-The checker now fetches a file up to four times, and three later runs passed. The fleet load was not run again.
+The checker now fetches a file up to four times, and three later runs passed. So did the check of the second fleet run, over 594 million rows.
 
 ## The dead left the roster one swap at a time
 
