@@ -78,16 +78,22 @@ final class LoneNode {
 
   /** Writes one row. */
   Answer.Ack write(String table, String id, String row) {
+    Answer answer = loop.await(submit(share(table, id, null, row)));
+    assertThat(answer).isInstanceOf(Answer.Ack.class);
+    return (Answer.Ack) answer;
+  }
+
+  Share share(String table, String id, String after, String row) {
     StreamTable found = loop.await(node.writes().reload(new TableName("fleet", table)));
     RowSchema schema = RowSchema.of(found.layout(), found.layout().schemaId());
     BucketRows rows = JsonRows.parse(schema, json(row), false).getFirst();
+    return new Share(found.ref(), rows.bucket(), id, after, schema.schemaId(), 1, rows.bytes());
+  }
+
+  CompletableFuture<Answer> submit(Share share) {
     CompletableFuture<Answer> answer = new CompletableFuture<>();
-    node.writes()
-        .submit(
-            new Share(found.ref(), rows.bucket(), id, null, schema.schemaId(), 1, rows.bytes()),
-            answer::complete);
-    assertThat(loop.await(answer)).isInstanceOf(Answer.Ack.class);
-    return (Answer.Ack) answer.join();
+    node.writes().submit(share, answer::complete);
+    return answer;
   }
 
   /** Does a part of an import, with one row of a column {@code n}, and tells whether it counted. */

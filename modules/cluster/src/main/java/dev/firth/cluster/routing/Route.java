@@ -14,6 +14,7 @@ import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.Share;
 import dev.firth.wire.TableRef;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -264,20 +265,29 @@ final class Route {
 
   /** The store has not answered, so nothing is known that could help those who wait. */
   private void expireWhilePolling() {
-    refuseAll(unavailable());
+    List.copyOf(passengers).forEach(this::giveUp);
   }
 
+  /** Those that follow a share go with it, for the reason given in {@link Gaps}. */
   private void expire() {
     long nowMs = context.loop().nowMs();
-    passengers.stream()
-        .takeWhile(passenger -> nowMs >= passenger.deadlineMs)
-        .toList()
-        .forEach(passenger -> finish(passenger, unavailable()));
+    if (passengers.isEmpty() || nowMs < passengers.iterator().next().deadlineMs) {
+      return;
+    }
+    Set<String> expired = new HashSet<>();
+    for (Passenger passenger : List.copyOf(passengers)) {
+      if (nowMs >= passenger.deadlineMs || expired.contains(passenger.share.after())) {
+        expired.add(passenger.share.id());
+        giveUp(passenger);
+      }
+    }
   }
 
-  private Answer.Refusal unavailable() {
-    return new Answer.Refusal(
-        ErrorCode.UNAVAILABLE,
-        "Bucket %d of %s has no owner that answers: %s".formatted(bucket, table, problem));
+  private void giveUp(Passenger passenger) {
+    if (passengers.contains(passenger)) {
+      String message =
+          "Bucket %d of %s has no owner that answers: %s".formatted(bucket, table, problem);
+      finish(passenger, router.gaps.turnBack(passenger.share, ErrorCode.UNAVAILABLE, message));
+    }
   }
 }

@@ -34,6 +34,7 @@ public final class Router {
 
   record Question(TableRef table, int bucket, List<String> ids) {}
 
+  final Gaps gaps;
   private final Context context;
   private final Ingest ingest;
   private final Directory directory;
@@ -41,7 +42,9 @@ public final class Router {
   private final Map<TableRef, Map<Integer, Route>> routes = new LinkedHashMap<>();
   private long carriedBytes;
 
-  public Router(Context context, Ingest ingest, Directory directory, Reachability reachability) {
+  public Router(
+      Context context, Ingest ingest, Directory directory, Reachability reachability, Gaps gaps) {
+    this.gaps = gaps;
     this.reachability = reachability;
     this.context = context;
     this.ingest = ingest;
@@ -59,6 +62,10 @@ public final class Router {
 
   /** See {@link Writes#submit}. */
   public void submit(Share share, boolean mayForward, Consumer<Answer> callback) {
+    if (gaps.check(share) instanceof Answer.Refusal refusal) {
+      callback.accept(refusal);
+      return;
+    }
     OwnedBucket local = ingest.accepting(share.table(), share.bucket());
     if (local != null && (carriedBytes == 0 || route(share).isEmpty())) {
       local.accept(share, callback);
@@ -71,7 +78,8 @@ public final class Router {
     if (carriedBytes > limit || (carriedBytes > limit / 2 && route.stalled())) {
       context.counters().add(Counters.Name.OVERLOAD_REFUSALS, 1);
       callback.accept(
-          new Answer.Refusal(ErrorCode.OVERLOADED, "Too many writes are waiting for their owners"));
+          gaps.turnBack(
+              share, ErrorCode.OVERLOADED, "Too many writes are waiting for their owners"));
       return;
     }
     carriedBytes += weight(share);
