@@ -31,3 +31,12 @@ passed on seeds 1 and 2, with 935 reused IDs refused.
   changes. `REQUESTS_CA_BUNDLE` was set, and overrides PyIceberg's `ssl.cabundle`.
 - Seed 2 reported that no node would load a table for 22 s. The record showed that nobody had asked: the import was over and three pollers had stopped,
   while the fourth still waited on a paused node. Pollers now stop together. The check was left as it was.
+
+## A repeat that the owner never saw
+
+The first audits with a flood broke P3, once in about 5,900 refusals by a forwarding node. On one Flight stream the node refused a new write, and then a repeat of an old one.
+The third write named the repeat as the one that it followed. The owner knew that ID from long ago, and took the third ahead of the first.
+
+The owner already guarded against this, but only for repeats that reached it. Now any node that turns a share back remembers its ID, and turns back what follows it.
+The alternative was a stream that sends nothing for a bucket until the write before is answered, which would end pipelining. The simulation had not found this in 200,000 seeds.
+A test of one node now makes it happen.

@@ -70,10 +70,13 @@ whose store threads were already full. A live owner's buckets do not move unanno
 With a third of a fifth of `fleet` killed, the worst acknowledgement took 10.8 s, long after the 2.6 s takeover. Clients took a forwarder that was holding their write for a dead node, and left a copy
 on each node that they tried. When they learned of the new owner they sent everything once more. With both stopped it was 8.4 s, and the other buckets' p99 went from 3.6 s to 1.6.
 
-That was not all. On the whole fleet, killing the hottest node broke the 15 s in three runs of three, with idle cores: the worst wait grew by a second each second.
-We had tested with twice the memory for each MB/s. Rows waiting for their tick filled three quarters of the buffer at a little over 300 MB/s a node, which is
-what the survivors needed before any catching up. Now a node whose buffer is half full cuts flushes early. At a fifth of the load, with memory cut to match, the
-worst acknowledgement went from 27.7 s to 5.6 s, and the other buckets' p99 from 16.9 s to 0.8. It costs smaller files while it lasts.
+That was not all. On the whole fleet, killing the hottest node broke the 15 s in three runs of three: the worst wait grew by a second each second.
+We guessed at memory, since rows waiting for their tick should fill three quarters of the buffer at about the 300 MB/s that each survivor needed. A fifth of the load, with memory
+cut to match, showed the same symptom. Cutting flushes early once the buffer is half full took its worst acknowledgement from 27.7 s to 5.6 s.
+
+**On the whole fleet it changed nothing:** 21.4, 22.1 and 23.7 s, against 23.2, 19.8 and 23.6. So the small rig had a fault with the same symptom, and the fleet's cause is still open.
+That machine had 28 of 32 vCPUs busy. The next step is to count refusals by reason in that run, which we should have done before guessing. The early cut stays for the
+case that it does fix. It may cost `fleet` a little: 121 and 124 MB/s per core with it, and 131 and 126 without on another VM.
 
 With all six nodes killed and restarted on eight cores, rows took 11.5 s to become visible. The compiler's threads had over half the CPU, and heirs repeated each other's work after 3.5 s.
 Rehearsing a commit before joining moved 1.2 CPU-seconds out of the first one, and did not help here (12.6 s). Waiting longer for a slow heir gave 11.0 s, and three compiler threads in place of

@@ -67,6 +67,6 @@ was wrong, and the seed said so. Estates now keep the reading that they came fro
 ## 100,000 more
 
 Seeds 200,000 to 299,999 ran on 8c9bf9a (the first 20,000) and c7c546a, and again one failed. In seed 270779 a node with a buffer of 8 kB was still working off
-a storm's backlog 15 s after it should have finished, with writes going through all the while. Its rows sat in the buffer until their tick. That is the cause that
-broke the fleet after a kill ([overload.md](overload.md)), at a hundred-thousandth of the size, and 504e45f is its fix. A change of protocol changes what
+a storm's backlog 15 s after it should have finished, with writes going through all the while. Its rows sat in the buffer until their tick. 504e45f cuts flushes early in that state
+([overload.md](overload.md)), which should cure it. A change of protocol changes what
 a seed does, so replaying it there proves little, and the range has not been run on that commit.
