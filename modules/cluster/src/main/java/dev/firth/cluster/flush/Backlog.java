@@ -85,13 +85,15 @@ public final class Backlog {
   public void review() {
     long nowMs = context.loop().nowMs();
     log.window().age(nowMs);
-    log.setYielding(uploading.behind() || log.behind());
-    if (!uploading.behind()) {
+    boolean uploadsBehind = uploading.behind();
+    boolean linkBehind = uploadsBehind || log.behind();
+    log.setYielding(linkBehind);
+    if (!uploadsBehind) {
       uploadsCaughtUp.complete(null);
     } else if (uploadsCaughtUp.isDone()) {
       uploadsCaughtUp = new CompletableFuture<>();
     }
-    behind = log.behind() || encoding.behind() || uploading.behind();
+    behind = linkBehind || encoding.behind();
     strainedUntilMs = behind ? nowMs + STRAINED_MS : strainedUntilMs;
     strained = nowMs < strainedUntilMs;
     active.forEach(table -> table.setLate(table.oldestInvisibleMs() > MAX_TABLE_AGE_MS));

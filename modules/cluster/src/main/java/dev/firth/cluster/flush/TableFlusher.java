@@ -14,6 +14,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -196,36 +197,19 @@ public final class TableFlusher {
   private void write(Job job, long throughMs) {
     StreamTable current = table.current();
     List<Section> sections = List.copyOf(job.sections);
+    CompletableFuture<FlushWriter.Encoded> encoding =
+        writer.encode(
+            current.layout(), () -> sections.stream().flatMap(s -> s.rows().stream()).toList());
     Futures.on(
-        backlog
-            .encoding()
-            .during(
-                writer.encode(
-                    current.layout(),
-                    () -> sections.stream().flatMap(s -> s.rows().stream()).toList())),
+        backlog.encoding().during(encoding),
         encoded -> {
           job.encodedMs = context.loop().nowMs();
           job.sections.forEach(Section::release);
-          Futures.on(
-              backlog
-                  .upload(
-                      job.bytes,
-                      () ->
-                          writer.upload(
-                              current,
-                              context.self().id(),
-                              encoded,
-                              job.oldestAckWallMs,
-                              throughMs))
-                  .whenComplete((_, _) -> charge(-job.bytes)),
-              flush -> {
-                job.uploaded = flush;
-                job.uploadedMs = context.loop().nowMs();
-                maybeCommit();
-              },
-              // The rows are now only in the log, which an heir will read.
-              error ->
-                  context.life().end("a flush of " + table + " failed: " + error.getMessage()));
+          upload(
+              job,
+              () ->
+                  writer.upload(
+                      current, context.self().id(), encoded, job.oldestAckWallMs, throughMs));
         },
         error -> {
           LOG.error("Could not encode rows of {}; they stay in the log", table, error);
@@ -233,6 +217,18 @@ public final class TableFlusher {
               .loop()
               .schedule(RETRY_MS, closed ? () -> discard(job) : () -> write(job, throughMs));
         });
+  }
+
+  private void upload(Job job, Supplier<CompletableFuture<Flush>> upload) {
+    Futures.on(
+        backlog.upload(job.bytes, upload).whenComplete((_, _) -> charge(-job.bytes)),
+        flush -> {
+          job.uploaded = flush;
+          job.uploadedMs = context.loop().nowMs();
+          maybeCommit();
+        },
+        // The rows are now only in the log, which an heir will read.
+        error -> context.life().end("a flush of " + table + " failed: " + error.getMessage()));
   }
 
   private void discard(Job job) {
