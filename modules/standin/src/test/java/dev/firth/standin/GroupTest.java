@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.firth.runtime.Json;
 import dev.firth.store.Listed;
+import dev.firth.store.PutResult;
 import dev.firth.store.StoreException;
 import dev.firth.store.s3.Layout;
 import dev.firth.store.s3.S3Store;
@@ -60,6 +61,23 @@ class GroupTest {
     String key = keyOn(1);
     store.put(key, body("one")).join();
     Stores.eventually(() -> text(store, key).isPresent() && survivesLossOfFront(key));
+  }
+
+  /** A process that is not yet admitted answers 503, but gives out the layout all the same. */
+  @Test
+  void aClientThatLearnsTheLayoutBeforeTheStoreServesCanWriteOnceItDoes() throws Exception {
+    for (int index = 0; index < peers.size(); index++) {
+      running.remove(index).close();
+    }
+    var _ = restart(0, "p0");
+    String key = keyOn(1);
+    String holder = peers.get(1).toString();
+    Stores.eventually(
+        () ->
+            store.putIf(key, null, body("early")).join() instanceof PutResult.Unknown(String why)
+                && why.startsWith(holder));
+    restart(1, "p1").join();
+    assertThat(store.putIf(key, null, body("one")).join()).isInstanceOf(PutResult.Won.class);
   }
 
   @Test

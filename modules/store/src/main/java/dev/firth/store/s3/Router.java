@@ -53,11 +53,9 @@ final class Router {
   /** Sends a request that concerns this key, or keys that start with it. */
   CompletableFuture<Reply> send(String key, S3Request request, long patienceMs) {
     Layout known = layout;
-    if (known != null) {
-      return caller.send(known.endpoints().get(known.holder(key)), request, patienceMs);
-    }
+    URI endpoint = known == null ? origin : known.endpoints().get(known.holder(key));
     return caller
-        .send(origin, request, patienceMs)
+        .send(endpoint, request, patienceMs)
         .thenApply(
             reply -> {
               recognise(reply);
@@ -68,7 +66,10 @@ final class Router {
             });
   }
 
-  /** A proxy may make up a 429 or a server error, which then says nothing of the store. */
+  /**
+   * A proxy may make up a 429 or a server error, which then says nothing of the store. A store that
+   * is starting offers its layout with a 503, so the first telling reply may come from any process.
+   */
   private void recognise(Reply reply) {
     if (!padded && Padding.neededBy(reply)) {
       padded = true;
