@@ -6,6 +6,7 @@ import pyarrow as pa
 import pyarrow.fs
 import pyarrow.parquet as pq
 
+from firth._casts import fit
 from firth._cluster import Cluster, segment
 from firth._errors import invalid
 from firth._rows import ArrowStream, as_arrow
@@ -88,7 +89,7 @@ class BulkImport:
         """
         attempt = self.attempt(attempt) if isinstance(attempt, int) else attempt
         schema = to_arrow(self._call("GET", "")["schema"])
-        groups = _row_groups(_fit(table, schema) for table in _tables(data))
+        groups = _row_groups(fit(table, schema) for table in _tables(data))
         return self.report(attempt, _upload(groups, attempt.location, filesystem or self._store()))
 
     def report(self, attempt: Attempt, files: Sequence[str]) -> bool:
@@ -125,32 +126,6 @@ def _tables(data: Any) -> Iterator[pa.Table]:
         if table is None:
             raise invalid(f"Expected an Arrow table or a frame, not {type(piece).__name__}")
         yield table
-
-
-def _fit(table: pa.Table, schema: pa.Schema) -> pa.Table:
-    """The rows in the table's own types. A cast that would lose something is refused."""
-    _refuse_unknown(pa.struct(table.schema), pa.struct(schema), "")
-    columns = []
-    for field in schema:
-        given = field.name in table.column_names
-        try:
-            columns.append((table[field.name] if given else pa.nulls(len(table))).cast(field.type))
-        except pa.ArrowException as error:
-            raise invalid(f"Column '{field.name}': {error}") from error
-        if columns[-1].null_count and not field.nullable:
-            raise invalid(f"Column '{field.name}': a value is required")
-    return pa.Table.from_arrays(columns, schema=schema)
-
-
-def _refuse_unknown(given: pa.DataType, wanted: pa.DataType, path: str) -> None:
-    """A cast would silently drop the fields that the table lacks."""
-    by_name = pa.types.is_struct(given) and pa.types.is_struct(wanted)
-    for index in range(given.num_fields if wanted.num_fields else 0):
-        field = given.field(index)
-        match = wanted.get_field_index(field.name) if by_name else 0
-        if match < 0:
-            raise invalid(f"Column '{path}{field.name}': there is no such column")
-        _refuse_unknown(field.type, wanted.field(match).type, f"{path}{field.name}.")
 
 
 def _row_groups(tables: Iterable[pa.Table]) -> Iterator[pa.Table]:

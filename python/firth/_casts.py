@@ -1,0 +1,74 @@
+"""Casts imported rows to their table's types."""
+
+from typing import Any
+
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from firth._errors import invalid
+
+
+def fit(table: pa.Table, schema: pa.Schema) -> pa.Table:
+    """The rows in the table's own types. A cast that would lose something is refused."""
+    for name, values in zip(table.column_names, table.columns, strict=True):
+        _check_field(name, values, schema, "")
+    columns = []
+    for field in schema:
+        given = field.name in table.column_names
+        try:
+            columns.append((table[field.name] if given else pa.nulls(len(table))).cast(field.type))
+        except pa.ArrowException as error:
+            raise invalid(f"Column '{field.name}': {error}") from error
+        if columns[-1].null_count and not field.nullable:
+            raise invalid(f"Column '{field.name}': a value is required")
+    return pa.Table.from_arrays(columns, schema=schema)
+
+
+def _check_field(name: str, values: pa.ChunkedArray, among: Any, path: str) -> None:
+    index = among.get_field_index(name)
+    if index < 0:
+        raise invalid(f"Column '{path}{name}': there is no such column")
+    try:
+        _check(values, among.field(index).type, path + name)
+    except pa.ArrowException as error:
+        raise invalid(f"Column '{path}{name}': {error}") from error
+
+
+def _check(values: pa.ChunkedArray, wanted: pa.DataType, path: str) -> None:
+    """Even pyarrow's safe casts drop unknown fields, round numbers and cut the time off a date."""
+    given = values.type
+    if given == wanted:
+        return
+    if pa.types.is_dictionary(given):
+        _check(values.cast(given.value_type), wanted, path)
+    elif pa.types.is_struct(given) and pa.types.is_struct(wanted):
+        for field, child in zip(given, values.flatten(), strict=True):
+            _check_field(field.name, child, wanted, f"{path}.")
+    elif given.num_fields and wanted.num_fields and not pa.types.is_struct(given):
+        items = values.cast(pa.large_list(given.field(0)))
+        _check(pc.list_flatten(items), wanted.field(0).type, path)
+    elif _is_number(given) and pa.types.is_temporal(wanted):
+        raise invalid(f"Column '{path}': a number has no unit, so it cannot fill a {wanted}")
+    elif _is_number(given) or pa.types.is_temporal(given):
+        _check_round_trip(
+            values.cast(pa.float32()) if given == pa.float16() else values, wanted, path
+        )
+
+
+def _check_round_trip(values: pa.ChunkedArray, wanted: pa.DataType, path: str) -> None:
+    cast = values.cast(wanted)
+    kinds = (values.type, wanted)
+    if any(map(pa.types.is_decimal, kinds)) and any(map(pa.types.is_floating, kinds)):
+        # Between these two, pyarrow finds the nearest value only by way of text.
+        cast = cast.cast(pa.string())
+    changed = pc.not_equal(cast.cast(values.type), values)
+    if all(map(pa.types.is_floating, kinds)):
+        changed = pc.and_not(changed, pc.is_nan(values))
+    if (row := pc.index(changed, True).as_py()) >= 0:
+        raise invalid(f"Column '{path}': {values[row]} does not fit a {wanted}")
+
+
+def _is_number(kind: pa.DataType) -> bool:
+    return bool(
+        pa.types.is_integer(kind) or pa.types.is_floating(kind) or pa.types.is_decimal(kind)
+    )
