@@ -43,7 +43,9 @@ paths:
                   buckets: { type: integer }
                   key_field_id: { type: integer }
                   schema_id: { type: integer }
-                  schema: { type: object, description: An Iceberg schema }
+                  schema:
+                    type: object
+                    description: An Iceberg schema. A renamed field also has `former-names`, which writers may still use.
                   nodes:
                     type: array
                     description: Some of the live nodes
@@ -113,7 +115,7 @@ paths:
               required: [ids]
               properties:
                 ids: { type: array, maxItems: 10000, items: { type: string } }
-                key: { type: [string, number], description: A bucket key in place of the bucket }
+                key: { type: [string, number], description: "A bucket key, as in a JSON write, in place of the bucket" }
                 bucket: { type: integer }
       responses:
         "200":

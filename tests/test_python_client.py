@@ -7,6 +7,7 @@ import sys
 import time
 import uuid
 from collections.abc import Iterator
+from decimal import Decimal
 from pathlib import Path
 from typing import Any
 
@@ -68,6 +69,8 @@ def test_dicts_that_pyarrow_would_alter_are_refused(client: firth.Client, table:
         "tags": {"tags": "abc"},
         "instant": {"instant": dt.datetime.fromisoformat("2027-01-05T12:00")},
         "day": {"day": dt.datetime.now(dt.UTC)},
+        "clock": {"clock": dt.time(12, tzinfo=dt.UTC)},
+        "local": {"local": pd.NaT},
     }
     for column, misfit in misfits.items():
         with pytest.raises(firth.FirthError, match=f"Row 2, column '{column}'"):
@@ -117,6 +120,61 @@ def test_a_new_column_is_picked_up(cluster: DevCluster, client: firth.Client, ta
     assert cluster.read(table, 0).sort_by("n")["extra"].to_pylist() == [None, 5]
 
 
+def test_former_names_still_work_once_the_writer_knows_the_new_ones(
+    cluster: DevCluster, client: firth.Client, table: str
+) -> None:
+    client.create_table(table, all_types.SCHEMA, key="robot")
+    with cluster.catalog().load_table(table).update_schema() as schema:
+        schema.rename_column("n", "number")
+        schema.rename_column("pose.x", "east")
+    writer = client.writer(table)
+
+    writer.wait_visible(writer.write({"robot": "r", "n": 1, "pose": {"x": 1.5}}))
+
+    [row] = cluster.read(table, 0).to_pylist()
+    assert (row["number"], row["pose"]["east"]) == (1, 1.5)
+    with pytest.raises(firth.FirthError, match="'number': it is given twice"):
+        writer.write({"robot": "r", "n": 1, "number": 2})
+
+
+def test_dropping_a_column_refuses_only_the_dicts_that_use_it(
+    cluster: DevCluster, client: firth.Client, table: str
+) -> None:
+    client.create_table(table, all_types.SCHEMA, key="robot")
+    writer = client.writer(table)
+    with cluster.catalog().load_table(table).update_schema() as schema:
+        schema.delete_column("flag")
+        schema.delete_column("pose.x")
+    rows = [{**row, "robot": "r", "flag": None} for row in all_types.rows(range(3))]
+
+    writer.write(rows[:2])
+    uses_it = writer.write({"robot": "r", "flag": True})
+    writer.wait_visible(writer.write({"robot": "r", "n": 2}))
+
+    stored = cluster.read(table, 0).sort_by("_offset").to_pylist()
+    assert [row["n"] for row in stored] == [0, 1, 2]
+    assert stored[0]["pose"] == {"path": rows[0]["pose"]["path"]}
+    for column in set(all_types.SCHEMA.names) - {"flag", "pose"}:
+        assert stored[0][column] == rows[0][column]
+    assert "'flag'" in str(uses_it.exception())
+    with pytest.raises(firth.FirthError, match="A write failed"):
+        writer.close()
+
+
+@pytest.mark.parametrize(
+    ("kind", "key"), [(pa.binary(), b"\x00\xff"), (pa.decimal128(9, 2), Decimal("1.5"))]
+)
+def test_written_finds_the_bucket_of_any_key(
+    client: firth.Client, table: str, kind: pa.DataType, key: object
+) -> None:
+    client.create_table(table, pa.schema([("k", kind)]), key="k", buckets=64)
+    writer = client.writer(table)
+
+    writer.write({"k": key}, id="w:1").result()
+
+    assert writer.written(key, ["w:1", "w:2"]) == [True, False]
+
+
 def test_a_writer_never_moves_to_a_new_table_of_its_name(client: firth.Client, table: str) -> None:
     client.create_table(table, EVENTS, key="robot")
     writer = client.writer(table)
@@ -147,6 +205,41 @@ def test_an_import_in_a_few_lines(cluster: DevCluster, client: firth.Client, tab
 
     assert job.commit().state == "committed"
     assert all_types.values(cluster.read(table, 0)) == all_types.rows(range(20))
+
+
+def test_an_import_casts_only_what_loses_nothing(
+    cluster: DevCluster, client: firth.Client, table: str
+) -> None:
+    job = client.bulk_import(str(uuid.uuid4()))
+    job.plan(table, 1, all_types.SCHEMA)
+    noon = dt.datetime.fromisoformat("2027-01-05T12:00")
+    misfits: dict[str, dict[str, Any]] = {
+        "flag": {"flag": [2]},
+        "single": {"single": [1e300]},
+        "price": {"price": [0.00001]},
+        "day": {"day": [noon]},
+        "instant": {"instant": [1_800_000_000]},
+        "stops.at": {"stops": [[{"at": noon}]]},
+        "counts.value": {"counts": pa.array([{"a": 0.5}], pa.map_(pa.string(), pa.float64()))},
+    }
+    for column, misfit in misfits.items():
+        with pytest.raises(firth.FirthError, match=f"Column '{column}'"):
+            job.write(0, pa.table({"robot": ["r"], **misfit}), cluster.filesystem())
+
+    exact = {
+        "robot": pd.Categorical(["r", "r"]),
+        "n": [1.0, None],
+        "single": [0.5, float("inf")],
+        "price": [0.07, 1.1],
+        "day": [noon.replace(hour=0), None],
+    }
+    assert job.write(0, pd.DataFrame(exact), cluster.filesystem())
+    job.commit()
+
+    rows = cluster.read(table, 0).to_pydict()
+    assert (rows["n"], rows["single"]) == (exact["n"], exact["single"])
+    assert rows["price"] == [Decimal("0.07"), Decimal("1.1")]
+    assert rows["day"] == [noon.date(), None]
 
 
 def test_order_survives_a_paused_owner_and_a_killed_one(tmp_path: Path) -> None:

@@ -23,6 +23,7 @@ _MOST_PATIENCE_S = 60.0
 class Write:
     id: str
     batch: pa.RecordBatch
+    from_dicts: bool
     end: Callable[[Receipt | FirthError], None]
     submitted_at: float = field(default_factory=time.monotonic)
 
@@ -106,8 +107,33 @@ class Pipeline:
                 self._shun()
             self._recover(error)
         else:
-            self._heard_at = time.monotonic()
-            self._sent.popleft().end(error)
+            self._refused(error)
+
+    def _refused(self, error: FirthError) -> None:
+        """Dicts are sent with every column, so even those that lack a dropped one are refused."""
+        write = self._sent[0]
+        if error.code == "invalid" and write.from_dicts:
+            try:
+                self._table.reload_once()
+            except FirthError as trouble:
+                self._recover(trouble)
+                return
+            if write.batch.schema != self._table.converter.schema:
+                self._rewind()
+                self._convert_again()
+                return
+        self._heard_at = time.monotonic()
+        self._sent.popleft().end(error)
+
+    def _convert_again(self) -> None:
+        converter = self._table.converter
+        for write in self._waiting:
+            if write.from_dicts and write.batch.schema != converter.schema:
+                try:
+                    write.batch = converter.convert_again(write.batch)
+                except FirthError:
+                    # It does use such a column. The node will say so, in the write's turn.
+                    write.from_dicts = False
 
     def _acknowledge(self, answer: Any) -> None:
         parts = tuple(

@@ -12,6 +12,7 @@ from typing import Any, Protocol, TypeAlias
 import pyarrow as pa
 
 from firth._errors import invalid
+from firth._schemas import former_names
 
 
 class ArrowStream(Protocol):
@@ -81,6 +82,16 @@ class DictConverter:
         columns = [_column(field, [row[field.name] for row in cleaned]) for field in self.schema]
         return pa.Table.from_arrays(columns, schema=self.schema)
 
+    def convert_again(self, batch: pa.RecordBatch) -> pa.RecordBatch:
+        """Takes dicts that were converted for another schema, without the nulls that that added."""
+        return self.convert(_without_nulls(batch.to_pylist())).combine_chunks().to_batches()[0]
+
+
+def _without_nulls(value: Any) -> Any:
+    if isinstance(value, dict):
+        return {name: _without_nulls(item) for name, item in value.items() if item is not None}
+    return type(value)(map(_without_nulls, value)) if isinstance(value, list | tuple) else value
+
 
 def _column(field: pa.Field, values: list[Any]) -> pa.Array:
     failures = (pa.ArrowException, OverflowError, UnicodeError)
@@ -114,11 +125,21 @@ def _field(field: pa.Field, name: str) -> _Cleaner:
 
 def _struct(fields: list[pa.Field]) -> _Cleaner:
     cleaners = {field.name: _field(field, field.name) for field in fields}
+    current = {name: field.name for field in fields for name in [field.name, *former_names(field)]}
+
+    def renamed(value: Mapping[Any, Any]) -> dict[str, Any]:
+        found = {}
+        for name, item in value.items():
+            if name not in current:
+                raise _MisfitError("there is no such column", str(name))
+            if current[name] in found:
+                raise _MisfitError("it is given twice", current[name])
+            found[current[name]] = item
+        return found
 
     def clean(value: Any) -> Any:
         if not _require(value, Mapping, "a dict").keys() <= cleaners.keys():
-            unknown = next(name for name in value if name not in cleaners)
-            raise _MisfitError("there is no such column", str(unknown))
+            value = renamed(value)
         return {name: cleaner(value.get(name)) for name, cleaner in cleaners.items()}
 
     return clean
@@ -135,6 +156,8 @@ def _cleaner(kind: pa.DataType) -> _Cleaner:
         return lambda value: [element(item) for item in _items(value)]
     if pa.types.is_timestamp(kind):
         return lambda value: _timestamp(value, zoned=kind.tz is not None)
+    if pa.types.is_time(kind):
+        return _time
     if pa.types.is_float32(kind):
         return _single
     if kind == pa.uuid():
@@ -152,7 +175,6 @@ _SCALARS: list[tuple[Callable[[pa.DataType], bool], Any, Any, str]] = [
     (pa.types.is_string, str, (), "a str"),
     (pa.types.is_binary, (bytes, bytearray, memoryview), (), "bytes"),
     (pa.types.is_date, datetime.date, datetime.datetime, "a date"),
-    (pa.types.is_time, datetime.time, (), "a time"),
 ]
 
 
@@ -171,7 +193,15 @@ def _single(value: Any) -> Any:
     return value
 
 
+def _time(value: Any) -> Any:
+    if _require(value, datetime.time, "a time").tzinfo is not None:
+        raise _MisfitError("expected a time without a time zone")
+    return value
+
+
 def _timestamp(value: Any, zoned: bool) -> Any:
+    if value != value:  # pandas' NaT, which passes for a datetime
+        raise _MisfitError("expected a datetime or None, not NaT")
     if (_require(value, datetime.datetime, "a datetime").tzinfo is not None) != zoned:
         raise _MisfitError(f"expected a datetime {'with' if zoned else 'without'} a time zone")
     return value

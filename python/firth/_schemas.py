@@ -1,6 +1,7 @@
 """Between Arrow schemas and Iceberg's JSON."""
 
 import itertools
+import json
 import re
 from collections.abc import Iterator, Mapping
 from typing import Any
@@ -10,6 +11,7 @@ import pyarrow as pa
 from firth._errors import invalid
 
 _ADDED_BY_FIRTH = ("_bucket", "_offset")
+_FORMER_NAMES = b"firth.former-names"
 
 _ARROW_TYPES = {
     "boolean": pa.bool_(),
@@ -49,8 +51,19 @@ def to_arrow(schema: Mapping[str, Any]) -> pa.Schema:
 
 def _arrow_fields(struct: Mapping[str, Any]) -> list[pa.Field]:
     return [
-        pa.field(f["name"], _arrow_type(f["type"]), not f["required"]) for f in struct["fields"]
+        pa.field(f["name"], _arrow_type(f["type"]), not f["required"], _metadata(f))
+        for f in struct["fields"]
     ]
+
+
+def _metadata(field: Mapping[str, Any]) -> dict[bytes, str] | None:
+    names = field.get("former-names")
+    return {_FORMER_NAMES: json.dumps(names)} if names else None
+
+
+def former_names(field: pa.Field) -> list[str]:
+    """The names by which writers may still fill a column that has been renamed."""
+    return list(json.loads((field.metadata or {}).get(_FORMER_NAMES, "[]")))
 
 
 def _arrow_type(kind: str | Mapping[str, Any]) -> pa.DataType:
@@ -70,7 +83,7 @@ def _arrow_member(container: Mapping[str, Any], role: str) -> pa.Field:
     return pa.field(role, _arrow_type(container[role]), not container[f"{role}-required"])
 
 
-def is_list(kind: pa.DataType) -> bool:
+def _is_list(kind: pa.DataType) -> bool:
     return isinstance(kind, pa.ListType | pa.LargeListType | pa.FixedSizeListType)
 
 
@@ -104,7 +117,7 @@ def _iceberg_type(column: str, kind: pa.DataType, ids: Iterator[int]) -> str | d
     if pa.types.is_map(kind):
         key = {"key-id": next(ids), "key": _iceberg_type(column, kind.key_type, ids)}
         return {"type": "map", **key, **member("value", kind.item_field)}
-    if is_list(kind):
+    if _is_list(kind):
         return {"type": "list", **member("element", kind.value_field)}
     if pa.types.is_dictionary(kind):
         return _iceberg_type(column, kind.value_type, ids)

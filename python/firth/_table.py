@@ -23,6 +23,10 @@ class Table:
     def reload(self) -> None:
         self._take(self.cluster.call("GET", self.path))
 
+    def reload_once(self) -> None:
+        """As `reload`, but with one short try."""
+        self._take(self._look_up(self.path))
+
     def committed(self) -> dict[int, int]:
         """Each bucket's first offset that readers do not see yet."""
         answer = self._same(self.cluster.call("GET", f"{self.path}/buckets"))
@@ -34,7 +38,7 @@ class Table:
         Flight names a table only by name, so this also makes sure that it is still the same one.
         """
         if ask:
-            self._take(self._look_up(self.path))
+            self.reload_once()
         weights: Counter[str] = Counter()
         for bucket in self._same(self._look_up(f"{self.path}/buckets"))["buckets"]:
             if bucket["url"] in self._flight_urls and not self.cluster.is_shunned(bucket["url"]):

@@ -1,4 +1,5 @@
 import atexit
+import base64
 import itertools
 import secrets
 import threading
@@ -63,21 +64,21 @@ class Writer:
         write_id = self.next_id() if id is None else id
         if not 0 < len(write_id.encode()) <= _ID_BYTES:
             raise invalid(f"A write ID takes 1 to {_ID_BYTES} bytes")
-        table = self._to_arrow(rows)
+        given = as_arrow(rows)
+        table = self._convert(listed(rows)) if given is None else given
         result: Future[Receipt] = Future()
         result.set_running_or_notify_cancel()
         if table.num_rows == 0:
             result.set_result(Receipt(write_id, ()))
         else:
-            self._submit(write_id, table, result)
+            self._submit(write_id, table, given is None, result)
         return result
 
     def written(self, key: Any, ids: Sequence[str]) -> list[bool]:
         """Which of these IDs, all of writes that hold this key, are durable; in the order given."""
-        spelled = key.isoformat() if hasattr(key, "isoformat") else str(key)
         answers: list[bool] = []
         for start in range(0, len(ids), _IDS_PER_REQUEST):
-            body = {"key": spelled, "ids": list(ids[start : start + _IDS_PER_REQUEST])}
+            body = {"key": _spelled(key), "ids": list(ids[start : start + _IDS_PER_REQUEST])}
             answer = self._table.cluster.call("POST", f"{self._table.path}/written", body)
             answers += answer["written"]
         return answers
@@ -128,18 +129,16 @@ class Writer:
     def __exit__(self, *failure: object) -> None:
         self.close()
 
-    def _to_arrow(self, rows: Rows) -> pa.Table:
-        table = as_arrow(rows)
-        if table is not None:
-            return table
-        dicts = listed(rows)
+    def _convert(self, dicts: list[Any]) -> pa.Table:
         try:
             return self._table.converter.convert(dicts)
         except FirthError:
             self._table.reload()
         return self._table.converter.convert(dicts)
 
-    def _submit(self, write_id: str, table: pa.Table, result: Future[Receipt]) -> None:
+    def _submit(
+        self, write_id: str, table: pa.Table, from_dicts: bool, result: Future[Receipt]
+    ) -> None:
         batches = table.combine_chunks().to_batches()
         size = sum(map(pa.ipc.get_record_batch_size, batches))
         if size > _WRITE_BYTES:
@@ -148,7 +147,10 @@ class Writer:
             )
         size += _OVERHEAD_BYTES
         write = Write(
-            write_id, batches[0], lambda outcome: self._end(write_id, size, result, outcome)
+            write_id,
+            batches[0],
+            from_dicts,
+            lambda outcome: self._end(write_id, size, result, outcome),
         )
         with self._room:
             while not self._closed and self._bytes and self._bytes + size > self._max_bytes:
@@ -175,3 +177,10 @@ class Writer:
             result.set_exception(outcome)
         else:
             result.set_result(outcome)
+
+
+def _spelled(key: Any) -> str:
+    """A key as a JSON write would give it."""
+    if isinstance(key, bytes | bytearray | memoryview):
+        return base64.b64encode(key).decode()
+    return str(key.isoformat() if hasattr(key, "isoformat") else key)

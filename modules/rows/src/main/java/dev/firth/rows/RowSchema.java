@@ -11,7 +11,10 @@ import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.types.Types.NestedField;
@@ -94,6 +97,24 @@ public final class RowSchema {
     if (at != bytes.limit()) {
       throw invalid((bytes.limit() - at) + " bytes follow the last of " + rowCount + " rows");
     }
+  }
+
+  /** The names by which writers may still fill renamed columns, by field ID. */
+  public Map<Integer, Set<String>> formerNames() {
+    Map<Integer, Set<String>> names = new HashMap<>();
+    row.collectFormerNames(names);
+    return names;
+  }
+
+  /** The bucket of a key that is spelled as in a JSON write. Throws INVALID for other text. */
+  public int bucketOfKey(String text) {
+    Bytes key = new Bytes(text.length() + 16);
+    try {
+      TextValues.write(key(), text, key);
+    } catch (BadValue bad) {
+      throw bad.in("The key");
+    }
+    return bucketOfKeyAt(key.view(), 0);
   }
 
   /** Whether every row's key is the one that the text spells. The rows need not be checked yet. */
@@ -210,7 +231,10 @@ public final class RowSchema {
   }
 
   private int bucketOf(ByteBuffer rows, int rowAt) {
-    int at = keyAt(rows, rowAt);
+    return bucketOfKeyAt(rows, keyAt(rows, rowAt));
+  }
+
+  private int bucketOfKeyAt(ByteBuffer rows, int at) {
     Field key = key();
     int hash =
         switch (key.kind) {

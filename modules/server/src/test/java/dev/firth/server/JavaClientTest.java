@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.firth.client.ClientSettings;
 import dev.firth.client.FirthClient;
 import dev.firth.client.TableWriter;
@@ -74,7 +75,34 @@ class JavaClientTest {
       TableWriter table = create("key_" + keys.indexOf(key), "k " + key.type(), "k", 13);
 
       assertSameRow(table, Map.of("k", key.value()), "{\"k\": " + key.json() + "}");
+      String id = table.write(List.of(Map.of("k", key.value()))).join().id();
+      String path = "/api/tables/" + table.layout().table().name() + "/written";
+      String question = "{\"key\": %s, \"ids\": [\"%s\"]}".formatted(key.json(), id);
+      assertThat(cluster.sendAsNode("POST", path, question).text())
+          .as(key.type())
+          .contains("[true]");
     }
+  }
+
+  @Test
+  void formerNamesStillWorkOnceTheClientKnowsTheNewOnes() throws Exception {
+    TableWriter table =
+        create("renamed", "robot_id string, pose struct<east double, north double>", "robot_id", 1);
+    cluster.changeSchema(
+        "java",
+        "renamed",
+        schema -> {
+          ((ObjectNode) schema.at("/fields/0")).put("name", "robot");
+          ((ObjectNode) schema.at("/fields/1/type/fields/0")).put("name", "x");
+        });
+    table.write(List.of(Map.of("robot", "new"))).join();
+
+    assertSameRow(
+        table,
+        Map.of("robot_id", "old", "pose", new Pose(1.5, null)),
+        "{\"robot\": \"old\", \"pose\": {\"x\": 1.5}}");
+    assertThatThrownBy(() -> table.write(List.of(Map.of("robot", "a", "robot_id", "b"))))
+        .hasMessage("Row 1, column 'robot': it is given twice");
   }
 
   @Test

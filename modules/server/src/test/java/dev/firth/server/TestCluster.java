@@ -30,6 +30,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
 import java.util.function.DoublePredicate;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
@@ -123,18 +124,32 @@ final class TestCluster implements AutoCloseable {
 
   /** Adds an optional column to a table that has {@link #COLUMNS}. */
   void addColumn(String namespace, String table, String column) throws Exception {
+    changeSchema(
+        namespace,
+        table,
+        schema ->
+            schema
+                .withArrayProperty("fields")
+                .addObject()
+                .put("id", 100)
+                .put("name", column)
+                .put("type", "string")
+                .put("required", false));
+  }
+
+  Reply sendAsNode(String method, String path, String body) throws Exception {
+    return tokens == null
+        ? send(0, method, path, body)
+        : send(0, method, path, body, "Authorization", "Bearer " + tokens.forNode());
+  }
+
+  void changeSchema(String namespace, String table, Consumer<JsonNode> change) throws Exception {
     String path = "/iceberg/v1/namespaces/" + namespace + "/tables/" + table;
-    var schema = send(0, "GET", "/api/tables/" + namespace + "." + table, "").json().get("schema");
-    schema
-        .withArrayProperty("fields")
-        .addObject()
-        .put("id", 100)
-        .put("name", column)
-        .put("type", "string")
-        .put("required", false);
+    var schema =
+        sendAsNode("GET", "/api/tables/" + namespace + "." + table, "").json().get("schema");
+    change.accept(schema);
     Reply reply =
-        send(
-            0,
+        sendAsNode(
             "POST",
             path,
             """

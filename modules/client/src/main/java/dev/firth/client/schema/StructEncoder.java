@@ -42,11 +42,13 @@ public final class StructEncoder implements Encoder {
   private final List<Field> fields = new ArrayList<>();
   private final Map<String, Integer> places = new HashMap<>();
 
-  /** Takes the fields in Iceberg's JSON. */
+  /** Takes the fields in Iceberg's JSON, to which a node adds their {@code former-names}. */
   public StructEncoder(Iterable<JsonNode> fields) {
     for (JsonNode field : fields) {
       String name = field.path("name").asText();
-      places.put(name, places.size());
+      int place = this.fields.size();
+      places.put(name, place);
+      field.path("former-names").forEach(former -> places.put(former.asText(), place));
       this.fields.add(
           new Field(name, field.path("required").asBoolean(), Encoder.of(field.path("type"))));
     }
@@ -61,11 +63,11 @@ public final class StructEncoder implements Encoder {
   public @Nullable Object[] valuesOf(Object struct) {
     @Nullable Object[] values = new Object[fields.size()];
     if (struct instanceof Map<?, ?> map) {
-      map.forEach((name, value) -> values[placeOf(String.valueOf(name))] = value);
+      map.forEach((name, value) -> put(String.valueOf(name), value, values));
     } else if (struct instanceof Record) {
       for (Component component : COMPONENTS.get(struct.getClass())) {
         String name = places.containsKey(component.name) ? component.name : component.snakeName;
-        values[placeOf(name)] = read(component, struct);
+        put(name, read(component, struct), values);
       }
     } else {
       throw Misfit.wrongType("a Map or a record", struct);
@@ -96,12 +98,15 @@ public final class StructEncoder implements Encoder {
     }
   }
 
-  private int placeOf(String name) {
+  private void put(String name, @Nullable Object value, @Nullable Object[] values) {
     Integer place = places.get(name);
     if (place == null) {
       throw new Misfit("there is no such column").within(name);
+    } else if (value != null && values[place] != null) {
+      throw new Misfit("it is given twice").within(fields.get(place).name());
+    } else if (value != null) {
+      values[place] = value;
     }
-    return place;
   }
 
   private static @Nullable Object read(Component component, Object record) {

@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.types.Type;
@@ -125,6 +126,19 @@ public final class Field {
   /** The position of the child with this name, or -1. */
   public int indexOf(String childName) {
     return childIndexes.getOrDefault(childName, -1);
+  }
+
+  /** Adds the former names that find each renamed field below this one, by its ID. */
+  public void collectFormerNames(Map<Integer, Set<String>> into) {
+    childIndexes.forEach(
+        (childName, index) -> {
+          if (!childName.equals(children[index].name)) {
+            into.computeIfAbsent(children[index].id, _ -> new TreeSet<>()).add(childName);
+          }
+        });
+    for (Field child : children) {
+      child.collectFormerNames(into);
+    }
   }
 
   /** The position of the child with this field ID, or -1. */

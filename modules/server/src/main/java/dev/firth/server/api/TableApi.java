@@ -1,7 +1,9 @@
 package dev.firth.server.api;
 
-import com.fasterxml.jackson.annotation.JsonRawValue;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.firth.cluster.Member;
 import dev.firth.node.Node;
 import dev.firth.rows.StreamLayout;
@@ -9,6 +11,7 @@ import dev.firth.runtime.Json;
 import dev.firth.runtime.api.Access.Scope;
 import dev.firth.runtime.api.ApiRequest;
 import dev.firth.server.auth.Caller;
+import dev.firth.server.ingest.Target;
 import dev.firth.server.ingest.Targets;
 import dev.firth.tables.StreamTable;
 import dev.firth.wire.ErrorCode;
@@ -17,16 +20,13 @@ import dev.firth.wire.Frames;
 import dev.firth.wire.TableName;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.iceberg.SchemaParser;
-import org.apache.iceberg.expressions.Literal;
-import org.apache.iceberg.transforms.Transforms;
-import org.apache.iceberg.types.Conversions;
-import org.apache.iceberg.types.Type;
 import org.jspecify.annotations.Nullable;
 
 /** What writers ask about tables. Used on the loop. */
@@ -40,12 +40,13 @@ final class TableApi {
       int buckets,
       int keyFieldId,
       int schemaId,
-      @JsonRawValue String schema,
+      JsonNode schema,
       List<Address> nodes) {}
 
   record Address(String url, String flightUrl) {}
 
-  record Question(@Nullable Integer bucket, @Nullable JsonNode key, @Nullable List<String> ids) {}
+  /** A key that is a JSON number arrives as its text, with every digit. */
+  record Question(@Nullable Integer bucket, @Nullable String key, @Nullable List<String> ids) {}
 
   private final Node node;
   private final Targets targets;
@@ -64,10 +65,11 @@ final class TableApi {
   }
 
   CompletableFuture<?> describe(ApiRequest request, Caller caller) {
-    return targets.fresh(nameIn(request, caller)).thenApply(target -> describe(target.table()));
+    return targets.fresh(nameIn(request, caller)).thenApply(this::describe);
   }
 
-  private Description describe(StreamTable table) {
+  private Description describe(Target target) {
+    StreamTable table = target.table();
     StreamLayout layout = table.layout();
     return new Description(
         table.ref().name().toString(),
@@ -75,8 +77,19 @@ final class TableApi {
         layout.buckets(),
         layout.keyFieldId(),
         layout.schemaId(),
-        SchemaParser.toJson(layout.schema()),
+        withFormerNames(SchemaParser.toJson(layout.schema()), target.schema().formerNames()),
         someNodes());
+  }
+
+  private static JsonNode withFormerNames(String schema, Map<Integer, Set<String>> formerNames) {
+    JsonNode tree = Json.read(schema.getBytes(UTF_8), JsonNode.class);
+    for (JsonNode field : tree.findParents("id")) {
+      Set<String> names = formerNames.get(field.get("id").asInt());
+      if (names != null) {
+        names.forEach(((ObjectNode) field).putArray("former-names")::add);
+      }
+    }
+    return tree;
   }
 
   /** Drawn anew for each caller, so that a large cluster's callers do not all use the same few. */
@@ -109,37 +122,21 @@ final class TableApi {
     return targets
         .fresh(name)
         .thenCompose(
-            target -> {
-              StreamTable table = target.table();
-              return node.writes().written(table.ref(), bucketOf(question, table.layout()), ids);
-            })
+            target -> node.writes().written(target.table().ref(), bucketOf(question, target), ids))
         .thenApply(written -> Map.of("written", written));
   }
 
-  private static int bucketOf(Question question, StreamLayout layout) {
+  private static int bucketOf(Question question, Target target) {
+    StreamLayout layout = target.table().layout();
     Integer bucket = question.bucket();
-    JsonNode key = question.key();
-    if (bucket == null && key != null && (key.isTextual() || key.isNumber())) {
-      return bucketOfKey(key.asText(), layout);
+    String key = question.key();
+    if (bucket == null && key != null) {
+      return target.schema().bucketOfKey(key);
     }
     if (bucket == null || bucket < 0 || bucket >= layout.buckets()) {
       throw invalid("Give a 'key', or a 'bucket' from 0 to " + (layout.buckets() - 1));
     }
     return bucket;
-  }
-
-  private static int bucketOfKey(String text, StreamLayout layout) {
-    Type type = layout.schema().findType(layout.keyFieldId());
-    try {
-      Object key =
-          switch (type.typeId()) {
-            case TIME, TIMESTAMP -> Literal.of(text).to(type).value();
-            default -> Conversions.fromPartitionString(type, text);
-          };
-      return Transforms.bucket(layout.buckets()).bind(type).apply(key);
-    } catch (RuntimeException _) {
-      throw invalid("The key '" + text + "' is not of type " + type);
-    }
   }
 
   private static TableName nameIn(ApiRequest request, Caller caller) {
