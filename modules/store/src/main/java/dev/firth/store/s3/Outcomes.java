@@ -102,8 +102,10 @@ final class Outcomes {
   private static StoreException failure(Reply reply) {
     Xml error = error(reply);
     int status = reply.status();
+    String region = reply.headers().get("x-amz-bucket-region");
+    String hint = status == 301 && region != null ? " The bucket's region is " + region : "";
     return new StoreException(
-        "HTTP " + status + " " + describe(error),
+        "HTTP " + status + " " + describe(error) + hint,
         (status >= 500 && status != 501)
             || PASSING_STATUSES.contains(status)
             || PASSING_CODES.contains(error.text("Code")));

@@ -72,6 +72,14 @@ class S3StoreTest {
     server.stop(0);
   }
 
+  @Test
+  void namesTheRegionOfABucketThatIsElsewhere() {
+    identity.put("x-amz-bucket-region", List.of("eu-west-1"));
+    script.add(new Canned(301, "<Error><Code>PermanentRedirect</Code></Error>"));
+
+    assertThatThrownBy(() -> store.get("key").join()).hasMessageEndingWith("region is eu-west-1");
+  }
+
   @ParameterizedTest
   @CsvSource({
     "200, '', Won",
