@@ -24,6 +24,18 @@ Two of these had been seen and written around in a test. An exception in a test'
 Leaving out the ranges of UUID partitions was expected to make PyIceberg find those rows. It still found none: version 0.11 compares
 a partition's `UUID` object with the filter's bytes. That is beyond our reach, so the test checks only that the manifest is not skipped.
 
+## A second reading, from the user's side
+
+The signer, the Parquet writer's new dictionary and levels, the LZ4 decoder and the catalog were read again, and nothing was wrong in them.
+The faults lay where two parts each did a reasonable thing. Each was first shown by a test that failed on the old code, except in the Java client, where it was read.
+
+| Fault | Why the tests missed it | Options, and the choice |
+|---|---|---|
+| After a rename, both clients refused the former name as soon as they refreshed their schema. The Java client does that every minute. | The old firmware in our test never had cause to refresh | Keep every layout that a client has seen, which fails at its restart, or let the node list the former names. The node does, since it already decides which are safe. |
+| Python sends dicts with every column, so dropping an unused one refused all its writes | No test dropped a column under a Python writer | Send only the columns in use, which changes the Arrow schema and so stalls the stream, or convert again after a refusal. The second costs nothing until it is needed. |
+| `written` said false for the key `1.5` of a `decimal(9,2)`: it hashed 15, not 150 | Only string keys were asked about | The key is now parsed and hashed by the code that writes use |
+| Python's imports turned 1e300 into infinity, and 1.239 into 1.24 | Only unknown fields were tested, and pyarrow calls these casts safe | Cast back and compare |
+
 ## Left as it is
 
 History thins out, and the snapshot log keeps the entries on both sides of a gap. The spec says to drop all those before an expired snapshot,

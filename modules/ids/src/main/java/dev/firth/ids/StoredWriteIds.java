@@ -215,7 +215,6 @@ public final class StoredWriteIds implements WriteIds, AutoCloseable {
     }
     held.removeIf(HeldIds::closed);
     for (MergePolicy.Choice choice : policy.choose(held)) {
-
       Futures.logFailure(
           withNewPack(pack -> new Merge(loop, storage, reader, memory, pack, choice.jobs()).run())
               .whenComplete((_, _) -> policy.ended(choice))

@@ -97,7 +97,6 @@ public final class Merge {
   }
 
   private void findStarts(DecodedColumn source) {
-
     int level = 0;
     int value = 0;
     for (int run = 0; run < order.runs().length; run++) {

@@ -83,7 +83,6 @@ public final class ManifestBuilder {
   }
 
   public Built build(String uri) {
-
     int count = added.files() + existing.files() + deleted.files();
     byte[] file =
         AvroFile.write(uri, format.avroSchema(), HEADERS.get(spec), count, records.toByteArray());
