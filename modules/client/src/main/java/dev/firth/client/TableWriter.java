@@ -83,17 +83,14 @@ public final class TableWriter {
     return write(id, encode(rows));
   }
 
-  /**
-   * Writes under the caller's ID. It is a new write, or one of a spool that is being sent again in
-   * its first order; for any other repeat, use {@link #resend}.
-   */
+  /** Writes under the caller's ID. It may be a new write or a repeat. */
   public CompletableFuture<WriteResult> write(String id, Rows rows) {
     return submit(id, rows, false);
   }
 
   /**
-   * Repeats an old write among newer ones. The owner keeps order by checking that it has the write
-   * before, and having this one would prove nothing, so the next write may wait a round trip.
+   * Repeats an old write among newer ones, and keeps their order even on nodes that take no tickets
+   * (see docs/stream-protocol.md). The next write may wait a round trip for that.
    */
   public CompletableFuture<WriteResult> resend(String id, Rows rows) {
     return submit(id, rows, true);

@@ -23,6 +23,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The client against nodes that refuse, hang up and fall silent. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -76,15 +78,19 @@ class DeliveryTest {
     }
   }
 
-  @Test
-  void repeatOfAnOldWriteLetsNothingOvertakeARefusedOne() {
+  /** A node that takes no tickets needs the repeat to be marked as one. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void repeatOfAnOldWriteLetsNothingOvertakeARefusedOne(boolean tickets) {
+    cluster.nodes.forEach(node -> node.takesTickets = tickets);
     try (FirthClient client = FirthClient.connect(cluster.settings())) {
       TableWriter table = client.table(TABLE);
       table.write("old", rows(table, 10, 0)).join();
       cluster.owner(0).ignores = share -> share.id().equals("a");
 
       var unusedA = table.write("a", rows(table, 10, 0));
-      var repeat = table.resend("old", rows(table, 10, 0));
+      Rows old = rows(table, 10, 0);
+      var repeat = tickets ? table.write("old", old) : table.resend("old", old);
       table.write("b", rows(table, 10, 0)).join();
 
       assertThat(repeat.join().parts().get(0).duplicate()).isTrue();

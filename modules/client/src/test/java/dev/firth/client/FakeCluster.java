@@ -5,16 +5,19 @@ import static java.util.stream.Collectors.joining;
 import dev.firth.client.schema.SchemaText;
 import dev.firth.wire.Answer;
 import dev.firth.wire.ErrorCode;
+import dev.firth.wire.Place;
 import dev.firth.wire.Share;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
-/** One table on a few fake nodes, whose owners keep the rule of {@link Share#after} and no more. */
+/** One table on a few fake nodes, whose owners keep the rule of {@link Share#place} and no more. */
 final class FakeCluster implements AutoCloseable {
   static final String TABLE = "fleet.events";
   static final int BUCKETS = 4;
@@ -27,6 +30,7 @@ final class FakeCluster implements AutoCloseable {
   /** Gives the code with which to refuse a share before its owner sees it, or null. */
   volatile Function<Share, ErrorCode> refusals = share -> null;
 
+  private final Set<Long> taken = new HashSet<>();
   private final List<List<String>> logs = new ArrayList<>();
 
   FakeCluster(int nodeCount) throws IOException {
@@ -59,14 +63,21 @@ final class FakeCluster implements AutoCloseable {
     boolean duplicate = log.contains(share.id());
     if (refusal != null) {
       return new Answer.Refusal(refusal, "as the test asked");
-    } else if (!duplicate && share.after() != null && !log.contains(share.after())) {
+    } else if (!inOrder(share.place(), log)) {
       return new Answer.Refusal(ErrorCode.OUT_OF_ORDER, "too early");
     } else if (!duplicate) {
       log.add(share.id());
     }
+    taken.add(share.place().ticket());
     int bucket = share.bucket();
     return new Answer.Ack(
         bucket, 1, log.indexOf(share.id()), share.rowCount(), duplicate, owner(bucket).url);
+  }
+
+  private boolean inOrder(Place place, List<String> log) {
+    return place.afterTicket() != Place.NO_TICKET
+        ? taken.contains(place.afterTicket())
+        : place.after() == null || log.contains(place.after());
   }
 
   String answer(String path) {

@@ -33,6 +33,7 @@ final class FakeNode {
   /** Shares that the node logs, and then closes the connection instead of answering. */
   volatile Predicate<Share> hangsUpAfter = share -> false;
 
+  volatile boolean takesTickets = true;
   volatile String upgradeStatus = "101 Switching Protocols";
 
   private final FakeCluster cluster;
@@ -75,7 +76,8 @@ final class FakeNode {
       if (path.equals(Frames.PATH)) {
         upgradeRequests.add(head.toString());
         streams.add(socket);
-        out.write(("HTTP/1.1 " + upgradeStatus + "\r\n\r\n").getBytes(UTF_8));
+        String header = takesTickets ? "\r\n" + Frames.TICKETS_HEADER + ": 1" : "";
+        out.write(("HTTP/1.1 " + upgradeStatus + header + "\r\n\r\n").getBytes(UTF_8));
         stream(in, out);
       } else {
         String response = "HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n" + cluster.answer(path);

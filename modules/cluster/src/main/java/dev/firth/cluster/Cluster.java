@@ -2,7 +2,6 @@ package dev.firth.cluster;
 
 import dev.firth.cluster.membership.NodeRecord;
 import dev.firth.cluster.membership.Pulse;
-import dev.firth.cluster.routing.Gaps;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Loop;
 import dev.firth.runtime.Peers;
@@ -51,7 +50,6 @@ public final class Cluster implements Writes, Owners {
   private final StreamTables streams;
   private final Tables tables;
   private final KnownTables known;
-  private final Gaps gaps;
   private final Counters counters = new Counters();
   private final CompletableFuture<Void> started = new CompletableFuture<>();
   private Incarnation current;
@@ -60,7 +58,6 @@ public final class Cluster implements Writes, Owners {
   /** Tables and ownership each need the other, so the tables are built here, on this. */
   public Cluster(World world, Settings settings, Function<Owners, Tables> buildTables) {
     this.world = world;
-    this.gaps = new Gaps(world.loop());
     this.settings = settings;
     this.tables = buildTables.apply(this);
     this.streams = tables.streams();
@@ -181,12 +178,12 @@ public final class Cluster implements Writes, Owners {
 
   private void route(Share share, boolean mayForward, Consumer<Answer> callback) {
     if (!current.serving()) {
-      callback.accept(gaps.turnBack(share, ErrorCode.UNAVAILABLE, notServing()));
+      callback.accept(new Answer.Refusal(ErrorCode.UNAVAILABLE, notServing()));
     } else if (!current.reachesStore()) {
       // Its buckets may have heirs already. Were it to answer "overloaded" as its rows aged,
       // senders would take it for a live owner and wait for it until the cut healed.
       callback.accept(
-          gaps.turnBack(share, ErrorCode.UNAVAILABLE, settings.name() + " cannot reach the store"));
+          new Answer.Refusal(ErrorCode.UNAVAILABLE, settings.name() + " cannot reach the store"));
     } else {
       current.router.submit(share, mayForward, callback);
     }
@@ -218,7 +215,7 @@ public final class Cluster implements Writes, Owners {
             settings.bufferBytes());
     counters.add(Counters.Name.INCARNATIONS, 1);
     Pulse pulse = new Pulse(context, world.pulseLoop(), world.pulseStore());
-    return new Incarnation(context, pulse, known, this, gaps, settings);
+    return new Incarnation(context, pulse, known, this, settings);
   }
 
   private void join() {

@@ -15,7 +15,6 @@ import dev.firth.cluster.ownership.Heir;
 import dev.firth.cluster.ownership.IdCollector;
 import dev.firth.cluster.ownership.Mover;
 import dev.firth.cluster.routing.Atlas;
-import dev.firth.cluster.routing.Gaps;
 import dev.firth.cluster.routing.Router;
 import dev.firth.cluster.routing.StreamEnds;
 import dev.firth.ids.StoredWriteIds;
@@ -50,12 +49,7 @@ final class Incarnation {
   private boolean joined;
 
   Incarnation(
-      Context context,
-      Pulse pulse,
-      KnownTables tables,
-      Owners owners,
-      Gaps gaps,
-      Cluster.Settings settings) {
+      Context context, Pulse pulse, KnownTables tables, Owners owners, Cluster.Settings settings) {
     this.context = context;
     this.pulse = pulse;
     StoredWriteIds ids =
@@ -71,7 +65,7 @@ final class Incarnation {
     balancer = new Balancer(context, ingest, watcher, mover);
     closer = new Closer(context, tables, ingest, directory);
     reachability = new Reachability(context, watcher);
-    router = new Router(context, ingest, directory, reachability, gaps);
+    router = new Router(context, ingest, directory, reachability);
     ends = new StreamEnds(context, ingest, directory);
     atlas = new Atlas(context, ingest, directory, watcher);
     IdCollector.start(context, owners, settings.graceMs());

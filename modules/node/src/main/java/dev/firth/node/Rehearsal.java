@@ -11,6 +11,7 @@ import dev.firth.runtime.api.ApiRequest;
 import dev.firth.store.MemoryStore;
 import dev.firth.store.Store;
 import dev.firth.tables.StreamTable;
+import dev.firth.wire.Place;
 import dev.firth.wire.Share;
 import dev.firth.wire.TableName;
 import io.netty.buffer.ByteBufAllocator;
@@ -62,7 +63,8 @@ public final class Rehearsal {
     BucketRows rows = JsonRows.parse(schema, ROW.getBytes(UTF_8), false).getFirst();
     node.writes()
         .submit(
-            new Share(table.ref(), rows.bucket(), "w:1", null, schema.schemaId(), 1, rows.bytes()),
+            new Share(
+                table.ref(), rows.bucket(), "w:1", Place.ALONE, schema.schemaId(), 1, rows.bytes()),
             _ -> {});
     loop.advance(RUN_MS);
     ask("GET", "v1/namespaces/n/tables/t", "");

@@ -18,6 +18,7 @@ import dev.firth.runtime.api.ApiResponse;
 import dev.firth.store.MemoryStore;
 import dev.firth.tables.StreamTable;
 import dev.firth.wire.Answer;
+import dev.firth.wire.Place;
 import dev.firth.wire.Share;
 import dev.firth.wire.TableName;
 import io.netty.buffer.ByteBufAllocator;
@@ -78,16 +79,16 @@ final class LoneNode {
 
   /** Writes one row. */
   Answer.Ack write(String table, String id, String row) {
-    Answer answer = loop.await(submit(share(table, id, null, row)));
+    Answer answer = loop.await(submit(share(table, id, Place.ALONE, row)));
     assertThat(answer).isInstanceOf(Answer.Ack.class);
     return (Answer.Ack) answer;
   }
 
-  Share share(String table, String id, String after, String row) {
+  Share share(String table, String id, Place place, String row) {
     StreamTable found = loop.await(node.writes().reload(new TableName("fleet", table)));
     RowSchema schema = RowSchema.of(found.layout(), found.layout().schemaId());
     BucketRows rows = JsonRows.parse(schema, json(row), false).getFirst();
-    return new Share(found.ref(), rows.bucket(), id, after, schema.schemaId(), 1, rows.bytes());
+    return new Share(found.ref(), rows.bucket(), id, place, schema.schemaId(), 1, rows.bytes());
   }
 
   CompletableFuture<Answer> submit(Share share) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.firth.runtime.ManualLoop;
 import dev.firth.store.MemoryStore;
 import dev.firth.wire.Answer;
+import dev.firth.wire.Place;
 import dev.firth.wire.Share;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -23,10 +24,10 @@ final class OrderTest {
           {'name': 't', 'properties': {'firth.bucket-key': 'k', 'firth.buckets': '1'},
            'schema': {'type': 'struct', 'fields': [{'id': 1, 'name': 'k', 'required': true, 'type': 'string'}]}}""");
     String row = "{'k': 'r'}";
-    Share large = node.share("t", "large", null, "{'k': '" + "x".repeat(17 << 20) + "'}");
-    Share first = node.share("t", "first", null, row);
-    Share repeat = node.share("t", "large", "first", row);
-    Share last = node.share("t", "last", "large", row);
+    Share large = node.share("t", "large", Place.ALONE, "{'k': '" + "x".repeat(17 << 20) + "'}");
+    Share first = node.share("t", "first", Place.first(1), row);
+    Share repeat = node.share("t", "large", new Place(2, "first", 1), row);
+    Share last = node.share("t", "last", new Place(3, "large", 2), row);
 
     var taken = node.submit(large);
     var refused = List.of(node.submit(first), node.submit(repeat));

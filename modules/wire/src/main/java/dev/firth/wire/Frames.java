@@ -25,6 +25,10 @@ public final class Frames {
   public static final byte SHARE = 1;
   public static final byte ACK = 2;
   public static final byte REFUSAL = 3;
+  public static final byte TICKETED_SHARE = 4;
+
+  /** A node that takes {@link #TICKETED_SHARE} has this header in its answer to the upgrade. */
+  public static final String TICKETS_HEADER = "firth-tickets";
 
   /** The tag of a refusal that ends the connection. No share has it. */
   public static final int NO_TAG = 0;
@@ -65,15 +69,23 @@ public final class Frames {
     }
   }
 
-  /** Writes all of a share's frame but its rows, which the caller sends next. */
-  public static void putShareHead(ByteBuffer out, int tag, Share share) {
-    int start = begin(out, SHARE, tag);
+  /**
+   * Writes all of a share's frame but its rows, which the caller sends next.
+   *
+   * @param tickets whether the node takes them: see {@link #TICKETS_HEADER}
+   */
+  public static void putShareHead(ByteBuffer out, int tag, Share share, boolean tickets) {
+    int start = begin(out, tickets ? TICKETED_SHARE : SHARE, tag);
+    Place place = share.place();
+    if (tickets) {
+      out.putLong(place.ticket()).putLong(place.afterTicket());
+    }
     out.putLong(share.table().uuid().getMostSignificantBits());
     out.putLong(share.table().uuid().getLeastSignificantBits());
     putText(out, share.table().name().toString());
     Counts.put(out, share.bucket());
     putText(out, share.id());
-    putText(out, share.after() == null ? "" : share.after());
+    putText(out, place.after() == null ? "" : place.after());
     Counts.put(out, share.schemaId());
     Counts.put(out, share.rowCount());
     end(out, start, share.rows().remaining());
@@ -85,9 +97,12 @@ public final class Frames {
    * @param known finds a table that the reader knows, which saves decoding its name
    */
   public static Share getShare(ByteBuffer frame, Function<UUID, @Nullable TableRef> known) {
-    if (frame.position(MIN_BYTES).remaining() < 2 * Long.BYTES) {
+    boolean tickets = type(frame) == TICKETED_SHARE;
+    if (frame.position(MIN_BYTES).remaining() < (tickets ? 4 : 2) * Long.BYTES) {
       throw invalid("The frame is cut short");
     }
+    long ticket = tickets ? frame.getLong() : Place.NO_TICKET;
+    long afterTicket = tickets ? frame.getLong() : Place.NO_TICKET;
     UUID uuid = new UUID(frame.getLong(), frame.getLong());
     TableRef table = known.apply(uuid);
     if (table == null) {
@@ -108,8 +123,8 @@ public final class Frames {
       throw new FirthException(
           ErrorCode.TOO_LARGE, "A write may hold at most " + Limits.WRITE_BYTES + " bytes");
     }
-    return new Share(
-        table, bucket, id, after.isEmpty() ? null : after, schemaId, rowCount, frame.slice());
+    Place place = after.isEmpty() ? Place.first(ticket) : new Place(ticket, after, afterTicket);
+    return new Share(table, bucket, id, place, schemaId, rowCount, frame.slice());
   }
 
   /**

@@ -1,15 +1,12 @@
 package dev.firth.wire;
 
 import java.nio.ByteBuffer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of one write that fall in one bucket: the unit that is logged atomically and once.
  *
  * @param id the write ID
- * @param after the ID of the sender's previous unacknowledged write to this bucket, if any. The
- *     owner accepts this share only if it has accepted that one, which keeps a pipelined stream in
- *     order across retries, routes and owners.
+ * @param place keeps a pipelined stream in order across retries, routes and owners
  * @param schemaId the Iceberg schema that the rows are encoded in
  * @param rows the encoded rows, from position to limit. Readers never move the position.
  */
@@ -17,10 +14,14 @@ public record Share(
     TableRef table,
     int bucket,
     String id,
-    @Nullable String after,
+    Place place,
     int schemaId,
     int rowCount,
     ByteBuffer rows) {
+
+  public Share at(Place other) {
+    return new Share(table, bucket, id, other, schemaId, rowCount, rows);
+  }
 
   /** This share with rows that outlive the network buffer it was read from. */
   public Share detached() {
@@ -29,6 +30,6 @@ public record Share(
     }
     byte[] copy = new byte[rows.remaining()];
     rows.get(rows.position(), copy);
-    return new Share(table, bucket, id, after, schemaId, rowCount, ByteBuffer.wrap(copy));
+    return new Share(table, bucket, id, place, schemaId, rowCount, ByteBuffer.wrap(copy));
   }
 }

@@ -11,7 +11,14 @@ import org.junit.jupiter.api.Test;
 class FramesTest {
   private static final TableRef TABLE = new TableRef(new UUID(1, 2), new TableName("a.b", "c"));
   private static final Share SHARE =
-      new Share(TABLE, 1023, "röbot:2", "röbot:1", 7, 300, ByteBuffer.wrap(new byte[] {1, 2, 3}));
+      new Share(
+          TABLE,
+          1023,
+          "röbot:2",
+          new Place(-3, "röbot:1", 5),
+          7,
+          300,
+          ByteBuffer.wrap(new byte[] {1, 2, 3}));
 
   @Test
   void shareSurvivesTheTrip() {
@@ -23,6 +30,18 @@ class FramesTest {
     assertThat(read.table().name()).isEqualTo(TABLE.name());
     assertThat(Frames.tag(frame)).isEqualTo(-5);
     assertThat(Frames.getShare(frameOf(SHARE), uuid -> TABLE)).isEqualTo(SHARE);
+  }
+
+  @Test
+  void shareForAnEarlierNodeLosesOnlyItsTickets() {
+    ByteBuffer out = ByteBuffer.allocate(Frames.HEAD_BYTES);
+    Frames.putShareHead(out, 1, SHARE, false);
+    ByteBuffer frame =
+        out.put(SHARE.rows().duplicate()).flip().position(Frames.LENGTH_BYTES).slice();
+
+    assertThat(Frames.type(frame)).isEqualTo(Frames.SHARE);
+    assertThat(Frames.getShare(frame, uuid -> null))
+        .isEqualTo(SHARE.at(new Place(Place.NO_TICKET, "röbot:1", Place.NO_TICKET)));
   }
 
   @Test
@@ -49,7 +68,7 @@ class FramesTest {
 
   @Test
   void idThatIsNotUtf8IsRefusedRatherThanMended() {
-    ByteBuffer frame = frameOf(new Share(TABLE, 0, "x", null, 0, 1, ByteBuffer.allocate(0)));
+    ByteBuffer frame = frameOf(new Share(TABLE, 0, "x", Place.ALONE, 0, 1, ByteBuffer.allocate(0)));
     frame.put(frame.limit() - 4, (byte) 0xff);
 
     assertThatThrownBy(() -> Frames.getShare(frame, uuid -> null)).hasMessageContaining("UTF-8");
@@ -79,7 +98,7 @@ class FramesTest {
 
   private static ByteBuffer frameOf(Share share) {
     ByteBuffer out = ByteBuffer.allocate(128);
-    Frames.putShareHead(out, -5, share);
+    Frames.putShareHead(out, -5, share, true);
     return afterLength(out.put(share.rows().duplicate()));
   }
 

@@ -63,6 +63,7 @@ public final class FrameSocket {
   private @Nullable ByteBuffer unsentRows;
   private @Nullable ByteBuffer partialAnswer;
   private String lastOwner = "";
+  private boolean takesTickets;
   private boolean flushDue;
 
   public FrameSocket(
@@ -180,7 +181,9 @@ public final class FrameSocket {
     }
     ByteBuffer in = Pipe.join(partialAnswer, pipe.receive());
     upgradeOnceSecure(pipe);
-    if (state == State.UPGRADING && Upgrade.accepted(in)) {
+    Upgrade.Accepted accepted = state == State.UPGRADING ? Upgrade.accepted(in) : null;
+    if (accepted != null) {
+      takesTickets = accepted.takesTickets();
       state = State.OPEN;
       listener.opened();
       flushSoon();
@@ -232,7 +235,7 @@ public final class FrameSocket {
         if (next == null) {
           return;
         }
-        Frames.putShareHead(out, next.tag(), next.share());
+        Frames.putShareHead(out, next.tag(), next.share(), takesTickets);
         unsentRows = next.share().rows().duplicate();
       }
       int bytes = Math.min(out.remaining(), unsentRows.remaining());

@@ -52,7 +52,8 @@ final class Lane {
   void send(Connection connection, long nowMs) {
     while (wantsToSend(nowMs)) {
       Part after = lastUnanswered();
-      // That the owner has a repeat does not show that it has the writes sent before the repeat.
+      // A node that takes no tickets goes by write IDs, and that it has a repeat does not show
+      // that it has the writes sent before the repeat.
       if (after != null && after.write.repeat && after != sent.peekFirst()) {
         return;
       }

@@ -2,14 +2,17 @@ package dev.firth.client.stream;
 
 import dev.firth.client.route.Route;
 import dev.firth.wire.Answer;
+import dev.firth.wire.Place;
 import dev.firth.wire.Share;
 import java.nio.ByteBuffer;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /** A write's share for one bucket, through all its attempts. */
 final class Part {
   final Write write;
   final Route route;
+  private final long ticket = Place.newTicket(ThreadLocalRandom.current());
   private final int rowCount;
   private final ByteBuffer rows;
 
@@ -45,9 +48,10 @@ final class Part {
   }
 
   Share share(@Nullable Part after) {
-    String afterId = after == null ? null : after.write.id();
+    Place place =
+        after == null ? Place.first(ticket) : new Place(ticket, after.write.id(), after.ticket);
     return new Share(
-        route.table(), route.bucket(), write.id(), afterId, write.schemaId, rowCount, rows);
+        route.table(), route.bucket(), write.id(), place, write.schemaId, rowCount, rows);
   }
 
   /** Stops waiting for the latest attempt. Its answer will be ignored. */

@@ -28,6 +28,13 @@ public final class Ingest {
   private final WriteIds ids;
   private final LogWriter log;
   private final Backlog backlog;
+
+  /**
+   * The tickets of the shares taken in order. They need not be durable: whatever they let in lies
+   * later in the same log, and a bucket leaves a live incarnation only with all its rows committed.
+   */
+  private final Tickets taken;
+
   private final Map<TableRef, OwnedTable> tables = new LinkedHashMap<>();
   private final Set<TableRef> dropped = new HashSet<>();
   private long lastSampleMs;
@@ -39,6 +46,7 @@ public final class Ingest {
     this.ids = ids;
     this.log = new LogWriter(context, heartbeatsLand, this::durable);
     this.backlog = new Backlog(context, log);
+    this.taken = new Tickets(context);
     this.lastSampleMs = context.loop().nowMs();
     context.life().every(SAMPLE_MS, this::sample);
     context.life().onEnd(_ -> tables().forEach(OwnedTable::close));
@@ -68,7 +76,8 @@ public final class Ingest {
                     tables.computeIfAbsent(
                         known.ref(), _ -> new OwnedTable(context, known, log, backlog));
                 table.add(
-                    new OwnedBucket(table, number, epoch, recordEtag, opened, snapshot.through()));
+                    new OwnedBucket(
+                        table, number, epoch, recordEtag, opened, taken, snapshot.through()));
               } else {
                 opened.close();
               }

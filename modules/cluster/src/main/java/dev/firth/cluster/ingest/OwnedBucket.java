@@ -10,9 +10,9 @@ import dev.firth.runtime.Futures;
 import dev.firth.wire.Answer;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
+import dev.firth.wire.Place;
 import dev.firth.wire.Share;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -33,15 +33,11 @@ public final class OwnedBucket {
   private final long epoch;
   private final String recordEtag;
   private final BucketIds ids;
+  private final Tickets taken;
   private final long adoptedMs;
 
   /** Writes that wait for an ID lookup, and behind which their retries and successors wait. */
   private final Map<String, CompletableFuture<Void>> held = new HashMap<>();
-
-  /**
-   * Known IDs that were repeated behind a refused write, and so must not let their successors in.
-   */
-  private final LinkedHashSet<String> repeatsOutOfOrder = new LinkedHashSet<>();
 
   private final Rate bytes = new Rate();
   private final Rate load = new Rate();
@@ -50,12 +46,19 @@ public final class OwnedBucket {
   private boolean accepting = true;
 
   OwnedBucket(
-      OwnedTable table, int number, long epoch, String recordEtag, BucketIds ids, long nextOffset) {
+      OwnedTable table,
+      int number,
+      long epoch,
+      String recordEtag,
+      BucketIds ids,
+      Tickets taken,
+      long nextOffset) {
     this.table = table;
     this.number = number;
     this.epoch = epoch;
     this.recordEtag = recordEtag;
     this.ids = ids;
+    this.taken = taken;
     this.nextOffset = nextOffset;
     this.adoptedMs = table.context().loop().nowMs();
   }
@@ -97,58 +100,55 @@ public final class OwnedBucket {
     if (seen instanceof Sighting.Recent first && table.mayLackSchema(first.schemaId())) {
       return table.reload();
     }
-    String after = share.after();
-    Sighting previous = after == null ? Sighting.LONG_AGO : ids.find(after);
+    Sighting previous = previous(share.place());
     if (previous instanceof Sighting.Pending pending) {
       return pending.ready();
     }
-    boolean inOrder = !(previous instanceof Sighting.Never) && !repeatsOutOfOrder.contains(after);
-    if (seen instanceof Sighting.Never) {
-      admit(share, inOrder, callback);
+    if (previous instanceof Sighting.Never) {
+      callback.accept(outOfOrder(share));
+    } else if (seen instanceof Sighting.Never) {
+      admit(share, callback);
     } else {
-      answerRepeat(share, seen, inOrder, callback);
+      answerRepeat(share, seen, callback);
     }
     return null;
   }
 
-  private void admit(Share share, boolean inOrder, Consumer<Answer> callback) {
-    String objection = inOrder ? table.objection() : null;
+  /** Whether the share that this place follows has been taken. */
+  private Sighting previous(Place place) {
+    if (place.afterTicket() != Place.NO_TICKET) {
+      return taken.contains(place.afterTicket()) ? Sighting.LONG_AGO : Sighting.NEVER;
+    }
+    return place.after() == null ? Sighting.LONG_AGO : ids.find(place.after());
+  }
+
+  private void admit(Share share, Consumer<Answer> callback) {
+    String objection = table.objection();
     if (objection != null) {
       // Or a node that turns writes away would seem to have room for more.
       load.add(share.rows().remaining() + WRITE_COST_BYTES);
       callback.accept(overloaded(objection));
-    } else if (inOrder) {
-      append(share, callback);
     } else {
-      callback.accept(outOfOrder(share));
+      append(share, callback);
     }
   }
 
-  private void answerRepeat(
-      Share share, Sighting seen, boolean inOrder, Consumer<Answer> callback) {
-    if (inOrder) {
-      repeatsOutOfOrder.remove(share.id());
-      table
-          .log()
-          .answer(
-              seen instanceof Sighting.Recent first
-                  ? repeat(share, first)
-                  : duplicate(Answer.Ack.NO_OFFSET, share.rowCount()),
-              callback);
-    } else {
-      repeatsOutOfOrder.add(share.id());
-      if (repeatsOutOfOrder.size() > MAX_HELD) {
-        repeatsOutOfOrder.removeFirst();
-      }
-      callback.accept(outOfOrder(share));
-    }
+  private void answerRepeat(Share share, Sighting seen, Consumer<Answer> callback) {
+    taken.add(share.place().ticket());
+    table
+        .log()
+        .answer(
+            seen instanceof Sighting.Recent first
+                ? repeat(share, first)
+                : duplicate(Answer.Ack.NO_OFFSET, share.rowCount()),
+            callback);
   }
 
   private Answer outOfOrder(Share share) {
     return new Answer.Refusal(
         ErrorCode.OUT_OF_ORDER,
         "%s has not accepted '%s', which '%s' follows. Send that again first."
-            .formatted(this, share.after(), share.id()));
+            .formatted(this, share.place().after(), share.id()));
   }
 
   private void append(Share share, Consumer<Answer> callback) {
@@ -165,6 +165,7 @@ public final class OwnedBucket {
       // The log, the IDs and the offset may no longer agree. The store still does.
       table.context().life().end("a write could not be logged: " + e);
     }
+    taken.add(share.place().ticket());
     nextOffset += rowCount;
     bytes.add(length);
     load.add(length + WRITE_COST_BYTES);
@@ -202,7 +203,12 @@ public final class OwnedBucket {
 
   private @Nullable CompletableFuture<Void> heldAhead(Share share) {
     CompletableFuture<Void> sameId = held.get(share.id());
-    return sameId != null || share.after() == null ? sameId : held.get(share.after());
+    String after = share.place().after();
+    CompletableFuture<Void> previous = after == null ? null : held.get(after);
+    if (sameId != null && previous != null) {
+      return CompletableFuture.allOf(sameId, previous);
+    }
+    return sameId != null ? sameId : previous;
   }
 
   private void hold(Share share, Consumer<Answer> callback, CompletableFuture<Void> wait) {

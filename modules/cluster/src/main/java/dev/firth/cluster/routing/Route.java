@@ -14,7 +14,6 @@ import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.Share;
 import dev.firth.wire.TableRef;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -29,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * <p>While the owner answers, shares are sent as they come. When it does not, the route is
  * unsettled: it holds them, polls the bucket's record, and probes with the oldest. A new owner, or
  * an answer to the probe, settles it, and everything is sent again in order. Sending a share twice
- * is harmless, and {@link Share#after} keeps the order.
+ * is harmless, and {@link Share#place} keeps the order.
  */
 final class Route {
   private static final long POLL_MS = 100;
@@ -109,12 +108,12 @@ final class Route {
     Consumer<Answer> callback = answer -> answered(passenger, attempt, answer);
     OwnedBucket local = router.accepting(table, bucket);
     if (local != null) {
-      local.accept(passenger.share, callback);
+      local.accept(router.vouchedFor(passenger.share), callback);
     } else if (owner == null || owner.url().equals(context.self().url())) {
       callback.accept(new Answer.Refusal(ErrorCode.NOT_OWNER, "it is changing hands"));
     } else if (passenger.mayForward) {
       context.counters().add(Counters.Name.FORWARDED, 1);
-      context.peers().forward(owner.url(), passenger.share, callback);
+      context.peers().forward(owner.url(), router.vouchedFor(passenger.share), callback);
       timeAnswers();
     } else {
       finish(passenger, new Answer.Refusal(ErrorCode.NOT_OWNER, "it belongs to " + owner.name()));
@@ -167,9 +166,15 @@ final class Route {
     return switch (code) {
       case NOT_OWNER, UNAVAILABLE, STALE_TABLE -> true;
       // What it follows may be among those that we are about to send again.
-      case OUT_OF_ORDER -> !settled && passengers.iterator().next() != passenger;
+      case OUT_OF_ORDER ->
+          (!settled || adoptedUnnoticed()) && passengers.iterator().next() != passenger;
       default -> false;
     };
+  }
+
+  /** Whether this node has the bucket now, while earlier shares may be out with its last owner. */
+  private boolean adoptedUnnoticed() {
+    return router.accepting(table, bucket) instanceof OwnedBucket local && local.epoch() > epoch;
   }
 
   private void finish(Passenger passenger, Answer answer) {
@@ -265,29 +270,20 @@ final class Route {
 
   /** The store has not answered, so nothing is known that could help those who wait. */
   private void expireWhilePolling() {
-    List.copyOf(passengers).forEach(this::giveUp);
+    refuseAll(unavailable());
   }
 
-  /** Those that follow a share go with it, for the reason given in {@link Gaps}. */
   private void expire() {
     long nowMs = context.loop().nowMs();
-    if (passengers.isEmpty() || nowMs < passengers.iterator().next().deadlineMs) {
-      return;
-    }
-    Set<String> expired = new HashSet<>();
-    for (Passenger passenger : List.copyOf(passengers)) {
-      if (nowMs >= passenger.deadlineMs || expired.contains(passenger.share.after())) {
-        expired.add(passenger.share.id());
-        giveUp(passenger);
-      }
-    }
+    passengers.stream()
+        .takeWhile(passenger -> nowMs >= passenger.deadlineMs)
+        .toList()
+        .forEach(passenger -> finish(passenger, unavailable()));
   }
 
-  private void giveUp(Passenger passenger) {
-    if (passengers.contains(passenger)) {
-      String message =
-          "Bucket %d of %s has no owner that answers: %s".formatted(bucket, table, problem);
-      finish(passenger, router.gaps.turnBack(passenger.share, ErrorCode.UNAVAILABLE, message));
-    }
+  private Answer.Refusal unavailable() {
+    return new Answer.Refusal(
+        ErrorCode.UNAVAILABLE,
+        "Bucket %d of %s has no owner that answers: %s".formatted(bucket, table, problem));
   }
 }

@@ -7,6 +7,7 @@ import dev.firth.cluster.Counters;
 import dev.firth.cluster.Member;
 import dev.firth.cluster.ingest.Ingest;
 import dev.firth.cluster.ingest.OwnedBucket;
+import dev.firth.cluster.ingest.Tickets;
 import dev.firth.cluster.membership.Reachability;
 import dev.firth.cluster.ownership.BucketRecords;
 import dev.firth.cluster.ownership.Directory;
@@ -14,6 +15,7 @@ import dev.firth.runtime.Json;
 import dev.firth.wire.Answer;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
+import dev.firth.wire.Place;
 import dev.firth.wire.Share;
 import dev.firth.wire.TableRef;
 import java.util.HashMap;
@@ -34,20 +36,22 @@ public final class Router {
 
   record Question(TableRef table, int bucket, List<String> ids) {}
 
-  final Gaps gaps;
   private final Context context;
   private final Ingest ingest;
   private final Directory directory;
   private final Reachability reachability;
   private final Map<TableRef, Map<Integer, Route>> routes = new LinkedHashMap<>();
+
+  /** The tickets of the shares that came in here, and whose owners have durably taken them. */
+  private final Tickets settled;
+
   private long carriedBytes;
 
-  public Router(
-      Context context, Ingest ingest, Directory directory, Reachability reachability, Gaps gaps) {
-    this.gaps = gaps;
+  public Router(Context context, Ingest ingest, Directory directory, Reachability reachability) {
     this.reachability = reachability;
     this.context = context;
     this.ingest = ingest;
+    this.settled = new Tickets(context);
     this.directory = directory;
     context.peers().serve(WRITTEN, this::writtenAsked);
     context
@@ -61,14 +65,11 @@ public final class Router {
   }
 
   /** See {@link Writes#submit}. */
-  public void submit(Share share, boolean mayForward, Consumer<Answer> callback) {
-    if (gaps.check(share) instanceof Answer.Refusal refusal) {
-      callback.accept(refusal);
-      return;
-    }
+  public void submit(Share share, boolean mayForward, Consumer<Answer> sender) {
+    Consumer<Answer> callback = mayForward ? noting(share.place().ticket(), sender) : sender;
     OwnedBucket local = ingest.accepting(share.table(), share.bucket());
     if (local != null && (carriedBytes == 0 || route(share).isEmpty())) {
-      local.accept(share, callback);
+      local.accept(vouchedFor(share), callback);
       return;
     }
     Route route = route(share);
@@ -78,8 +79,7 @@ public final class Router {
     if (carriedBytes > limit || (carriedBytes > limit / 2 && route.stalled())) {
       context.counters().add(Counters.Name.OVERLOAD_REFUSALS, 1);
       callback.accept(
-          gaps.turnBack(
-              share, ErrorCode.OVERLOADED, "Too many writes are waiting for their owners"));
+          new Answer.Refusal(ErrorCode.OVERLOADED, "Too many writes are waiting for their owners"));
       return;
     }
     carriedBytes += weight(share);
@@ -123,6 +123,26 @@ public final class Router {
 
   void doubt(Member owner) {
     reachability.doubt(owner);
+  }
+
+  /**
+   * The share, freed from following one that this node has seen settled. A new owner has never seen
+   * that one's ticket, and would otherwise send the share back to its sender.
+   */
+  Share vouchedFor(Share share) {
+    Place place = share.place();
+    return settled.contains(place.afterTicket()) ? share.at(Place.first(place.ticket())) : share;
+  }
+
+  private Consumer<Answer> noting(long ticket, Consumer<Answer> sender) {
+    return answer -> {
+      // An owner finds an ID reused only in the share's turn, and says so only when that is
+      // durable.
+      if (!(answer instanceof Answer.Refusal refusal) || refusal.code() == ErrorCode.ID_REUSED) {
+        settled.add(ticket);
+      }
+      sender.accept(answer);
+    };
   }
 
   void release(Share share) {

@@ -18,6 +18,7 @@ import dev.firth.server.ingest.Write;
 import dev.firth.server.net.Refusals;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
+import dev.firth.wire.Place;
 import dev.firth.wire.TableName;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -123,7 +124,8 @@ public final class WriteApi implements Router.Endpoint {
           .thenCompose(
               write ->
                   intake.submit(
-                      write.parts().stream().map(part -> write.share(part, null)).toList(), io))
+                      write.parts().stream().map(part -> write.share(part, Place.ALONE)).toList(),
+                      io))
           .handle(
               (answers, error) ->
                   error == null

@@ -5,11 +5,13 @@ import dev.firth.server.ingest.Write;
 import dev.firth.wire.Answer;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
+import dev.firth.wire.Place;
 import dev.firth.wire.Share;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class StreamOrder {
   private static final class Link {
     final String id;
+    final long ticket = Place.newTicket(ThreadLocalRandom.current());
     @Nullable Link previous;
     @Nullable Link next;
     boolean chained = true;
@@ -29,6 +32,13 @@ final class StreamOrder {
 
     Link(String id) {
       this.id = id;
+    }
+
+    Place place() {
+      if (previous != null) {
+        return new Place(ticket, previous.id, previous.ticket);
+      }
+      return chained ? Place.first(ticket) : Place.ALONE;
     }
   }
 
@@ -47,8 +57,9 @@ final class StreamOrder {
     List<Share> shares = new ArrayList<>(write.parts().size());
     String blocker = null;
     for (BucketRows part : write.parts()) {
-      Link previous = own.computeIfAbsent(part.bucket(), b -> append(b, write.id())).previous;
-      shares.add(write.share(part, previous == null ? null : previous.id));
+      Link link = own.computeIfAbsent(part.bucket(), b -> append(b, write.id()));
+      shares.add(write.share(part, link.place()));
+      Link previous = link.previous;
       blocker = previous != null && previous.refused ? previous.id : blocker;
     }
     for (Link link : own.values()) {

@@ -85,7 +85,8 @@ public record Upgrades(Map<String, Upgrade> forAll, Map<String, Upgrade> forNode
     response
         .headers()
         .set(HttpHeaderNames.CONNECTION, HttpHeaderValues.UPGRADE)
-        .set(HttpHeaderNames.UPGRADE, protocol);
+        .set(HttpHeaderNames.UPGRADE, protocol)
+        .set(Frames.TICKETS_HEADER, "1");
     channel.writeAndFlush(response).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
     if (channel.isActive()) {
       channel.pipeline().remove(HttpResponseEncoder.class);

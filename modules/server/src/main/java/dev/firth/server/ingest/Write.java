@@ -6,12 +6,12 @@ import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.Frames;
 import dev.firth.wire.Limits;
+import dev.firth.wire.Place;
 import dev.firth.wire.Share;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** A write that has been checked whole, and split by bucket. */
 public record Write(Target target, String id, List<BucketRows> parts, long bytes) {
@@ -45,12 +45,12 @@ public record Write(Target target, String id, List<BucketRows> parts, long bytes
     }
   }
 
-  public Share share(BucketRows part, @Nullable String after) {
+  public Share share(BucketRows part, Place place) {
     return new Share(
         target.table().ref(),
         part.bucket(),
         id,
-        after,
+        place,
         target.schema().schemaId(),
         part.rowCount(),
         part.bytes());

@@ -2,6 +2,7 @@ package dev.firth.server.stream;
 
 import dev.firth.runtime.Loop;
 import dev.firth.runtime.Peers;
+import dev.firth.server.net.Dialer;
 import dev.firth.wire.Answer;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.Frames;
@@ -113,8 +114,9 @@ final class ForwardLink extends SimpleChannelInboundHandler<ByteBuf> {
       return;
     }
     ByteBuf out = channel.alloc().directBuffer(Math.toIntExact(batchBytes));
+    boolean tickets = channel.hasAttr(Dialer.TAKES_TICKETS);
     for (Sent sent : batch) {
-      Frames.putShareHead(scratch.clear(), sent.tag(), sent.share());
+      Frames.putShareHead(scratch.clear(), sent.tag(), sent.share(), tickets);
       out.writeBytes(scratch.flip()).writeBytes(sent.share().rows().duplicate());
     }
     batch.clear();

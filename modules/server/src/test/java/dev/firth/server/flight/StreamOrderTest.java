@@ -12,6 +12,7 @@ import dev.firth.server.ingest.Write;
 import dev.firth.tables.StreamTable;
 import dev.firth.wire.Answer;
 import dev.firth.wire.ErrorCode;
+import dev.firth.wire.Place;
 import dev.firth.wire.Share;
 import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
@@ -78,12 +79,26 @@ class StreamOrderTest {
     assertThat(send("b", 0, 1)).containsExactly("a", "-");
   }
 
-  /** Gives each share's {@code after}, or a dash. */
-  private List<String> send(String id, Integer... buckets) {
+  @Test
+  void anIdThatIsSentAgainAfterItsAnswerHasANewTicket() {
+    Place first = shares("a", 0).getFirst().place();
+    answer("a", List.of(0), ACK);
+    Place repeat = shares("a", 0).getFirst().place();
+
+    assertThat(repeat.ticket()).isNotIn(first.ticket(), Place.NO_TICKET);
+    assertThat(shares("b", 0).getFirst().place().afterTicket()).isEqualTo(repeat.ticket());
+  }
+
+  private List<Share> shares(String id, Integer... buckets) {
     List<BucketRows> parts =
         Arrays.stream(buckets).map(b -> new BucketRows(b, 1, ByteBuffer.allocate(0))).toList();
-    return order.send(new Write(target, id, parts, 0)).stream()
-        .map(Share::after)
+    return order.send(new Write(target, id, parts, 0));
+  }
+
+  /** Gives each share's {@code after}, or a dash. */
+  private List<String> send(String id, Integer... buckets) {
+    return shares(id, buckets).stream()
+        .map(share -> share.place().after())
         .map(after -> after == null ? "-" : after)
         .toList();
   }

@@ -15,6 +15,7 @@ import dev.firth.tables.StreamTable;
 import dev.firth.wire.Answer;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.Frames;
+import dev.firth.wire.Place;
 import dev.firth.wire.RowWriter;
 import dev.firth.wire.Share;
 import dev.firth.wire.TableName;
@@ -129,8 +130,10 @@ class StreamServerTest {
   @Test
   void badShareIsRefusedAlone() {
     TableRef dropped = new TableRef(new UUID(9, 9), TABLE.name());
-    send(channel, frame(1, new Share(TABLE, 0, "two rows", null, 0, 2, share("x").rows())));
-    send(channel, frame(2, new Share(TABLE, 5, "no such bucket", null, 0, 1, share("x").rows())));
+    send(channel, frame(1, new Share(TABLE, 0, "two rows", Place.ALONE, 0, 2, share("x").rows())));
+    send(
+        channel,
+        frame(2, new Share(TABLE, 5, "no such bucket", Place.ALONE, 0, 1, share("x").rows())));
     send(channel, frame(3, share(TABLE, "no such schema", 7, "k")));
     send(channel, frame(4, share(dropped, "dropped", 0, "k")));
     send(channel, frame(5, share("i".repeat(257))));
@@ -300,12 +303,12 @@ class StreamServerTest {
     RowWriter row = new RowWriter(16);
     row.setPresent(row.putBitmap(1), 0);
     row.putString(key);
-    return new Share(table, 0, id, null, schemaId, 1, row.bytes());
+    return new Share(table, 0, id, Place.ALONE, schemaId, 1, row.bytes());
   }
 
   private static ByteBuf frame(int tag, Share share) {
     ByteBuffer head = ByteBuffer.allocate(Frames.HEAD_BYTES);
-    Frames.putShareHead(head, tag, share);
+    Frames.putShareHead(head, tag, share, true);
     return Unpooled.directBuffer().writeBytes(head.flip()).writeBytes(share.rows().duplicate());
   }
 }

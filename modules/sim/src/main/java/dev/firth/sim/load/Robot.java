@@ -60,7 +60,8 @@ public final class Robot {
       streams.clear();
       counters = new long[found.layout().buckets()];
       for (int bucket = 0; bucket < counters.length; bucket++) {
-        streams.add(new Stream(clients, found, bucket, world.chance(0.5)));
+        Stream stream = new Stream(clients, found, bucket, world.chance(0.5));
+        streams.add(world.chance(0.2) ? stream.withoutTickets() : stream);
       }
     }
     known = found;
@@ -82,6 +83,9 @@ public final class Robot {
     }
     for (long burst = world.oneOf(1, 1, 2, 4); burst > 0 && !stream.full(); burst--) {
       stream.write(id(counters[bucket]++));
+      if (world.chance(0.2)) {
+        stream.repeatInLine();
+      }
     }
   }
 

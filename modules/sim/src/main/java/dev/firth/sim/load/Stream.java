@@ -7,6 +7,7 @@ import dev.firth.sim.world.World;
 import dev.firth.tables.StreamTable;
 import dev.firth.wire.Answer;
 import dev.firth.wire.ErrorCode;
+import dev.firth.wire.Place;
 import dev.firth.wire.Share;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -24,7 +25,7 @@ public final class Stream {
   private static final long TIMEOUT_MS = 2_500;
   private static final int WINDOW = 64;
 
-  private record Queued(Write write, Share share) {}
+  private record Queued(Write write, Share share, long ticket) {}
 
   private final Clients clients;
   private final World world;
@@ -40,6 +41,8 @@ public final class Stream {
   private int sent;
   private int connection;
   private boolean backingOff;
+  private boolean ticketed = true;
+  private long timeoutMs = TIMEOUT_MS;
 
   public Stream(Clients clients, StreamTable table, int bucket, boolean seeksOwner) {
     this.clients = clients;
@@ -65,13 +68,34 @@ public final class Stream {
     return this;
   }
 
+  /** Orders its writes by their IDs alone, as a client that has no tickets does. */
+  public Stream withoutTickets() {
+    ticketed = false;
+    return this;
+  }
+
+  /** Waits for every answer, as a Flight client does. */
+  public Stream patient() {
+    timeoutMs = 60_000;
+    return this;
+  }
+
   public Write write(String id) {
     int rows = (int) world.between(1, Write.MAX_ROWS);
     Write write = clients.ledger().newWrite(table.ref().uuid(), bucket, id, rows, last);
     last = write;
-    queue.add(new Queued(write, share(write)));
+    queue.add(new Queued(write, share(write), newTicket()));
     pump();
     return write;
+  }
+
+  /** Sends an acknowledged write once more down the pipeline, among the new ones. */
+  public void repeatInLine() {
+    if (ticketed && !acknowledged.isEmpty()) {
+      Write old = world.chance(0.5) ? acknowledged.getLast() : world.pick(acknowledged);
+      queue.add(new Queued(old, share(old), newTicket()));
+      pump();
+    }
   }
 
   /** Sends an acknowledged write once more, in the newest schema, or asks whether it is written. */
@@ -101,36 +125,39 @@ public final class Stream {
         table.ref(),
         bucket,
         write.id(),
-        null,
+        Place.ALONE,
         table.layout().schemaId(),
         write.rowCount(),
         Rows.encode(table.layout(), first, bucket, write));
   }
 
+  private long newTicket() {
+    return ticketed ? Place.newTicket(world.random()) : Place.NO_TICKET;
+  }
+
   private void pump() {
     for (; !backingOff && sent < queue.size(); sent++) {
       Queued next = queue.get(sent);
-      Share s = next.share();
-      String after = sent == 0 ? null : queue.get(sent - 1).write().id();
+      Queued before = sent == 0 ? null : queue.get(sent - 1);
+      Place place =
+          before == null
+              ? Place.first(next.ticket())
+              : new Place(next.ticket(), before.write().id(), before.ticket());
       int sentOn = connection;
-      send(
-          node,
-          next.write(),
-          new Share(s.table(), bucket, s.id(), after, s.schemaId(), s.rowCount(), s.rows()),
-          answer -> answered(next, sentOn, answer));
+      send(node, next.write(), next.share().at(place), answer -> answered(next, sentOn, answer));
     }
   }
 
   private void send(String to, Write write, Share share, Consumer<Answer> then) {
     clients.ledger().sending(write);
-    world.trace(() -> "client sends " + write + " after " + share.after() + " to " + to);
+    world.trace(() -> "client sends " + write + " at " + share.place() + " to " + to);
     Futures.logFailure(
         clients
             .network()
             .submit(
                 Network.CLIENTS,
                 to,
-                TIMEOUT_MS,
+                timeoutMs,
                 share,
                 (host, callback) -> host.node().writes().submit(share, callback))
             .thenAccept(
@@ -166,6 +193,9 @@ public final class Stream {
       owner = "";
       node = seeksOwner ? ack.owner() : node;
     } else if (answer instanceof Answer.Refusal refusal && sentOn == connection && !dropped()) {
+      if (refusal.code() == ErrorCode.OUT_OF_ORDER) {
+        world.mark("a stream is told that it is out of order");
+      }
       resend(refusal.code() != ErrorCode.OVERLOADED && refusal.code() != ErrorCode.OUT_OF_ORDER);
     }
   }

@@ -1,0 +1,72 @@
+package dev.firth.cluster.ingest;
+
+import static dev.firth.wire.Place.NO_TICKET;
+
+import dev.firth.cluster.Context;
+import dev.firth.wire.Place;
+
+/**
+ * A set of the latest tickets of {@link Place}s. It forgets the older half when it is full, so it
+ * must hold only what lets a share go on: then forgetting can cost a retry, but never the order.
+ */
+public final class Tickets {
+  private static final int FEWEST_SLOTS = 64;
+
+  /** Enough for five seconds of 150,000 writes a second. */
+  private static final int MOST_SLOTS = 1 << 20;
+
+  private static final int BUFFER_BYTES_PER_SLOT = 1024;
+
+  private final int fullSlots;
+
+  /** Senders choose the tickets, and must not be able to choose ones that collide. */
+  private final long multiplier;
+
+  private long[] newer = new long[FEWEST_SLOTS];
+  private long[] older = new long[FEWEST_SLOTS];
+  private int newerCount;
+
+  public Tickets(Context context) {
+    long affordable = Long.highestOneBit(context.bufferBytes() / BUFFER_BYTES_PER_SLOT);
+    fullSlots = Math.clamp(affordable, FEWEST_SLOTS, MOST_SLOTS);
+    multiplier = context.loop().random().nextLong() | 1;
+  }
+
+  public void add(long ticket) {
+    int slot = slotOf(ticket, newer);
+    if (ticket != NO_TICKET && newer[slot] != ticket) {
+      newer[slot] = ticket;
+      if (++newerCount == newer.length / 4 * 3) {
+        makeRoom();
+      }
+    }
+  }
+
+  public boolean contains(long ticket) {
+    return ticket != NO_TICKET
+        && (newer[slotOf(ticket, newer)] == ticket || older[slotOf(ticket, older)] == ticket);
+  }
+
+  private void makeRoom() {
+    long[] full = newer;
+    newer = new long[Math.min(2 * full.length, fullSlots)];
+    newerCount = 0;
+    if (full.length == fullSlots) {
+      older = full;
+    } else {
+      for (long ticket : full) {
+        add(ticket);
+      }
+    }
+  }
+
+  /** The slot that holds the ticket, or else the free one where it belongs. */
+  private int slotOf(long ticket, long[] slots) {
+    int mask = slots.length - 1;
+    int slot = (int) ((ticket * multiplier) >>> Long.numberOfLeadingZeros(mask));
+    while (slots[slot] != ticket && slots[slot] != NO_TICKET) {
+      slot = (slot + 1) & mask;
+    }
+    return slot;
+  }
+}
