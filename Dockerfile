@@ -7,6 +7,7 @@ RUN mkdir /firth && tar -xzf "$(bin/release)" -C /firth --strip-components 1
 
 FROM eclipse-temurin:25-jre
 COPY --from=build /firth /opt/firth
+RUN /opt/firth/bin/class-archive || echo "This JRE cannot make a class archive, so firth will start more slowly."
 ENV PATH=/opt/firth/bin:$PATH
 USER 10001
 EXPOSE 8471 8472

@@ -180,6 +180,21 @@ def test_serve_says_why_it_cannot_start(
     assert "\tat " not in done.stderr
 
 
+@pytest.mark.parametrize("fault", ["stale", "cut short"])
+def test_a_class_archive_that_does_not_fit_is_passed_over(tmp_path: Path, fault: str) -> None:
+    version = subprocess.check_output([FIRTH, "--version"], text=True)
+    shutil.copytree(ROOT / "bin", tmp_path / "bin")
+    shutil.copytree(ROOT / ".tools/lib", tmp_path / "lib")
+    if fault == "stale":
+        next(tmp_path.glob("lib/firth-cli-*.jar")).touch()
+    else:
+        os.truncate(tmp_path / "lib/classes.jsa", 1 << 20)
+
+    done = subprocess.run([tmp_path / "bin/firth", "--version"], capture_output=True, text=True)
+
+    assert (done.returncode, done.stdout, done.stderr) == (0, version, "")
+
+
 def test_the_release_archive_runs_in_an_empty_folder(tmp_path: Path) -> None:
     archive = subprocess.check_output([ROOT / "bin/release", tmp_path], text=True).strip()
     with tarfile.open(archive) as contents:
@@ -194,6 +209,9 @@ def test_the_release_archive_runs_in_an_empty_folder(tmp_path: Path) -> None:
             create(cluster, "test.released")
             write(cluster.url, "test.released", "w:1")
             assert cluster.read("test.released", rows=20).num_rows == 20
+            # A JVM unmaps a class archive that does not fit, and says nothing.
+            for pid in [dev.pid, cluster.nodes[0].pid, *cluster.store["pids"]]:
+                assert "/lib/classes.jsa" in Path(f"/proc/{pid}/maps").read_text()
         finally:
             dev.kill()
 

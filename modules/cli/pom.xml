@@ -68,6 +68,22 @@
       <artifactId>jul-to-slf4j</artifactId>
     </dependency>
   </dependencies>
+  <build>
+    <plugins>
+      <!-- The jar names the others, since the class archive needs them in the same order everywhere. -->
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <configuration>
+          <forceCreation>true</forceCreation>
+          <archive>
+            <manifest>
+              <addClasspath>true</addClasspath>
+            </manifest>
+          </archive>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
   <profiles>
     <!-- Gathers the jars that bin/firth runs. -->
     <profile>

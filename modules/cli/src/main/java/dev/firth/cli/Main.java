@@ -6,6 +6,7 @@ import dev.firth.wire.FirthException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.NoSuchFileException;
+import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.bridge.SLF4JBridgeHandler;
@@ -26,35 +27,46 @@ import picocli.CommandLine.ScopeType;
     sortOptions = false,
     usageHelpWidth = 100,
     scope = ScopeType.INHERIT,
-    footer = "%nEvery option can also be set in the environment: --some-name as FIRTH_SOME_NAME.",
-    subcommands = {
-      DemoCommand.class,
-      DevCommand.class,
-      ServeCommand.class,
-      WriteCommand.class,
-      ImportCommand.class,
-      TableCommand.class,
-      ScanCommand.class,
-      StatusCommand.class,
-      DrainCommand.class,
-      TokenCommand.class,
-      StoreCommand.class,
-      BenchCommand.class,
-      CommandLine.HelpCommand.class,
-    })
+    footer = "%nEvery option can also be set in the environment: --some-name as FIRTH_SOME_NAME.")
 public final class Main {
+  private static final List<Class<?>> COMMANDS =
+      List.of(
+          DemoCommand.class,
+          DevCommand.class,
+          ServeCommand.class,
+          WriteCommand.class,
+          ImportCommand.class,
+          TableCommand.class,
+          ScanCommand.class,
+          StatusCommand.class,
+          DrainCommand.class,
+          TokenCommand.class,
+          StoreCommand.class,
+          BenchCommand.class,
+          CommandLine.HelpCommand.class);
+
   private Main() {}
 
   public static void main(String[] args) {
     FirthProcess.dieWithParent();
-    // One line for each event. gRPC would print a stack trace for every abrupt disconnection.
-    SLF4JBridgeHandler.removeHandlersForRootLogger();
-    SLF4JBridgeHandler.install();
-    System.exit(commandLine().execute(args));
+    joinLogs();
+    System.exit(commandLine(args).execute(args));
   }
 
-  static CommandLine commandLine() {
-    return new CommandLine(new Main())
+  /** One line for each event. gRPC would print a stack trace for every abrupt disconnection. */
+  static void joinLogs() {
+    SLF4JBridgeHandler.removeHandlersForRootLogger();
+    SLF4JBridgeHandler.install();
+  }
+
+  /** Reading a command's options is slow, so if the arguments name one the others are left out. */
+  static CommandLine commandLine(String... args) {
+    String first = args.length == 0 || args[0].equals("help") ? "" : args[0];
+    List<Class<?>> named =
+        COMMANDS.stream().filter(c -> c.getAnnotation(Command.class).name().equals(first)).toList();
+    CommandLine firth = new CommandLine(new Main());
+    (named.isEmpty() ? COMMANDS : named).forEach(firth::addSubcommand);
+    return firth
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
         .setDefaultValueProvider(Main::fromEnvironment)

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -39,6 +40,7 @@ public final class FirthProcess {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(commonFlags());
+    command.addAll(classArchive());
     command.addAll(jvmFlags);
     command.addAll(words(System.getenv().getOrDefault(JAVA_OPTS, "")));
     command.addAll(List.of("-D" + CHILD_PROPERTY + "=true", "dev.firth.cli.Main"));
@@ -135,6 +137,12 @@ public final class FirthProcess {
     try (InputStream in = requireNonNull(FirthProcess.class.getResourceAsStream("jvm.options"))) {
       return words(new String(in.readAllBytes(), UTF_8).replaceAll("#.*", ""));
     }
+  }
+
+  private static List<String> classArchive() {
+    return ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
+        .filter(flag -> flag.startsWith("-XX:SharedArchiveFile="))
+        .toList();
   }
 
   private static List<String> words(String text) {

@@ -7,7 +7,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 
 /** Ports on the loopback address. */
-final class Ports {
+public final class Ports {
   // Below the ephemeral range, so that no outgoing connection takes the port of a node that is
   // down.
   private static final int LOWEST = 10_000;
@@ -17,7 +17,7 @@ final class Ports {
   private Ports() {}
 
   /** Checks that a run of ports is free, or finds such a run if the first is zero. */
-  static int claim(int first, int count) throws IOException {
+  public static int claim(int first, int count) throws IOException {
     if (first != 0) {
       for (int port = first; port < first + count; port++) {
         if (!isFree(port)) {
