@@ -212,6 +212,7 @@ public final class Cluster implements Writes, Owners {
             world.allocator(),
             streams,
             counters,
+            new Overload(loop, counters),
             settings.bufferBytes());
     counters.add(Counters.Name.INCARNATIONS, 1);
     Pulse pulse = new Pulse(context, world.pulseLoop(), world.pulseStore());

@@ -21,6 +21,7 @@ public record Context(
     ByteBufAllocator allocator,
     StreamTables streams,
     Counters counters,
+    Overload overload,
     long bufferBytes) {
 
   public boolean isSelf(@Nullable Member member) {

@@ -30,6 +30,7 @@ public final class Fixtures {
         UnpooledByteBufAllocator.DEFAULT,
         null,
         new Counters(),
+        new Overload(loop, new Counters()),
         1 << 30);
   }
 

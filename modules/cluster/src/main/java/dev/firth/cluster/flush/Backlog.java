@@ -76,7 +76,8 @@ public final class Backlog {
     boolean nearlyFull = bytes >= limit / 4 * 3 || replayBytes >= replayLimit() / 4 * 3;
     boolean pressed = behind || log.window().full(strained) || nearlyFull;
     if (pressed && table.bytes() > Math.max(bytes / 2, SPARE_BYTES) / Math.max(4, active.size())) {
-      return "the node is behind, and this table is among the causes";
+      return (nearlyFull ? "the node's memory is filling" : "the node is behind")
+          + ", and this table is among the causes";
     }
     return null;
   }

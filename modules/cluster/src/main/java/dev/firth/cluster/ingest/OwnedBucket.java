@@ -197,7 +197,7 @@ public final class OwnedBucket {
   }
 
   private Answer overloaded(String reason) {
-    table.context().counters().add(Counters.Name.OVERLOAD_REFUSALS, 1);
+    table.context().overload().note(reason);
     return new Answer.Refusal(ErrorCode.OVERLOADED, this + " takes no writes for now: " + reason);
   }
 

@@ -3,7 +3,6 @@ package dev.firth.cluster.routing;
 import static java.util.Objects.requireNonNull;
 
 import dev.firth.cluster.Context;
-import dev.firth.cluster.Counters;
 import dev.firth.cluster.Member;
 import dev.firth.cluster.ingest.Ingest;
 import dev.firth.cluster.ingest.OwnedBucket;
@@ -77,7 +76,7 @@ public final class Router {
     // Past half the limit, only routes that are keeping up take more, so one dead owner's traffic
     // does not crowd out the rest.
     if (carriedBytes > limit || (carriedBytes > limit / 2 && route.stalled())) {
-      context.counters().add(Counters.Name.OVERLOAD_REFUSALS, 1);
+      context.overload().note("too many are waiting for their owners");
       callback.accept(
           new Answer.Refusal(ErrorCode.OVERLOADED, "Too many writes are waiting for their owners"));
       return;
