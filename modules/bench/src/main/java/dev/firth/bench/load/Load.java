@@ -25,7 +25,7 @@ import java.util.function.LongConsumer;
 public final class Load implements AutoCloseable {
   private static final Duration GIVE_UP_AFTER = Duration.ofSeconds(90);
 
-  /** What one generator thread, with one I/O thread, sends with room to spare. */
+  /** What one generator thread, sends with room to spare. */
   private static final double BYTES_PER_S_PER_THREAD = 200e6;
 
   private static final double WRITES_PER_S_PER_THREAD = 25_000;
@@ -44,7 +44,8 @@ public final class Load implements AutoCloseable {
     group =
         ClientGroup.open(
             settings
-                .withIoThreads(threads)
+                // With room to resend and redial after a fault.
+                .withIoThreads(Math.ceilDiv(3 * threads, 2))
                 .withMaxInFlightBytes(Long.MAX_VALUE)
                 .withGiveUpAfter(GIVE_UP_AFTER));
     int total = scenario.workload().connections();

@@ -79,24 +79,19 @@ record Sizing(Scenario scenario) {
     double affordable =
         Math.min(2 * backlog, MOST_SHARDS_SHARE * MACHINE.getTotalMemorySize() - shards * 1e9);
     long heapMb = 1024 + (long) (Math.max(affordable, records) / shards / 1e6);
-    long youngMb = Math.min(2048, heapMb / 3);
-    int gcThreads = Math.clamp(Runtime.getRuntime().availableProcessors() / shards, 1, 4);
     return List.of(
         "-Xmx" + heapMb + "m",
-        "-Xms" + (youngMb + heapMb / 6) + "m",
-        "-Xmn" + youngMb + "m",
+        "-Xms" + heapMb + "m",
         "-XX:+AlwaysPreTouch",
         "-XX:MetaspaceSize=256m",
         // The JVM's own thresholds. At a node's, an import keeps the compiler busy for seconds.
         "-XX:Tier4InvocationThreshold=5000",
         "-XX:Tier4MinInvocationThreshold=600",
         "-XX:Tier4CompileThreshold=15000",
-        // The writes in flight must fit in a survivor space, or they fill the old generation.
-        "-XX:-UseAdaptiveSizePolicy",
-        "-XX:SurvivorRatio=6",
-        "-XX:ParallelGCThreads=" + gcThreads,
-        // Thousands of old clients that each point at young writes cost G1 a quarter of the CPU.
+        // Real clients do not all stop at once. A collector that did took 3 s over the writes that
+        // waited out a takeover, and the nodes got the blame.
+        "-XX:ConcGCThreads=2",
         "-XX:-UseG1GC",
-        "-XX:+UseParallelGC");
+        "-XX:+UseShenandoahGC");
   }
 }
