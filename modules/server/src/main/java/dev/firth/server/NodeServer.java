@@ -132,13 +132,15 @@ public final class NodeServer implements AutoCloseable {
   private Upgrades upgrades(Node served, Intake intake, BodyBudget bodies) {
     StreamServers streams =
         new StreamServers(threads.streams(), loop, served.writes(), intake.targets(), bodies);
+    StreamServers forwarded =
+        new StreamServers(threads.forwarded(), loop, served.writes(), intake.targets(), bodies);
     return new Upgrades(
         Map.of(Frames.PROTOCOL, streams.forClients()),
         Map.of(
             NettyPeers.PROTOCOL,
             new Upgrade(loop.events(), peers::accept),
             Frames.PEER_PROTOCOL,
-            streams.forPeers()));
+            forwarded.forPeers()));
   }
 
   private <T> T onLoop(Callable<T> work) {

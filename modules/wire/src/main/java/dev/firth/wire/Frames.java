@@ -33,6 +33,9 @@ public final class Frames {
   /** The tag of a refusal that ends the connection. No share has it. */
   public static final int NO_TAG = 0;
 
+  /** The tag of a refusal that refuses nothing: the node says that it is behind, but working. */
+  public static final int BUSY_TAG = -1;
+
   public static final int LENGTH_BYTES = Integer.BYTES;
 
   /** The type and the tag, which every frame has. */
@@ -58,7 +61,7 @@ public final class Frames {
 
   /** The tag that follows this one. */
   public static int nextTag(int tag) {
-    return tag + 1 == NO_TAG ? tag + 2 : tag + 1;
+    return tag + 1 == BUSY_TAG ? NO_TAG + 1 : tag + 1;
   }
 
   /** Refuses text that cannot be a write ID. */

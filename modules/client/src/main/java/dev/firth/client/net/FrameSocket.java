@@ -137,6 +137,8 @@ public final class FrameSocket {
     channel = SocketChannel.open();
     channel.configureBlocking(false);
     channel.setOption(StandardSocketOptions.TCP_NODELAY, true);
+    // Whatever is unsent at the close has been sent elsewhere, and a reset frees the port at once.
+    channel.setOption(StandardSocketOptions.SO_LINGER, 0);
     SelectionKey key = channel.register(thread.selector, SelectionKey.OP_CONNECT);
     Step ready = () -> ready(key);
     key.attach((Runnable) () -> attempt(ready));

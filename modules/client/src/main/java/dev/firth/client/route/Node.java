@@ -6,11 +6,13 @@ import java.net.URI;
 public final class Node {
   private static final long FIRST_SHUN_MS = 4_000;
   private static final long LONGEST_SHUN_MS = 8_000;
+  private static final long SERVING_MS = 1_000;
   private static final long START_NANOS = System.nanoTime();
 
   private final String url;
   private final URI uri;
   private volatile long shunnedUntilMs;
+  private volatile long servedAtMs = -SERVING_MS;
   private long shunMs;
 
   Node(String url) {
@@ -44,6 +46,18 @@ public final class Node {
 
   public boolean isShunned() {
     return nowMs() < shunnedUntilMs;
+  }
+
+  /** Notes that the node, as an owner, has acknowledged a write of some client of the group. */
+  public void served(long nowMs) {
+    // Every I/O thread comes here, and a write for each ack would bounce the cache line.
+    if (nowMs - servedAtMs > SERVING_MS / 4) {
+      servedAtMs = nowMs;
+    }
+  }
+
+  public boolean isServing() {
+    return nowMs() - servedAtMs < SERVING_MS;
   }
 
   /** Keeps new connections away for a while, and for longer if the trouble has just recurred. */

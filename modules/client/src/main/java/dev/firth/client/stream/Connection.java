@@ -124,7 +124,8 @@ final class Connection implements FrameSocket.Listener {
 
   private boolean seemsOverdue(long nowMs, long patienceMs) {
     if (!everOpened) {
-      return nowMs - progressAtMs > patienceMs;
+      // A connection that is opened on the side holds nothing up, and dialling again costs more.
+      return nowMs - progressAtMs > patienceMs + (isIdle() ? STUCK_MS : 0);
     }
     for (Part part : unanswered.values()) {
       if (nowMs - part.waitingSinceMs <= patienceMs) {
@@ -162,6 +163,7 @@ final class Connection implements FrameSocket.Listener {
       servedAtMs = Node.nowMs();
       if (ack.owner().equals(node.url())) {
         servedAsOwnerAtMs = servedAtMs;
+        node.served(servedAtMs);
       }
     } else if (((Answer.Refusal) answer).code() == ErrorCode.OVERLOADED) {
       // A full node is alive, and the way round it leads back to it.

@@ -89,11 +89,12 @@ final class Connections {
 
   /**
    * Keeps away from a node that has not answered. The whole group does so only if the fault is
-   * surely its own: a node that forwards is also silent while it waits out a handoff elsewhere.
+   * surely its own: a node that forwards is also silent while it waits out a handoff elsewhere, and
+   * one that serves the others is only busy.
    */
   void avoid(Connection connection) {
     silent = connection.node;
-    if (connection.isToBlame()) {
+    if (connection.isToBlame() && !silent.isServing()) {
       silent.shun();
     }
   }

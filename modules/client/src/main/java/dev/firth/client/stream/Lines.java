@@ -29,6 +29,12 @@ final class Lines {
       nextTurnAtMs = nowMs + Backoff.delayMs(++turns, LONGEST_PAUSE_MS);
     }
 
+    /** A bucket with a new owner has no more reason to wait for the old one. */
+    private boolean firstHasLeft(Node node) {
+      Node owner = lanes.isEmpty() ? null : lanes.element().route.owner();
+      return owner != null && owner != node;
+    }
+
     /** Lets the first lane that still has writes go. */
     private void release(Consumer<Lane> send) {
       while (!lanes.isEmpty()) {
@@ -63,8 +69,8 @@ final class Lines {
     lane.line = line;
   }
 
-  /** Notes that a write of this lane has been acknowledged. */
-  void served(Lane lane) {
+  /** Notes that a write of this lane has been acknowledged, by this owner. */
+  void served(Lane lane, Node node) {
     Line line = lane.line;
     if (line != null && !lane.held) {
       lane.line = null;
@@ -72,15 +78,22 @@ final class Lines {
       for (int i = 0; i < RELEASED_BY_SUCCESS; i++) {
         line.release(send);
       }
+    } else if (lines.containsKey(node)) {
+      // Or new writes would take all the room that there is, and the oldest would wait longest.
+      lines.get(node).release(send);
     }
   }
 
   void tick(long nowMs) {
-    for (Line line : lines.values()) {
-      if (!line.lanes.isEmpty() && nowMs >= line.nextTurnAtMs) {
-        line.release(send);
-        line.pause(nowMs);
-      }
-    }
+    lines.forEach(
+        (node, line) -> {
+          while (line.firstHasLeft(node)) {
+            line.release(send);
+          }
+          if (!line.lanes.isEmpty() && nowMs >= line.nextTurnAtMs) {
+            line.release(send);
+            line.pause(nowMs);
+          }
+        });
   }
 }

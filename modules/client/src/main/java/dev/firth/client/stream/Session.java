@@ -181,7 +181,7 @@ public final class Session {
         patienceMs = Math.max(PATIENCE_MS, Math.min(2 * tookMs, SLOW_PATIENCE_MS));
         dialPatienceMs = PATIENCE_MS;
         lane.settle(part, ack);
-        lines.served(lane);
+        lines.served(lane, requireNonNullElse(part.route.owner(), connection.node));
       } else {
         refused(connection, lane, part, (Answer.Refusal) answer, nowMs);
       }

@@ -49,6 +49,7 @@ final class Route {
     final long deadlineMs;
     int attempt;
     boolean sent;
+    long sentAtMs;
 
     Passenger(Share share, Consumer<Answer> callback, boolean mayForward, long deadlineMs) {
       this.share = share;
@@ -105,6 +106,7 @@ final class Route {
   private void send(Passenger passenger) {
     int attempt = ++passenger.attempt;
     passenger.sent = true;
+    passenger.sentAtMs = context.loop().nowMs();
     Consumer<Answer> callback = answer -> answered(passenger, attempt, answer);
     OwnedBucket local = router.accepting(table, bucket);
     if (local != null) {
@@ -129,7 +131,7 @@ final class Route {
     context
         .life()
         .after(
-            Math.max(POLL_MS, oldest.deadlineMs - HOLD_MS + OVERDUE_MS - context.loop().nowMs()),
+            Math.max(POLL_MS, oldest.sentAtMs + OVERDUE_MS - context.loop().nowMs()),
             () -> {
               timing = false;
               if (!passengers.contains(oldest)) {

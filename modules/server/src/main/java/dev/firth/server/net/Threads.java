@@ -22,6 +22,7 @@ public final class Threads implements AutoCloseable {
   private final EventLoopGroup pulseGroup = Transport.newGroup("pulse", 1);
   private final EventLoopGroup io = Transport.newGroup("io", Math.clamp(CORES / 2, 1, 4));
   private final EventLoopGroup streams = Transport.newGroup("stream", Math.clamp(CORES / 2, 1, 2));
+  private final EventLoopGroup forwarded = Transport.newGroup("forwarded", 1);
   private final EventLoopGroup store = Transport.newGroup("store", Math.clamp(CORES / 4, 1, 2));
   private final ExecutorService compute = pool("compute", Math.clamp(CORES / 2, 2, 4));
   private final ExecutorService bulk = pool("bulk", Math.clamp(CORES, 2, 8));
@@ -50,6 +51,14 @@ public final class Threads implements AutoCloseable {
     return streams;
   }
 
+  /**
+   * Runs the connections on which peers forward shares. Each stands for thousands of clients, and
+   * among theirs it would get one client's turn.
+   */
+  public EventLoopGroup forwarded() {
+    return forwarded;
+  }
+
   /** Runs connections to the store. */
   public EventLoopGroup store() {
     return store;
@@ -73,7 +82,7 @@ public final class Threads implements AutoCloseable {
   @Override
   public void close() {
     List.of(compute, bulk, parsers, background).forEach(ExecutorService::shutdownNow);
-    List.of(io, streams, protocolGroup, pulseGroup, store).stream()
+    List.of(io, streams, forwarded, protocolGroup, pulseGroup, store).stream()
         .map(group -> group.shutdownGracefully(0, 1, TimeUnit.SECONDS))
         .toList()
         .forEach(end -> end.awaitUninterruptibly(2, TimeUnit.SECONDS));

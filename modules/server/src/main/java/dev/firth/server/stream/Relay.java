@@ -39,6 +39,9 @@ final class Relay {
 
   private static final int SHARES_PER_TASK = 128;
 
+  /** Shares that wait this long to be read and taken in may soon make their senders leave. */
+  private static final long LAG_MS = 600;
+
   /** A share on its way in, and then its answer on the way out. */
   private final class Trip implements Consumer<Answer> {
     final Answers answers;
@@ -68,22 +71,29 @@ final class Relay {
   private final Writes writes;
   private final Executor thread;
   private final Runnable flush;
+  private final Runnable lagging;
   private final Naps naps;
   private final Queue<List<Trip>> answered = new ConcurrentLinkedQueue<>();
   private final Semaphore room = new Semaphore(WAITING_KB);
+  private volatile long queuedMs;
 
   // Used on the stream thread.
   private List<Trip> inbound = new ArrayList<>();
   private List<ByteBuf> buffers = new ArrayList<>();
   private long batchKb;
   private long turnKb;
+  private long turnStartMs;
   private boolean bulkThisTurn;
 
   // Used on the protocol loop.
   private List<Trip> outbound = new ArrayList<>();
 
-  /** {@code flush} sends what the connections' {@link Answers} have gathered. */
-  Relay(Loop loop, Writes writes, Executor thread, Runnable flush) {
+  /**
+   * @param flush sends what the connections' {@link Answers} have gathered
+   * @param lagging is run while the loop takes shares in, but far behind their senders
+   */
+  Relay(Loop loop, Writes writes, Executor thread, Runnable flush, Runnable lagging) {
+    this.lagging = lagging;
     this.flush = flush;
     this.loop = loop;
     this.writes = writes;
@@ -109,12 +119,15 @@ final class Relay {
 
   private void weigh(int kb) {
     if (turnKb == 0) {
+      turnStartMs = loop.nowMs();
       thread.execute(this::endTurn);
     }
     turnKb += kb;
     batchKb += kb;
     if (batchKb >= BATCH_KB) {
       sendShares();
+      // A turn lasts as long as its backlog takes, and answers must not wait for that.
+      deliver();
     }
   }
 
@@ -139,6 +152,10 @@ final class Relay {
     buffers = new ArrayList<>();
     batchKb = 0;
     room.acquireUninterruptibly(kb);
+    long nowMs = loop.nowMs();
+    if (nowMs - turnStartMs + queuedMs > LAG_MS) {
+      lagging.run();
+    }
     for (int from = 0; from < trips.size(); from += SHARES_PER_TASK) {
       List<Trip> some = trips.subList(from, Math.min(from + SHARES_PER_TASK, trips.size()));
       loop.admit(() -> some.forEach(this::takeIn));
@@ -146,6 +163,7 @@ final class Relay {
     loop.admit(
         () -> {
           held.forEach(ByteBuf::release);
+          queuedMs = loop.nowMs() - nowMs;
           room.release(kb);
           naps.aimAt(writes.nextSegmentMs());
         });

@@ -29,10 +29,11 @@ final class StreamConnection extends ChannelInboundHandlerAdapter {
   /** As does this much, if it ends inside a frame: a new socket takes only about 64 kB. */
   private static final int CUT_OFF_BYTES = 32 << 10;
 
+  final Answers answers;
+
   private final StreamServer server;
   private final Channel channel;
   private final Admission admission;
-  private final Answers answers;
   private @Nullable PartialFrame partial;
   private long turnBytes;
   private long sinceBytesMs;

@@ -5,6 +5,8 @@ import dev.firth.runtime.Loop;
 import dev.firth.server.auth.Caller;
 import dev.firth.server.ingest.Targets;
 import dev.firth.server.net.BodyBudget;
+import dev.firth.wire.Answer;
+import dev.firth.wire.ErrorCode;
 import dev.firth.wire.Frames;
 import io.netty.channel.Channel;
 import java.nio.ByteBuffer;
@@ -21,6 +23,8 @@ import java.util.concurrent.Executor;
  * connections can share is kept here, and a connection keeps nothing for the tables it writes to.
  */
 final class StreamServer {
+  private static final long BUSY_PERIOD_MS = 1_000;
+  private static final Answer BUSY = new Answer.Refusal(ErrorCode.OVERLOADED, "The node is behind");
 
   final Schemas schemas;
   final Relay relay;
@@ -28,13 +32,16 @@ final class StreamServer {
   final ByteBuffer scratch = ByteBuffer.allocate(Frames.HEAD_BYTES);
 
   private final Executor thread;
+  private final Loop loop;
   private final Set<StreamConnection> connections = new HashSet<>();
   private final Queue<Answers> unflushed = new ArrayDeque<>();
+  private long nextBusyMs = Long.MIN_VALUE;
 
   StreamServer(Executor thread, Loop loop, Writes writes, Targets targets, BodyBudget budget) {
     this.thread = thread;
+    this.loop = loop;
     this.budget = budget;
-    relay = new Relay(loop, writes, thread, this::flushAll);
+    relay = new Relay(loop, writes, thread, this::flushAll, this::sayBusy);
     schemas = new Schemas(targets, thread);
   }
 
@@ -61,6 +68,17 @@ final class StreamServer {
   private void flushAll() {
     for (Answers answers = unflushed.poll(); answers != null; answers = unflushed.poll()) {
       answers.flush();
+    }
+  }
+
+  /**
+   * Senders take silence for death, and would send everything again through other nodes. All are
+   * told, as those whose shares are still unread cannot be known.
+   */
+  private void sayBusy() {
+    if (loop.nowMs() >= nextBusyMs) {
+      nextBusyMs = loop.nowMs() + BUSY_PERIOD_MS;
+      connections.forEach(connection -> connection.answers.send(Frames.BUSY_TAG, BUSY));
     }
   }
 
