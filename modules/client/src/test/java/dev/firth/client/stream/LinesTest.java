@@ -27,8 +27,7 @@ class LinesTest {
     lines.tick(2_000);
     assertThat(free()).containsExactly(0);
 
-    lines.served(lanes.get(0));
-    lines.served(lanes.get(0));
+    lines.served(lanes.get(0), node);
     assertThat(free()).containsExactly(0, 1, 2);
   }
 
@@ -40,6 +39,23 @@ class LinesTest {
       assertThat(free()).containsExactly(turn % lanes.size());
       lines.join(lanes.get(turn % lanes.size()), node, nowMs);
     }
+  }
+
+  @Test
+  void aNewWriteThatGetsThroughLetsAnOldOneGo() {
+    lines.served(new Lane(new Route(TABLE, 99)), node);
+
+    assertThat(free()).containsExactly(0);
+  }
+
+  @Test
+  void lanesStopWaitingForANodeThatHasLostTheirBuckets() {
+    Node heir = new Nodes(List.of("http://127.0.0.1:2")).pick(null);
+    lanes.subList(0, 4).forEach(lane -> lane.route.learn(heir));
+
+    lines.tick(0);
+
+    assertThat(free()).containsExactly(0, 1, 2, 3);
   }
 
   private Lane refused(int bucket) {

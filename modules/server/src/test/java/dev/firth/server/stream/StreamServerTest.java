@@ -114,6 +114,29 @@ class StreamServerTest {
   }
 
   @Test
+  void nodeThatIsBehindSaysSoToEveryConnectionOnceASecond() {
+    ManualLoop thread = new ManualLoop(2);
+    StreamServer slow = new StreamServer(thread, loop, writes, new Targets(loop, writes), budget);
+    EmbeddedChannel read = new EmbeddedChannel();
+    EmbeddedChannel unread = new EmbeddedChannel();
+    slow.accept(read, Caller.UNRESTRICTED, false);
+    slow.accept(unread, Caller.UNRESTRICTED, false);
+    List<Set<Integer>> heard = new ArrayList<>();
+
+    for (long turnMs : List.of(0L, 100L, 700L, 700L, 700L)) {
+      read.writeInbound(frame(1, share("w:1")));
+      loop.advance(turnMs);
+      thread.advance(0);
+      loop.advance(0);
+      thread.advance(0);
+      heard.add(answers(unread).keySet());
+    }
+
+    Set<Integer> busy = Set.of(Frames.BUSY_TAG);
+    assertThat(heard).containsExactly(Set.of(), Set.of(), busy, Set.of(), busy);
+  }
+
+  @Test
   void sharesWaitInOrderForANewSchemaWhileOtherTablesGoOn() {
     send(channel, frame(1, share("known")));
     send(channel, frame(2, share(TABLE, "new schema", 1, "k")));
