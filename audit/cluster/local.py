@@ -164,11 +164,20 @@ def _make_certificate(folder: Path) -> tuple[str, str]:
 
 
 def _free_ports(count: int) -> list[int]:
-    """Below the ephemeral range, where no outgoing connection takes a killed node's port."""
-    ports: set[int] = set()
+    """Below the ephemeral range, where no outgoing connection takes a killed node's port.
+
+    As `firth dev` does, this holds the UDP port of each number as a lock until the process ends.
+    """
+    ports: list[int] = []
     while len(ports) < count:
         port = 10_000 + secrets.randbelow(10_000)
-        with suppress(OSError), socket.socket() as probe:
+        with (
+            suppress(OSError),
+            socket.socket(type=socket.SOCK_DGRAM) as lock,
+            socket.socket() as probe,
+        ):
+            lock.bind(("127.0.0.1", port))
             probe.bind(("127.0.0.1", port))
-            ports.add(port)
-    return list(ports)
+            lock.detach()
+            ports.append(port)
+    return ports

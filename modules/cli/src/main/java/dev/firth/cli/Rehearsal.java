@@ -56,7 +56,7 @@ final class Rehearsal {
   private static URI serve(Path folder) throws IOException, InterruptedException {
     String secret = requireNonNull(System.getenv("AWS_SECRET_ACCESS_KEY"));
     StandInSettings store = StandInSettings.local(folder, secret);
-    int port = Ports.claim(0, 2);
+    int port = Ports.reserve(2);
     String[] serve = {
       "serve",
       "--store=s3://" + store.bucket(),

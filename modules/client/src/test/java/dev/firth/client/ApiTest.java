@@ -8,7 +8,7 @@ import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
+import java.net.Socket;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
@@ -18,7 +18,8 @@ import org.junit.jupiter.api.Test;
 class ApiTest {
   private static final int TRIES_IN_OUTAGE = 3;
 
-  private final InetSocketAddress address = freeAddress();
+  private final Socket placeholder = holdPort();
+  private final InetSocketAddress address = (InetSocketAddress) placeholder.getLocalSocketAddress();
   private final String url = "http://127.0.0.1:" + address.getPort();
   private final HttpServer node = HttpServer.create();
   private final AtomicInteger tries = new AtomicInteger();
@@ -26,7 +27,8 @@ class ApiTest {
   ApiTest() throws IOException {}
 
   @AfterEach
-  void stopNode() {
+  void stopNode() throws IOException {
+    placeholder.close();
     node.stop(0);
   }
 
@@ -69,6 +71,7 @@ class ApiTest {
 
   private void startNode() {
     try {
+      placeholder.close();
       node.bind(address, 0);
     } catch (IOException e) {
       throw new AssertionError(e);
@@ -84,10 +87,10 @@ class ApiTest {
     node.start();
   }
 
-  private static InetSocketAddress freeAddress() throws IOException {
-    InetAddress loopback = InetAddress.getByAddress(new byte[] {127, 0, 0, 1});
-    try (ServerSocket free = new ServerSocket(0, 1, loopback)) {
-      return new InetSocketAddress(loopback, free.getLocalPort());
-    }
+  /** Keeps a port from other sockets, and refuses connections to it. */
+  private static Socket holdPort() throws IOException {
+    Socket socket = new Socket();
+    socket.bind(new InetSocketAddress(InetAddress.getByAddress(new byte[] {127, 0, 0, 1}), 0));
+    return socket;
   }
 }

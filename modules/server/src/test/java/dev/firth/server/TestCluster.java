@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.firth.client.ClientSettings;
 import dev.firth.client.FirthClient;
 import dev.firth.client.Trust;
+import dev.firth.local.Ports;
 import dev.firth.node.NodeSettings;
 import dev.firth.runtime.Json;
 import dev.firth.server.auth.Tokens;
@@ -16,7 +17,6 @@ import dev.firth.wire.Frames;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
 import java.io.IOException;
-import java.net.BindException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -29,7 +29,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.DoublePredicate;
 import javax.net.ssl.SSLContext;
@@ -222,7 +221,7 @@ final class TestCluster implements AutoCloseable {
   }
 
   private void start(String name) throws IOException {
-    int port = ThreadLocalRandom.current().nextInt(10_000, 20_000);
+    int port = Ports.reserve(2);
     NodeServer server =
         new NodeServer(
             new ServerSettings(
@@ -236,14 +235,9 @@ final class TestCluster implements AutoCloseable {
                 tokens,
                 false),
             _ -> store);
-    try {
-      server.start();
-      servers.add(server);
-      ports.add(port);
-    } catch (BindException _) {
-      server.close();
-      start(name);
-    }
+    server.start();
+    servers.add(server);
+    ports.add(port);
   }
 
   private String urlOf(int port) {

@@ -3,14 +3,13 @@ package dev.firth.standin;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.firth.local.Ports;
 import dev.firth.store.Store;
 import dev.firth.store.s3.S3Settings;
 import dev.firth.store.s3.S3Store;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
@@ -53,14 +53,10 @@ final class Stores {
   }
 
   static List<URI> freeEndpoints(int count) throws IOException {
-    List<ServerSocket> held = new ArrayList<>();
-    for (int i = 0; i < count; i++) {
-      held.add(new ServerSocket(0, 1, InetAddress.getLoopbackAddress()));
-    }
-    for (ServerSocket socket : held) {
-      socket.close();
-    }
-    return held.stream().map(s -> URI.create("http://127.0.0.1:" + s.getLocalPort())).toList();
+    int first = Ports.reserve(count);
+    return IntStream.range(first, first + count)
+        .mapToObj(port -> URI.create("http://127.0.0.1:" + port))
+        .toList();
   }
 
   static StandIn startPeer(Path directory, List<URI> peers, int index) throws IOException {
