@@ -39,6 +39,16 @@ The sender's saving reappears in the receiver, presumably because it then reads 
 It may be worth another look on a real network card. We kept `SO_RCVLOWAT`, in the stand-in.
 CUBIC cost the sender about 0.05 CPU-s/GB less than this machine's BBR; we leave that choice to the operating system.
 
+## A client that could never write
+
+The test that kills the stand-in's processes hung twice, once in CI. We suspected a port taken while its process was down, a restart that was refused, and a leak in the connection pool.
+Fifteen kills of both processes showed none of them. The folder of the first hang gave the lead: both processes had been serving, and no put had ever reached either.
+So we repeated the start and not the kills, and 3 of 12 starts hung, on two busy cores, with every put ending as "unknown: HTTP 404".
+
+Before its first put, the client must hear a reply that is not a server error, to know whether to [pad](minio.md). It examined only replies from the configured endpoint.
+A stand-in process that is waiting to be admitted answers 503, and offers its layout all the same. A client that took the layout then sent everything by it, and never examined a reply again.
+It now examines every reply, and a directed test holds a process in that state. The kill test now names the last failed put, which would have shown the cause at once.
+
 ## Two bugs that only MinIO showed
 
 - It answers a suffix range on an empty object with 206 and a `Content-Range` that our first pattern refused.

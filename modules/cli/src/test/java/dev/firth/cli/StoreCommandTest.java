@@ -1,15 +1,16 @@
 package dev.firth.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 
 import dev.firth.local.FirthProcess;
+import dev.firth.local.Ports;
 import dev.firth.store.Blob;
 import dev.firth.store.PutResult;
 import dev.firth.store.s3.S3Settings;
 import dev.firth.store.s3.S3Store;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -43,14 +44,13 @@ class StoreCommandTest {
   private final Map<Integer, FirthProcess> processes = new HashMap<>();
   private final AtomicInteger acknowledged = new AtomicInteger();
   private final AtomicBoolean stopping = new AtomicBoolean();
+  private volatile PutResult lastSetback;
 
   @BeforeEach
   void start() throws Exception {
-    try (ServerSocket first = new ServerSocket(0);
-        ServerSocket second = new ServerSocket(0)) {
-      peers.add(URI.create("http://127.0.0.1:" + first.getLocalPort()));
-      peers.add(URI.create("http://127.0.0.1:" + second.getLocalPort()));
-    }
+    int port = Ports.reserve(2);
+    peers.add(URI.create("http://127.0.0.1:" + port));
+    peers.add(URI.create("http://127.0.0.1:" + (port + 1)));
     launch(0, "p0");
     launch(1, "p1");
   }
@@ -77,9 +77,9 @@ class StoreCommandTest {
           }
         }
         awaitProgress(writers);
-      } catch (InterruptedException timedOut) {
+      } catch (Exception | AssertionError failure) {
         threads.shutdownNow();
-        throw timedOut;
+        throw new AssertionError("The last put that did not win was " + lastSetback, failure);
       } finally {
         stopping.set(true);
       }
@@ -107,13 +107,14 @@ class StoreCommandTest {
   }
 
   /** With one writer to a key, a put can lose only to its own earlier attempt. */
-  private static String put(S3Store store, String key, String etag, byte[] bytes)
+  private String put(S3Store store, String key, String etag, byte[] bytes)
       throws InterruptedException {
     while (true) {
       PutResult result = store.putIf(key, etag, Unpooled.wrappedBuffer(bytes)).join();
       if (result instanceof PutResult.Won(String next)) {
         return next;
       }
+      lastSetback = result;
       if (result instanceof PutResult.Lost) {
         Optional<Blob> current = store.get(key).exceptionally(_ -> null).join();
         if (current != null) {
@@ -147,6 +148,11 @@ class StoreCommandTest {
       for (Future<Integer> writer : writers) {
         if (writer.isDone()) {
           writer.get();
+        }
+      }
+      for (FirthProcess process : processes.values()) {
+        if (!process.isAlive()) {
+          fail("A process exited with %d. %s", process.waitFor(), process.quoteLog());
         }
       }
       Thread.sleep(10);

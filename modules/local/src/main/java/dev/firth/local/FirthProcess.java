@@ -78,6 +78,13 @@ public final class FirthProcess {
     return log;
   }
 
+  /** The log's name and its last lines, for an error's message. */
+  public String quoteLog() throws IOException {
+    List<String> lines = new String(Files.readAllBytes(log), UTF_8).lines().toList();
+    List<String> tail = lines.subList(Math.max(0, lines.size() - LOG_TAIL_LINES), lines.size());
+    return log + " ends:\n" + String.join("\n", tail);
+  }
+
   /** Waits for the process to end, and gives its exit code. */
   public int waitFor() {
     // Once a process has been reaped, onExit waits for whatever has its ID now.
@@ -109,10 +116,7 @@ public final class FirthProcess {
     long endNs = System.nanoTime() + TimeUnit.SECONDS.toNanos(START_LIMIT_S);
     while (!ready.getAsBoolean()) {
       if (process.waitFor(50, TimeUnit.MILLISECONDS) || System.nanoTime() > endNs) {
-        List<String> lines = new String(Files.readAllBytes(log), UTF_8).lines().toList();
-        List<String> tail = lines.subList(Math.max(0, lines.size() - LOG_TAIL_LINES), lines.size());
-        throw new IOException(
-            "A process did not get ready. %s ends:\n%s".formatted(log, String.join("\n", tail)));
+        throw new IOException("A process did not get ready. " + quoteLog());
       }
     }
   }
