@@ -75,12 +75,21 @@ final class SampleStore {
         {'action': 'add-schema', 'schema': {'type': 'struct', 'schema-id': 1, 'fields': %s}},
         {'action': 'set-current-schema', 'schema-id': -1}"""
             .formatted(widened()));
-    stream(WIDENED, LOGGED);
-    loop.advance(10_200);
+    stream(WIDENED, LOGGED - 1);
+    node.write("events", id(LOGGED - 1), row(LOGGED - 1));
+    while (committedRows() < LOGGED) {
+      loop.advance(50);
+    }
+    // A whole number of flush ticks later, so that the last writes lie between two of them.
+    loop.advance(9_000);
     for (int n = LOGGED; n < WRITES; n++) {
       node.write("events", id(n), row(n));
     }
     return StoreDump.of(store);
+  }
+
+  private int committedRows() {
+    return Integer.parseInt(node.load("events").currentSnapshot().summary().get("total-records"));
   }
 
   private void createEvents() {
