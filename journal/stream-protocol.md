@@ -50,6 +50,7 @@ The scheme has a hole, which we saw on paper before any test did. Send A, B, C, 
 the owner has B, and C lands before A. We weighed naming every unanswered write (exact, but quadratic for a gateway) and a floor on B's offset (a round trip for every duplicate).
 We took two cheap measures. The owner remembers a repeat that it saw out of order, and refuses what follows it. That fails only if B never reaches the owner either. For that case the client has
 `resend`, which holds C back until A is answered. What remains is an unmarked repeat that is lost on the way together with A, while C is not.
+That estimate was wrong, and [order-by-tickets.md](order-by-tickets.md) tells what replaced the owner's measure.
 
 A write of several buckets completes only when it is first in each of them. Otherwise a later write to one bucket would complete before an earlier one that waits for another.
 
