@@ -16,7 +16,7 @@ final class Attempts<T> {
 
   private final Loop loop;
   private final String what;
-  private final long hedgeMs;
+  private final long bytes;
   private final Hedges hedges;
   private final Supplier<CompletableFuture<T>> request;
   private final long startMs;
@@ -32,7 +32,7 @@ final class Attempts<T> {
     this.hedges = hedges;
     this.loop = loop;
     this.what = what;
-    this.hedgeMs = Hedges.slowAfterMs(bytes);
+    this.bytes = bytes;
     this.request = request;
     this.startMs = loop.nowMs();
   }
@@ -57,7 +57,7 @@ final class Attempts<T> {
       next = loop.schedule(HEDGE_RETRY_MS, this::send);
       return;
     }
-    next = loop.schedule(hedgeMs << Math.min(inFlight, 2), this::send);
+    next = loop.schedule(Hedges.slowAfterMs(bytes) << Math.min(inFlight, 2), this::send);
     if (inFlight < MAX_IN_FLIGHT) {
       sent++;
       inFlight++;
@@ -69,11 +69,11 @@ final class Attempts<T> {
   }
 
   private boolean mayHedge() {
-    if (!hedging && hedges.tryAcquire()) {
+    if (!hedging && hedges.tryAcquire(bytes)) {
       hedging = true;
       var _ = result.whenComplete((_, _) -> hedges.release());
     }
-    return (hedging && !hedges.crowded()) || pastDeadline();
+    return (hedging && !hedges.crowded(bytes)) || pastDeadline();
   }
 
   private boolean pastDeadline() {
@@ -83,7 +83,7 @@ final class Attempts<T> {
   private void succeeded(T value) {
     next.cancel();
     if (!result.isDone()) {
-      hedges.succeeded(loop.nowMs() - startMs, hedgeMs);
+      hedges.succeeded(loop.nowMs() - startMs, bytes);
     }
     result.complete(value);
   }

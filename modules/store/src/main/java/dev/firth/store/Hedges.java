@@ -16,9 +16,13 @@ final class Hedges {
   /** For how long a sign of crowding stops hedging, unless a request is on time meanwhile. */
   private static final long CROWDED_MS = 3_000;
 
+  /** On a full link small requests are still on time, which says nothing for those over this. */
+  private static final long LARGE_BYTES = 1 << 20;
+
   private final Loop loop;
   private int permits;
   private long crowdedUntilMs = Long.MIN_VALUE;
+  private long largeCrowdedUntilMs = Long.MIN_VALUE;
 
   Hedges(Loop loop, int most) {
     this.loop = loop;
@@ -30,14 +34,14 @@ final class Hedges {
     return HEDGE_MS + bytes / SLOW_BYTES_PER_MS;
   }
 
-  boolean crowded() {
-    return loop.nowMs() < crowdedUntilMs;
+  boolean crowded(long bytes) {
+    return loop.nowMs() < (bytes > LARGE_BYTES ? largeCrowdedUntilMs : crowdedUntilMs);
   }
 
-  boolean tryAcquire() {
+  boolean tryAcquire(long bytes) {
     if (permits == 0) {
       crowd();
-    } else if (!crowded()) {
+    } else if (!crowded(bytes)) {
       permits--;
       return true;
     }
@@ -48,10 +52,11 @@ final class Hedges {
     permits++;
   }
 
-  void succeeded(long tookMs, long slowAfterMs) {
-    if (tookMs <= slowAfterMs) {
+  void succeeded(long tookMs, long bytes) {
+    if (tookMs <= slowAfterMs(bytes)) {
       crowdedUntilMs = Long.MIN_VALUE;
-    } else if (tookMs > 2 * slowAfterMs) {
+      largeCrowdedUntilMs = bytes > LARGE_BYTES ? Long.MIN_VALUE : largeCrowdedUntilMs;
+    } else if (tookMs > 2 * slowAfterMs(bytes)) {
       // Later than one hedge would explain.
       crowd();
     }
@@ -59,5 +64,6 @@ final class Hedges {
 
   private void crowd() {
     crowdedUntilMs = loop.nowMs() + CROWDED_MS;
+ largeCrowdedUntilMs = crowdedUntilMs;
   }
 }

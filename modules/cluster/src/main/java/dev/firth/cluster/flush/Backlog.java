@@ -25,10 +25,11 @@ public final class Backlog {
   /** What the quiet tables may hold between them, however far behind the node is. */
   private static final long SPARE_BYTES = 4 << 20;
 
-  /** While uploads are behind, a flush larger than this lets them finish first, for a time. */
+  /** While uploads are behind, a flush larger than this lets them finish first. */
   private static final long LARGE_FLUSH_BYTES = 1 << 20;
 
-  private static final long MAX_DEFERRAL_MS = 3_000;
+  /** It goes anyway when its rows are this old, in case the others are stuck and not just slow. */
+  private static final long DEFERRED_AGE_MS = 6_000;
 
   /** For how long after it was behind a node takes no large burst and no more buckets. */
   private static final long STRAINED_MS = 10_000;
@@ -178,11 +179,12 @@ public final class Backlog {
   /**
    * Connections share a slow link evenly, so the oldest flush is done soonest if newer ones wait.
    */
-  <T> CompletableFuture<T> upload(long flushBytes, Supplier<CompletableFuture<T>> upload) {
+  <T> CompletableFuture<T> upload(long flushBytes, long sinceMs, Supplier<CompletableFuture<T>> upload) {
+    long leftMs = sinceMs + DEFERRED_AGE_MS - context.loop().nowMs();
     CompletableFuture<Void> turn =
         flushBytes <= LARGE_FLUSH_BYTES || uploadsCaughtUp.isDone()
             ? Futures.done()
-            : uploadsCaughtUp.acceptEither(context.loop().sleep(MAX_DEFERRAL_MS), _ -> {});
+            : uploadsCaughtUp.acceptEither(context.loop().sleep(Math.max(0, leftMs)), _ -> {});
     return turn.thenCompose(_ -> uploading.during(upload.get()));
   }
 

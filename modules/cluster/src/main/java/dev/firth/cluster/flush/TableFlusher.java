@@ -1,7 +1,5 @@
 package dev.firth.cluster.flush;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.firth.cluster.Context;
 import dev.firth.cluster.KnownTable;
 import dev.firth.cluster.log.Section;
@@ -18,6 +16,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import static java.util.Objects.requireNonNull;
 
 /**
  * Takes one table's durable rows on this node to a committed version: it cuts them into flushes,
@@ -221,7 +220,7 @@ public final class TableFlusher {
 
   private void upload(Job job, Supplier<CompletableFuture<Flush>> upload) {
     Futures.on(
-        backlog.upload(job.bytes, upload).whenComplete((_, _) -> charge(-job.bytes)),
+        backlog.upload(job.bytes, job.sinceMs, upload).whenComplete((_, _) -> charge(-job.bytes)),
         flush -> {
           job.uploaded = flush;
           job.uploadedMs = context.loop().nowMs();
