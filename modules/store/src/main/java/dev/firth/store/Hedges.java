@@ -64,6 +64,6 @@ final class Hedges {
 
   private void crowd() {
     crowdedUntilMs = loop.nowMs() + CROWDED_MS;
- largeCrowdedUntilMs = crowdedUntilMs;
+    largeCrowdedUntilMs = crowdedUntilMs;
   }
 }

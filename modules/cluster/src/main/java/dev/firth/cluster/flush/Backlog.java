@@ -155,6 +155,10 @@ public final class Backlog {
     return Math.min(FlushWriter.FLUSH_BYTES, bytes > limit / 2 ? limit / 128 : limit / 8);
   }
 
+  boolean inDoubt() {
+    return log.inDoubt();
+  }
+
   boolean manyTables() {
     return active.size() > FEW_TABLES;
   }
@@ -179,7 +183,8 @@ public final class Backlog {
   /**
    * Connections share a slow link evenly, so the oldest flush is done soonest if newer ones wait.
    */
-  <T> CompletableFuture<T> upload(long flushBytes, long sinceMs, Supplier<CompletableFuture<T>> upload) {
+  <T> CompletableFuture<T> upload(
+      long flushBytes, long sinceMs, Supplier<CompletableFuture<T>> upload) {
     long leftMs = sinceMs + DEFERRED_AGE_MS - context.loop().nowMs();
     CompletableFuture<Void> turn =
         flushBytes <= LARGE_FLUSH_BYTES || uploadsCaughtUp.isDone()

@@ -1,5 +1,7 @@
 package dev.firth.cluster.flush;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.firth.cluster.Context;
 import dev.firth.cluster.KnownTable;
 import dev.firth.cluster.log.Section;
@@ -16,7 +18,6 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import static java.util.Objects.requireNonNull;
 
 /**
  * Takes one table's durable rows on this node to a committed version: it cuts them into flushes,
@@ -40,6 +41,7 @@ public final class TableFlusher {
 
   private static final long BUSY_BYTES_PER_MS = 1_000;
   private static final long RETRY_MS = 500;
+  private static final long DOUBT_MS = 50;
   private static final long SLOW_MS = 7_500;
 
   private static final class Job {
@@ -243,6 +245,11 @@ public final class TableFlusher {
       return;
     }
     committing = true;
+    if (backlog.inDoubt()) {
+      // Heirs may be rescuing these rows, and a commit of some would make them start again.
+      commitAfter(DOUBT_MS);
+      return;
+    }
     List<Flush> flushes = ready.stream().map(job -> requireNonNull(job.uploaded)).toList();
     Futures.on(
         ready.getFirst().urgent
@@ -257,15 +264,19 @@ public final class TableFlusher {
         },
         error -> {
           LOG.warn("Could not commit to {}; trying again: {}", table, error.toString());
-          context
-              .life()
-              .after(
-                  RETRY_MS,
-                  () -> {
-                    committing = false;
-                    maybeCommit();
-                  });
+          commitAfter(RETRY_MS);
         });
+  }
+
+  private void commitAfter(long delayMs) {
+    context
+        .life()
+        .after(
+            delayMs,
+            () -> {
+              committing = false;
+              maybeCommit();
+            });
   }
 
   private void settle(List<Job> offered, StreamTable head) {

@@ -146,6 +146,11 @@ public final class LogWriter {
     return lastCloseMs + SEGMENT_MS;
   }
 
+  /** Whether this node may have been frozen without having heard of it yet. */
+  public boolean inDoubt() {
+    return !heartbeatsLand.getAsBoolean();
+  }
+
   public LogWindow window() {
     return window;
   }
@@ -196,7 +201,7 @@ public final class LogWriter {
 
   /** A node that may have been frozen holds back, so that whoever seals it need not chase it. */
   private void closeIfAllowed(Batch batch) {
-    if (open != batch || !hasRoomFor(batch) || !heartbeatsLand.getAsBoolean()) {
+    if (open != batch || !hasRoomFor(batch) || inDoubt()) {
       return;
     }
     ByteBuf body =
