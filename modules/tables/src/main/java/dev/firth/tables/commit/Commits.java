@@ -140,6 +140,10 @@ public final class Commits {
     return ask(url, Json.write(offer), loop.nowMs() + PATIENCE_MS, limitMs)
         .exceptionallyCompose(
             error -> {
+              if (!context.owners().reachesStore()) {
+                // The silence may have been our own pause, and heirs may now be at work.
+                return failedFuture(outOfTouch());
+              }
               LOG.warn(
                   "A commit to {} passes over {}: {}",
                   offer.table(),
@@ -170,7 +174,7 @@ public final class Commits {
 
   private CompletableFuture<byte[]> answer(Offer offer) {
     if (!context.owners().reachesStore()) {
-      return failedFuture(new FirthException(ErrorCode.UNAVAILABLE, "It cannot reach the store"));
+      return failedFuture(outOfTouch());
     }
     Committer committer = committer(offer.table());
     CompletableFuture<Outcome> outcome = tickets.get(offer.ticket());
@@ -186,5 +190,9 @@ public final class Commits {
         loop.schedule(REPLY_MS, () -> reply.complete(new Reply(null, committer.worthWaitingFor())));
     Futures.pipe(outcome.thenApply(done -> new Reply(done, false)), reply);
     return reply.whenComplete((_, _) -> timer.cancel()).thenApply(Json::write);
+  }
+
+  private static FirthException outOfTouch() {
+    return new FirthException(ErrorCode.UNAVAILABLE, "The node cannot reach the store");
   }
 }
