@@ -17,9 +17,7 @@ public final class GrowingFile implements AutoCloseable {
 
   public GrowingFile(RowSchema schema) {
     this.schema = schema;
-    this.file =
-        new ParquetFile(
-            Field.row(schema.schema().columns(), schema.spec()), -1, -1, Integer.MAX_VALUE);
+    this.file = ParquetFile.copying(Field.row(schema.schema().columns(), schema.spec()));
   }
 
   /** Takes the gathered rows out. */

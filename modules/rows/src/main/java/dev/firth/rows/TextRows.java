@@ -93,13 +93,10 @@ public final class TextRows {
     return files;
   }
 
-  /** Adds the rows to a file that has their columns, and forgets them. */
+  /** Adds the rows to a file that has their columns and copies them, and forgets them. */
   void moveTo(ParquetFile file) {
     out.truncate(kept);
     file.add(row(), out.view(), 0, rowCount, null);
-    if (file.borrowsFromRows()) {
-      out.detach();
-    }
     clear();
   }
 

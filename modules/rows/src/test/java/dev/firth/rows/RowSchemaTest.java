@@ -101,17 +101,14 @@ class RowSchemaTest {
   @Test
   void judgesUtf8AsTheJdkDoes() {
     Random random = new Random(1);
-    byte[] valid = "plain ascii é\uD7FF\uE000🤖\uDBFF\uDFFF".getBytes(UTF_8);
+    byte[] valid = "plain ascii \u0080ü\u07FF слово é\uD7FF\uE000🤖\uDBFF\uDFFF".getBytes(UTF_8);
     for (int i = 0; i < 20 * Mutations.ROUNDS; i++) {
       ByteBuffer bytes = RowBytes.littleEndian(ByteBuffer.wrap(Mutations.of(valid, random)));
       int from = random.nextInt(bytes.limit());
       int to = random.nextInt(from, bytes.limit() + 1);
-      boolean error =
-          UTF_8
-              .newDecoder()
-              .decode(bytes.slice(from, to - from), CharBuffer.allocate(64), true)
-              .isError();
-      assertThat(Utf8.firstError(bytes, from, to) >= 0).isEqualTo(error);
+      ByteBuffer rest = bytes.duplicate().position(from).limit(to);
+      boolean error = UTF_8.newDecoder().decode(rest, CharBuffer.allocate(128), true).isError();
+      assertThat(Utf8.firstError(bytes, from, to)).isEqualTo(error ? rest.position() : -1);
     }
   }
 

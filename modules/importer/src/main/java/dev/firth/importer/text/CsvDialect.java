@@ -102,10 +102,10 @@ final class CsvDialect implements Dialect {
     CellText text = CellText.of(head.charset(), syntax.delimiter());
     CsvRows cells =
         new CsvRows(feed.row(), columns, spelling(types), text, options, syntax.padded());
-    long headerLine = header != null && body.isFirst() ? header.line() : 0;
+    cells.skipThrough(header != null && body.isFirst() ? header.line() : 0);
     try (Reader content = text.reader(body.open())) {
       for (CsvRows record : syntax.reader().build(cells, content)) {
-        if (record.line() > headerLine && !record.isBlank()) {
+        if (record.isRow()) {
           feed.add(record);
         }
       }

@@ -62,6 +62,11 @@ final class CsvRows extends CsvCallbackHandler<CsvRows> implements TextRows.Enco
   private boolean plain;
   private long line = 1;
 
+  /** The header's line, or 0. Cells up to there are not tried as values, which would be slow. */
+  private long headerLine;
+
+  private int wantedCells;
+
   CsvRows(
       Field row,
       @Nullable Field[] columns,
@@ -112,8 +117,12 @@ final class CsvRows extends CsvCallbackHandler<CsvRows> implements TextRows.Enco
     return line;
   }
 
-  boolean isBlank() {
-    return blank;
+  void skipThrough(long line) {
+    headerLine = line;
+  }
+
+  boolean isRow() {
+    return line > headerLine && !blank;
   }
 
   @Override
@@ -144,6 +153,7 @@ final class CsvRows extends CsvCallbackHandler<CsvRows> implements TextRows.Enco
   @Override
   protected void beginRecord(long startingLine) {
     line = startingLine;
+    wantedCells = line > headerLine ? width : 0;
     cells = 0;
     strayCell = -1;
     blank = true;
@@ -157,7 +167,7 @@ final class CsvRows extends CsvCallbackHandler<CsvRows> implements TextRows.Enco
   @Override
   protected void addField(char[] buffer, int offset, int length, boolean inQuotes) {
     int cell = cells++;
-    Field field = cell < width ? columns[cell] : null;
+    Field field = cell < wantedCells ? columns[cell] : null;
     if (field != null && literal && length > 0 && buffer[offset] > ' ') {
       blank = false;
       addValue(cell, field, buffer, offset, offset + length);

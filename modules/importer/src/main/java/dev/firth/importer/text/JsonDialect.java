@@ -12,6 +12,7 @@ import dev.firth.importer.schema.Widening;
 import dev.firth.rows.format.BadValue;
 import dev.firth.rows.format.Field;
 import dev.firth.rows.text.RowParser;
+import dev.firth.rows.text.Utf8JsonParser;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.nio.charset.CharacterCodingException;
@@ -29,7 +30,8 @@ import org.apache.iceberg.types.Types;
 final class JsonDialect implements Dialect {
   /** Python writes NaN and Infinity bare. */
   private static final JsonFactory JSON =
-      RowParser.JSON.rebuild().enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS).build();
+      new Utf8JsonParser.Factory(
+          RowParser.JSON.rebuild().enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS).build());
 
   private interface RowAction {
     void accept(JsonParser atRow) throws IOException;

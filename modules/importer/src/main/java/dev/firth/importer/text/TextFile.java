@@ -46,7 +46,7 @@ public final class TextFile {
     this.zipped = isGzip(inputs.read(file, 0, GZIP_MAGIC.length));
     try (InputStream stored = inputs.open(file.whole());
         InputStream content = content(stored)) {
-      byte[] sample = content.readNBytes(TextHead.SAMPLE_BYTES);
+      byte[] sample = sample(content);
       head = TextHead.of(file.uri(), sample, sample.length < TextHead.SAMPLE_BYTES, options);
       dialect = Dialect.of(head, options);
     } catch (BadLine bad) {
@@ -85,6 +85,14 @@ public final class TextFile {
     } catch (ZipException | EOFException e) {
       throw corrupt(file.uri(), e);
     }
+  }
+
+  /** Fills one array. Left to itself, a stream would gather small ones and then join them. */
+  private byte[] sample(InputStream content) throws IOException {
+    int most = zipped ? TextHead.SAMPLE_BYTES : (int) Math.min(file.size(), TextHead.SAMPLE_BYTES);
+    byte[] sample = new byte[most];
+    int count = content.readNBytes(sample, 0, most);
+    return count == most ? sample : Arrays.copyOf(sample, count);
   }
 
   private String advice(FirthException refusal, long rangeEnd) {

@@ -46,12 +46,6 @@ public final class Bytes {
     size = newSize;
   }
 
-  /** Empties it, and leaves the storage to those who hold views of it. */
-  public void detach() {
-    array = new byte[Math.min(array.length, size + size / 8 + SLACK)];
-    size = 0;
-  }
-
   /** Empties it, and puts zeros where the contents were. */
   public void wipe() {
     Arrays.fill(array, 0, size, (byte) 0);

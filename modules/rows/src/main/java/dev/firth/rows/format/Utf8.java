@@ -2,9 +2,12 @@ package dev.firth.rows.format;
 
 import java.nio.ByteBuffer;
 
-/** Checks UTF-8 in place, eight bytes at a time while it is ASCII. */
+/** Checks UTF-8 in place, eight bytes at a time while no character takes more than two. */
 public final class Utf8 {
   private static final long HIGH_BITS = 0x8080808080808080L;
+
+  /** The bits of which the first of two bytes must have one. */
+  private static final long OVERLONG_UNLESS = 0x1E1E1E1E1E1E1E1EL;
 
   private Utf8() {}
 
@@ -30,7 +33,7 @@ public final class Utf8 {
   private static int scan(ByteBuffer bytes, int from, int to) {
     int at = from;
     while (at < to) {
-      int length = bytes.get(at) >= 0 ? asciiRun(bytes, at, to) : sequenceLength(bytes, at, to);
+      int length = bytes.get(at) >= 0 ? shortRun(bytes, at, to) : sequenceLength(bytes, at, to);
       if (length == 0) {
         return at;
       }
@@ -39,16 +42,27 @@ public final class Utf8 {
     return -1;
   }
 
-  /** How many bytes can be passed over at once, from one that is ASCII. */
-  private static int asciiRun(ByteBuffer bytes, int at, int to) {
+  /**
+   * How many bytes can be passed over at once, from one that is ASCII. A branch for each accent
+   * would be mispredicted, so the top bits of eight bytes are set side by side.
+   */
+  private static int shortRun(ByteBuffer bytes, int at, int to) {
     int next = at;
+    long pendingLead = 0;
     for (; to - next >= Long.BYTES; next += Long.BYTES) {
-      long high = bytes.getLong(next) & HIGH_BITS;
-      if (high != 0) {
-        return next - at + (Long.numberOfTrailingZeros(high) >>> 3);
+      long word = bytes.getLong(next);
+      long leads = word & word << 1 & HIGH_BITS;
+      long followers = word & HIGH_BITS & ~leads;
+      long longOrOverlong = word << 2 | ~((word & OVERLONG_UNLESS) + ~HIGH_BITS);
+      long stops = (leads & longOrOverlong) | (followers ^ (leads << 8 | pendingLead));
+      if (stops != 0) {
+        next += Long.numberOfTrailingZeros(stops) >>> 3;
+        break;
       }
+      pendingLead = leads >>> 56;
     }
-    return Math.max(1, next - at);
+    boolean midSequence = next > at && (bytes.get(next - 1) & 0xC0) == 0xC0;
+    return Math.max(1, next - at - (midSequence ? 1 : 0));
   }
 
   /** Zero for a sequence that is cut short, overlong, a surrogate or beyond Unicode. */

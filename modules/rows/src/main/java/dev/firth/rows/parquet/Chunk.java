@@ -45,6 +45,9 @@ final class Chunk {
   private long plainBytes;
   private int pagesUntilSample;
 
+  /** Whether the last page of long values shrank, which makes a sample of the next needless. */
+  private boolean shrinking;
+
   Chunk(Leaf leaf, Workspace workspace) {
     this.leaf = leaf;
     this.workspace = workspace;
@@ -68,7 +71,7 @@ final class Chunk {
     } else if (writeIndexes(column, values, last, page)) {
       pages.add(numbers(Role.INDEXES, count, page));
     } else {
-      bounds.add(column.values, Column.LONG_VALUE);
+      bounds.add(column.values, column.longValue);
       pages.add(plainPage(column, count, page));
     }
     levels += count;
@@ -123,7 +126,7 @@ final class Chunk {
       return false;
     }
     if (!bounds.ignoresRepeats()) {
-      bounds.add(column.values, Column.LONG_VALUE);
+      bounds.add(column.values, column.longValue);
     }
     int bitWidth = Math.max(1, Hybrid.bitWidth(dictionary.size() - 1));
     page.putByte(bitWidth);
@@ -139,7 +142,7 @@ final class Chunk {
       pages.set(i, new Page(Role.INDEXES, nulls.count(), nulls.rawBytes() + 1, nulls.body()));
     }
     if (bounds.ignoresRepeats()) {
-      bounds.add(used.entries(), Column.LONG_VALUE);
+      bounds.add(used.entries(), Integer.MAX_VALUE);
     }
     Bytes entries = used.entries();
     pages.addFirst(
@@ -178,12 +181,13 @@ final class Chunk {
       from = valuesAt + tail.at();
     }
     raw.add(between.slice(from, copied.length - from));
-    boolean shrinks = false;
-    if (pagesUntilSample-- == 0) {
-      shrinks = oftenRepeat(tails) || workspace.sampleShrinks(raw);
-      pagesUntilSample = shrinks ? 0 : UNSAMPLED_PAGES;
+    if (!shrinking && pagesUntilSample-- == 0) {
+      shrinking = oftenRepeat(tails) || workspace.sampleShrinks(raw);
+      pagesUntilSample = UNSAMPLED_PAGES;
     }
-    return new Page(Role.VALUES, count, raw.size(), shrinks ? workspace.compress(raw) : raw);
+    Parts body = shrinking ? workspace.compress(raw) : raw;
+    shrinking = body.size() < raw.size();
+    return new Page(Role.VALUES, count, raw.size(), body);
   }
 
   /** A sample is too short to hold two copies of a long value. */

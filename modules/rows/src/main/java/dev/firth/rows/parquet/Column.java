@@ -23,8 +23,8 @@ final class Column {
   final Bytes reps;
   final List<Tail> tails = new ArrayList<>();
 
-  /** Whether this or an earlier page has a tail. */
-  boolean hasBorrowed;
+  /** {@link #LONG_VALUE}, or a length that no value reaches. */
+  final int longValue;
 
   private final boolean repeated;
   private int tailBytes;
@@ -32,9 +32,10 @@ final class Column {
   /** Rows with a level so far. A row that lacks the whole top-level column is filled in later. */
   private int rows;
 
-  Column(Leaf leaf, int expectedRows) {
+  Column(Leaf leaf, int expectedRows, int longValue) {
     int capacity = Math.min(expectedRows, 1024);
     this.leaf = leaf;
+    this.longValue = longValue;
     this.repeated = leaf.maxRep() > 0;
     this.values = new Bytes(capacity * Long.BYTES);
     this.defs = new Bytes(capacity);
@@ -86,7 +87,7 @@ final class Column {
 
   void binary(ByteBuffer source, int at, int length) {
     values.putInt(length);
-    if (length < LONG_VALUE) {
+    if (length < longValue) {
       values.put(source, at, length);
       return;
     }
@@ -94,7 +95,6 @@ final class Column {
     int rest = length - Bounds.PREFIX_BYTES;
     tails.add(new Tail(values.size(), source.slice(at + Bounds.PREFIX_BYTES, rest)));
     tailBytes += rest;
-    hasBorrowed = true;
   }
 
   long plainBytes() {

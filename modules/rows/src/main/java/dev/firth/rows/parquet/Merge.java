@@ -66,7 +66,7 @@ public final class Merge {
   private void add(DecodedColumn source) {
     findStarts(source);
     ByteBuffer values = source.values.view();
-    Column column = new Column(source.leaf, source.defs.size());
+    Column column = new Column(source.leaf, source.defs.size(), Column.LONG_VALUE);
     for (Span span : spans) {
       Chunk chunk = new Chunk(source.leaf, workspace);
       for (int i = span.from; i < span.to; i++) {

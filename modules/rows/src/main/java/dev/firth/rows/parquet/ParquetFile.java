@@ -7,7 +7,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Writes rows as one row group. Their buffers must not change until the file has been copied. */
+/** Writes rows as one row group. */
 public final class ParquetFile implements AutoCloseable {
   /** The version changes when Firth's own reader could no longer read what is written. */
   public static final String CREATED_BY = "firth version 1";
@@ -32,7 +32,18 @@ public final class ParquetFile implements AutoCloseable {
   private int rows;
   private long sinceStride;
 
+  /** The rows' buffers must not change until the file has been copied. */
   public ParquetFile(Field row, int bucketColumn, int offsetColumn, int expectedRows) {
+    this(row, bucketColumn, offsetColumn, expectedRows, Column.LONG_VALUE);
+  }
+
+  /** A file for rows that were never in a log, and whose buffers are used again at once. */
+  public static ParquetFile copying(Field row) {
+    return new ParquetFile(row, -1, -1, Integer.MAX_VALUE, Integer.MAX_VALUE);
+  }
+
+  private ParquetFile(
+      Field row, int bucketColumn, int offsetColumn, int expectedRows, int longValue) {
     this.row = row;
     this.bucketColumn = bucketColumn;
     this.offsetColumn = offsetColumn;
@@ -40,7 +51,7 @@ public final class ParquetFile implements AutoCloseable {
     this.columns = new Column[leaves.size()];
     this.chunks = new Chunk[leaves.size()];
     for (int i = 0; i < columns.length; i++) {
-      columns[i] = new Column(leaves.get(i), expectedRows);
+      columns[i] = new Column(leaves.get(i), expectedRows, longValue);
       chunks[i] = new Chunk(leaves.get(i), workspace);
     }
   }
@@ -67,16 +78,6 @@ public final class ParquetFile implements AutoCloseable {
         cutPages(false);
       }
     }
-  }
-
-  /** Whether any long value was left where it lay. If not, the rows' buffers may be used again. */
-  public boolean borrowsFromRows() {
-    for (Column column : columns) {
-      if (column.hasBorrowed) {
-        return true;
-      }
-    }
-    return false;
   }
 
   /** The file must have a row. */

@@ -111,19 +111,25 @@ public final class PlainValues {
     int at = out.extend(length);
     byte[] bytes = out.array();
     for (int i = from; i < to; i++) {
-      char c = text[i];
-      if (c <= 0x7F) {
-        bytes[at++] = (byte) c;
-        continue;
-      } else if (c <= 0x7FF) {
-        bytes[at++] = (byte) (0xC0 | c >>> 6);
-      } else {
-        bytes[at++] = (byte) (0xE0 | c >>> 12);
-        bytes[at++] = (byte) (0x80 | (c >>> 6 & 0x3F));
-      }
-      bytes[at++] = (byte) (0x80 | (c & 0x3F));
+      at = putUtf8(text[i], bytes, at);
     }
     return true;
+  }
+
+  /** Writes a character that is no surrogate, and returns where it ends. */
+  static int putUtf8(char c, byte[] bytes, int start) {
+    int at = start;
+    if (c <= 0x7F) {
+      bytes[at] = (byte) c;
+      return at + 1;
+    } else if (c <= 0x7FF) {
+      bytes[at++] = (byte) (0xC0 | c >>> 6);
+    } else {
+      bytes[at++] = (byte) (0xE0 | c >>> 12);
+      bytes[at++] = (byte) (0x80 | (c >>> 6 & 0x3F));
+    }
+    bytes[at] = (byte) (0x80 | (c & 0x3F));
+    return at + 1;
   }
 
   private static boolean integer(Field field, char[] text, int from, int to, Bytes out) {

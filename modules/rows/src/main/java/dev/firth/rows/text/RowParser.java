@@ -124,7 +124,9 @@ public final class RowParser {
   }
 
   private void string(Field field, JsonParser json) throws IOException {
-    if ((field.kind == Kind.STRING || field.type instanceof Types.TimestampType)
+    if (field.kind == Kind.STRING && json instanceof Utf8JsonParser utf8 && utf8.copyString(out)) {
+      return;
+    } else if ((field.kind == Kind.STRING || field.type instanceof Types.TimestampType)
         && plain(field, json)) {
       return;
     }

@@ -1,0 +1,125 @@
+package dev.firth.rows.text;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.io.IOContext;
+import com.fasterxml.jackson.core.json.UTF8StreamJsonParser;
+import com.fasterxml.jackson.core.sym.ByteQuadsCanonicalizer;
+import dev.firth.rows.format.Bytes;
+import java.io.InputStream;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.HexFormat;
+
+/**
+ * Jackson's parser of UTF-8, which can also hand over a string's bytes without decoding them.
+ * Whatever is unusual or wrong about a string is left to Jackson.
+ */
+public final class Utf8JsonParser extends UTF8StreamJsonParser {
+  private static final VarHandle LONG =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final int BUFFER_BYTES = 64 << 10;
+  private static final long EACH_BYTE = 0x0101010101010101L;
+  private static final String ESCAPES = "\"\\/bfnrt";
+  private static final String ESCAPED = "\"\\/\b\f\n\r\t";
+  private static final int LONGEST_ESCAPE = 6;
+
+  /** Takes every stream for UTF-8 without a byte-order mark. */
+  public static final class Factory extends JsonFactory {
+    private static final long serialVersionUID = 1L;
+
+    public Factory(JsonFactory settings) {
+      super(settings, null);
+    }
+
+    @Override
+    protected JsonParser _createParser(InputStream in, IOContext context) {
+      ByteQuadsCanonicalizer names = _byteSymbolCanonicalizer.makeChild(_factoryFeatures);
+      return new Utf8JsonParser(context, _parserFeatures, in, names);
+    }
+  }
+
+  private final Bytes unescaped = new Bytes(1024);
+
+  private Utf8JsonParser(
+      IOContext context, int features, InputStream in, ByteQuadsCanonicalizer names) {
+    super(context, features, in, null, names, new byte[BUFFER_BYTES], 0, 0, 0, false);
+  }
+
+  /**
+   * Appends the current string as a value, after which its text cannot be asked for. Whether it is
+   * UTF-8 is for the row checker to say.
+   *
+   * @return false, having changed nothing, if the string must be read in the usual way
+   */
+  boolean copyString(Bytes out) {
+    if (!_tokenIncomplete) {
+      return false;
+    }
+    unescaped.truncate(0);
+    int from = _inputPtr;
+    int to = endOfRun(from);
+    while (to >= 0 && _inputBuffer[to] == '\\') {
+      unescaped.put(_inputBuffer, from, to - from);
+      from = unescape(to);
+      to = from < 0 ? -1 : endOfRun(from);
+    }
+    if (to < 0 || _inputBuffer[to] != '"') {
+      return false;
+    }
+    out.putVarint(unescaped.size() + to - from);
+    out.put(unescaped, 0, unescaped.size());
+    out.put(_inputBuffer, from, to - from);
+    _inputPtr = to + 1;
+    _tokenIncomplete = false;
+    return true;
+  }
+
+  /** Where the next quote, backslash or control character is, or -1 near the buffer's end. */
+  private int endOfRun(int from) {
+    byte[] buffer = _inputBuffer;
+    for (int at = from; at <= _inputEnd - Long.BYTES; at += Long.BYTES) {
+      long word = (long) LONG.get(buffer, at);
+      long found =
+          below(word, ' ') | below(word ^ '"' * EACH_BYTE, 1) | below(word ^ '\\' * EACH_BYTE, 1);
+      if (found != 0) {
+        return at + (Long.numberOfTrailingZeros(found) >>> 3);
+      }
+    }
+    return -1;
+  }
+
+  /** Sets the top bit of the first byte that is below the limit, and of none before it. */
+  private static long below(long word, int limit) {
+    return (word - limit * EACH_BYTE) & ~word & EACH_BYTE << 7;
+  }
+
+  /** Appends what the escape at this index stands for, and returns its end, or -1. */
+  private int unescape(int at) {
+    if (_inputEnd - at < LONGEST_ESCAPE) {
+      return -1;
+    } else if (_inputBuffer[at + 1] != 'u') {
+      int kind = ESCAPES.indexOf(_inputBuffer[at + 1]);
+      if (kind < 0) {
+        return -1;
+      }
+      unescaped.putByte(ESCAPED.charAt(kind));
+      return at + 2;
+    }
+    int code = 0;
+    for (int i = at + 2; i < at + LONGEST_ESCAPE; i++) {
+      int digit = _inputBuffer[i] & 0xFF;
+      if (!HexFormat.isHexDigit(digit)) {
+        return -1;
+      }
+      code = code << 4 | HexFormat.fromHexDigit(digit);
+    }
+    if (Character.isSurrogate((char) code)) {
+      return -1;
+    }
+    int start = unescaped.extend(3);
+    unescaped.truncate(PlainValues.putUtf8((char) code, unescaped.array(), start));
+    return at + LONGEST_ESCAPE;
+  }
+}
