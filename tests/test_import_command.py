@@ -9,6 +9,7 @@ import subprocess
 from pathlib import Path
 
 import pyarrow as pa
+import pyarrow.csv
 import pyarrow.parquet as pq
 
 import all_types
@@ -99,6 +100,28 @@ def test_inputs_on_the_store_make_a_table_that_then_takes_streams(
 
     assert rows["day"].to_pylist() == [dt.date(2027, 1, 31)] * 2 + [None] * 2
     assert rows["_offset"].to_pylist() == [None, None, None, 0]
+
+
+def test_small_inputs_share_files_and_keep_their_long_text(
+    cluster: DevCluster, table: str, tmp_path: Path
+) -> None:
+    def text(n: int) -> str:
+        words = f'"Zürich" слово {n % 50 if n < 2000 else n} 🤖\n'
+        return words * (20_000 if n % 997 == 0 else n % 50 + 1)
+
+    rows = [{"n": n, "text": text(n)} for n in range(6000)]
+    for number in range(60):
+        own = rows[100 * number : 100 * number + 100]
+        if number % 3 == 0:
+            pyarrow.csv.write_csv(pa.Table.from_pylist(own), tmp_path / f"{number}.csv")
+        else:
+            lines = (json.dumps(row, ensure_ascii=number % 3 == 1) + "\n" for row in own)
+            (tmp_path / f"{number}.jsonl").write_text("".join(lines))
+
+    done = cluster.firth("import", table, str(tmp_path), "--parts", "1", "--json")
+
+    assert json.loads(done.stdout)["files"] <= 32, "a part reads at most that many inputs at once"
+    assert cluster.read(table, len(rows)).sort_by("n").to_pylist() == rows
 
 
 def test_a_bad_row_deep_in_a_split_file_is_named(

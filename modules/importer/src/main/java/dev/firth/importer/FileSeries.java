@@ -37,6 +37,16 @@ final class FileSeries implements RowFeed.Drain, AutoCloseable {
     }
   }
 
+  /** A feed whose rows go into these files. */
+  RowFeed newFeed() {
+    return new RowFeed(schema, BATCH_BYTES, this);
+  }
+
+  /** How many bytes of rows the unfinished file has. */
+  long rowBytes() {
+    return file == null ? 0 : file.rowBytes();
+  }
+
   /** Passes on the file that is being written, if there is one. */
   void finishFile() throws IOException {
     if (file != null) {

@@ -1,6 +1,7 @@
 package dev.firth.importer;
 
 import java.io.InterruptedIOException;
+import java.util.Optional;
 import java.util.concurrent.Semaphore;
 
 /** The memory that a worker's pieces share. They wait for it in the order they came. */
@@ -17,7 +18,7 @@ final class MemoryBudget {
   private final Semaphore free;
 
   MemoryBudget(long bytes) {
-    units = (int) Math.ceilDiv(bytes, UNIT_BYTES);
+    units = unitsOf(bytes);
     free = new Semaphore(units, true);
   }
 
@@ -27,7 +28,7 @@ final class MemoryBudget {
 
   /** A piece that wants more than there is runs alone. */
   Reservation reserve(long bytes) throws InterruptedIOException {
-    int wanted = Math.clamp(Math.ceilDiv(bytes, UNIT_BYTES), 1, units);
+    int wanted = Math.min(unitsOf(bytes), units);
     try {
       free.acquire(wanted);
     } catch (InterruptedException _) {
@@ -35,5 +36,15 @@ final class MemoryBudget {
       throw new InterruptedIOException("Stopped while waiting for memory");
     }
     return () -> free.release(wanted);
+  }
+
+  /** Gives nothing, and does not wait, if that much is not free. */
+  Optional<Reservation> tryReserve(long bytes) {
+    int wanted = unitsOf(bytes);
+    return free.tryAcquire(wanted) ? Optional.of(() -> free.release(wanted)) : Optional.empty();
+  }
+
+  private static int unitsOf(long bytes) {
+    return Math.clamp(Math.ceilDiv(bytes, UNIT_BYTES), 1, Integer.MAX_VALUE);
   }
 }

@@ -24,7 +24,7 @@ import org.apache.iceberg.SingleValueParser;
 import org.apache.iceberg.types.Types.NestedField;
 
 /** Writes the files of one attempt. Its pieces may be written from many threads at once. */
-final class PartWriter {
+final class PartWriter implements AutoCloseable {
   /** Rows are held once as they gather, up to twice as the buffer grows, and once as Parquet. */
   private static final int CONVERSION_COPIES = 3;
 
@@ -39,6 +39,8 @@ final class PartWriter {
   private final Readers readers;
   private final ObjectStores stores;
   private final MemoryBudget memory;
+  private final int batchBytes;
+  private final OpenFiles openFiles;
   private final AtomicInteger nextFile = new AtomicInteger();
   private final Map<String, Map<String, JsonNode>> written = new ConcurrentSkipListMap<>();
 
@@ -47,17 +49,27 @@ final class PartWriter {
       PartitionSpec spec,
       Readers readers,
       ObjectStores stores,
-      MemoryBudget memory) {
+      MemoryBudget memory,
+      MemoryBudget forOpenFiles) {
     this.attempt = attempt;
     this.spec = spec;
     this.readers = readers;
     this.stores = stores;
     this.memory = memory;
+    this.batchBytes = (int) Math.min(Parts.PIECE_BYTES, memory.bytes() / CONVERSION_COPIES);
+    this.openFiles =
+        new OpenFiles(() -> new FileSeries(rowSchema(), batchBytes, this::upload), forOpenFiles);
   }
 
-  /** The files written, each with the partition values that must be stated for it. */
-  Map<String, Map<String, JsonNode>> written() {
+  /** Ends the part, and gives its files, each with the partition values to be stated for it. */
+  Map<String, Map<String, JsonNode>> finish() throws IOException {
+    openFiles.finish();
     return written;
+  }
+
+  @Override
+  public void close() {
+    openFiles.close();
   }
 
   /** A change to the input is looked for last, and outranks any failure that it may have caused. */
@@ -90,26 +102,26 @@ final class PartWriter {
   }
 
   private void convert(long inputBytes, long heldBytes, Source source) throws IOException {
-    int batchBytes = (int) Math.min(Parts.PIECE_BYTES, memory.bytes() / CONVERSION_COPIES);
     long rowBytes = Math.min(batchBytes, EXPANSION * inputBytes);
     try (var _ = memory.reserve(heldBytes + CONVERSION_COPIES * rowBytes)) {
-      Parallel.compute(source, rows -> encode(rows, batchBytes, inputBytes));
+      Parallel.compute(source, rows -> encode(rows, inputBytes));
     }
   }
 
-  private void encode(Source source, int batchBytes, long inputBytes) throws IOException {
-    RowSchema schema = RowSchema.unkeyed(spec.schema(), spec);
+  private void encode(Source source, long inputBytes) throws IOException {
     if (spec.fields().isEmpty()) {
-      try (FileSeries files = new FileSeries(schema, batchBytes, this::upload)) {
-        drain(source, new RowFeed(schema, FileSeries.BATCH_BYTES, files));
-        files.finishFile();
-      }
+      openFiles.add(files -> drain(source, files.newFeed()));
     } else {
       RowFeed feed =
-          new RowFeed(schema, batchBytes, rows -> upload(rows.encode(ByteBufAllocator.DEFAULT)));
+          new RowFeed(
+              rowSchema(), batchBytes, rows -> upload(rows.encode(ByteBufAllocator.DEFAULT)));
       feed.reserve((int) Math.min(batchBytes, inputBytes));
       drain(source, feed);
     }
+  }
+
+  private RowSchema rowSchema() {
+    return RowSchema.unkeyed(spec.schema(), spec);
   }
 
   private static void drain(Source source, RowFeed feed) throws IOException {

@@ -35,6 +35,7 @@ public final class Worker {
   private final ObjectStores stores;
   private final Consumer<String> notes;
   private final MemoryBudget memory;
+  private final MemoryBudget forOpenFiles;
 
   public Worker(BulkImport bulk, ObjectStores stores, Consumer<String> notes) {
     this.bulk = bulk;
@@ -44,6 +45,7 @@ public final class Worker {
     this.memory =
         new MemoryBudget(
             Math.min(machine.maxMemory() / 2, machine.availableProcessors() * MEMORY_PER_CORE));
+    this.forOpenFiles = new MemoryBudget(memory.bytes() / 4);
   }
 
   /** Returns once each of the chosen parts is won, by this worker or by another. */
@@ -75,15 +77,17 @@ public final class Worker {
       throws IOException {
     try {
       Attempt attempt = bulk.attempt(part);
-      PartWriter writer = new PartWriter(attempt, spec, readers, stores, memory);
-      Parallel.each(
-          pieces(attempt.input(), split),
-          PIECES_AT_ONCE,
-          piece -> {
-            writer.write(piece);
-            bytesDone.accept(piece.length());
-          });
-      Map<String, Map<String, JsonNode>> files = writer.written();
+      Map<String, Map<String, JsonNode>> files;
+      try (var writer = new PartWriter(attempt, spec, readers, stores, memory, forOpenFiles)) {
+        Parallel.each(
+            pieces(attempt.input(), split),
+            PIECES_AT_ONCE,
+            piece -> {
+              writer.write(piece);
+              bytesDone.accept(piece.length());
+            });
+        files = writer.finish();
+      }
       bulk.report(
           attempt, new ArrayList<>(files.keySet()), spec.fields().isEmpty() ? Map.of() : files);
     } catch (FirthException e) {

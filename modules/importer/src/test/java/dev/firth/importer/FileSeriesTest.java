@@ -25,9 +25,9 @@ class FileSeriesTest {
           SchemaParser.fromJson(Catalog.schemaOf("n long, text string")),
           PartitionSpec.unpartitioned());
 
-  /** Long values are not copied out of their batch, whose buffer must then be left alone. */
+  /** Longer values are cut into pages differently. tests/test_import_command.py reads those. */
   @ParameterizedTest
-  @ValueSource(ints = {20, 2_000})
+  @ValueSource(ints = {20, 500})
   void smallBatchesGiveTheFilesThatLargeOnesWould(int longestText) throws IOException {
     int fileRowBytes = 16 * FileSeries.BATCH_BYTES;
     List<byte[]> grown = new ArrayList<>();
@@ -40,7 +40,7 @@ class FileSeriesTest {
         };
     SplittableRandom random = new SplittableRandom(1);
     try (FileSeries files = new FileSeries(schema, fileRowBytes, compare)) {
-      RowFeed feed = new RowFeed(schema, FileSeries.BATCH_BYTES, files);
+      RowFeed feed = files.newFeed();
       for (int n = 0; grown.size() < 2 || gathered.bytes() < fileRowBytes / 3; n++) {
         byte[] noise = new byte[random.nextInt(longestText / 2)];
         random.nextBytes(noise);
