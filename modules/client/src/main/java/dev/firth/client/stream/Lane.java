@@ -1,6 +1,7 @@
 package dev.firth.client.stream;
 
 import dev.firth.client.route.Backoff;
+import dev.firth.client.route.Node;
 import dev.firth.client.route.Route;
 import dev.firth.wire.Answer;
 import dev.firth.wire.ErrorCode;
@@ -17,6 +18,11 @@ import org.jspecify.annotations.Nullable;
 final class Lane {
   private static final long LONGEST_PAUSE_MS = 400;
 
+  /** A busy node may take seconds over each trip, so a window must reopen in very few. */
+  private static final int WINDOW_GROWTH = 3;
+
+  private static final int OPEN_WINDOW = Integer.MAX_VALUE - WINDOW_GROWTH;
+
   final Route route;
 
   /** Every part whose write has not ended. */
@@ -32,7 +38,11 @@ final class Lane {
 
   boolean held;
 
-  private int window = Integer.MAX_VALUE;
+  private int window = OPEN_WINDOW;
+
+  /** The owner for which the window was narrowed. It says nothing about that one's heir. */
+  private @Nullable Node narrowedFor;
+
   private int refusals;
   private long resumeAtMs;
 
@@ -46,7 +56,8 @@ final class Lane {
   }
 
   boolean wantsToSend(long nowMs) {
-    return !waiting.isEmpty() && !held && nowMs >= resumeAtMs && sent.size() < window;
+    boolean hasRoom = sent.size() < window || route.owner() != narrowedFor;
+    return !waiting.isEmpty() && !held && nowMs >= resumeAtMs && hasRoom;
   }
 
   void send(Connection connection, long nowMs) {
@@ -70,7 +81,7 @@ final class Lane {
       sent.removeFirst();
     }
     refusals = 0;
-    window += window < Integer.MAX_VALUE ? 1 : 0;
+    window = Math.min(window + WINDOW_GROWTH, OPEN_WINDOW);
   }
 
   /** Takes a refusal that may be retried, and tells whether the lane should wait in line. */
@@ -79,6 +90,7 @@ final class Lane {
     refusals++;
     if (code == ErrorCode.OVERLOADED) {
       window = Math.max(1, sent.size());
+      narrowedFor = route.owner();
     }
     if (code != ErrorCode.OUT_OF_ORDER || refusals > 1) {
       resumeAtMs = nowMs + Backoff.delayMs(refusals, LONGEST_PAUSE_MS);
