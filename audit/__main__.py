@@ -15,6 +15,7 @@ from pathlib import Path
 from audit.checks.verdict import judge
 from audit.cluster.faults import KINDS, NEED_THE_STAND_IN, Faults
 from audit.cluster.local import local_cluster
+from audit.cluster.running import reported_faults, watch
 from audit.cluster.target import Node, Store, Target
 from audit.record import Record, Recorder, Run
 from audit.workload import workload
@@ -40,6 +41,7 @@ def _arguments() -> argparse.Namespace:
     ).add_argument
     add("--node", nargs=2, action="append", metavar=("URL", "FLIGHT_URL"), help="for each node")
     add("--endpoint", help="the store's URL")
+    add("--fault-file", type=Path, help="where you list your faults; read when the load has ended")
     add("--region", default="us-east-1")
     add("--tls-ca")
     add("--token-secret-file", type=Path)
@@ -74,8 +76,11 @@ def _record(arguments: argparse.Namespace, folder: Path) -> None:
     run = Run(seed, arguments.grace, *clocks, arguments.crowd, arguments.flood)
     recorder.add(run)
     if arguments.node:
-        with workload(_running_cluster(arguments), run, record):
-            time.sleep(arguments.seconds)
+        target = _running_cluster(arguments)
+        with workload(target, run, record):
+            watch(target, recorder, time.monotonic() + arguments.seconds)
+        for fault in reported_faults(arguments.fault_file, run) if arguments.fault_file else []:
+            recorder.add(fault)
         return
     with (
         local_cluster(folder, arguments.nodes, arguments.grace, arguments.minio) as cluster,

@@ -123,6 +123,14 @@ class Delivery:
 
 
 @dataclass(frozen=True)
+class Passed:
+    """One of Firth's clients completed a write while these earlier calls were still open."""
+
+    tag: str
+    earlier: list[str]
+
+
+@dataclass(frozen=True)
 class Question:
     """The answer of `/written` for one write's ID in one bucket."""
 
@@ -283,7 +291,7 @@ class Crash:
 Event = (
     Run | Fault | Created | Dropped | Write | Try | Delivery | Question | Load | Owner | File
     | Version | Unreadable | Scan | Import | Attempt | ImportCall | Note | Crash
-    | Flood | FailedLoad | MetadataFile | Entry | EngineCommit
+    | Flood | FailedLoad | MetadataFile | Entry | EngineCommit | Passed
 )  # fmt: skip
 E = TypeVar("E", bound=Event)
 _ADAPTERS: dict[str, TypeAdapter[Any]] = {k.__name__: TypeAdapter(k) for k in get_args(Event)}

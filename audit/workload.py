@@ -17,6 +17,7 @@ from audit.clients.flight_writer import FlightWriter
 from audit.clients.flood import flood_now_and_then
 from audit.clients.http_writer import HttpWriter
 from audit.clients.importer import import_again_and_again
+from audit.clients.own_clients import LANGUAGES, OwnClient
 from audit.clients.reader import Reader
 from audit.clients.rows import Table
 from audit.cluster.target import Target
@@ -68,6 +69,12 @@ def _flight_writers(context: Context) -> None:
     join([context.spawn(writer.run) for writer in writers])
 
 
+def _own_clients(context: Context) -> None:
+    wide, changing, _ = _tables(context.setup.namespace)
+    clients = [OwnClient(context, table, x) for table in (wide, changing) for x in LANGUAGES]
+    join([context.spawn(client.run) for client in clients])
+
+
 def _admins_and_importers(context: Context) -> None:
     wide, changing, dropped = _tables(context.setup.namespace)
     history = f"{context.setup.namespace}.history"
@@ -101,6 +108,14 @@ def _flooders(context: Context) -> None:
     flood_now_and_then(context, _flooded(context.setup.namespace))
 
 
+def _streams_in_the_flood(context: Context) -> None:
+    """Small writes come fast enough for a repeat to fall between a refusal and a new write."""
+    flooded = _flooded(context.setup.namespace)
+    streams = [OwnClient(context, flooded, language).run for language in LANGUAGES]
+    streams += [FlightWriter(context, flooded, f"flight-{index}", 40).run for index in range(2)]
+    join([context.spawn(stream) for stream in streams])
+
+
 def _readers(context: Context, tables: list[Table]) -> None:
     """A scan of the flooded table would not fit in memory."""
     # Each look at a flag of several processes takes their one lock, so a busy one would stall all.
@@ -126,12 +141,13 @@ def workload(target: Target, run: Run, record: Path) -> Iterator[None]:
     setup = Setup(target, namespace, run.seed, run.grace, record, *flags)
     context = Context(setup)
     groups = [_http_writers, _flight_writers, _admins_and_importers, _engine_and_its_writers]
+    groups.append(_own_clients)
     shelves = [[table] for table in _tables(namespace) + _engine_tables(namespace)]
     if run.crowd:
         groups.append(_crowd_writers)
         shelves += [_crowd(namespace)[half::2] for half in range(2)]
     if run.flood:
-        groups.append(_flooders)
+        groups += [_flooders, _streams_in_the_flood]
         shelves.append([_flooded(namespace)])
     for shelf in shelves:
         for table in shelf:

@@ -7,6 +7,7 @@ from typing import Any
 import pytest
 
 from audit.checks.verdict import judge
+from audit.cluster.running import reported_faults
 from audit.record import (
     Attempt,
     Crash,
@@ -25,6 +26,7 @@ from audit.record import (
     MetadataFile,
     Owner,
     Part,
+    Passed,
     Question,
     Record,
     Recorder,
@@ -141,6 +143,7 @@ PLANTED: list[tuple[str, str, Changes]] = [
     ("P3", "a first acknowledgement has no offset", edit("try_b", parts=(Part(0, 1, 1, False),))),
     ("P3", "a later write is ahead of an earlier one", edit("try_a", sent=5, answered=6)),
     ("P3", "a stream's order is broken", edit("b", seq=3)),
+    ("P3", "a client completed a bucket's writes out of order", {"x": Passed("c", ["b"])}),
     ("P3", "an answer is out of turn", edit("try_b", echoed_id="s:2")),
     (
         "P3",
@@ -242,6 +245,10 @@ PLANTED: list[tuple[str, str, Changes]] = [
 ALLOWED: dict[str, Changes] = {
     "nothing amiss": {},
     "overlapping loads in any order": {"x": Load("t", "n", 19, 25, "u", 3, 3)},
+    "a write that passes one for another bucket": {
+        "d": Write("t", "d", "s:0", "good", [SentRow(1, 90)], "s", 0),
+        "x": Passed("c", ["d"]),
+    },
     "a version that was not read": {"v2": None, "scan": None},
     "a file gone after the grace": {"x": Unreadable("u", 1, 2, 23, "")},
     "an unanswered write that is absent": NO_C | edit("try_c", outcome="silent", parts=()),
@@ -272,6 +279,12 @@ def test_only_an_outage_stops_the_clock() -> None:
     late = "P1", "a write was invisible for over 10 s"
     assert late in broken({**LATE, "x": Fault("pause", [], 4, 9, outage=False)})
     assert late not in broken({**LATE, "x": Fault("kill", [], 4, 9, outage=True)})
+
+
+def test_reported_faults_are_put_on_the_records_clock(tmp_path: Path) -> None:
+    file, run = tmp_path / "faults", Run(1, 20, wall_minus_monotonic=1000, clock_error=0)
+    file.write_text('{"kind": "k", "victims": ["a"], "began": 1004, "ended": 1009, "outage": true}')
+    assert reported_faults(file, run) == [Fault("k", ["a"], 4, 9, outage=True)]
 
 
 def test_a_record_survives_its_files(tmp_path: Path) -> None:

@@ -6,7 +6,7 @@ from collections import Counter
 from collections.abc import Iterator
 
 from audit.checks.facts import Facts, Violation, grouped
-from audit.record import Delivery, Flood, Owner, Try, Write
+from audit.record import Delivery, Flood, Owner, Passed, Try, Write
 
 HANDOFF_LIMIT = 15.0
 RECENT = 30.0
@@ -29,6 +29,7 @@ def check_answers(facts: Facts) -> Iterator[Violation]:
             yield Violation("W1", "a bad write is not refused by row and column", str(each))
         elif write.kind == "forbidden" and each.code not in ("unauthenticated", "forbidden"):
             yield Violation("S1", "a wrong token is not refused", str(each))
+    yield from _completions(facts)
     yield from _handoffs(facts)
 
 
@@ -72,6 +73,15 @@ def _reused(facts: Facts, original: Write, answer: Try) -> Iterator[Violation]:
 def _names_the_cause(write: Write, answer: Try) -> bool:
     row = re.search(r"\b(row|line) \d+", answer.message, re.IGNORECASE)
     return answer.code == "invalid" and write.culprit in answer.message and row is not None
+
+
+def _completions(facts: Facts) -> Iterator[Violation]:
+    for each in facts.record.all(Passed):
+        buckets = {row.bucket for row in facts.writes[each.tag].rows}
+        for earlier in (facts.writes[tag] for tag in each.earlier):
+            if earlier.kind == "good" and any(row.bucket in buckets for row in earlier.rows):
+                detail = f"{each.tag} before {earlier.tag}"
+                yield Violation("P3", "a client completed a bucket's writes out of order", detail)
 
 
 def _handoffs(facts: Facts) -> Iterator[Violation]:

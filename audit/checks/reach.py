@@ -35,9 +35,13 @@ def reached(facts: Facts) -> dict[str, int]:
     edits = Counter((edit.verb, edit.outcome) for edit in record.all(EngineCommit))
     full_loads = [load for load in record.all(Load) if not load.thrifty]
     entries = record.all(Entry)
+    repeats = _repeats_on_streams(facts)
     counts = {
         "acknowledgements over HTTP": sum(ack.node.startswith("http") for ack in acks),
         "acknowledgements over Flight": sum(ack.node.startswith("grpc") for ack in acks),
+        "acknowledgements by the Java client": sum(ack.node == "java" for ack in acks),
+        "acknowledgements by the Python client": sum(ack.node == "python" for ack in acks),
+        "repeats on streams": len(repeats),
         "acknowledgements for several buckets": sum(len(ack.parts) > 1 for ack in acks),
         "duplicates": sum(part.duplicate for part in parts),
         "bad writes refused": refused["bad"],
@@ -71,6 +75,7 @@ def reached(facts: Facts) -> dict[str, int]:
             "floods": len(record.all(Flood)),
             "overloaded over HTTP": sum(each.node.startswith("http") for each in overloaded),
             "overloaded over Flight": sum(each.node.startswith("grpc") for each in overloaded),
+            "repeats on streams told to retry": sum(each.outcome == "retry" for each in repeats),
         }
     if faults := record.all(Fault):
         counts |= {
@@ -81,3 +86,14 @@ def reached(facts: Facts) -> dict[str, int]:
             "rebalancing": notes["rebalancing"],
         }
     return counts
+
+
+def _repeats_on_streams(facts: Facts) -> list[Try]:
+    """The tries that were sent after their write had been acknowledged."""
+    repeats: list[Try] = []
+    for tag, tries in facts.tries.items():
+        answers = [each.answered for each in tries if each.outcome == "ack"]
+        if answers and facts.writes[tag].stream:
+            first = min(answers)
+            repeats += (each for each in tries if each.sent > first)
+    return repeats

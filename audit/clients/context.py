@@ -13,12 +13,16 @@ from pathlib import Path
 from typing import Any
 
 from pyiceberg.catalog.rest import RestCatalog
+from urllib3.connection import HTTPConnection
 
-from audit.clients.http import Http
+from audit.clients.http import KEEP_ALIVE, Http
 from audit.cluster.target import Node, Target
 from audit.record import Crash, Recorder
 
 GIVE_UP = 120.0
+
+# For PyIceberg, whose requests have no timeout.
+HTTPConnection.default_socket_options.extend(KEEP_ALIVE)
 
 
 @dataclass(frozen=True)

@@ -3,10 +3,9 @@
 import json
 import queue
 import time
-import uuid
 from collections import deque
 from contextlib import suppress
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
@@ -15,9 +14,10 @@ from pyarrow import flight
 
 from audit.clients.context import GIVE_UP, Context
 from audit.clients.http import PATIENCE
-from audit.clients.rows import ARROW_SCHEMA, Batch, Table, draw_robots, make_values, sent_rows
+from audit.clients.rows import ARROW_SCHEMA, Batch, Table
+from audit.clients.script import Script
 from audit.cluster.target import Node
-from audit.record import Crash, Delivery, Try, Write
+from audit.record import Crash, Delivery, Try
 
 WINDOW = 48
 
@@ -92,11 +92,9 @@ class FlightWriter:
         self._context = context
         self._table = table
         self._name = name
-        self._frame_bytes = frame_bytes
+        self._script = Script(context, table, name, frame_bytes)
         self._draw = context.draws(f"{table.name}/{name}")
-        self._count = 0
         self._pending: list[Pending] = []
-        self._old: list[Batch] = []
 
     def run(self) -> None:
         nodes = self._context.target.nodes
@@ -120,7 +118,7 @@ class FlightWriter:
         leave_at = heard + self._draw.uniform(2, 30)
         while in_flight or (not refused and self._context.writing()):
             if not refused and len(self._pending) < WINDOW and self._context.writing():
-                self._pending.append(Pending(self._next_batch(), time.monotonic()))
+                self._pending.append(Pending(self._script.next(), time.monotonic()))
                 in_flight.append(self._pending[-1])
                 stream.send(self._pending[-1].batch)
             time.sleep(0.02)
@@ -140,24 +138,5 @@ class FlightWriter:
     def _finish(self, pending: Pending, answer: Try) -> None:
         self._pending.remove(pending)
         self._context.recorder.add(Delivery(answer.tag, pending.began, answer.answered))
-        if answer.outcome == "ack" and self._draw.random() < 0.05:
-            self._old.append(pending.batch)
-
-    def _next_batch(self) -> Batch:
-        draw = self._draw
-        if self._old and draw.random() < 0.03:
-            return draw.choice(self._old)
-        self._count += 1
-        stream = f"{self._table.name}/{self._name}"
-        tag = f"{stream}#{self._count}"
-        values = make_values(draw, tag, draw_robots(draw), self._frame_bytes)
-        write_id = f"{self._name}:{self._count}"
-        if draw.random() < 0.2:
-            write_id = str(uuid.UUID(int=draw.getrandbits(128)))
-        rows = sent_rows(self._table, values)
-        write = Write(self._table.name, tag, write_id, "good", rows, stream, self._count)
-        if draw.random() < 0.01:
-            values[-1]["robot"] = None
-            write = replace(write, kind="bad", culprit="robot")
-        self._context.recorder.add(write)
-        return Batch(write, values)
+        if answer.outcome == "ack":
+            self._script.acknowledged(pending.batch)

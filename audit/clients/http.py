@@ -1,7 +1,9 @@
 """Plain HTTP calls, with no retries of their own."""
 
 import json
+import socket
 import ssl
+import sys
 import threading
 import time
 from dataclasses import dataclass
@@ -15,6 +17,19 @@ PATIENCE = 2.5
 """How long a client waits for one node before it tries another."""
 
 PAST_ANY_PAUSE = 90.0
+
+if sys.platform == "darwin":
+    _KEEP_IDLE = socket.TCP_KEEPALIVE
+else:
+    _KEEP_IDLE = socket.TCP_KEEPIDLE
+
+KEEP_ALIVE = [
+    (socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1),
+    (socket.IPPROTO_TCP, _KEEP_IDLE, 2),
+    (socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 2),
+    (socket.IPPROTO_TCP, socket.TCP_KEEPCNT, int(PAST_ANY_PAUSE / 2)),
+]
+"""A machine that loses power closes no connection. Probes tell it from a paused node."""
 
 
 @dataclass(frozen=True)
@@ -34,6 +49,12 @@ class Reply:
 
     def json(self) -> Any:
         return json.loads(self.body) if self.status and self.body else {}
+
+
+def _connect(connection: HTTPConnection) -> None:
+    connection.connect()
+    for option in KEEP_ALIVE:
+        connection.sock.setsockopt(*option)
 
 
 class Http:
@@ -65,6 +86,8 @@ class Http:
         connection = self._connection(address.scheme, address.netloc, timeout)
         sent = time.monotonic()
         try:
+            if connection.sock is None:
+                _connect(connection)
             connection.request(method, url.removeprefix(node), data, fields)
             response = connection.getresponse()
             status, answer, etag = response.status, response.read(), response.getheader("ETag", "")

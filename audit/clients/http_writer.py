@@ -148,11 +148,13 @@ class HttpWriter:
 
     def _ask(self) -> None:
         """Asks about a write that was acknowledged, and about one that is never sent."""
-        known, unsent = self._draw.choice(self._acknowledged).write, self.batch().write
+        batch = self._draw.choice(self._acknowledged)
+        known, unsent = batch.write, self.batch().write
         self._context.recorder.add(unsent)
         bucket = known.rows[0].bucket or 0
         node = self._draw.choice(self._context.target.nodes)
-        question: dict[str, Any] = {"bucket": bucket, "ids": [known.id, unsent.id]}
+        place = self._draw.choice([{"bucket": bucket}, {"key": batch.values[0]["robot"]}])
+        question: dict[str, Any] = place | {"ids": [known.id, unsent.id]}
         url = f"{node.url}/api/tables/{self._table.name}/written"
         reply = self._context.http.call("POST", url, question)
         if reply.final:

@@ -10,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from audit.clients.http import Http
 from audit.cluster.local import LocalCluster, Process
+from audit.cluster.target import Node
 from audit.record import Crash, Fault, Note, Recorder
 
 KINDS = (
@@ -17,6 +18,13 @@ KINDS = (
     "kill-two", "kill-all", "kill-store", "storm",
 )  # fmt: skip
 NEED_THE_STAND_IN = "cut-store", "store-errors"
+
+
+def has_rebalanced(http: Http, node: Node) -> bool:
+    """A node that is still ready is not draining, so the buckets that it moved were rebalanced."""
+    metrics = http.call("GET", node.url + "/metrics").body.decode()
+    moved = re.search(r"^firth_buckets_moved_total\S* [1-9]", metrics, re.MULTILINE)
+    return moved is not None and http.call("GET", node.url + "/ready").status == 200
 
 
 class Faults:
@@ -123,10 +131,8 @@ class Faults:
         self._kill(victims, 0)
 
     def _inspect(self) -> None:
-        """Between faults no node drains, so the buckets that it has moved were rebalanced."""
         for process, node in zip(self._cluster.nodes, self._cluster.target.nodes, strict=True):
             if not process.running():
                 raise RuntimeError(f"{process.name} ended unasked; see its log")
-            metrics = self._http.call("GET", node.url + "/metrics").body.decode()
-            if re.search(r"^firth_buckets_moved_total\S* [1-9]", metrics, re.MULTILINE):
+            if has_rebalanced(self._http, node):
                 self._recorder.add(Note("rebalancing"))

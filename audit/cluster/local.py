@@ -20,8 +20,15 @@ from audit.clients.http import Http
 from audit.cluster.relay import Relay
 from audit.cluster.target import Node, Store, Target
 
-FIRTH = str(Path(__file__).resolve().parents[2] / "bin" / "firth")
+ROOT = Path(__file__).resolve().parents[2]
+FIRTH = str(ROOT / "bin" / "firth")
 _SETTINGS = "FIRTH_", "AWS_", "MINIO_"
+
+
+def environment(settings: dict[str, str]) -> dict[str, str]:
+    """For a child process, which no setting of the user's may lead to another cluster or store."""
+    inherited = {k: v for k, v in os.environ.items() if not k.startswith(_SETTINGS)}
+    return inherited | settings | {"AWS_EC2_METADATA_DISABLED": "true"}
 
 
 class Process:
@@ -33,8 +40,7 @@ class Process:
         self.name = name
         self.ready_url = ready_url
         self._command = command
-        inherited = {k: v for k, v in os.environ.items() if not k.startswith(_SETTINGS)}
-        self._env = inherited | env | {"AWS_EC2_METADATA_DISABLED": "true"}
+        self._env = environment(env)
         self._log = logs / f"{name}.log"
         self._child: subprocess.Popen[bytes] | None = None
 

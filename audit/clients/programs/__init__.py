@@ -1,0 +1,1 @@
+"""Programs that use Firth's own clients as docs/writing.md says."""
