@@ -40,3 +40,12 @@ The third write named the repeat as the one that it followed. The owner knew tha
 The owner already guarded against this, but only for repeats that reached it. Now any node that turns a share back remembers its ID, and turns back what follows it.
 The alternative was a stream that sends nothing for a bucket until the write before is answered, which would end pipelining. The simulation had not found this in 200,000 seeds.
 A test of one node now makes it happen.
+
+## Our own clients, after all
+
+At first the audit left out Firth's clients, to stay independent. But only the Java client speaks the stream protocol from outside, and two
+mistakes had lived in the clients that no stock writer could meet: a repeat given to Java's `write` let later writes overtake, and both clients refused a renamed
+column's former name. Both were found by reading. Now each client runs in a small program that makes only public calls, and the same checks judge it.
+Repeats went from 3% of a stream to 20%.
+
+To see that this can fail, it was run with `--flood` on the release before those fixes. In 150 s it found 5 broken orders and 1,154 good writes refused.
