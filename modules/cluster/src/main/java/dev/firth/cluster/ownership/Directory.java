@@ -19,6 +19,7 @@ import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.TableRef;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -45,6 +46,10 @@ public final class Directory {
   private final Watcher watcher;
   private final BucketRecords records;
   private final Map<Key, CompletableFuture<Read>> locating = new HashMap<>();
+
+  /** What the sealed incarnations that this node is taking over have left. */
+  private final Map<Member, List<Estate>> estates = new HashMap<>();
+
   private final SharedReads<String, NodeRecord.State> states;
 
   public Directory(
@@ -130,6 +135,15 @@ public final class Directory {
     return states.read(member.id()).thenApply(NodeRecord.State.LIVE::equals);
   }
 
+  /** Takes note of everything that a sealed incarnation may have written to. */
+  void sealed(Member dead, List<Estate> left) {
+    estates.put(dead, left);
+  }
+
+  void forgetSealedExcept(Collection<Member> kept) {
+    estates.keySet().retainAll(kept);
+  }
+
   BucketRecords records() {
     return records;
   }
@@ -149,10 +163,19 @@ public final class Directory {
           .adopt(table, read.bucket(), record.epoch(), record.ids(), requireNonNull(read.etag()))
           .thenApply(_ -> read);
     }
+    if (neverWrote(owner, read)) {
+      return assign(table, read);
+    }
     if (roster.contains(owner) && !watcher.retired(owner)) {
       return completedFuture(read);
     }
     return retired(owner).thenCompose(is -> is ? assign(table, read) : completedFuture(read));
+  }
+
+  /** No heir will hand on a bucket that was given to a node just as it died. */
+  private boolean neverWrote(Member owner, Read read) {
+    return estates.get(owner) instanceof List<Estate> left
+        && left.stream().noneMatch(estate -> estate.has(read.table(), read.bucket()));
   }
 
   /**

@@ -33,6 +33,14 @@ record Estate(TableRef table, List<Holdings.Bucket> held, List<Part> parts) {
     return List.copyOf(estates.values());
   }
 
+  boolean has(TableRef ref, int bucket) {
+    return table.equals(ref)
+        && (held.stream().anyMatch(kept -> kept.bucket() == bucket)
+            || parts.stream()
+                .flatMap(part -> part.entries().stream())
+                .anyMatch(entry -> entry.bucket() == bucket));
+  }
+
   int anyBucket() {
     return parts.isEmpty()
         ? held.getFirst().bucket()

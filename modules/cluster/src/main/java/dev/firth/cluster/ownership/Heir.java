@@ -55,6 +55,7 @@ public final class Heir {
       }
     }
     takeovers = next;
+    tools.directory().forgetSealedExcept(next.keySet().stream().map(Watch::member).toList());
     next.values().forEach(Takeover::advance);
   }
 

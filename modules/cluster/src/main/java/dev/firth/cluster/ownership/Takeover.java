@@ -141,8 +141,11 @@ final class Takeover {
         .seal(progress.replayStart(), progress.position())
         .thenAcceptBoth(
             Holdings.read(context.storage(), progress.holdings()),
-            (result, holdings) ->
-                legacy = new Legacy(source, result.end(), Estate.of(holdings, result.parts())));
+            (result, holdings) -> {
+              List<Estate> estates = Estate.of(holdings, result.parts());
+              legacy = new Legacy(source, result.end(), estates);
+              tools.directory().sealed(dead, estates);
+            });
   }
 
   private void step(CompletableFuture<Void> step) {
@@ -172,9 +175,9 @@ final class Takeover {
   }
 
   /**
-   * Buckets that the dead node was given but never wrote to are in no estate, and are stuck until
-   * it is retired. So the first heir does not sit out its turns: it goes over each table as soon as
-   * another has begun to hand that on.
+   * Buckets that the dead node was given but never wrote to are in no estate, and only its heirs
+   * can tell that until it is retired. So the first heir does not sit out its turns: it goes over
+   * each table as soon as another has begun to hand that on.
    */
   private void maybeLookAtOthers(Legacy found) {
     boolean first = tools.watcher().heirs(dead).indexOf(context.self()) == 0;
