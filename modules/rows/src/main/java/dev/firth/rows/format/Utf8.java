@@ -2,18 +2,56 @@ package dev.firth.rows.format;
 
 import java.nio.ByteBuffer;
 
-/** Checks UTF-8 in place, eight bytes at a time while no character takes more than two. */
+/** Checks UTF-8 in place, eight bytes at a time while it is ASCII. */
 public final class Utf8 {
   private static final long HIGH_BITS = 0x8080808080808080L;
 
-  /** The bits of which the first of two bytes must have one. */
-  private static final long OVERLONG_UNLESS = 0x1E1E1E1E1E1E1E1EL;
+  /**
+   * Other text goes through a state machine, since a branch for each character would often be
+   * mispredicted. A state is the shift that brings its successor to the bottom of a byte's entry.
+   */
+  private static final long[] SUCCESSORS = new long[256];
+
+  private static final int STATE_BITS = 6;
+  private static final int STATE_MASK = (1 << STATE_BITS) - 1;
+
+  /** Zero, so that every step that is not listed leads here, and none leads away. */
+  private static final int MALFORMED = 0;
+
+  private static final int BETWEEN_CHARACTERS = STATE_BITS;
+
+  // The well-formed sequences: none is overlong, a surrogate or beyond Unicode.
+  static {
+    int oneMore = 2 * STATE_BITS;
+    int twoMore = 3 * STATE_BITS;
+    int threeMore = 4 * STATE_BITS;
+    int afterE0 = 5 * STATE_BITS;
+    int afterEd = 6 * STATE_BITS;
+    int afterF0 = 7 * STATE_BITS;
+    int afterF4 = 8 * STATE_BITS;
+    step(BETWEEN_CHARACTERS, 0x00, 0x7F, BETWEEN_CHARACTERS);
+    step(BETWEEN_CHARACTERS, 0xC2, 0xDF, oneMore);
+    step(BETWEEN_CHARACTERS, 0xE0, 0xE0, afterE0);
+    step(BETWEEN_CHARACTERS, 0xE1, 0xEC, twoMore);
+    step(BETWEEN_CHARACTERS, 0xED, 0xED, afterEd);
+    step(BETWEEN_CHARACTERS, 0xEE, 0xEF, twoMore);
+    step(BETWEEN_CHARACTERS, 0xF0, 0xF0, afterF0);
+    step(BETWEEN_CHARACTERS, 0xF1, 0xF3, threeMore);
+    step(BETWEEN_CHARACTERS, 0xF4, 0xF4, afterF4);
+    step(oneMore, 0x80, 0xBF, BETWEEN_CHARACTERS);
+    step(twoMore, 0x80, 0xBF, oneMore);
+    step(threeMore, 0x80, 0xBF, twoMore);
+    step(afterE0, 0xA0, 0xBF, oneMore);
+    step(afterEd, 0x80, 0x9F, oneMore);
+    step(afterF0, 0x90, 0xBF, twoMore);
+    step(afterF4, 0x80, 0x8F, twoMore);
+  }
 
   private Utf8() {}
 
   /** The index of the first malformed sequence in a range of a little-endian buffer, or -1. */
   public static int firstError(ByteBuffer bytes, int from, int to) {
-    return isAscii(bytes, from, to) ? -1 : scan(bytes, from, to);
+    return isAscii(bytes, from, to) || isValid(bytes, from, to) ? -1 : validUntil(bytes, from, to);
   }
 
   private static boolean isAscii(ByteBuffer bytes, int from, int to) {
@@ -30,62 +68,43 @@ public final class Utf8 {
     return (seen & HIGH_BITS) == 0;
   }
 
-  private static int scan(ByteBuffer bytes, int from, int to) {
+  private static boolean isValid(ByteBuffer bytes, int from, int to) {
+    long state = BETWEEN_CHARACTERS;
     int at = from;
-    while (at < to) {
-      int length = bytes.get(at) >= 0 ? shortRun(bytes, at, to) : sequenceLength(bytes, at, to);
-      if (length == 0) {
-        return at;
+    for (; at <= to - Long.BYTES; at += Long.BYTES) {
+      long word = bytes.getLong(at);
+      if ((word & HIGH_BITS) == 0) {
+        // Eight ASCII bytes do what one does.
+        state = next(state, 0);
+      } else {
+        state = next(next(next(next(state, word), word >> 8), word >> 16), word >> 24);
+        state = next(next(next(next(state, word >> 32), word >> 40), word >> 48), word >> 56);
       }
-      at += length;
     }
-    return -1;
+    for (; at < to; at++) {
+      state = next(state, bytes.get(at));
+    }
+    return (state & STATE_MASK) == BETWEEN_CHARACTERS;
   }
 
-  /**
-   * How many bytes can be passed over at once, from one that is ASCII. A branch for each accent
-   * would be mispredicted, so the top bits of eight bytes are set side by side.
-   */
-  private static int shortRun(ByteBuffer bytes, int at, int to) {
-    int next = at;
-    long pendingLead = 0;
-    for (; to - next >= Long.BYTES; next += Long.BYTES) {
-      long word = bytes.getLong(next);
-      long leads = word & word << 1 & HIGH_BITS;
-      long followers = word & HIGH_BITS & ~leads;
-      long longOrOverlong = word << 2 | ~((word & OVERLONG_UNLESS) + ~HIGH_BITS);
-      long stops = (leads & longOrOverlong) | (followers ^ (leads << 8 | pendingLead));
-      if (stops != 0) {
-        next += Long.numberOfTrailingZeros(stops) >>> 3;
-        break;
-      }
-      pendingLead = leads >>> 56;
+  private static int validUntil(ByteBuffer bytes, int from, int to) {
+    long state = BETWEEN_CHARACTERS;
+    int end = from;
+    for (int at = from; at < to && state != MALFORMED; at++) {
+      state = next(state, bytes.get(at)) & STATE_MASK;
+      end = state == BETWEEN_CHARACTERS ? at + 1 : end;
     }
-    boolean midSequence = next > at && (bytes.get(next - 1) & 0xC0) == 0xC0;
-    return Math.max(1, next - at - (midSequence ? 1 : 0));
+    return end;
   }
 
-  /** Zero for a sequence that is cut short, overlong, a surrogate or beyond Unicode. */
-  private static int sequenceLength(ByteBuffer bytes, int at, int to) {
-    int lead = bytes.get(at) & 0xFF;
-    int length = Integer.numberOfLeadingZeros(~lead << 24);
-    if (length < 2 || length > 4 || length > to - at) {
-      return 0;
+  /** Only the low bits of a state count, as they do in any shift. */
+  private static long next(long state, long lowByte) {
+    return SUCCESSORS[(int) lowByte & 0xFF] >>> state;
+  }
+
+  private static void step(int state, int firstByte, int lastByte, long successor) {
+    for (int value = firstByte; value <= lastByte; value++) {
+      SUCCESSORS[value] |= successor << state;
     }
-    int codePoint = lead & (0x7F >> length);
-    for (int i = 1; i < length; i++) {
-      int next = bytes.get(at + i);
-      if ((next & 0xC0) != 0x80) {
-        return 0;
-      }
-      codePoint = codePoint << 6 | (next & 0x3F);
-    }
-    boolean valid =
-        switch (length) {
-          case 2 -> codePoint >= 0x80;
-          case 3 -> codePoint >= 0x800 && !Character.isSurrogate((char) codePoint);
-          default -> codePoint >= 0x10000 && codePoint <= Character.MAX_CODE_POINT;
-        };
-    return valid ? length : 0;
   }
 }
