@@ -70,7 +70,7 @@ sealed interface CellText {
    */
   record Undecoded(CharsetEncoder narrower) implements CellText {
     /** From this length, the encoder's vector instructions repay its call. */
-    private static final int LONG_CELL = 32;
+    private static final int LONG_CELL = 64;
 
     @Override
     public Reader reader(InputStream bytes) {

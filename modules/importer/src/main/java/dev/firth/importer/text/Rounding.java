@@ -6,7 +6,7 @@ import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
 import java.util.regex.Pattern;
-import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
 
 /**
  * Whether floating point changes a number. An integer must be held exactly. Any other is kept if
@@ -24,9 +24,19 @@ final class Rounding {
 
   private static final long ROOM_FOR_A_DIGIT = Long.MAX_VALUE / 100;
 
-  /** Those that a double holds exactly. */
-  private static final double[] POWERS_OF_TEN =
-      DoubleStream.iterate(1, n -> n * 10).limit(23).toArray();
+  private static final int MOST_PLACES = 64;
+
+  /** A power of ten as the nearest double, and what that lacks. */
+  private record Power(double nearest, double rest) {
+    static Power of(int exponent) {
+      BigDecimal exact = BigDecimal.ONE.scaleByPowerOfTen(exponent);
+      double nearest = exact.doubleValue();
+      return new Power(nearest, exact.subtract(new BigDecimal(nearest)).doubleValue());
+    }
+  }
+
+  private static final Power[] POWERS_OF_TEN =
+      IntStream.rangeClosed(-MOST_PLACES, MOST_PLACES).mapToObj(Power::of).toArray(Power[]::new);
 
   private Rounding() {}
 
@@ -63,25 +73,45 @@ final class Rounding {
 
   private static boolean isWithinHalfADigit(char[] text, int from, int to) {
     int first = text[from] == '-' ? from + 1 : from;
-    int places = -1;
+    int point = -1;
     long digits = 0;
-    for (int i = first; i < to; i++) {
-      char digit = (char) (text[i] - '0');
+    int end = first;
+    for (; end < to && text[end] != 'e' && text[end] != 'E'; end++) {
+      char digit = (char) (text[end] - '0');
       if (digit <= 9 && digits < ROOM_FOR_A_DIGIT) {
         digits = digits * 10 + digit;
-      } else if (text[i] == '.' && places < 0) {
-        places = to - i - 1;
+      } else if (text[end] == '.' && point < 0) {
+        point = end;
       } else {
         return false;
       }
     }
-    if (places >= POWERS_OF_TEN.length) {
+    long places =
+        (point < 0 ? 0L : end - point - 1) - (end == to ? 0 : exponent(text, end + 1, to));
+    if (Math.abs(places) > MOST_PLACES) {
       return false;
     }
     double nearest = NumberInput.parseDouble(text, first, to - first, true);
-    double scale = POWERS_OF_TEN[Math.max(0, places)];
-    long scaled = (long) (nearest * scale);
+    Power scale = POWERS_OF_TEN[(int) places + MOST_PLACES];
+    long scaled = (long) (nearest * scale.nearest());
     // The fused operation gives what the product lost, both to rounding and to the cast.
-    return Math.abs((scaled - digits) + Math.fma(nearest, scale, (double) -scaled)) < 0.499;
+    double lost = Math.fma(nearest, scale.nearest(), (double) -scaled) + nearest * scale.rest();
+    return Math.abs((scaled - digits) + lost) < 0.499;
+  }
+
+  /** The largest int unless it is one or two digits, perhaps signed. */
+  private static int exponent(char[] text, int from, int to) {
+    int first = from < to && (text[from] == '-' || text[from] == '+') ? from + 1 : from;
+    if (first == to || to - first > 2) {
+      return Integer.MAX_VALUE;
+    }
+    int value = 0;
+    for (int i = first; i < to; i++) {
+      if (text[i] < '0' || text[i] > '9') {
+        return Integer.MAX_VALUE;
+      }
+      value = 10 * value + text[i] - '0';
+    }
+    return text[from] == '-' ? -value : value;
   }
 }

@@ -24,14 +24,15 @@ class RoundingTest {
     }
   }
 
-  /** An exponent keeps a number from the shortcut, and changes nothing else. */
+  /** A plus sign keeps a number from the shortcut, and changes nothing else. */
   @Test
   void theShortcutAgreesWithExactArithmetic() {
     int changed = 0;
     for (int i = 0; i < TRIES; i++) {
       long digits = random.nextLong() >> random.nextInt(16);
-      String text = BigDecimal.valueOf(digits, random.nextInt(1, 25)).toPlainString();
-      boolean changes = Rounding.changes(text + "e0", Kind.DOUBLE);
+      String exponent = i % 2 == 0 ? "" : "e%+03d".formatted(random.nextInt(-80, 80));
+      String text = BigDecimal.valueOf(digits, random.nextInt(1, 25)).toPlainString() + exponent;
+      boolean changes = Rounding.changes("+" + text.replaceFirst("^-", ""), Kind.DOUBLE);
       assertThat(Rounding.changes(text, Kind.DOUBLE)).as(text).isEqualTo(changes);
       changed += changes ? 1 : 0;
     }

@@ -11,8 +11,7 @@ import org.apache.iceberg.types.Types;
 
 /**
  * Encodes the commonest values straight from a parser's buffer: strings, ISO 8601 times, booleans,
- * and short numbers without an exponent. It gives the same bytes as {@link TextValues}, with no
- * garbage.
+ * and short numbers. It gives the same bytes as {@link TextValues}, with no garbage.
  */
 public final class PlainValues {
   private static final int SAFE_DIGITS = 18;
@@ -160,7 +159,8 @@ public final class PlainValues {
       } else if (text[i] == mark && point < 0) {
         point = i;
       } else {
-        return false;
+        boolean hasDigit = i - first > (point < 0 ? 0 : 1);
+        return hasDigit && mark == '.' && scientific(field, text, from, i, to, out);
       }
     }
     int digits = to - first - (point < 0 ? 0 : 1);
@@ -176,6 +176,18 @@ public final class PlainValues {
       return decimal(decimal, first == from ? mantissa : -mantissa, digits, places, out);
     }
     return mark == '.' && nearest(field, text, from, to - from, out);
+  }
+
+  /** A short number with an exponent of one or two digits is well within a double's range. */
+  private static boolean scientific(Field field, char[] text, int from, int e, int to, Bytes out) {
+    int first = e + 1 < to && (text[e + 1] == '-' || text[e + 1] == '+') ? e + 2 : e + 1;
+    return field.kind == Kind.DOUBLE
+        && to - from <= SAFE_FRACTION_CHARS
+        && (text[e] | LOWER_CASE) == 'e'
+        && (to - first == 1 || to - first == 2)
+        && (char) (text[first] - '0') <= 9
+        && (char) (text[to - 1] - '0') <= 9
+        && nearest(field, text, from, to - from, out);
   }
 
   private static boolean decimal(

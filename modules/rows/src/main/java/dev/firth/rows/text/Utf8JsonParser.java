@@ -1,7 +1,10 @@
 package dev.firth.rows.text;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.io.CharTypes;
 import com.fasterxml.jackson.core.io.IOContext;
 import com.fasterxml.jackson.core.json.UTF8StreamJsonParser;
 import com.fasterxml.jackson.core.sym.ByteQuadsCanonicalizer;
@@ -10,7 +13,6 @@ import java.io.InputStream;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
-import java.util.HexFormat;
 
 /**
  * Jackson's parser of UTF-8, which can also hand over a string's bytes without decoding them.
@@ -23,7 +25,7 @@ public final class Utf8JsonParser extends UTF8StreamJsonParser {
   private static final long EACH_BYTE = 0x0101010101010101L;
   private static final String ESCAPES = "\"\\/bfnrt";
   private static final String ESCAPED = "\"\\/\b\f\n\r\t";
-  private static final int LONGEST_ESCAPE = 6;
+  private static final int UNIT_CHARS = 6;
 
   /** Takes every stream for UTF-8 without a byte-order mark. */
   public static final class Factory extends JsonFactory {
@@ -62,7 +64,10 @@ public final class Utf8JsonParser extends UTF8StreamJsonParser {
     int to = endOfRun(from);
     while (to >= 0 && _inputBuffer[to] == '\\') {
       unescaped.put(_inputBuffer, from, to - from);
-      from = unescape(to);
+      from = to;
+      do {
+        from = unescape(from);
+      } while (from >= 0 && from < _inputEnd && _inputBuffer[from] == '\\');
       to = from < 0 ? -1 : endOfRun(from);
     }
     if (to < 0 || _inputBuffer[to] != '"') {
@@ -97,7 +102,7 @@ public final class Utf8JsonParser extends UTF8StreamJsonParser {
 
   /** Appends what the escape at this index stands for, and returns its end, or -1. */
   private int unescape(int at) {
-    if (_inputEnd - at < LONGEST_ESCAPE) {
+    if (_inputEnd - at < 2 * UNIT_CHARS) {
       return -1;
     } else if (_inputBuffer[at + 1] != 'u') {
       int kind = ESCAPES.indexOf(_inputBuffer[at + 1]);
@@ -107,19 +112,32 @@ public final class Utf8JsonParser extends UTF8StreamJsonParser {
       unescaped.putByte(ESCAPED.charAt(kind));
       return at + 2;
     }
-    int code = 0;
-    for (int i = at + 2; i < at + LONGEST_ESCAPE; i++) {
-      int digit = _inputBuffer[i] & 0xFF;
-      if (!HexFormat.isHexDigit(digit)) {
-        return -1;
-      }
-      code = code << 4 | HexFormat.fromHexDigit(digit);
-    }
-    if (Character.isSurrogate((char) code)) {
+    int unit = unit(at);
+    if (unit < 0) {
       return -1;
+    } else if (Character.isSurrogate((char) unit)) {
+      return unescapePair((char) unit, at + UNIT_CHARS);
     }
     int start = unescaped.extend(3);
-    unescaped.truncate(PlainValues.putUtf8((char) code, unescaped.array(), start));
-    return at + LONGEST_ESCAPE;
+    unescaped.truncate(PlainValues.putUtf8((char) unit, unescaped.array(), start));
+    return at + UNIT_CHARS;
+  }
+
+  private int unescapePair(char high, int at) {
+    int low = _inputBuffer[at] == '\\' && _inputBuffer[at + 1] == 'u' ? unit(at) : -1;
+    if (low < 0 || !Character.isSurrogatePair(high, (char) low)) {
+      return -1;
+    }
+    unescaped.put(new String(new char[] {high, (char) low}).getBytes(UTF_8));
+    return at + UNIT_CHARS;
+  }
+
+  /** The value of an escape's four digits, which is negative if any is not hexadecimal. */
+  private int unit(int at) {
+    byte[] buffer = _inputBuffer;
+    return CharTypes.charToHex(buffer[at + 2]) << 12
+        | CharTypes.charToHex(buffer[at + 3]) << 8
+        | CharTypes.charToHex(buffer[at + 4]) << 4
+        | CharTypes.charToHex(buffer[at + 5]);
   }
 }

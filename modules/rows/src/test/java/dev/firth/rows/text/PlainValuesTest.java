@@ -28,6 +28,14 @@ class PlainValuesTest {
   }
 
   @Test
+  void doublesWithExponents() {
+    compare(
+        "double",
+        random ->
+            drawn(random, CHARACTERS, 9) + drawn(random, "eE", 2) + drawn(random, "019+-e", 5));
+  }
+
+  @Test
   void stringsOfAnyLengthAndScript() {
     compare("string", random -> drawn(random, "a \177\u0080é\u07ff\u0800€\ud7ff\ue000\uffff", 100));
     compare("string", random -> drawn(random, "abcdefgh\ud83d\ude00", 8));

@@ -42,7 +42,20 @@ class Utf8JsonParserTest {
           "\\uffff",
           "\\ud83e\\udd16");
   private static final List<String> BAD =
-      List.of("\n", "\037", "\0", "\"", "\\", "\\x", "\\é", "\\u12", "\\u12g4", "\\ud800");
+      List.of(
+          "\n",
+          "\037",
+          "\0",
+          "\"",
+          "\\",
+          "\\x",
+          "\\é",
+          "\\u12",
+          "\\u12g4",
+          "\\ud800",
+          "\\udd16",
+          "\\ud83e\\udd1x",
+          "\\u00é");
 
   private final Field row =
       Field.row(
