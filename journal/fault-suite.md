@@ -61,9 +61,15 @@ notice, 1 to 1.9 s for the takeover, and 0.8 s for the new owner to be found and
 | A rescue's commit skips the committer's pace; a route looks for a new owner after 1.2 s, not 2 | 6.9 s, on a machine that had become busier |
 | The client's and the JIT's changes in [overload.md](overload.md) | 5.2 s |
 
-So they bought nothing that one run can show. The worst cases are now all of one kind: a pause of 2.2 s, whose node wakes as it is frozen, commits what it had
-in hand, and makes its heirs encode their rescue again. Holding a woken node's commits until its next heartbeat lands is the next thing to try. Declaring death sooner than 1.5 s would
-also do it, and we did not, as cold and starved nodes already come near that.
+So they bought nothing that one run can show. Two kinds of case then made up the waits over 5 s:
+
+- **A pause of 2.2 s**, whose node wakes as it is frozen, commits what it had in hand, and makes its heirs encode their rescue again. A woken node now holds its commits until a heartbeat
+  lands, and does not take its own pause for its committer's silence. The first change alone left 5.2 and 5.6 s on a busy machine. With both, on a quiet one, the five such pauses took 3.9 to 4.9 s.
+- **A fault just after the balancer had given the node buckets**: 4.8, 5.1 and 5.8 s in that same run. Those buckets are in neither its log nor its checkpoint, so they waited until it was retired.
+  Any heir that has read the sealed log now reassigns them as soon as a write asks.
+
+Declaring death sooner than 1.5 s would shorten every case, and we did not, as cold and starved nodes already come near that. A node that is cut off from its peers is slower to find: a forward
+must time out, and then every witness's ping, 2 s each. Shorter limits there would save about 1.3 s, still miss the aim, and risk freezing nodes that are only busy.
 
 `many-nodes` found one more fault that had nothing to do with CPU. A committer that had lost the store kept saying that it was at work, so owners gave it 2.5 s and
 more, and then its deputy the same: 10.2 s when both were cut off. Such a node now refuses offers once its heartbeats stop landing. A story fails without that.

@@ -48,6 +48,7 @@ With that, and one store process where there were three, the store went from 4.1
 - We took the import's slowdown for a lack of cores. It is still there with a quarter of the machine idle on average: from 2 s after the import starts, acknowledgements lag by up to 2.5 s for about 5 s. That is all of the miss on ack p99.
   On the sixth we saw two things at that moment. The workers' direct buffers took a fresh page for every 4 KB written, so they are now on the heap: page faults fell from 26,000 a second to about 1,000, and the worst ack from 2.8-4.6 s in five runs to 0.8 s in one. And the import's first calls made the JVMs throw away compiled code: about 90 methods in the node and 50 in the store.
   One run on a busy machine does not prove the cause, and the table below is from before that change.
+- We chose the parallel collector for its low cost, and never looked at its pauses. They were 0.2 to 0.3 s every 3 s in steady running, and seconds after a fault, and all counted as the nodes' latency. See [fleet-kill.md](fleet-kill.md).
 
 ## The runs
 

@@ -35,9 +35,12 @@ The first attempt made things worse, and each later step came from a trace of wh
 - **The client could wait for ever.** Its patience grew with each timeout, and fell back with any acknowledgement. A robot that also wrote to a healthy node
   therefore left the slow one after 1.75 s, every time, just before its answer came. That is the likeliest cause of the 92 s. A write's patience now grows with its own age.
 
-A later run of the same test gave 10.7 s, and one on MinIO 8.9 s. So the test does not pass reliably, and arithmetic says why. When the link drops, the node owes 1.5 s of rows waiting for their tick, and about a second more that must be
-sent twice. At 3.6 times the link that is 7 s, and the oldest flush shares the link with all that began before the node noticed. Once it has noticed, rows take under 8 s.
-Pausing uploads that are already under way would be the cure.
+Later runs gave 10.7, 8.9 and 10.8 s. We had put that down to arithmetic, and thought that only pausing uploads under way could cure it. A trace of every upload
+showed otherwise. The oldest flush, of 30 MB, took 8.7 s, in which the link had room for 217 MB. Newer flushes were let go after waiting 3 s, and took their shares of the link while it was still
+under way. And by the code, any small request that was on time switched hedging back on, though on a full link small requests always are.
+
+Now a flush waits until its own rows are 6 s old, and only a large request that is on time lets large ones be hedged. Ten runs of the test's first 22 s, two at a time on an 8-vCPU VM, took
+5.9 to 8.8 s. The spread is where the drop falls in the busiest table's tick. The two changes were not measured apart.
 
 ## The starved node
 
@@ -74,9 +77,8 @@ That was not all. On the whole fleet, killing the hottest node broke the 15 s in
 We guessed at memory, since rows waiting for their tick should fill three quarters of the buffer at about the 300 MB/s that each survivor needed. A fifth of the load, with memory
 cut to match, showed the same symptom. Cutting flushes early once the buffer is half full took its worst acknowledgement from 27.7 s to 5.6 s.
 
-**On the whole fleet it changed nothing:** 21.4, 22.1 and 23.7 s, against 23.2, 19.8 and 23.6. So the small rig had a fault with the same symptom, and the fleet's cause is still open.
-That machine had 28 of 32 vCPUs busy. The next step is to count refusals by reason in that run, which we should have done before guessing. The early cut stays for the
-case that it does fix. It may cost `fleet` a little: 121 and 124 MB/s per core with it, and 131 and 126 without on another VM.
+**On the whole fleet it changed nothing:** 21.4, 22.1 and 23.7 s, against 23.2, 19.8 and 23.6. So the small rig had a fault with the same symptom.
+The early cut stays for the case that it does fix. The fleet's own causes are in [fleet-kill.md](fleet-kill.md).
 
 With all six nodes killed and restarted on eight cores, rows took 11.5 s to become visible. The compiler's threads had over half the CPU, and heirs repeated each other's work after 3.5 s.
 Rehearsing a commit before joining moved 1.2 CPU-seconds out of the first one, and did not help here (12.6 s). Waiting longer for a slow heir gave 11.0 s, and three compiler threads in place of
