@@ -29,9 +29,8 @@ _PAST_THE_VISIBILITY_LIMIT = 11
 
 def _tables(namespace: str) -> tuple[Table, Table, Table]:
     """One that is spread and takes imports, one whose schema changes, one that is dropped."""
-    names = [("wide", 32), ("changing", 4), ("dropped", 3)]
-    wide, changing, dropped = (Table(f"{namespace}.{name}", count) for name, count in names)
-    return wide, changing, dropped
+    wide, changing = Table(f"{namespace}.wide", 32), Table(f"{namespace}.changing", 4)
+    return wide, changing, Table(f"{namespace}.dropped", 3, dropped=True)
 
 
 def _engine_tables(namespace: str) -> tuple[Table, Table]:
@@ -52,7 +51,7 @@ def _flooded(namespace: str) -> Table:
 def _http_writers(context: Context) -> None:
     wide, changing, dropped = _tables(context.setup.namespace)
     writers = [
-        context.spawn(HttpWriter(context, table, f"http-{index}").run, table != dropped)
+        context.spawn(HttpWriter(context, table, f"http-{index}").run)
         for table, count in [(wide, 10), (changing, 8), (dropped, 4)]
         for index in range(count)
     ]
@@ -91,7 +90,7 @@ def _engine_and_its_writers(context: Context) -> None:
     partitioned, edited = _engine_tables(context.setup.namespace)
     engine = Engine(context, edited)
     threads = [
-        context.spawn(HttpWriter(context, partitioned, "http-0").run, True),
+        context.spawn(HttpWriter(context, partitioned, "http-0").run),
         context.spawn(FlightWriter(context, partitioned, "flight-0", 40).run),
         context.spawn(engine.stream_in_spells),
         context.spawn(engine.run),
@@ -101,7 +100,7 @@ def _engine_and_its_writers(context: Context) -> None:
 
 def _crowd_writers(context: Context) -> None:
     writers = [HttpWriter(context, table, "http-0") for table in _crowd(context.setup.namespace)]
-    join([context.spawn(writer.run, True) for writer in writers])
+    join([context.spawn(writer.run) for writer in writers])
 
 
 def _flooders(context: Context) -> None:

@@ -49,3 +49,12 @@ column's former name. Both were found by reading. Now each client runs in a smal
 Repeats went from 3% of a stream to 20%.
 
 To see that this can fail, it was run with `--flood` on the release before those fixes. In 150 s it found 5 broken orders and 1,154 good writes refused.
+
+## A request that outlived its sender
+
+The first run on separate VMs reported four writes in a table that they had not been sent to. Each had been sent to a node 0.2 to 1.5 s after it was
+cut off, and given up 2.5 s later. The table was then dropped and created again, 25 s after the cut, which is when TCP's seventh retransmission is due. The manual
+says that an HTTP write goes to whichever table has the name when it arrives. So the record was wrong to end a try when its client hung up.
+
+Giving an unanswered try no end would have hidden a real leak from an old table's log into a new one. So the check is unchanged, and that table's writers no longer hang up:
+they turn to another node, but wait for the first answer too.

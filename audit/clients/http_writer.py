@@ -1,5 +1,6 @@
 """Writes over HTTP: new, repeated, raced, reused, bad and forbidden ones."""
 
+import queue
 import time
 import uuid
 from dataclasses import replace
@@ -28,12 +29,11 @@ class HttpWriter:
         self._count = 0
         self._acknowledged: list[Batch] = []
 
-    def run(self, mischief: bool) -> None:
-        """Mischief assumes that the table is never dropped."""
+    def run(self) -> None:
         moves = {self._new: 60, self._repeat: 15, self._race: 8}
-        if mischief:
+        if not self._table.dropped:
             moves |= {self._reuse: 5, self._bad: 4, self._ask: 4}
-        if mischief and self._context.target.token_secret:
+        if not self._table.dropped and self._context.target.token_secret:
             moves[self._forbidden] = 2
         self._new()
         while self._context.writing(after=0.02):
@@ -55,9 +55,10 @@ class HttpWriter:
 
     def deliver(self, batch: Batch, media_type: str | None = None, **headers: str) -> Try:
         began, nodes = time.monotonic(), self._context.nodes_in_turn(self._draw)
+        send = self._send_and_stay if self._table.dropped else self._send
         while True:
-            result = self._send(batch, next(nodes), PATIENCE, media_type, headers)
-            if result.outcome in ("ack", "refused"):
+            result = send(batch, next(nodes), PATIENCE, media_type, headers)
+            if result and result.outcome in ("ack", "refused"):
                 self._context.recorder.add(Delivery(batch.write.tag, began, result.answered))
                 return result
 
@@ -82,6 +83,19 @@ class HttpWriter:
         if reply.status and reply.final == (result.outcome == "retry"):
             raise ValueError(f"The status and the body disagree: {reply}")
         return result
+
+    def _send_and_stay(self, batch: Batch, node: Node, timeout: float, *form: Any) -> Try | None:
+        """Returns after `timeout`, but does not hang up, and records the answer whenever it comes.
+
+        TCP can deliver a request long after its sender has hung up. Only the answer tells which
+        tables of a name it may have met.
+        """
+        answers: queue.Queue[Try] = queue.Queue()
+        self._context.spawn(lambda: answers.put(self._send(batch, node, PAST_ANY_PAUSE, *form)))
+        try:
+            return answers.get(timeout=timeout)
+        except queue.Empty:
+            return None
 
     def _next_tag(self) -> str:
         self._count += 1

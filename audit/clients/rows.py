@@ -48,6 +48,8 @@ class Table:
     buckets: int
     partitioned: bool = False
     """By `n`, so that every share of several rows lies in several files."""
+    dropped: bool = False
+    """Now and then, and created again."""
 
     def bucket_of(self, robot: str) -> int | None:
         return BucketTransform(self.buckets).transform(StringType())(robot)
