@@ -25,6 +25,7 @@ final class CsvRows extends CsvCallbackHandler<CsvRows> implements TextRows.Enco
   private final @Nullable Field[] columns;
   private final Spelling spelling;
   private final CellText cellText;
+  private final DigitDates dates;
 
   /** The file's decimal mark. If none is settled it is a digit, so only whole numbers are plain. */
   private final char mark;
@@ -79,6 +80,7 @@ final class CsvRows extends CsvCallbackHandler<CsvRows> implements TextRows.Enco
     this.columns = columns;
     this.spelling = spelling;
     this.cellText = cellText;
+    this.dates = new DigitDates(spelling::order);
     this.mark = Arrays.stream(columns).anyMatch(CsvRows::hasFractions) ? markOf(spelling) : '.';
     this.nullText = options.nullText() == null ? null : cellText.spell(options.nullText());
     this.padded = padded;
@@ -209,13 +211,19 @@ final class CsvRows extends CsvCallbackHandler<CsvRows> implements TextRows.Enco
       if (field.kind == Kind.STRING) {
         plain &= cellText.write(field, text, from, to, values);
       } else if (!PlainValues.write(field, text, from, to - from, mark, values)) {
-        addRespelled(cell, field, cellText.string(field, text, from, to));
+        addOtherForm(cell, field, text, from, to);
       } else if (inferred) {
         Lossless.checkPlain(field, text, from, to);
       }
     } catch (BadValue bad) {
       // It counts only if the record turns out to be a row, and to have the right shape.
       problem = problem == null ? bad : problem;
+    }
+  }
+
+  private void addOtherForm(int cell, Field field, char[] text, int from, int to) {
+    if (!(Spelling.isDated(field.type) && dates.write(field, text, from, to, values))) {
+      addRespelled(cell, field, cellText.string(field, text, from, to));
     }
   }
 

@@ -39,7 +39,10 @@ public final class Lossless {
           case BOOLEAN -> !CellTypes.isTruth(text);
           case INTEGER, LONG, DECIMAL -> CellTypes.isCode(text);
           case FLOAT, DOUBLE -> CellTypes.isCode(text) || Rounding.changes(standard, column.kind);
-          case TIMESTAMP -> !isZoned(column) && isOffUtc(text);
+          case TIMESTAMP ->
+              !isZoned(column)
+                  && mayHaveOffset(standard.toCharArray(), 0, standard.length())
+                  && isOffUtc(text);
           default -> false;
         };
     if (changes) {

@@ -66,6 +66,11 @@ final class Spelling {
     return mark.get().orElse(null);
   }
 
+  /** The order of the file's days and months, if anything settles it. */
+  Optional<DateOrder> order() {
+    return order.get();
+  }
+
   private static Optional<DateOrder> orderIn(Sample sample) {
     return sample
         .values(Spelling::isDated)
@@ -183,7 +188,7 @@ final class Spelling {
         : Stream.of(byFirst == null ? second : first);
   }
 
-  private static boolean isDated(Type type) {
+  static boolean isDated(Type type) {
     return type.typeId() == Type.TypeID.DATE || type.typeId() == Type.TypeID.TIMESTAMP;
   }
 

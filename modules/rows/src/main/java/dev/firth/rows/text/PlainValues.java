@@ -25,6 +25,7 @@ public final class PlainValues {
   /** Longer text is too seldom all ASCII to be tried as such. */
   private static final int LONG_TEXT = 64;
 
+  private static final int YEAR_DIGITS = 4;
   private static final int LOWER_CASE = 0x20;
   private static final long[] POWERS_OF_TEN =
       LongStream.iterate(1, n -> n * 10).limit(SAFE_DIGITS + 1).toArray();
@@ -66,6 +67,10 @@ public final class PlainValues {
   }
 
   private static boolean time(Field field, char[] text, int from, int to, Bytes out) {
+    // A whole column may be in another form, and that should not cost an exception for each value.
+    if (to - from <= YEAR_DIGITS || text[from + YEAR_DIGITS] != '-') {
+      return false;
+    }
     try {
       if (field.width == Integer.BYTES) {
         out.putInt(IsoTimes.epochDay(text, from, to));
