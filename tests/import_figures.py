@@ -17,8 +17,6 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 import pyarrow as pa
-import pyarrow.csv
-import pyarrow.json
 import pyarrow.parquet as pq
 
 from bulk import Bulk, parquet
@@ -26,6 +24,7 @@ from dev_cluster import FIRTH, DevCluster, clean_environment, dev_cluster
 from import_inputs import INPUTS, telemetry
 
 EVENTS = pa.schema([("robot", pa.string()), ("n", pa.int64())])
+RIVAL = str(Path(__file__).with_name("convert_with_pyarrow.py"))
 PARTS = 200
 REPEATS = 3
 
@@ -158,29 +157,6 @@ def command(cluster: DevCluster, arguments: list[str]) -> tuple[float, float]:
     return time.monotonic() - start, cpu() - before
 
 
-def convert_with_pyarrow(folder: str, directory: str) -> None:
-    """The same work as a part's: typed rows, to zstd Parquet, on the store."""
-    pa.set_cpu_count(1)
-    cluster, schema = DevCluster(Path(directory)), pq.read_schema(folder + ".schema")
-    store = cluster.filesystem()
-
-    def convert(file: Path) -> None:
-        if ".csv" in file.suffixes:
-            types = pyarrow.csv.ConvertOptions(column_types=schema, strings_can_be_null=True)
-            quoted = pyarrow.csv.ParseOptions(newlines_in_values="text" in schema.names)
-            rows = pyarrow.csv.read_csv(file, parse_options=quoted, convert_options=types)
-        else:
-            explicit = pyarrow.json.ParseOptions(explicit_schema=schema)
-            rows = pyarrow.json.read_json(file, parse_options=explicit)
-        target = f"{cluster.store['bucket']}/pyarrow/{file.name}.parquet"
-        pq.write_table(rows, target, filesystem=store, compression="zstd")
-
-    # Small files would otherwise spend their time waiting for the store.
-    files = list(Path(folder).iterdir())
-    with ThreadPoolExecutor(32 if len(files) > 100 else 1) as threads:
-        list(threads.map(convert, files))
-
-
 def measure_worker(cluster: DevCluster, scratch: Path, kind: str) -> None:
     """Each process is held to one core, and its start counts."""
     one_core = ["taskset", "-c", str(max(os.sched_getaffinity(0)))]
@@ -202,7 +178,8 @@ def measure_worker(cluster: DevCluster, scratch: Path, kind: str) -> None:
         committed = json.loads(cluster.firth("import", "commit", name, "--json").stdout)
         assert committed["rows"] == files.rows * files.copies
         if kind != "parquet":
-            measure("pyarrow", sys.executable, __file__, str(folder), str(cluster.directory))
+            target = f"{cluster.store['bucket']}/pyarrow"
+            measure("pyarrow", sys.executable, RIVAL, str(folder), f"{folder}.schema", target)
 
 
 def main(what: str) -> None:
@@ -220,7 +197,4 @@ def main(what: str) -> None:
 
 
 if __name__ == "__main__":
-    if len(sys.argv) == 3:
-        convert_with_pyarrow(*sys.argv[1:])
-    else:
-        main(sys.argv[1])
+    main(sys.argv[1])

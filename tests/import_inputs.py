@@ -1,12 +1,15 @@
 """The input files that tests/import_figures.py measures a worker on."""
 
 import csv
+import datetime as dt
 import gzip
 import json
 import os
+import uuid
 from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
+from random import Random
 
 import numpy as np
 import pyarrow as pa
@@ -65,6 +68,48 @@ def wide(first: int, count: int) -> pa.Table:
     )
 
 
+def orders(first: int, count: int) -> pa.Table:
+    """UUIDs, dates, addresses, prices, doubles with exponents, and nulls."""
+    random = Random(first)
+    start = dt.datetime(2027, 1, 1)
+    return pa.Table.from_pylist(
+        [
+            {
+                "id": str(uuid.UUID(int=random.getrandbits(128))),
+                "day": start.date() + dt.timedelta(random.randrange(400)),
+                "placed": start + dt.timedelta(seconds=random.randrange(10**7)),
+                "email": f"user{random.randrange(10**6)}@example.com",
+                "city": random.choice(["Zürich", "Køge", "Oslo", "New York, NY", None]),
+                "quantity": random.randrange(20) if random.random() < 0.8 else None,
+                "price": random.randrange(10**5) / 100,
+                "risk": random.random() * 1e-5,
+                "url": f"https://example.com/items/{random.getrandbits(56):x}?from=search",
+            }
+            for _ in range(count)
+        ]
+    )
+
+
+def nested(first: int, count: int) -> pa.Table:
+    """Structs, and short lists of strings, structs and numbers."""
+    random = Random(first)
+    return pa.Table.from_pylist(
+        [
+            {
+                "n": n,
+                "user": {"name": f"u{random.randrange(10**5)}", "lat": random.uniform(0, 90)},
+                "tags": random.choices(["a", "red", "blue", "sale"], k=random.randrange(1, 6)),
+                "items": [
+                    {"sku": f"S{random.randrange(9999)}", "count": random.randrange(9)}
+                    for _ in range(random.randrange(1, 4))
+                ],
+                "scores": [round(random.random(), 3) for _ in range(8)],
+            }
+            for n in range(first, first + count)
+        ]
+    )
+
+
 def write_plain_csv(rows: pa.Table, file: Path) -> None:
     """Quotes only where they are needed, and CRLF."""
     with file.open("w", newline="") as out:
@@ -106,10 +151,12 @@ INPUTS = {
     "csv": Input(telemetry, 1_000_000, 40, pyarrow.csv.write_csv, ".csv"),
     "csv-text": Input(remarks, 300_000, 20, write_plain_csv, ".csv"),
     "csv-wide": Input(wide, 60_000, 20, write_plain_csv, ".csv"),
+    "csv-orders": Input(orders, 400_000, 25, write_plain_csv, ".csv"),
     "csv-gzip": Input(telemetry, 1_000_000, 15, pyarrow.csv.write_csv, ".csv.gz"),
     "csv-small": Input(telemetry, 10_000, 1_000, pyarrow.csv.write_csv, ".csv"),
     "csv-short": Input(telemetry, 1_000_000, 1, pyarrow.csv.write_csv, ".csv"),
     "jsonl": Input(telemetry, 500_000, 48, write_json_lines, ".jsonl"),
     "jsonl-text": Input(remarks, 300_000, 20, write_json_lines, ".jsonl"),
+    "jsonl-nested": Input(nested, 200_000, 30, write_json_lines, ".jsonl"),
     "jsonl-wide": Input(wide, 30_000, 20, write_json_lines, ".jsonl"),
 }
