@@ -34,11 +34,11 @@ class BacklogTest {
     flooded.charge(50 * MB);
     quiet.charge(10_000);
     CompletableFuture<Void> uploads = new CompletableFuture<>();
-    var _ = backlog.upload(1, () -> uploads);
+    var _ = backlog.upload(1, loop.nowMs(), () -> uploads);
     pass(1_500);
     assertThat(backlog.objection(flooded)).as("one slow upload is only bad luck").isNull();
 
-    var _ = backlog.upload(1, () -> uploads);
+    var _ = backlog.upload(1, loop.nowMs(), () -> uploads);
     pass(1_500);
     assertThat(backlog.objection(flooded)).contains("behind");
     assertThat(backlog.objection(quiet)).isNull();
@@ -68,7 +68,7 @@ class BacklogTest {
 
   @Test
   void theLogYieldsTheLinkToLateUploads() {
-    var _ = backlog.upload(1, CompletableFuture::new);
+    var _ = backlog.upload(1, loop.nowMs(), CompletableFuture::new);
     pass(3_000);
     store.hold("logs/");
     for (int i = 0; i < 5; i++) {
@@ -83,17 +83,18 @@ class BacklogTest {
   }
 
   @Test
-  void aLargeFlushWaitsForLateUploadsButNotForLong() {
+  void aLargeFlushWaitsForLateUploadsUntilItsOwnRowsAreOld() {
     CompletableFuture<Void> late = new CompletableFuture<>();
-    var _ = backlog.upload(1, () -> late);
+    var _ = backlog.upload(1, loop.nowMs(), () -> late);
     pass(3_000);
-    CompletableFuture<Void> first = backlog.upload(8 * MB, Futures::done);
-    assertThat(backlog.upload(1_000, Futures::done)).isDone();
+    CompletableFuture<Void> first = backlog.upload(8 * MB, loop.nowMs(), Futures::done);
+    assertThat(backlog.upload(1_000, loop.nowMs(), Futures::done)).isDone();
     pass(2_000);
-    CompletableFuture<Void> second = backlog.upload(8 * MB, Futures::done);
+    CompletableFuture<Void> second = backlog.upload(8 * MB, loop.nowMs(), Futures::done);
+    pass(3_900);
     assertThat(first).isNotDone();
 
-    pass(1_100);
+    pass(200);
     assertThat(first).isDone();
     assertThat(second).isNotDone();
     late.complete(null);
