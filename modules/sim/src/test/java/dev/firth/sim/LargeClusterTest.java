@@ -18,6 +18,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -36,6 +37,13 @@ class LargeClusterTest {
     Fleet large = new Fleet(NODES, 3 * NODES, 4);
     assertThat(large.requestsPerNodeAndSecond()).isLessThan(1.5 * few);
     large.loseATenth();
+  }
+
+  /** A robot writes to many small tables over one connection, so every node meets every table. */
+  @Test
+  void forwardingReadsOneOwnerRecordForEachSmallTable() {
+    Fleet fleet = new Fleet(6, 12, 4);
+    assertThat(fleet.bucketReadsToWriteThroughEveryNode()).isLessThanOrEqualTo(6 * 12);
   }
 
   @Test
@@ -76,6 +84,7 @@ class LargeClusterTest {
     private final Rig rig = new Rig(world, new Rig.Budgets(64 << 20, 1 << 20, 3_600_000));
     private final List<Host> hosts;
     private final List<TableName> names;
+    private final List<StreamTable> tables;
     private boolean writing = true;
     private int ids;
 
@@ -87,10 +96,11 @@ class LargeClusterTest {
       Admin admin = new Admin(rig.clients());
       names.forEach(name -> admin.create(name, buckets, false, false));
       until(admin::idle);
-      var tables = Futures.map(names, n -> rig.clients().api().once(at -> at.writes().table(n)));
-      until(tables::isDone);
+      var found = Futures.map(names, n -> rig.clients().api().once(at -> at.writes().table(n)));
+      until(found::isDone);
+      tables = found.join();
       rig.ledger().deadlines().enforceAfter(0);
-      tables.join().forEach(this::startWriting);
+      tables.forEach(this::startWriting);
       world.run(MEASURED_MS);
     }
 
@@ -114,6 +124,28 @@ class LargeClusterTest {
               .map(rate -> "%s %.3f".formatted(rate.getKey(), rate.getValue()))
               .collect(joining(", ")));
       return total;
+    }
+
+    int bucketReadsToWriteThroughEveryNode() {
+      AtomicInteger reads = new AtomicInteger();
+      Runnable stop =
+          rig.store()
+              .intercept(
+                  exchange -> {
+                    reads.addAndGet(exchange.request().key().startsWith("buckets/") ? 1 : 0);
+                    return false;
+                  });
+      for (int bucket = 0; bucket < tables.getFirst().layout().buckets(); bucket++) {
+        for (StreamTable table : tables) {
+          for (Host host : hosts) {
+            new Stream(rig.clients(), table, bucket, false).via(host.name()).write("r:" + ids++);
+          }
+        }
+        world.run(1_000);
+      }
+      stop.run();
+      settle();
+      return reads.get();
     }
 
     long total(String counter) {

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /**
  * Finds a bucket's owner, giving it one if it has none, and adopts the buckets that turn out to be
@@ -90,6 +91,13 @@ public final class Directory {
   /** The bucket's record as it is, with or without an owner. */
   public CompletableFuture<Read> peek(TableRef table, int bucket) {
     return records.read(table, bucket);
+  }
+
+  /** The table's other buckets, if it is of the kind that is placed and moved whole. */
+  public IntStream companions(TableRef table, int bucket) {
+    return tables.cached(table) instanceof KnownTable known && !Placement.spreads(known.buckets())
+        ? IntStream.range(0, known.buckets()).filter(other -> other != bucket)
+        : IntStream.empty();
   }
 
   /** Tells the new owners of buckets, so that they are ready before the first write. */

@@ -16,6 +16,7 @@ import dev.firth.wire.Share;
 import dev.firth.wire.TableRef;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -257,6 +258,7 @@ final class Route {
 
   private void located(Optional<BucketRecord> found) {
     if (found.orElse(null) instanceof BucketRecord record && record.epoch() > epoch) {
+      router.companions(table, bucket).forEach(other -> other.follow(owner, record.owner()));
       epoch = record.epoch();
       owner = record.owner();
       passengers.forEach(passenger -> passenger.sent = false);
@@ -267,6 +269,18 @@ final class Route {
       List<Passenger> waiting = List.copyOf(passengers);
       waiting.stream().filter(p -> !p.mayForward && !p.sent).forEach(this::send);
       waiting.stream().filter(p -> p.mayForward).limit(1).filter(p -> !p.sent).forEach(this::send);
+    }
+  }
+
+  /**
+   * Guesses that this bucket has gone the same way as another of its table, which saves a read. The
+   * guess has no epoch, so if it is refused, any record overrules it.
+   */
+  private void follow(@Nullable Member from, @Nullable Member to) {
+    if (isEmpty() && Objects.equals(owner, from) && !Objects.equals(from, to)) {
+      owner = to;
+      epoch = 0;
+      settle();
     }
   }
 

@@ -116,6 +116,11 @@ public final class Router {
     return directory.locate(table, bucket);
   }
 
+  /** The routes to the other buckets that usually have the same owner as this one. */
+  List<Route> companions(TableRef table, int bucket) {
+    return directory.companions(table, bucket).mapToObj(other -> route(table, other)).toList();
+  }
+
   CompletableFuture<Boolean> live(Member owner) {
     return directory.live(owner);
   }
@@ -180,11 +185,15 @@ public final class Router {
   }
 
   private Route route(Share share) {
-    Map<Integer, Route> ofTable = routes.computeIfAbsent(share.table(), _ -> new HashMap<>());
-    Route route = ofTable.get(share.bucket());
+    return route(share.table(), share.bucket());
+  }
+
+  private Route route(TableRef table, int bucket) {
+    Map<Integer, Route> ofTable = routes.computeIfAbsent(table, _ -> new HashMap<>());
+    Route route = ofTable.get(bucket);
     if (route == null) {
-      route = new Route(this, context, share.table(), share.bucket());
-      ofTable.put(share.bucket(), route);
+      route = new Route(this, context, table, bucket);
+      ofTable.put(bucket, route);
     }
     return route;
   }
