@@ -212,6 +212,21 @@ class DeliveryTest {
   }
 
   @Test
+  void givingUpNamesOnlyTheWritesOwnRefusal() {
+    cluster.nodes.forEach(node -> node.ignores = share -> share.bucket() == 0);
+    cluster.refusals = share -> ErrorCode.OVERLOADED;
+    FirthClient client =
+        FirthClient.connect(cluster.settings().withGiveUpAfter(Duration.ofSeconds(1)));
+    TableWriter table = client.table(TABLE);
+    var ignored = table.write(rows(table, 10, 0));
+    var refused = table.write(rows(table, 10, 3));
+
+    assertThatThrownBy(ignored::join).hasMessageNotContaining("as the test asked");
+    assertThatThrownBy(refused::join).hasMessageContaining("as the test asked");
+    assertThatThrownBy(client::close).hasMessageContaining("2 writes failed");
+  }
+
+  @Test
   void expiredTokenIsReplacedAndARefusedOneFailsAtOnce() {
     AtomicInteger issued = new AtomicInteger();
     AtomicBoolean expired = new AtomicBoolean(true);

@@ -22,6 +22,8 @@ final class Part {
   /** Its last answer: an ack, or a refusal that is not retried. */
   @Nullable Answer outcome;
 
+  @Nullable String lastRefusal;
+
   /** The connection and tag of its latest attempt. */
   @Nullable Connection connection;
 

@@ -40,6 +40,8 @@ public final class Session {
   private long patienceMs = PATIENCE_MS;
 
   private long dialPatienceMs = PATIENCE_MS;
+
+  /** With a connection. A refusal is kept with its part, as it says nothing of other buckets. */
   private String lastTrouble = "no answer";
 
   public Session(
@@ -120,8 +122,9 @@ public final class Session {
   private void tend(Lane lane, long nowMs) {
     Part oldest = lane.oldest();
     long ageMs = oldest == null ? 0 : nowMs - oldest.write.submittedAtMs;
-    if (ageMs > giveUpAfterMs) {
-      refuseAll(lane, unknownOutcome("gave up after " + giveUpAfterMs + " ms: " + lastTrouble));
+    if (oldest != null && ageMs > giveUpAfterMs) {
+      String trouble = requireNonNullElse(oldest.lastRefusal, lastTrouble);
+      refuseAll(lane, unknownOutcome("gave up after " + giveUpAfterMs + " ms: " + trouble));
       return;
     }
     Node owner = lane.route.owner();
@@ -191,6 +194,7 @@ public final class Session {
 
     private void refused(
         Connection connection, Lane lane, Part part, Answer.Refusal refusal, long nowMs) {
+      part.lastRefusal = refusal.message();
       if (refusal.code() == ErrorCode.UNAUTHENTICATED) {
         // The connection's token has expired. A new connection asks for a new one.
         drop(connection, nowMs);
@@ -204,7 +208,6 @@ public final class Session {
       } else {
         lane.settle(part, refusal);
       }
-      lastTrouble = refusal.message();
     }
 
     @Override
