@@ -27,5 +27,15 @@ public interface Peers {
    */
   void forward(String url, Share share, Consumer<Answer> callback);
 
+  /**
+   * Whether a connection for shares is open, or opens within {@link #DIAL_TIMEOUT_MS}. An answered
+   * call does not show that: calls have their own connection, which may outlive the node's ability
+   * to take new ones.
+   */
+  default CompletableFuture<Boolean> canForward(String url) {
+    return CompletableFuture.completedFuture(true);
+  }
+
   long FORWARD_TIMEOUT_MS = 2_000;
+  long DIAL_TIMEOUT_MS = 3_000;
 }

@@ -52,6 +52,23 @@ class BalanceTest {
     assertThat(rig.ledger().deadlines().slowestAcknowledgedMs()).isLessThan(3_000);
   }
 
+  @Stories
+  void aNodeThatSharesDoNotReachIsGivenNoBuckets(long seed) {
+    world = new World(seed, null);
+    rig = new Rig(world, new Rig.Budgets(64 << 20, 1 << 20, 3_600_000));
+    IntStream.range(0, 2).forEach(i -> rig.start("node-" + i));
+    createTables().forEach(this::startWriting);
+    world.run(6_000);
+    Host late = rig.start("node-2");
+    rig.faults().cutForwarding(late, 15_000);
+    world.run(14_000);
+    assertThat(late.node().status().tables()).isEmpty();
+    until(() -> !late.node().status().tables().isEmpty());
+
+    writing = false;
+    rig.healAndSettle(0);
+  }
+
   private void settles(long withinMs) {
     world.run(withinMs);
     long moved = total("buckets_moved");

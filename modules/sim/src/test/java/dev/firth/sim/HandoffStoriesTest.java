@@ -10,6 +10,7 @@ import dev.firth.sim.faults.Mishap;
 import dev.firth.sim.faults.Step;
 import dev.firth.sim.load.Stream;
 import dev.firth.sim.world.Host;
+import dev.firth.sim.world.Network;
 import dev.firth.wire.Answer;
 import java.util.List;
 
@@ -29,6 +30,20 @@ class HandoffStoriesTest {
     assertThat(story.rig.store().keysUnder(log)).as("only the seal is left").hasSize(1);
 
     story.send(story.stream(0).via(old.name()));
+    story.end();
+  }
+
+  @Stories
+  void anOwnerAnswersCallsButTakesNoNewConnections(long seed) {
+    Story story = new Story(seed, 1);
+    Stream stream = story.stream(0);
+    story.write(stream);
+    Host old = story.owner(0);
+    story.keepTime();
+    story.faults.cutForwarding(old, FOREVER);
+    story.faults.cut(Network.CLIENTS, old.name(), FOREVER);
+    story.writeFor(stream, 20_000);
+    assertThat(story.owner(0)).isNotSameAs(old);
     story.end();
   }
 

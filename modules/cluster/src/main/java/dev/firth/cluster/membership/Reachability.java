@@ -6,6 +6,7 @@ import dev.firth.cluster.Context;
 import dev.firth.cluster.Member;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
+import dev.firth.runtime.Peers;
 import dev.firth.store.Stored;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -28,6 +29,7 @@ public final class Reachability {
   private static final String PING = "ping";
   private static final String TRY = "try-to-reach";
   private static final long PING_TIMEOUT_MS = 2_000;
+  private static final long TRY_TIMEOUT_MS = Peers.DIAL_TIMEOUT_MS + 500;
   private static final long PAUSE_MS = 2_000;
   private static final int WITNESSES = 6;
 
@@ -86,15 +88,18 @@ public final class Reachability {
   private CompletableFuture<Boolean> confirms(Member witness, Member member) {
     return context
         .peers()
-        .call(witness.url(), TRY, Json.write(member), PING_TIMEOUT_MS * 3 / 2)
+        .call(witness.url(), TRY, Json.write(member), TRY_TIMEOUT_MS)
         .handle((answer, error) -> error == null && !Json.read(answer, Boolean.class));
   }
 
+  /** A node that answers calls but can be passed no shares is as good as cut off. */
   private CompletableFuture<Boolean> reaches(Member member) {
+    CompletableFuture<Boolean> forwards = context.peers().canForward(member.url());
     return context
         .peers()
         .call(member.url(), PING, new byte[0], PING_TIMEOUT_MS)
-        .handle((_, error) -> error == null);
+        .handle((_, error) -> error == null)
+        .thenCompose(answered -> answered ? forwards : completedFuture(false));
   }
 
   private CompletableFuture<Void> freeze(Member member) {

@@ -1,5 +1,7 @@
 package dev.firth.cluster.ownership;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import dev.firth.cluster.Context;
 import dev.firth.cluster.KnownTable;
 import dev.firth.cluster.Member;
@@ -138,9 +140,14 @@ public final class Balancer {
     return give(new Unit(List.of(hot.getFirst())), peer, mean, lightLoad);
   }
 
+  /** A node that shares do not reach has the least load of all, and would accept every offer. */
   private CompletableFuture<Void> give(Unit parcel, Member to, long ceiling, long lightLoad) {
-    return mover
-        .offer(to, parcel.load(), ceiling, lightLoad)
+    return context
+        .peers()
+        .canForward(to.url())
+        .thenCompose(
+            can ->
+                can ? mover.offer(to, parcel.load(), ceiling, lightLoad) : completedFuture(false))
         .thenCompose(
             willing ->
                 willing

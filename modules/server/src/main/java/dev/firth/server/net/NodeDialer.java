@@ -1,6 +1,7 @@
 package dev.firth.server.net;
 
 import dev.firth.runtime.Futures;
+import dev.firth.runtime.Peers;
 import dev.firth.server.auth.Tokens;
 import dev.firth.store.http.Transport;
 import dev.firth.wire.ErrorCode;
@@ -35,7 +36,6 @@ import org.slf4j.LoggerFactory;
 /** Connects to other nodes, with TLS and a node's token if this node uses them. */
 public final class NodeDialer implements Dialer {
   private static final Logger LOG = LoggerFactory.getLogger(NodeDialer.class);
-  private static final long LIMIT_MS = 3_000;
   private static final long LOG_SPACING_MS = 30_000;
 
   private final NettyLoop loop;
@@ -54,7 +54,9 @@ public final class NodeDialer implements Dialer {
     URI node = URI.create(url);
     CompletableFuture<Channel> upgraded = new CompletableFuture<>();
     var timer =
-        loop.schedule(LIMIT_MS, () -> upgraded.completeExceptionally(new IOException("no answer")));
+        loop.schedule(
+            Peers.DIAL_TIMEOUT_MS,
+            () -> upgraded.completeExceptionally(new IOException("no answer")));
     // Looking a name up blocks.
     Thread.startVirtualThread(
         () -> {

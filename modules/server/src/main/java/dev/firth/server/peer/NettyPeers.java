@@ -69,6 +69,11 @@ public final class NettyPeers implements Peers {
     forwarder.forward(url, share, callback);
   }
 
+  @Override
+  public CompletableFuture<Boolean> canForward(String url) {
+    return forwarder.canForward(url);
+  }
+
   /** Serves calls on a connection that has entered {@link #PROTOCOL}, on the loop. */
   public void accept(Channel channel, Caller caller) {
     CallFrames.install(channel);

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,9 @@ final class ForwardLink extends SimpleChannelInboundHandler<ByteBuf> {
   private static final long IDLE_MS = 60_000;
 
   private record Sent(int tag, Share share, Consumer<Answer> callback, long atMs) {}
+
+  /** Whether it came up. */
+  final CompletableFuture<Boolean> opened = new CompletableFuture<>();
 
   private final Loop loop;
   private final String url;
@@ -59,18 +63,20 @@ final class ForwardLink extends SimpleChannelInboundHandler<ByteBuf> {
     loop.schedule(CHECK_MS, this::check);
   }
 
-  void connected(Channel opened) {
-    if (ended || !opened.isActive()) {
-      var _ = opened.close();
+  void connected(Channel dialled) {
+    if (ended || !dialled.isActive()) {
+      var _ = dialled.close();
       fail(url + " closed the connection");
       return;
     }
-    channel = opened;
+    channel = dialled;
     int length = Frames.LENGTH_BYTES;
-    opened
+    dialled
         .pipeline()
         .addLast(new LengthFieldBasedFrameDecoder(Frames.HEAD_BYTES, 0, length, 0, length), this);
+    heardAtMs = loop.nowMs();
     flush();
+    opened.complete(true);
   }
 
   void send(Share share, Consumer<Answer> callback) {
@@ -97,9 +103,15 @@ final class ForwardLink extends SimpleChannelInboundHandler<ByteBuf> {
     if (channel != null) {
       var _ = channel.close();
     }
+    refuseAll(reason);
+    opened.complete(false);
+  }
+
+  private void refuseAll(String reason) {
     List<Sent> lost = List.copyOf(unanswered.values());
     unanswered.clear();
     batch.clear();
+    batchBytes = 0;
     Answer refusal = new Answer.Refusal(ErrorCode.UNAVAILABLE, reason);
     lost.forEach(sent -> sent.callback().accept(refusal));
   }
@@ -134,11 +146,20 @@ final class ForwardLink extends SimpleChannelInboundHandler<ByteBuf> {
     } else {
       long waitedMs = nowMs - unanswered.firstEntry().getValue().atMs();
       if (Math.min(waitedMs, silentMs) > Peers.FORWARD_TIMEOUT_MS || waitedMs > STUCK_MS) {
-        fail(url + " did not answer in time");
+        giveUp(url + " did not answer in time");
       }
     }
     if (!ended) {
       loop.schedule(CHECK_MS, this::check);
+    }
+  }
+
+  /** A dial goes on, or a node that is slow to take connections would never get one. */
+  private void giveUp(String reason) {
+    if (channel == null) {
+      refuseAll(reason);
+    } else {
+      fail(reason);
     }
   }
 

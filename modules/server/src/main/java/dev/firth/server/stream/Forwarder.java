@@ -9,6 +9,7 @@ import dev.firth.wire.Share;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** Passes shares to other nodes, over one connection to each. Used on the loop. */
@@ -25,17 +26,28 @@ public final class Forwarder {
 
   /** See {@link dev.firth.runtime.Peers#forward}. */
   public void forward(String url, Share share, Consumer<Answer> callback) {
-    ForwardLink link = links.get(url);
-    if (link != null) {
-      link.send(share, callback);
-      return;
+    withLink(url, link -> link.send(share, callback));
+  }
+
+  /** See {@link dev.firth.runtime.Peers#canForward}. */
+  public CompletableFuture<Boolean> canForward(String url) {
+    return withLink(url, _ -> {}).opened;
+  }
+
+  /** A new link is used before it is dialled, as the dial may fail at once. */
+  private ForwardLink withLink(String url, Consumer<ForwardLink> use) {
+    ForwardLink known = links.get(url);
+    if (known != null) {
+      use.accept(known);
+      return known;
     }
-    ForwardLink opened = new ForwardLink(loop, url, scratch, () -> links.remove(url));
-    links.put(url, opened);
-    opened.send(share, callback);
+    ForwardLink link = new ForwardLink(loop, url, scratch, () -> links.remove(url));
+    links.put(url, link);
+    use.accept(link);
     Futures.on(
         dialer.dial(url, Frames.PATH, Frames.PEER_PROTOCOL),
-        opened::connected,
-        error -> opened.fail(String.valueOf(error.getMessage())));
+        link::connected,
+        error -> link.fail(String.valueOf(error.getMessage())));
+    return link;
   }
 }

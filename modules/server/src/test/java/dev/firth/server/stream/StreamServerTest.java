@@ -22,7 +22,9 @@ import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
 import io.netty.channel.embedded.EmbeddedChannel;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -275,6 +277,28 @@ class StreamServerTest {
             new Answer.Refusal(ErrorCode.NOT_OWNER, "w:2"),
             new Answer.Refusal(ErrorCode.UNAVAILABLE, "http://far did not answer in time"));
     assertThat(near.isOpen()).isFalse();
+  }
+
+  @Test
+  void forwarderKeepsASlowDialAndReportsAFailedOne() {
+    Map<String, CompletableFuture<Channel>> dials =
+        Map.of("http://slow", new CompletableFuture<>(), "http://deaf", new CompletableFuture<>());
+    Forwarder forwarder = new Forwarder(loop, (url, _, _) -> dials.get(url));
+    List<Answer> answers = new ArrayList<>();
+    forwarder.forward("http://slow", share("too early"), answers::add);
+    var slow = forwarder.canForward("http://slow");
+    var deaf = forwarder.canForward("http://deaf");
+    loop.advance(Peers.FORWARD_TIMEOUT_MS + 200);
+    assertThat(answers).hasSize(1);
+
+    EmbeddedChannel near = new EmbeddedChannel();
+    dials.get("http://slow").complete(near);
+    dials.get("http://deaf").completeExceptionally(new IOException("no answer"));
+
+    assertThat(slow).isCompletedWithValue(true);
+    assertThat(deaf).isCompletedWithValue(false);
+    assertThat(near.isOpen()).isTrue();
+    assertThat(near.outboundMessages()).as("what was refused is not sent").isEmpty();
   }
 
   private EmbeddedChannel connect(Caller caller) {

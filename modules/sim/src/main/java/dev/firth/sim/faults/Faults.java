@@ -65,6 +65,10 @@ public final class Faults {
     repairAfter(ms, network.cut(from, to));
   }
 
+  public void cutForwarding(Host to, long ms) {
+    repairAfter(ms, network.cutForwarding(to.name()));
+  }
+
   public void slowCompute(Host host, long slowestMs, long ms) {
     host.setSlowestCompute(slowestMs);
     repairAfter(ms, () -> host.setSlowestCompute(Host.USUAL_COMPUTE_MS));

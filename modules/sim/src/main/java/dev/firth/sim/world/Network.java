@@ -25,6 +25,7 @@ public final class Network {
   private final Map<String, Host> hosts = new TreeMap<>();
   private final Map<Path, Long> lastArrivalMs = new HashMap<>();
   private final List<Path> cuts = new ArrayList<>();
+  private final List<String> deaf = new ArrayList<>();
   private double repeats;
 
   public Network(World world) {
@@ -41,6 +42,16 @@ public final class Network {
     Path path = new Path(from, to);
     cuts.add(path);
     return () -> cuts.remove(path);
+  }
+
+  /** Lets no node pass shares to this one, whose calls go on, until the returned action is run. */
+  public Runnable cutForwarding(String to) {
+    deaf.add(to);
+    return () -> deaf.remove(to);
+  }
+
+  boolean forwardsTo(String to) {
+    return !deaf.contains(to);
   }
 
   /** Whether a node would answer a client's ping. */

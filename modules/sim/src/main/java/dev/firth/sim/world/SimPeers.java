@@ -43,6 +43,11 @@ final class SimPeers implements Peers {
 
   @Override
   public void forward(String url, Share share, Consumer<Answer> callback) {
+    if (!network.forwardsTo(url)) {
+      Answer refusal = new Answer.Refusal(ErrorCode.UNAVAILABLE, url + " takes no connection");
+      host.loop().schedule(FORWARD_TIMEOUT_MS, () -> callback.accept(refusal));
+      return;
+    }
     Futures.logFailure(
         fromLoop(
                 () ->
@@ -54,6 +59,13 @@ final class SimPeers implements Peers {
                         (peer, answer) -> peer.node().writes().submitForwarded(share, answer)))
             .thenAccept(callback),
         "Answering a forwarded share");
+  }
+
+  @Override
+  public CompletableFuture<Boolean> canForward(String url) {
+    return network.forwardsTo(url)
+        ? CompletableFuture.completedFuture(true)
+        : host.loop().sleep(DIAL_TIMEOUT_MS).thenApply(_ -> false);
   }
 
   private CompletableFuture<byte[]> handle(String operation, byte[] request) {
