@@ -13,7 +13,12 @@ CPU. Writes queued for 90 s, until the end, and rows stayed invisible for up to 
 After backpressure was reworked, the same pause on 70 nodes kept the 10 s (8.1 s at worst), and the heir caught up. The machines were also
 less contended, so the two runs do not measure the fix alone. But the heir took 54 to 69 MB/s where the paused owner had taken 50, so working off a handoff took it 40 s, and
 writes waited up to 32 s. A bucket cannot be split, so its owner needs well over its rate to spare. At an eighth of the load, on 13 nodes with a hot owner at 38 MB/s, the
-longest wait was 11.8 s. The cut between nodes also held the busiest tail table's writes for 25 s, and the logs do not say why.
+longest wait was 11.8 s.
+
+The cut between nodes also held the busiest tail table's writes for 25 s. The logs account for 11 s: 5 until the freeze, and 5.7 for the takeover. Then the longest wait
+went on growing by a second each second for 15 s, and ended within two. So new writes were served while the oldest were not. That fits a client that let new writes go first, which has been fixed since.
+On five local nodes with 4,000 clients, 0.1.0 showed the same shape and reached 10.4 s, and the later build reached 4.7 s. Those are single runs on a busy machine.
+The 25 s were not reproduced, so the cause is inferred.
 
 ## Clocks, or a reordering
 
@@ -26,9 +31,50 @@ That points to the clocks, and is no proof.
 200 nodes, 157 of them with one core, were offered 30 MB/s each after a 60 s warm-up from cold. They fenced each other, and levelled off near 3.2 GB/s. 96
 two-core nodes on the same store then took 5 GB/s, so the table and its one committer were not the limit at that rate.
 
-With 3,000 tables on 125 nodes, 70 with one core, writes through a few live nodes timed out until their clients gave up. Every 30 s, about 100 nodes logged that they
-could not reach one or two others. The tunnel between the VMs is slow to reopen a link after 30 idle seconds, but something of ours that has every node call the same one would look alike.
-The machines had to be given back before either run was checked. The next step is that second run without the kills, on at most 256 machines.
+## A node that answered calls but took no connections
+
+With 3,000 tables on 125 nodes, 70 with one core, writes timed out until their clients gave up after 90 s. Every 30 s, about 100 nodes logged that they
+could not reach one or two others.
+
+**What the logs show.** All those lines name six live nodes, to which a new connection got no answer in 3 s. None of the six was frozen. They went on accepting the balancer's offers, which must be answered in 1 s,
+and five of them were given 725 buckets.
+
+**The cause in Firth.** A node has two connections to each peer. The one for shares is dropped after 2 s of silence, and the one for calls after 5 s. So a short stall leaves only the second.
+If the peer then takes no new connection, no share reaches it. But the check that freezes an unreachable node pinged it with a call, and passed.
+Clients could not help, as every way to a bucket ends at its owner. And a node that gets no writes has no load, so the others kept giving it theirs.
+
+Now the check and the balancer also need a connection for shares to open. A dial is no longer abandoned with its shares after 2 s, which had made any dial of 2 to 3 s useless.
+
+We put one of eight local nodes behind a relay, with 5,000 clients. It held all bytes for 2.3 s, and answered no new connection for 32 s. Each row is one run on a busy machine.
+
+| | Frozen | Moves to it while it was deaf | Longest wait |
+|---|---|---|---|
+| Before | Never | 17 | 47 s |
+| After | After 5 s | None | 8.4 s |
+
+**Not proven: why those six took no connections.** The run had no faults on them. The tunnel between the VMs may have begun it, or the stream thread that then also answered peers' dials.
+Clients add to it, since each one with a late write dials the owner: 200 to 480 dials a second at the relay, against 20 to 60 before. That is unchanged, but now ends with the freeze.
+The run has not been repeated on VMs.
+
+**Wrong guesses.**
+
+- We looked for something that makes every node call one node every 30 s. The period is only that of the log line, which a node writes at most so often.
+- One node that 100 errors named was healthy. It had given 40 buckets to a deaf node, and clients still sent those to it. An error also quoted the client's last refusal for any table, which is fixed.
+- A shortage of CPU alone did not do it. A node held to a tenth of a core kept writes waiting for up to 12 s, and recovered. A slow link did not either: calls failed too, and the node was frozen.
+
+## Reads that grew with the tables
+
+In that run a node made 262 reads a second, against 114 in a cluster of 8. The simulation had shown flat rates, because its clients write straight to the owners. Robots that write to thousands
+of small tables over one connection do not, so each node comes to forward to every bucket. It read each table's head and each bucket's record the first time: 15,000 reads for 3,000 tables, against 960 for 192.
+
+The sample was taken in the warm-up, when a node had forwarded about 1,600 writes. Then nine in ten writes meet a new bucket and six in ten a new table, which is up to 200 reads a second.
+That is enough to explain the 148, but it is arithmetic: the store did not count reads by key.
+
+A table of under 16 buckets is placed and moved whole, so a node now guesses that one record holds for the other buckets. A wrong guess is refused, and then the record is read.
+With 6 simulated nodes and 12 tables, writing to every bucket through every node took 199 reads of records, and now takes at most 72. For 3,000 tables that makes 6,000 first reads in place of 15,000.
+They are made once, so the rate falls off four times as fast, but a sample as early as that one would still be high.
+
+Not done: guessing the owner from the placement rule, which is wrong after any change of the roster.
 
 ## Imports beside the fleet load
 
