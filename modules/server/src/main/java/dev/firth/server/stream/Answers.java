@@ -2,43 +2,56 @@ package dev.firth.server.stream;
 
 import dev.firth.wire.Answer;
 import dev.firth.wire.Frames;
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** One connection's answers. They gather in a buffer that exists only until the next flush. */
+/** One connection's answers. They gather until the next flush, and only then become bytes. */
 final class Answers {
-  private static final int FIRST_BYTES = 128;
+  private static final class Gathered {
+    final int tag;
+    final Answer answer;
+    @Nullable Gathered next;
+
+    Gathered(int tag, Answer answer) {
+      this.tag = tag;
+      this.answer = answer;
+    }
+  }
 
   private final StreamServer server;
-  private final Channel channel;
-  private @Nullable ByteBuf gathered;
+  private final Outlet outlet;
+  private @Nullable Gathered first;
+  private @Nullable Gathered last;
   private String lastOwner = "";
 
   Answers(StreamServer server, Channel channel) {
     this.server = server;
-    this.channel = channel;
+    this.outlet = new Outlet(channel);
   }
 
   void send(int tag, Answer answer) {
-    if (gathered == null) {
-      gathered = channel.alloc().directBuffer(FIRST_BYTES);
+    Gathered gathered = new Gathered(tag, answer);
+    if (last == null) {
+      first = gathered;
       server.flushSoon(this);
+    } else {
+      last.next = gathered;
     }
-    Frames.putAnswer(server.scratch.clear(), tag, answer, lastOwner);
-    gathered.writeBytes(server.scratch.flip());
-    if (answer instanceof Answer.Ack ack) {
-      lastOwner = ack.owner();
-    }
+    last = gathered;
   }
 
   void flush() {
-    ByteBuf bytes = gathered;
-    gathered = null;
-    if (bytes != null && channel.isActive()) {
-      var _ = channel.writeAndFlush(bytes, channel.voidPromise());
-    } else if (bytes != null) {
-      bytes.release();
+    while (first != null) {
+      ByteBuffer out = server.scratch.clear();
+      for (; first != null && out.remaining() >= Frames.HEAD_BYTES; first = first.next) {
+        Frames.putAnswer(out, first.tag, first.answer, lastOwner);
+        if (first.answer instanceof Answer.Ack ack) {
+          lastOwner = ack.owner();
+        }
+      }
+      last = first == null ? null : last;
+      outlet.write(out.flip());
     }
   }
 }

@@ -29,7 +29,7 @@ final class StreamServer {
   final Schemas schemas;
   final Relay relay;
   final BodyBudget budget;
-  final ByteBuffer scratch = ByteBuffer.allocate(Frames.HEAD_BYTES);
+  final ByteBuffer scratch = ByteBuffer.allocateDirect(8 * Frames.HEAD_BYTES);
 
   private final Executor thread;
   private final Loop loop;
