@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.firth.rows.Partitioner.Partition;
 import dev.firth.rows.format.Field;
+import dev.firth.rows.format.Prefetch;
 import dev.firth.rows.format.RowBytes;
 import dev.firth.rows.parquet.ParquetFile;
 import io.netty.buffer.ByteBufAllocator;
@@ -21,12 +22,17 @@ public final class ParquetEncoder {
   /** The offset of imported rows, whose {@code _bucket} and {@code _offset} are null. */
   static final long UNLOGGED = -1;
 
+  private static final int FETCHED_RUNS = 32;
+  private static final int FETCHED_RUN_BYTES = 8 << 10;
+  private static final int FETCHED_ROW_BYTES = 1 << 10;
+
   /** Consecutive rows of one share. */
   private record Run(LoggedRows share, int start, int firstRow, int rowCount) {}
 
   private final StreamLayout layout;
   private final Field target;
   private final Map<Integer, Field> sources = new HashMap<>();
+  private final Prefetch prefetch = new Prefetch();
 
   private ParquetEncoder(StreamLayout layout) {
     this.layout = layout;
@@ -134,7 +140,11 @@ public final class ParquetEncoder {
     int bucketColumn = target.leavesBefore(StreamLayout.BUCKET_COLUMN);
     int offsetColumn = target.leavesBefore(StreamLayout.OFFSET_COLUMN);
     try (ParquetFile file = new ParquetFile(target, bucketColumn, offsetColumn, rowCount)) {
-      for (Run run : runs) {
+      for (int i = 0; i < runs.size(); i++) {
+        if (i % FETCHED_RUNS == 0) {
+          fetch(runs.subList(i, Math.min(i + FETCHED_RUNS, runs.size())));
+        }
+        Run run = runs.get(i);
         LoggedRows share = run.share;
         ParquetFile.Place place =
             share.offset() == UNLOGGED
@@ -144,6 +154,17 @@ public final class ParquetEncoder {
             source(share), RowBytes.littleEndian(share.bytes()), run.start, run.rowCount, place);
       }
       return EncodedFile.of(file.finish(), layout, partition, allocator);
+    }
+  }
+
+  /** The rows were logged a second ago, and in another order. */
+  private void fetch(List<Run> runs) {
+    for (Run run : runs) {
+      ByteBuffer bytes = run.share.bytes();
+      int rowBytes = bytes.remaining() / run.share.rowCount();
+      // Most of a long row is a value that stays where it is.
+      int length = rowBytes > FETCHED_ROW_BYTES ? 1 : rowBytes * run.rowCount;
+      prefetch.range(bytes, run.start, Math.min(length, FETCHED_RUN_BYTES));
     }
   }
 

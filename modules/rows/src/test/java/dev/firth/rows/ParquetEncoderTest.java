@@ -45,6 +45,7 @@ import org.apache.parquet.format.Util;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ParquetEncoderTest {
   private static final UnpooledByteBufAllocator HEAP = new UnpooledByteBufAllocator(false);
@@ -128,6 +129,34 @@ class ParquetEncoderTest {
         assertMetrics(table.schema, column, expected, merged);
       }
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "r", "robot-", "a prefix that is longer than a long/"})
+  void mergingOrdersKeysThatStartAlike(String prefix) {
+    Schema schema =
+        new Schema(
+            optional(1, "key", Types.StringType.get()),
+            optional(2, StreamLayout.BUCKET_COLUMN, Types.IntegerType.get()),
+            optional(3, StreamLayout.OFFSET_COLUMN, Types.LongType.get()));
+    StreamLayout layout =
+        new StreamLayout(Map.of(0, schema), 0, PartitionSpec.unpartitioned(), 1, 1);
+    List<String> ends = List.of("", "\0", "1", "é", "12345678", "12345679", "123456789", "~");
+    Random random = new Random(1);
+    List<Record> expected = new ArrayList<>();
+    List<StoredFile> files = new ArrayList<>();
+    for (long offset = 0; offset < 200; offset++) {
+      String key = prefix + ends.get(random.nextInt(ends.size()));
+      Record row = GenericRecord.create(schema).copy("key", key);
+      LoggedRows share = new LoggedRows(0, offset, 1, 0, Reference.encode(schema, List.of(row)));
+      files.addFirst(stored(ParquetEncoder.encode(layout, List.of(share), HEAP).getFirst()));
+      expected.add(row.copy("_bucket", 0, "_offset", offset));
+    }
+    expected.sort(keyOrder(Types.StringType.get()));
+
+    StructLike none = GenericRecord.create(Types.StructType.of());
+    assertSameRows(
+        Reference.read(schema, ParquetMerger.merge(layout, none, files, HEAP)), expected);
   }
 
   private static StoredFile stored(EncodedFile file) {

@@ -33,7 +33,7 @@ final class Column {
   private int rows;
 
   Column(Leaf leaf, int expectedRows, int longValue) {
-    int capacity = Math.min(expectedRows, 1024);
+    int capacity = Math.min(expectedRows, PAGE_LEVELS);
     this.leaf = leaf;
     this.longValue = longValue;
     this.repeated = leaf.maxRep() > 0;

@@ -34,7 +34,7 @@ final class Dictionary {
   private final long[] firstHeads = new long[BATCH];
 
   /** Open addressing, at most half full. An empty slot is zero. */
-  private long[] slots = new long[256];
+  private long[] slots = NO_SLOTS;
 
   private int size;
 
@@ -62,6 +62,9 @@ final class Dictionary {
     boolean first = size == 0;
     // Without a single repeat this early, there are too many distinct values for the page to gain.
     int trial = first ? Math.max(48, count / 16) : -1;
+    if (first) {
+      slots = new long[Math.min(16 * Integer.highestOneBit(trial), ROOMY_SLOTS)];
+    }
     if (lookUpAll(values, count, trial, indexes) && (!first || pays(values, count, lastPage))) {
       return true;
     }

@@ -1,6 +1,7 @@
 package dev.firth.rows.parquet;
 
 import dev.firth.rows.format.Field;
+import dev.firth.rows.format.Prefetch;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,12 +14,15 @@ public final class Merge {
   /** A reader that wants one key reads about this much, once decoded. */
   private static final long GROUP_PLAIN_BYTES = 4 << 20;
 
+  private static final int FETCHED_RUNS = 64;
+
   /** The sorted runs that make up a row group. */
   private record Span(int from, int to, RowGroup group) {}
 
   private final KeyOrder order;
   private final Workspace workspace;
   private final List<Span> spans = new ArrayList<>();
+  private final Prefetch prefetch = new Prefetch();
 
   /** For the column in hand: where each run starts, among its levels and among its values. */
   private final int[] levelStarts;
@@ -70,12 +74,25 @@ public final class Merge {
     for (Span span : spans) {
       Chunk chunk = new Chunk(source.leaf, workspace);
       for (int i = span.from; i < span.to; i++) {
+        if (i % FETCHED_RUNS == 0) {
+          fetch(source, i, Math.min(i + FETCHED_RUNS, order.runs().length));
+        }
         copyRun(source, values, order.runs()[i], column);
         if (i == span.to - 1 || column.pageIsFull()) {
           chunk.addPage(column, i == span.to - 1);
         }
       }
       span.group.chunks().add(chunk.finish());
+    }
+  }
+
+  private void fetch(DecodedColumn source, int from, int to) {
+    for (int i = from; i < to; i++) {
+      int run = order.runs()[i];
+      prefetch.at(source.defs, levelStarts[run]);
+      prefetch.at(source.values, valueStarts[run]);
+      prefetch.at(source.values, (valueStarts[run] + valueStarts[run + 1]) >>> 1);
+      prefetch.at(source.values, valueStarts[run + 1]);
     }
   }
 

@@ -17,6 +17,9 @@ public final class ParquetFile implements AutoCloseable {
 
   private static final int STRIDE_ROWS = 1024;
 
+  /** Columns start with room for this many values between them, as many may stay empty. */
+  private static final int FIRST_LEVELS = 1 << 18;
+
   /** What a row's {@code _bucket} and {@code _offset} hold, which its own bytes lack. */
   public record Place(int bucket, long offset) {}
 
@@ -50,8 +53,9 @@ public final class ParquetFile implements AutoCloseable {
     List<Leaf> leaves = Leaf.of(row);
     this.columns = new Column[leaves.size()];
     this.chunks = new Chunk[leaves.size()];
+    int firstRows = Math.min(expectedRows, Math.max(STRIDE_ROWS, FIRST_LEVELS / columns.length));
     for (int i = 0; i < columns.length; i++) {
-      columns[i] = new Column(leaves.get(i), expectedRows, longValue);
+      columns[i] = new Column(leaves.get(i), firstRows, longValue);
       chunks[i] = new Chunk(leaves.get(i), workspace);
     }
   }
