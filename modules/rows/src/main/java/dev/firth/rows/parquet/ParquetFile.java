@@ -42,7 +42,7 @@ public final class ParquetFile implements AutoCloseable {
 
   /** A file for rows that were never in a log, and whose buffers are used again at once. */
   public static ParquetFile copying(Field row) {
-    return new ParquetFile(row, -1, -1, Integer.MAX_VALUE, Integer.MAX_VALUE);
+    return new ParquetFile(row, -1, -1, STRIDE_ROWS, Integer.MAX_VALUE);
   }
 
   private ParquetFile(
