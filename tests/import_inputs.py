@@ -71,7 +71,7 @@ def wide(first: int, count: int) -> pa.Table:
 def orders(first: int, count: int) -> pa.Table:
     """UUIDs, dates, addresses, prices, doubles with exponents, and nulls."""
     random = Random(first)
-    start = dt.datetime(2027, 1, 1)
+    start = dt.datetime.fromisoformat("2027-01-01")
     return pa.Table.from_pylist(
         [
             {
