@@ -57,13 +57,38 @@ before, but cost 1 to 2 s more of compiling. Asking zlib for 256 KB instead of 8
   foreground. Without the first compiler, a 110 MB job took 7.8 CPU seconds instead of 6.5.
 - zstd with a hash table of 256 entries took 156 ns for a row instead of 210, of about 900 in all. It stores 4% more for good, and was left out again.
 - A class archive took the 110 MB job from 6.5 to 4.7 CPU seconds. It must be made for each JDK and build, by workers that start together, perhaps
-  in a read-only folder. That was not built, and would not have caught pyarrow on a short job.
+  in a read-only folder. It was [built later](class-archive.md), and does not catch pyarrow on a short job.
 - One run of the three at once on a core gave 108 MB per CPU second before this step, 115 after, and 87 for pyarrow. Taking turns, the two are level.
   We do not know why sharing a core hurt pyarrow more, and publish the turns.
 
 What is left for CSV, with zstd as 100: cells 135, FastCSV 100, dictionaries 75, dealing rows to columns 40, reading 25.
 Parsing straight into columns would save 6 to 10%, and would need a second copy of the rules for rows. It was not built.
-Long text in JSON is decoded by Jackson and encoded again, which is a third of that job.
+
+**A second pass** went after the inputs on which pyarrow still won. These are single runs under a profiler, at a load of 20 to 50.
+
+| Cause | Change | Effect |
+|---|---|---|
+| Jackson decoded long text and we encoded it again: a quarter of that job | A subclass of its parser copies a string's bytes, and leaves anything unusual to Jackson | 69 to 106 MB per CPU second |
+| Each small input cost a file, a signed request and new dictionaries | Small inputs of a part share files | From 0.75 of pyarrow's speed to 0.9 |
+| Long values were left in their batch, and copied three times later | A growing file copies them at once | Lost in the noise, but less code |
+
+Then we made five inputs that nothing had been tuned to, and three of them showed worse faults than any that we had been chasing:
+
+| Input | Cause | Change | MB per CPU second |
+|---|---|---|---|
+| Dates as `01/31/2027` | Each was matched by regular expressions up to four times, with an exception for month 31 | A reader for dates in digits | 9 to 56 |
+| One column of numbers such as `9.7e-06` | An exponent took the general path, and the guard against rounding then used `BigDecimal` | Both short paths take exponents | 38 to 72 |
+| Russian and Japanese text | Checking UTF-8 was a fifth of the job | A state machine without branches | The check is five to seven times as fast |
+
+The other two were nested JSON, which was level with pyarrow, and JSON with every letter escaped, where emoji still went through Jackson and now do not.
+Dates with month names, dates that are not ISO 8601 in JSON, and numbers of over 18 digits in inferred columns still take the general paths.
+
+- A first check of UTF-8, which set the top bits of eight bytes side by side, helped only Cyrillic. It was replaced.
+- **zstd was left as it is.** It is 19% of a CSV job and 37% of a text job, and costs pyarrow the same. Our files are 0.96 to 0.99 times the size of pyarrow's.
+  A hash table of 4,096 entries saves about a tenth of its time on text and stores up to 4% more, which is 3% of a job for a cost that is paid for good. Level -1 stores 12 to 81% more text.
+- **gzip** is 29% of its job. We found no well-kept library for Java that inflates a stream faster than the JDK's zlib on both x86 and ARM. The binding of libdeflate is at version 0.1, and libdeflate takes only whole buffers.
+- No gain: a young generation of 120 or 240 MB, which saves 200 MB of memory and no time; inlining the dictionary and the dealing of rows by name.
+- **The comparison had flattered us.** pyarrow's side ran inside the measuring script, and so paid for importing PyIceberg, about a second. It now has a script of its own.
 
 **A mistake.** The first `firth import` looked for the store's address in the catalog's configuration, which did not carry it yet, and so
 fell back to Amazon's host name. The name did not resolve. The configuration now has the address, and the tests also set it outright.

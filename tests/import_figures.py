@@ -162,7 +162,7 @@ def measure_worker(cluster: DevCluster, scratch: Path, kind: str) -> None:
     one_core = ["taskset", "-c", str(max(os.sched_getaffinity(0)))]
     files, folder = INPUTS[kind], scratch / kind
     megabytes = files.make(folder)
-    pq.write_metadata(files.table(0, 1).schema, f"{folder}.schema")
+    pq.write_metadata(files.table(0, 100).schema, f"{folder}.schema")
 
     def measure(program: str, *arguments: str) -> None:
         wall, cpu = command(cluster, [*one_core, *arguments])
