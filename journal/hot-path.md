@@ -88,6 +88,71 @@ A hash table of 4,096 entries made 294 and 0.419, and on English 336 against 197
 
 **Elsewhere.** With TLS the pair was 137 before all these changes and 111 after. With writes of 1 MB it was 51 and 49.
 
+## Waiting for memory, a third pass
+
+The profile was flat, and its leaves were trivial: getters, and the first read of a row. We took them for cache misses, and tried to have fewer or to overlap them.
+The machine was busy, and one build's cost differed by a quarter between rounds. So each comparison ran **at the same time on the same ten cores**, or within one process.
+The loads were one node with a quarter of `small-events` (31,250 writes/s, 2,500 connections, 10 tables), or with half of `two-tables` or `twenty-tables`.
+
+| Option | Measured by | Without | With | Verdict |
+|---|---|---|---|---|
+| Answers encoded in one buffer for each thread, and sent around Netty's queue | Samples outside the kernel while answering, of about 7,000; small events | 494 | 264 | Kept |
+| A flush reads 32 shares' rows into the cache before it deals them out | Samples, with a coin tossed for each batch; small events, and two tables | 128, 256 | 99, 223 | Kept |
+| That, with columns and dictionaries that start near their final size | CPU for 87 MB of small events, with both builds taking turns in one JVM | 586 ms | 529 ms | Kept |
+| A merge reads 64 runs ahead, and sorts longs made of the keys' bytes after their common prefix | The same | 986 ms | 782 ms | Kept; the same bytes come out |
+| The protocol loop reads 128 shares ahead | A coin for each batch, as above | 333, 234 | 300, 289 | No |
+| A connection's answers are held for up to 110 ms, to share a `send` | Cores, and ack p50; small events | 0.75, 0.19 s | 0.70, 0.26 s | No |
+| Huge pages for direct buffers, by glibc's tunables | Cores; two tables | 0.888 | 0.888, 0.893 | No |
+| Jackson, Avro, commits and the S3 client are left to C1 | Cores, and C2's part; twenty tables | 0.671, 0.058 | 0.686, 0.026 | No |
+| C2 compiles with no uncommon traps and fewer loop passes | The same | 0.671, 0.058 | 0.673, 0.043 | No |
+| The JVM's usual inlining, or forced inlining of the row buffers | CPU for flushing 78 MB | 357 ms | 351, 384 ms | No |
+
+What was kept, together:
+
+| Load | Node cores before | After | Ack p99 before | After |
+|---|---|---|---|---|
+| Small events, with cores to spare | 0.99, 0.89, 1.08 | 0.96, 0.82, 1.01 | 0.29, 0.28, 0.30 s | 0.28, 0.27, 0.29 s |
+| Small events, short of cores | 0.88, 0.85, 0.90 | 0.85, 0.83, 0.88 | 0.82, 0.35, 0.36 s | 0.84, 0.38, 0.40 s |
+| Two tables, short of cores | 0.98, 0.85, 0.87 | 0.96, 0.81, 0.85 | 0.68, 0.40, 0.37 s | 0.53, 0.45, 0.41 s |
+
+That is 6% for small writes when cores are free, and 2 to 3% when they are short. We do not know why p99 was worse in five of the six pairs that were short.
+Stored bytes and puts were the same, and peak memory moved both ways. These runs end before compaction begins.
+
+**Three wrong turns.** The bare `send` had [once been dismissed](reading-in-step-with-the-log.md), by a comparison across two rounds that could not show 3%. Huge pages seemed to save a tenth in a run that
+started a minute after its control, and the usual inlining an eighth in a first pair. Neither survived a repeat. And the merge's first read-ahead, a loop over each run's lines, reached only 845 ms.
+Four reads with no branch did better, presumably since a wrongly guessed branch ends the overlap.
+
+**Measured and not built:**
+
+- **Checksums taken while the bytes are in the cache.** A put's CRC reads its body from memory at 14 GB/s, and the same CRC just after the copy into a file runs at 36. Leaving the first out took 139 of 5,100 samples from
+  the store's threads, and the second cost 28 for the files alone. With the log's, the gain would be 1.6% on two tables. Every large body would have to carry its checksum through three modules.
+- **Tickets** are 1.5% of a node on small events, and 0.4% on twenty tables. That is two insertions into large sets, and [both are needed](order-by-tickets.md).
+- **Signing**, with the JDK's providers looked up once and the time cached, could save 0.5% at most.
+- **Merging without sorting**, by copying row groups, would remove most of compaction. Readers would lose the order by key.
+
+### What limits each workload
+
+Per cent of one node, in one profile each. The first two had two nodes and 100 s of warm-up, and no merge fell in their 15 s. The third was taken 35 s after the load began.
+
+| Work | Half of `small-events` | `twenty-tables` | Half of `two-tables` |
+|---|---|---|---|
+| The kernel's `send`, nearly all for acknowledgements | 32 | 14 | 12 |
+| The kernel's `recv` | 8 | 5 | 9 |
+| The stream threads, outside the kernel | 12 | 7 | 8 |
+| The protocol loop, taking shares in | 10 | 13 | 9 |
+| The rest of that loop | 8 | 13 | 4 |
+| Flushes, apart from zstd | 6 | 10 | 15 |
+| zstd | 4 | 5 | 10 |
+| The store's threads | 6 | 18 | 18 |
+| The JIT | 1 | 2 | 9 |
+| Polling, the catalog, building commits, collecting and the rest | 13 | 13 | 6 |
+
+- **`small-events`** made 34,400 writes/s per core there, and half of it is the kernel's. With 12 writes a second on a connection, nearly every write has a `recv` and a `send` of its own.
+  Even holding answers, at 70 ms on the median, gave only half of what 40,000 needs.
+- **`twenty-tables`** made 95 MB/s per core. For 265 the two nodes would have 0.38 cores, and their stream and flush threads alone take 0.46. Its bytes come in writes as small as those of `two-tables`, with six times the puts for each.
+  Forwarding is 6%. In a profile 35 s after the start, on cores that were short, the JIT was 23% and the first merges 13%.
+- **`two-tables`** has no single limit. Each byte of a frame is copied five times, three of them by the kernel, and goes through a CRC three times.
+
 ## What limits `fleet`
 
 On 32 vCPUs the generator takes 12.7, the nodes 12.5 and the store 4.1. In the good runs the full 1.5 GB/s holds until the import starts, and the machine then has no idle core, so

@@ -38,9 +38,9 @@ A forwarded write does wait: its owner's log keeps other times, so it loses half
 ## What was not
 
 - **io_uring** saved 3 points of 37, measured before the long naps. The time is in TCP and its cold sockets, not in entering the kernel. Containers often forbid it, so it would have been a third transport beside epoll and NIO.
-- **A bare `send`** showed no gain that we could tell from the 36.8 of the row above it, and would have needed its own handling of full sockets and of TLS.
+- **A bare `send`** showed no gain that we could tell from the 36.8 of the row above it, and would have needed its own handling of full sockets and of TLS. A [closer look](hot-path.md#waiting-for-memory-a-third-pass) later found 3%, and it was built.
 - **Sorting answers** was meant to walk the kernel's socket structures in the order of their addresses. It did nothing.
-- **Holding acknowledgements to merge them** was not tried. They already leave in clumps, one write for each connection, and the median has 10 ms to spare.
+- **Holding acknowledgements to merge them** was not tried. They already leave in clumps, one write for each connection, and the median has 10 ms to spare. Tried later, it saved 7% and added 70 ms.
 
 ## At the fleet's load
 
