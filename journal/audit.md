@@ -50,6 +50,9 @@ Repeats went from 3% of a stream to 20%.
 
 To see that this can fail, it was run with `--flood` on the release before those fixes. In 150 s it found 5 broken orders and 1,154 good writes refused.
 
+On the fixed code one Python write waited 13.0 s while a node was paused, when no other writer waited 7. A bad row makes that client look the schema up, and the writes behind it wait.
+The lookup gave a silent node 4 s and then doubled that, and here each node has two addresses, which would explain 12 s. It now starts at 2 s.
+
 ## A request that outlived its sender
 
 The first run on separate VMs reported four writes in a table that they had not been sent to. Each had been sent to a node 0.2 to 1.5 s after it was
@@ -57,4 +60,4 @@ cut off, and given up 2.5 s later. The table was then dropped and created again,
 says that an HTTP write goes to whichever table has the name when it arrives. So the record was wrong to end a try when its client hung up.
 
 Giving an unanswered try no end would have hidden a real leak from an old table's log into a new one. So the check is unchanged, and that table's writers no longer hang up:
-they turn to another node, but wait for the first answer too.
+they turn to another node, but wait for the first answer too. With the same seed and faults the run then passed, and one request into the 20 s cut was acknowledged after 36 s.

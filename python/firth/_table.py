@@ -21,7 +21,8 @@ class Table:
         self._take(description)
 
     def reload(self) -> None:
-        self._take(self.cluster.call("GET", self.path))
+        """A writer waits for this, so it leaves a silent node early."""
+        self._take(self.cluster.call("GET", self.path, timeout_s=_LOOKUP_TIMEOUT_S))
 
     def reload_once(self) -> None:
         """As `reload`, but with one short try."""
