@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -197,11 +198,20 @@ final class Takeover {
     }
   }
 
-  /** How many heirs come before this one for a table. */
+  /**
+   * How many heirs come before this one for a table. Any two heirs compare alike whoever has died,
+   * so after many deaths few nodes contend for each table's head.
+   */
   private int rank(TableRef table) {
     List<Member> heirs = tools.watcher().heirs(dead);
-    int self = heirs.indexOf(context.self());
-    return self < 0 ? heirs.size() : Math.floorMod(self - (long) table.hashCode(), heirs.size());
+    long own = claim(context.self(), table);
+    return heirs.contains(context.self())
+        ? (int) heirs.stream().filter(heir -> claim(heir, table) > own).count()
+        : heirs.size();
+  }
+
+  private static long claim(Member heir, TableRef table) {
+    return new SplittableRandom(31L * table.hashCode() + heir.id().hashCode()).nextLong();
   }
 
   private void start(Legacy found, Estate estate) {
@@ -270,8 +280,10 @@ final class Takeover {
   private void report() {
     if (handedOn > 0) {
       long tookMs = context.loop().nowMs() - startMs;
-      LOG.warn(
-          "Took over {} buckets from {} in {} ms, as {}", handedOn, dead.name(), tookMs, cause);
+      context
+          .log(LOG)
+          .warn(
+              "Took over {} buckets from {} in {} ms, as {}", handedOn, dead.name(), tookMs, cause);
       context.counters().add(Counters.Name.TAKEOVERS, 1);
       context
           .counters()
