@@ -34,6 +34,7 @@ public final class Checkpointer {
 
   private List<OwnedBucket> checkpointed = List.of();
   private long idsSafeBelowSlot;
+  private long packsSettled;
   private boolean running;
 
   public Checkpointer(Context context, Ingest ingest, Pulse pulse) {
@@ -73,13 +74,14 @@ public final class Checkpointer {
   private CompletableFuture<Void> checkpoint() {
     List<OwnedBucket> buckets = ingest.buckets();
     long slot = ingest.log().openSlot();
-    if (slot == idsSafeBelowSlot && buckets.equals(checkpointed)) {
-      return Futures.done();
-    }
-    String key = Holdings.prefix(context.self().id()) + context.loop().nonce();
     // The swap that hands a bucket on may name packs that have been merged away since.
     boolean moving = !buckets.stream().allMatch(OwnedBucket::accepting);
     long settledPacks = moving ? 0 : ingest.ids().settledPacks();
+    // An heir that owns nothing still writes packs, which are collected only once they are settled.
+    if (slot == idsSafeBelowSlot && buckets.equals(checkpointed) && settledPacks <= packsSettled) {
+      return Futures.done();
+    }
+    String key = Holdings.prefix(context.self().id()) + context.loop().nonce();
     return snapshots(ingest, buckets)
         .thenCompose(ids -> context.loop().compute(encoder(buckets, ids, settledPacks)))
         .thenCompose(bytes -> context.storage().put(key, bytes))
@@ -88,6 +90,7 @@ public final class Checkpointer {
               published.add(key);
               checkpointed = buckets;
               idsSafeBelowSlot = slot;
+              packsSettled = settledPacks;
             });
   }
 
