@@ -232,7 +232,7 @@ public final class Cluster implements Writes, Owners {
     if (drained != null) {
       return;
     }
-    current.context.log(LOG).warn("{} drops its state and rejoins, as {}", settings.name(), reason);
+    LOG.warn("{} drops its state and rejoins, as {}", settings.name(), reason);
     world
         .loop()
         .schedule(

@@ -6,8 +6,6 @@ import dev.firth.store.Storage;
 import dev.firth.tables.StreamTables;
 import io.netty.buffer.ByteBufAllocator;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.helpers.NOPLogger;
 
 /**
  * What every part of one incarnation shares.
@@ -28,10 +26,5 @@ public record Context(
 
   public boolean isSelf(@Nullable Member member) {
     return member != null && member.id().equals(self.id());
-  }
-
-  /** A node with no name is a rehearsal's, and its troubles are no news. */
-  public Logger log(Logger logger) {
-    return self.name().isEmpty() ? NOPLogger.NOP_LOGGER : logger;
   }
 }

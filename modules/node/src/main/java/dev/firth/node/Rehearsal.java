@@ -19,9 +19,9 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Takes rows from a write to a loaded version, and through a takeover, on nodes whose store and
- * clock are make-believe. A process's first commit spends seconds of CPU on loading classes. This
- * spends them before the node is given any bucket, so that they come out of no write's 10 s.
+ * Takes one row from a write to a loaded version, on a node whose store and clock are make-believe.
+ * A process's first commit spends seconds of CPU on loading classes. This spends them before the
+ * node is given any bucket, so that they come out of no write's 10 s.
  */
 public final class Rehearsal {
   private static final String TABLE =
@@ -38,48 +38,36 @@ public final class Rehearsal {
   /** Long enough for a flush, a commit and a checkpoint of write IDs. */
   private static final long RUN_MS = 5_000;
 
-  /** Long enough for a write to be logged, and no more. */
-  private static final long LOG_MS = 100;
-
-  private final ManualLoop loop;
+  private final ManualLoop loop = new ManualLoop(0);
   private final Node node;
 
-  private Rehearsal(ManualLoop loop, Store store, ByteBufAllocator allocator) {
-    this.loop = loop;
+  private Rehearsal(ByteBufAllocator allocator) {
+    Store store = new MemoryStore(loop::wallMs);
     node =
         new Node(
             new Environment(loop, store, loop, store, new NoPeers(), allocator),
             new NodeSettings(
                 "", "", "", MEMORY_BYTES, MEMORY_BYTES, MEMORY_BYTES, Map.of(), 10 * RUN_MS));
-    loop.await(node.start());
   }
 
   public static void run(ByteBufAllocator allocator) {
-    ManualLoop clock = new ManualLoop(0);
-    Store store = new MemoryStore(clock::wallMs);
-    Rehearsal owner = new Rehearsal(clock, store, allocator);
-    owner.ask("POST", "v1/namespaces", "{\"namespace\": [\"n\"]}");
-    owner.ask("POST", "v1/namespaces/n/tables", TABLE);
-    owner.write("w:1", RUN_MS);
-    owner.write("w:2", LOG_MS);
-
-    Rehearsal heir = new Rehearsal(new ManualLoop(1, clock.wallMs()), store, allocator);
-    heir.write("w:3", RUN_MS);
-    heir.ask("GET", "v1/namespaces/n/tables/t", "");
-    // The owner finds that it was frozen, and frees its buffers.
-    clock.advance(RUN_MS);
+    new Rehearsal(allocator).run();
   }
 
-  private void write(String id, long runMs) {
+  private void run() {
+    loop.await(node.start());
+    ask("POST", "v1/namespaces", "{\"namespace\": [\"n\"]}");
+    ask("POST", "v1/namespaces/n/tables", TABLE);
     StreamTable table = loop.await(node.writes().table(new TableName("n", "t")));
     RowSchema schema = RowSchema.of(table.layout(), table.layout().schemaId());
     BucketRows rows = JsonRows.parse(schema, ROW.getBytes(UTF_8), false).getFirst();
     node.writes()
         .submit(
             new Share(
-                table.ref(), rows.bucket(), id, Place.ALONE, schema.schemaId(), 1, rows.bytes()),
+                table.ref(), rows.bucket(), "w:1", Place.ALONE, schema.schemaId(), 1, rows.bytes()),
             _ -> {});
-    loop.advance(runMs);
+    loop.advance(RUN_MS);
+    ask("GET", "v1/namespaces/n/tables/t", "");
   }
 
   private void ask(String method, String path, String body) {

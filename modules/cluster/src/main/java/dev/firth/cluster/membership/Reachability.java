@@ -113,7 +113,7 @@ public final class Reachability {
       return Futures.done();
     }
     if (triesLeft == FREEZE_TRIES) {
-      context.log(LOG).warn("Freezing {}, as no other node can reach it", seen.member().name());
+      LOG.warn("Freezing {}, as no other node can reach it", seen.member().name());
     }
     return NodeRecord.move(
             context.loop(), context.storage(), record, NodeRecord.State.FROZEN, seen.progress())

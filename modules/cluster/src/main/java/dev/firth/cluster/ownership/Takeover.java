@@ -280,10 +280,8 @@ final class Takeover {
   private void report() {
     if (handedOn > 0) {
       long tookMs = context.loop().nowMs() - startMs;
-      context
-          .log(LOG)
-          .warn(
-              "Took over {} buckets from {} in {} ms, as {}", handedOn, dead.name(), tookMs, cause);
+      LOG.warn(
+          "Took over {} buckets from {} in {} ms, as {}", handedOn, dead.name(), tookMs, cause);
       context.counters().add(Counters.Name.TAKEOVERS, 1);
       context
           .counters()
