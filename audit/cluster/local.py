@@ -176,7 +176,7 @@ def _free_ports(count: int) -> list[int]:
     """
     ports: list[int] = []
     while len(ports) < count:
-        port = 10_000 + secrets.randbelow(10_000)
+        port = 10_000 + secrets.randbelow(6_000)
         with (
             suppress(OSError),
             socket.socket(type=socket.SOCK_DGRAM) as lock,

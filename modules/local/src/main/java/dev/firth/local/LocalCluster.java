@@ -9,14 +9,17 @@ import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import javax.net.ssl.HttpsURLConnection;
@@ -31,6 +34,7 @@ public final class LocalCluster implements AutoCloseable {
   public static final String BUCKET = "firth";
   private static final String REGION = "us-east-1";
   private static final String USER_KEY = "firth";
+  private static final Pattern MEMBERS = Pattern.compile("(?m)^firth_members ([0-9]+)");
   private static final int PROBE_TIMEOUT_MS = 1_000;
 
   /** More of the environment for a node, given its index and the store that it will use. */
@@ -132,6 +136,10 @@ public final class LocalCluster implements AutoCloseable {
     for (int i = 0; i < plan.nodes(); i++) {
       awaitNode(i);
     }
+    for (int i = 0; i < plan.nodes(); i++) {
+      String metrics = nodeInfo(i).http() + "/metrics";
+      node(i).await(() -> knowsAllMembers(metrics));
+    }
     writeInfo();
   }
 
@@ -181,18 +189,35 @@ public final class LocalCluster implements AutoCloseable {
     node(index).await(() -> answersOk(nodeInfo(index).http() + "/ready"));
   }
 
+  /**
+   * A client learns of the other nodes from its first one, and needs them if that fails. Nodes that
+   * want a token are not asked.
+   */
+  private boolean knowsAllMembers(String metricsUrl) {
+    return get(metricsUrl)
+        .map(MEMBERS::matcher)
+        .map(members -> members.find() && Integer.parseInt(members.group(1)) >= plan.nodes())
+        .orElse(true);
+  }
+
   private boolean answersOk(String url) {
+    return get(url).isPresent();
+  }
+
+  private Optional<String> get(String url) {
     try {
       var probe = (HttpURLConnection) URI.create(url).toURL().openConnection(Proxy.NO_PROXY);
       if (probe instanceof HttpsURLConnection secured && tls != null) {
         secured.setSSLSocketFactory(tls.getSocketFactory());
       }
       probe.setReadTimeout(PROBE_TIMEOUT_MS);
-      int status = probe.getResponseCode();
-      probe.disconnect();
-      return status == HttpURLConnection.HTTP_OK;
+      try (var body = probe.getInputStream()) {
+        return Optional.of(new String(body.readAllBytes(), StandardCharsets.UTF_8));
+      } finally {
+        probe.disconnect();
+      }
     } catch (IOException _) {
-      return false;
+      return Optional.empty();
     }
   }
 

@@ -17,7 +17,7 @@ import java.util.concurrent.ThreadLocalRandom;
  */
 public final class Ports {
   private static final int LOWEST = 10_000;
-  private static final int HIGHEST = 20_000;
+  private static final int HIGHEST = 16_000;
   private static final int TRIES = 100;
 
   /** A socket that nothing refers to would be closed. */
