@@ -74,7 +74,4 @@ must time out, and then every witness's ping, 2 s each. Shorter limits there wou
 `many-nodes` found one more fault that had nothing to do with CPU. A committer that had lost the store kept saying that it was at work, so owners gave it 2.5 s and
 more, and then its deputy the same: 10.2 s when both were cut off. Such a node now refuses offers once its heartbeats stop landing. A story fails without that.
 
-## Open
-
-- Six cold JVMs that take over from six dead ones need more than a core each to keep the limits. A class archive would shorten their start.
-- `slow-link` passes or fails by about half a second; see [overload.md](overload.md).
+The restart of every node is in [cold-start.md](cold-start.md), and the slow link in [overload.md](overload.md).

@@ -66,7 +66,7 @@ whose store threads were already full. A live owner's buckets do not move unanno
 |---|---|
 | Stop reading sockets, and let TCP push back | Costs the node nothing, but clients take silence for death, reconnect and send again. It also stops quiet tables. |
 | A rate limit that halves when behind | It lets the first burst in whole, and a store's hiccup would slow the catching up after it. A window on the log clocks itself. |
-| Lower the OS priority of the threads that read, or of the JIT | The JVM's flag for it warns unless run as root. A slower JIT also lengthens the very overload. We capped it at three threads. |
+| Lower the OS priority of the threads that read, or of the JIT | The JVM's flag for it warns unless run as root. A slower JIT also lengthens the very overload. We capped it at three threads, and [later](cold-start.md) lowered the JIT's priority after all. |
 
 ## After a node dies
 
