@@ -47,6 +47,7 @@ public final class Backlog {
   private long replayBytes;
   private long lastCommitMs;
   private long strainedUntilMs = Long.MIN_VALUE;
+  private boolean linkBehind;
   private boolean behind;
   private boolean strained;
 
@@ -76,7 +77,9 @@ public final class Backlog {
     }
     boolean nearlyFull = bytes >= limit / 4 * 3 || replayBytes >= replayLimit() / 4 * 3;
     boolean pressed = behind || log.window().full(strained) || nearlyFull;
-    if (pressed && table.bytes() > Math.max(bytes / 2, SPARE_BYTES) / Math.max(4, active.size())) {
+    long share = Math.max(bytes / 2, SPARE_BYTES) / Math.max(4, active.size());
+    // On a full link, whatever one table puts in the log delays every table's acknowledgements.
+    if (pressed && table.bytes() > (linkBehind ? Math.min(share, SPARE_BYTES / 2) : share)) {
       return (nearlyFull ? "the node's memory is filling" : "the node is behind")
           + ", and this table is among the causes";
     }
@@ -88,7 +91,7 @@ public final class Backlog {
     long nowMs = context.loop().nowMs();
     log.window().age(nowMs);
     boolean uploadsBehind = uploading.behind();
-    boolean linkBehind = uploadsBehind || log.behind();
+    linkBehind = uploadsBehind || log.behind();
     log.setYielding(linkBehind);
     if (!uploadsBehind) {
       uploadsCaughtUp.complete(null);

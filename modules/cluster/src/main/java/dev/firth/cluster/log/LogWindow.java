@@ -16,6 +16,9 @@ public final class LogWindow {
   /** The same for a node that has lately been behind, and so has senders waiting. */
   private static final long STRAINED_BURST_BYTES = 4 << 20;
 
+  /** On a slow link puts end in bunches, so a second may be credited with this much too much. */
+  private static final long BUNCH_BYTES = 16 << 20;
+
   private record Stored(long atMs, long bytes) {}
 
   private final ArrayDeque<Stored> recent = new ArrayDeque<>();
@@ -39,6 +42,10 @@ public final class LogWindow {
   }
 
   public boolean full(boolean strained) {
-    return unstoredBytes > recentBytes + (strained ? STRAINED_BURST_BYTES : BURST_BYTES);
+    if (!strained) {
+      return unstoredBytes > recentBytes + BURST_BYTES;
+    }
+    long doubtfulBytes = Math.min(recentBytes / 2, BUNCH_BYTES);
+    return unstoredBytes > recentBytes - doubtfulBytes + STRAINED_BURST_BYTES;
   }
 }

@@ -67,6 +67,19 @@ class BacklogTest {
   }
 
   @Test
+  void onAFullLinkALesserFloodIsRefusedToo() {
+    flooded.charge(200 * MB);
+    TableFlusher lesser = new TableFlusher(context, null, backlog);
+    lesser.charge(5 * MB);
+    quiet.charge(MB);
+    var _ = backlog.upload(1, loop.nowMs(), CompletableFuture::new);
+    pass(3_000);
+
+    assertThat(backlog.objection(lesser)).contains("behind");
+    assertThat(backlog.objection(quiet)).isNull();
+  }
+
+  @Test
   void theLogYieldsTheLinkToLateUploads() {
     var _ = backlog.upload(1, loop.nowMs(), CompletableFuture::new);
     pass(3_000);
