@@ -61,3 +61,9 @@ says that an HTTP write goes to whichever table has the name when it arrives. So
 
 Giving an unanswered try no end would have hidden a real leak from an old table's log into a new one. So the check is unchanged, and that table's writers no longer hang up:
 they turn to another node, but wait for the first answer too. With the same seed and faults the run then passed, and one request into the 20 s cut was acknowledged after 36 s.
+
+## Cuts that only separate machines made
+
+On one machine a node is cut from all its peers or from the whole store. Those cuts passed on separate VMs too, so five partial ones were tried, and two broke a time limit.
+Split two against two, every node has a peer that reaches it, so none is frozen. Cut from one of two store machines, a node's heartbeats went on landing, and it gave up 9.5 s
+after the cut, by the rule of 8 s without a commit. The takeover ended 1.4 s later, so that rule cannot keep 10 s. Neither is fixed; the guarantees name both.
