@@ -42,6 +42,18 @@ under way. And by the code, any small request that was on time switched hedging 
 Now a flush waits until its own rows are 6 s old, and only a large request that is on time lets large ones be hedged. Ten runs of the test's first 22 s, two at a time on an 8-vCPU VM, took
 5.9 to 8.8 s. The spread is where the drop falls in the busiest table's tick. The two changes were not measured apart.
 
+Those short runs hid a second fault. In the whole test, a quiet table's write waited 18.7 s. We inferred from the acknowledgements, which came in bunches 6 s apart, that the log's own queue had grown long,
+and the code gave two ways for that. A table is refused by its share of the backlog, so the longer deferral let the lesser floods put more in the log. And on a slow link two large puts that end together make one second look fast.
+Now a full link refuses every table that holds over 2 MB, and the window of a strained node counts up to 16 MB less.
+
+| Build | Runs | Quiet tables' slowest write | Longest to be visible |
+|---|---|---|---|
+| Before | 8 | 8.0 to 13.4 s, and twice **20.6 s** or more | 6.4 to 9.5 s |
+| The cap, and the window halved | 8 | 4.3 to 11.4 s | 6.2 to 9.7 s |
+| The cap, and the window less by at most 16 MB | 16 | 1.4 to 9.2 s | 5.3 to 9.8 s, and once **11.1 s** |
+
+Halving was dropped because it would also throttle a fast node that is catching up. The run of 11.1 s was not traced, so the test still does not pass every time.
+
 ## The starved node
 
 | Step | Longest to be visible | MB/s taken, of 210 |
