@@ -18,6 +18,15 @@ _TICK_S = 0.05
 _PATIENCE_S = 1.75
 _MOST_PATIENCE_S = 60.0
 
+# A sound node answers within this, even during a handoff, once it has the write.
+_ANSWER_S = 7.0
+_SLOWEST_BYTES_PER_S = 20_000
+
+
+def patience_s(wanted_s: float, write_bytes: int) -> float:
+    """Only a large write waits long, or one bad spell would slow the next failover."""
+    return min(wanted_s, _ANSWER_S + write_bytes / _SLOWEST_BYTES_PER_S)
+
 
 @dataclass(slots=True)
 class Write:
@@ -158,7 +167,7 @@ class Pipeline:
         limit_s = self._table.cluster.give_up_after_s
         if oldest and now - oldest[0].submitted_at > limit_s:
             self._fail_all(unavailable(f"Gave up after {limit_s:g} s: {self._last_trouble}"))
-        elif self._stream and self._sent and now - self._heard_at > self._patience_s:
+        elif self._stream and self._sent and self._is_overdue(now):
             self._patience_s = min(2 * self._patience_s, _MOST_PATIENCE_S)
             self._shun()
             self._recover(unavailable(f"{self._stream.url} did not answer in time"))
@@ -166,6 +175,12 @@ class Pipeline:
             self._may_move = False
             if self._table.best_node(self._rows_by_bucket, ask=False)[0] != self._stream.url:
                 self._rewind()
+
+    def _is_overdue(self, now: float) -> bool:
+        silent_s = now - self._heard_at
+        return silent_s > _PATIENCE_S and silent_s > patience_s(
+            self._patience_s, self._sent[0].batch.nbytes
+        )
 
     def _send(self) -> None:
         while self._waiting:
