@@ -68,7 +68,7 @@ class Versions:
     def finish(self) -> None:
         join(list(self._reads.values()))
         paths = [path.removeprefix("s3://") for path in self._fetched if path.endswith(".parquet")]
-        if paths and not self._store.get_file_info(paths[0]).is_file:
+        if paths and not _patiently(self._store.get_file_info, paths[0]).is_file:
             self._context.recorder.add(Note("data files collected"))
 
     def _start(self, key: object, work: Callable[..., None], *arguments: object) -> None:
