@@ -15,10 +15,18 @@ less contended, so the two runs do not measure the fix alone. But the heir took 
 writes waited up to 32 s. A bucket cannot be split, so its owner needs well over its rate to spare. At an eighth of the load, on 13 nodes with a hot owner at 38 MB/s, the
 longest wait was 11.8 s.
 
+We hoped that the cures in [fleet-kill.md](fleet-kill.md) had closed this too. They had not. At a5ca01d, 12 two-core nodes took a sixth of the load, shaped to keep the 49 MB/s bucket.
+The pause gave waits of 22.9 s, and 3,237 writes passed 15 s. The takeover was done 4.9 s into the pause, and the heir had given 15 other buckets away by 10.5 s. But it turned writes away as "behind" for 26 s,
+and took only 46 MB/s in the one sample from that time. The longest wait grew by 0.8 s each second, even once the cluster was acknowledging more than it was offered, so the oldest writes were still not served first.
+The waits ended as the pause did, 30 s in. One run cannot say whether that is chance, nor what held the heir back.
+
 The cut between nodes also held the busiest tail table's writes for 25 s. The logs account for 11 s: 5 until the freeze, and 5.7 for the takeover. Then the longest wait
 went on growing by a second each second for 15 s, and ended within two. So new writes were served while the oldest were not. That fits a client that let new writes go first, which has been fixed since.
 On five local nodes with 4,000 clients, 0.1.0 showed the same shape and reached 10.4 s, and the later build reached 4.7 s. Those are single runs on a busy machine.
 The 25 s were not reproduced, so the cause is inferred.
+
+On VMs at a5ca01d, our first cut missed its aim: the balancer had moved the busiest tail table away, and the cut node was never frozen. So we made a short run for this fault alone, on 11 nodes, and
+checked the owner just before the cut. It was frozen after 4.4 s, and the slowest of its four heirs took 5.6 s. Tail writes waited 6.3 s at most, and others 8.1 s.
 
 ## Clocks, or a reordering
 
@@ -54,7 +62,7 @@ We put one of eight local nodes behind a relay, with 5,000 clients. It held all 
 
 **Not proven: why those six took no connections.** The run had no faults on them. The tunnel between the VMs may have begun it, or the stream thread that then also answered peers' dials.
 Clients add to it, since each one with a late write dials the owner: 200 to 480 dials a second at the relay, against 20 to 60 before. That is unchanged, but now ends with the freeze.
-The run has not been repeated on VMs.
+At a5ca01d, 48 nodes on 24 two-core VMs, with 1,152 tables, lost five at once and kept every promise, with waits of 6.6 s at most. No live node was frozen there, so that run did not try this cure, and it was under half the size.
 
 **Wrong guesses.**
 
@@ -74,12 +82,18 @@ A table of under 16 buckets is placed and moved whole, so a node now guesses tha
 With 6 simulated nodes and 12 tables, writing to every bucket through every node took 199 reads of records, and now takes at most 72. For 3,000 tables that makes 6,000 first reads in place of 15,000.
 They are made once, so the rate falls off four times as fast, but a sample as early as that one would still be high.
 
+At a5ca01d we sampled 48 nodes with 1,152 tables throughout. A node's reads a second, in spans of 15 s from the middle of the warm-up, were 183, 179, 138, 126, 120, 117 and 118, against the 114 of 8 nodes.
+Puts settled at 53. So the excess does fade, in about a minute at this size.
+
 Not done: guessing the owner from the placement rule, which is wrong after any change of the roster.
 
 ## Imports beside the fleet load
 
 The first fleet run imported at 0.41 GB/s, with 100 MB for each worker, in two waves. With 225 MB each and the planner's crash after 199 reports, four imports ran at 1.0 to 1.5 GB/s.
-The next two, which overlapped, ran at 0.55 GB/s each. The cause was not found.
+The next two, which overlapped, ran at 0.55 GB/s each. Both ran after a node had been destroyed.
+
+At a sixth of the load the same happened: three imports took 23 to 50 s, and the one that ran when a node was destroyed took 86 s. A worker's report has a first timeout of a minute, and a destroyed machine
+sends no reset, so one report to it would explain both runs. That is from reading the client. No log confirms it, and it is not fixed.
 
 ## The checker took a broken download for lost rows
 
