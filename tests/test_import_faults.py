@@ -14,6 +14,7 @@ from typing import Any
 import pyarrow as pa
 import pytest
 from pyiceberg.exceptions import NoSuchTableError
+from pyiceberg.table.snapshots import Operation
 
 import import_figures
 from bulk import Bulk, parquet
@@ -43,7 +44,14 @@ def polling(cluster: DevCluster, table: str, rows: int) -> Iterator[list[bool]]:
                 assert not any(found), "The table went away again"
                 found.append(False)
             else:
-                assert len(loaded.snapshots()) == 1
+                # Upkeep may soon merge the parts' manifests, which must change no row and no file.
+                first, *later = loaded.snapshots()
+                assert first.sequence_number == 1
+                assert first.summary["total-records"] == str(rows)
+                for merge in later:
+                    assert merge.summary.operation == Operation.REPLACE
+                    assert merge.summary["total-records"] == str(rows)
+                    assert merge.summary["total-data-files"] == first.summary["total-data-files"]
                 if loaded.current_snapshot() != checked:
                     assert sorted(loaded.scan().to_arrow()["n"].to_pylist()) == [*range(rows)]
                     checked = loaded.current_snapshot()
