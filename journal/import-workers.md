@@ -95,4 +95,4 @@ fell back to Amazon's host name. The name did not resolve. The configuration now
 
 **A test that was wrong.** `test_a_planner_killed_at_every_step` failed once on a crowded machine, at or after its last kill, and the message was not kept.
 It then passed 14 times at full size and 28 times with eight parts, and 24 rounds of twenty racing commits under two readers found nothing. When its neighbour failed, the message was kept: their shared reader demanded exactly one
-snapshot, and upkeep had merged the 200 manifests in a second. That probably explains both. The reader now allows only later versions that change no row and no file.
+snapshot, and upkeep had merged the 200 manifests in a second. That probably explains both. The reader now allows only later versions with the same rows and as many files.

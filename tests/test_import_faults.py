@@ -44,7 +44,7 @@ def polling(cluster: DevCluster, table: str, rows: int) -> Iterator[list[bool]]:
                 assert not any(found), "The table went away again"
                 found.append(False)
             else:
-                # Upkeep may soon merge the parts' manifests, which must change no row and no file.
+                # Upkeep may soon merge the parts' manifests, which changes no row and adds no file.
                 first, *later = loaded.snapshots()
                 assert first.sequence_number == 1
                 assert first.summary["total-records"] == str(rows)
