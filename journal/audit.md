@@ -67,3 +67,11 @@ they turn to another node, but wait for the first answer too. With the same seed
 On one machine a node is cut from all its peers or from the whole store. Those cuts passed on separate VMs too, so five partial ones were tried, and two broke a time limit.
 Split two against two, every node has a peer that reaches it, so none is frozen. Cut from one of two store machines, a node's heartbeats went on landing, and it gave up 9.5 s
 after the cut, by the rule of 8 s without a commit. The takeover ended 1.4 s later, so that rule cannot keep 10 s. Neither is fixed; the guarantees name both.
+
+## A Python writer's 16.6 s
+
+In one flooded run, a Python writer's last answer came 16.6 s after a storm. Its patience doubled with each timeout, up to a minute, so we guessed that it had sat on a silent node,
+and capped that at 7 s plus the time to send the write. A flat cap was not taken, as a large write on a slow link would then never finish.
+
+The guess came before the evidence, and the record does not support it: all four nodes were answering, and the writer's 400 open writes were accepted piecemeal while others got `overloaded`.
+The same seed then passed, but at a load of 10 and not 50. The cap stays, since a minute's patience could break the 15 s by itself. The cause is still open.

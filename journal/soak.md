@@ -77,3 +77,8 @@ The first hour of data for the query figures was wasted. The script waited for t
 
 - My first garbage check seemed to hang, and then met a missing manifest. It read each manifest once for every version, at 50-200 ms, and so outlasted a grace period of 15 s. Read again, the table was whole.
 - The heap's slow rise looked like a leak. A histogram showed the snapshots of 300 tables, which stop at a little over 200 each: 55,511 were cached at minute 50, of at most about 70,000. It was a leak all the same, in the number of tables.
+
+## A longer run that did not finish
+
+To see whether memory stays flat past the hour, the soak was set to 90 minutes, with less `frames` traffic and 20 GB for its store. That filled at minute 62, so the run was never checked.
+The manual already said that an hour takes about 26 GB, and we had assumed that fewer rows would shrink that enough. Until then the heap of the node that was never stopped had risen to 80-82 MB, as in the first run.
