@@ -13,8 +13,9 @@ import time
 from pathlib import Path
 
 from audit.checks.verdict import judge
+from audit.cluster.cuts import SHAPES, Cuts
 from audit.cluster.faults import KINDS, NEED_THE_STAND_IN, Faults
-from audit.cluster.local import local_cluster
+from audit.cluster.local import LocalCluster, started
 from audit.cluster.running import reported_faults, watch
 from audit.cluster.target import Node, Store, Target
 from audit.record import Record, Recorder, Run
@@ -34,6 +35,8 @@ def _arguments() -> argparse.Namespace:
     add = parser.add_argument_group("a new cluster").add_argument
     add("--nodes", type=int, default=4, help="at least 3 (4)")
     add("--faults", nargs="*", choices=KINDS, metavar="KIND", help=" ".join(KINDS))
+    cuts = f"in place of the faults, partial cuts of 30 s; all, or some of: {' '.join(SHAPES)}"
+    add("--cuts", nargs="*", choices=SHAPES, metavar="SHAPE", help=cuts)
     add("--minio", action="store_true", help="on the minio in PATH, not on the stand-in store")
     add = parser.add_argument_group(
         "a running cluster, which you harm yourself",
@@ -51,6 +54,10 @@ def _arguments() -> argparse.Namespace:
         parser.error("--node needs --endpoint and the store's keys")
     if arguments.nodes < 3:
         parser.error("--nodes must be at least 3, so that one outlives kill-two")
+    if arguments.cuts is not None and (arguments.node or arguments.minio or arguments.faults):
+        parser.error("--cuts cannot go with --node, --minio or --faults")
+    if arguments.cuts is not None and arguments.nodes < 4:
+        parser.error("--cuts needs at least 4 nodes")
     possible = [kind for kind in KINDS if not (arguments.minio and kind in NEED_THE_STAND_IN)]
     if arguments.faults is None:
         arguments.faults = possible
@@ -82,11 +89,14 @@ def _record(arguments: argparse.Namespace, folder: Path) -> None:
         for fault in reported_faults(arguments.fault_file, run) if arguments.fault_file else []:
             recorder.add(fault)
         return
-    with (
-        local_cluster(folder, arguments.nodes, arguments.grace, arguments.minio) as cluster,
-        workload(cluster.target, run, record),
-    ):
-        Faults(cluster, recorder, seed).run(arguments.faults, time.monotonic() + arguments.seconds)
+    cuts = arguments.cuts is not None
+    cluster = LocalCluster(folder, arguments.nodes, arguments.grace, arguments.minio, cuts)
+    with started(cluster), workload(cluster.target, run, record):
+        until = time.monotonic() + arguments.seconds
+        if cuts:
+            Cuts(cluster, recorder, seed).run(arguments.cuts or SHAPES, until)
+        else:
+            Faults(cluster, recorder, seed).run(arguments.faults, until)
 
 
 def main() -> int:

@@ -52,6 +52,14 @@ class Fault:
 
 
 @dataclass(frozen=True)
+class Cut:
+    """How often the fault that `began` then held traffic back. If never, it tested nothing."""
+
+    began: float
+    held: int
+
+
+@dataclass(frozen=True)
 class Created:
     table: str
     uuid: str
@@ -291,7 +299,7 @@ class Crash:
 Event = (
     Run | Fault | Created | Dropped | Write | Try | Delivery | Question | Load | Owner | File
     | Version | Unreadable | Scan | Import | Attempt | ImportCall | Note | Crash
-    | Flood | FailedLoad | MetadataFile | Entry | EngineCommit | Passed
+    | Flood | FailedLoad | MetadataFile | Entry | EngineCommit | Passed | Cut
 )  # fmt: skip
 E = TypeVar("E", bound=Event)
 _ADAPTERS: dict[str, TypeAdapter[Any]] = {k.__name__: TypeAdapter(k) for k in get_args(Event)}

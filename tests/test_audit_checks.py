@@ -12,6 +12,7 @@ from audit.record import (
     Attempt,
     Crash,
     Created,
+    Cut,
     Delivery,
     Dropped,
     EngineCommit,
@@ -279,6 +280,20 @@ def test_only_an_outage_stops_the_clock() -> None:
     late = "P1", "a write was invisible for over 10 s"
     assert late in broken({**LATE, "x": Fault("pause", [], 4, 9, outage=False)})
     assert late not in broken({**LATE, "x": Fault("kill", [], 4, 9, outage=True)})
+
+
+def test_each_cut_has_its_own_figures_and_must_have_held_something_back() -> None:
+    cuts: Changes = {
+        "split": Fault("split", ["a|b"], 2, 15),
+        "held": Cut(2, held=7),
+        "pair": Fault("pair", ["c|d"], 18, 19),
+        "idle": Cut(18, held=0),
+    }
+    events = FAULTLESS | LATE | edit("delivery", ended=17) | cuts
+    verdict = judge(Record(event for event in events.values() if event))
+    assert [(cut.invisible, cut.waits) for cut in verdict.cuts] == [(10.5, {"HTTP": 16}), (0, {})]
+    assert "sends held back by pair" in verdict.never_reached
+    assert "sends held back by split" not in verdict.never_reached
 
 
 def test_reported_faults_are_put_on_the_records_clock(tmp_path: Path) -> None:

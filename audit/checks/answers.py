@@ -33,11 +33,10 @@ def check_answers(facts: Facts) -> Iterator[Violation]:
     yield from _handoffs(facts)
 
 
-def longest_wait(facts: Facts) -> tuple[float, Delivery | None]:
+def waits(facts: Facts) -> list[tuple[float, Delivery]]:
     flooded = {flood.table for flood in facts.record.all(Flood)}
     deliveries = (x for x in facts.record.all(Delivery) if facts.writes[x.tag].table not in flooded)
-    waits = ((facts.waited(x.began, x.ended), x) for x in deliveries)
-    return max(waits, key=lambda pair: pair[0], default=(0, None))
+    return [(facts.waited(x.began, x.ended), x) for x in deliveries]
 
 
 def _good(facts: Facts, write: Write, answer: Try) -> Iterator[Violation]:
@@ -85,7 +84,7 @@ def _completions(facts: Facts) -> Iterator[Violation]:
 
 
 def _handoffs(facts: Facts) -> Iterator[Violation]:
-    wait, delivery = longest_wait(facts)
+    wait, delivery = max(waits(facts), key=lambda pair: pair[0], default=(0, None))
     if delivery and wait > HANDOFF_LIMIT:
         detail = f"{delivery.tag} waited {wait:.1f} s, from {facts.when(delivery.began)}"
         yield Violation("P6", "a write waited over 15 s", detail)

@@ -4,6 +4,7 @@ from collections import Counter
 
 from audit.checks.facts import Facts
 from audit.record import (
+    Cut,
     Dropped,
     EngineCommit,
     Entry,
@@ -85,6 +86,10 @@ def reached(facts: Facts) -> dict[str, int]:
             "forbidden writes refused": refused["forbidden"],
             "rebalancing": notes["rebalancing"],
         }
+    held = {cut.began: cut.held for cut in record.all(Cut)}
+    for fault in (each for each in faults if each.began in held):
+        what = f"sends held back by {fault.kind}"
+        counts[what] = counts.get(what, 0) + held[fault.began]
     return counts
 
 

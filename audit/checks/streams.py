@@ -31,20 +31,17 @@ class Streams:
         yield from self._order()
         yield from self._completeness()
         yield from self._questions()
-        late, ack = self.longest_invisible()
+        late, ack = max(self.invisible(), key=lambda pair: pair[0], default=(0, None))
         if ack and late > VISIBILITY_LIMIT:
             detail = f"{ack.tag} was missing {late:.1f} s after {self._facts.when(ack.answered)}"
             yield Violation("P1", "a write was invisible for over 10 s", detail)
 
-    def longest_invisible(self) -> tuple[float, Try | None]:
-        """The longest time from an acknowledgement to the start of a load that lacked the write."""
-        worst: tuple[float, Try | None] = 0, None
+    def invisible(self) -> Iterator[tuple[float, Try]]:
+        """From each acknowledgement to the start of the last load that lacked the write."""
         for ack in self._first_ack.values():
             version = self._version_with(ack)
             if stale := bisect.bisect_left(self._loads, version, key=lambda load: load.version):
-                wait = self._facts.waited(ack.answered, self._last_sent[stale - 1])
-                worst = max(worst, (wait, ack), key=lambda pair: pair[0])
-        return worst
+                yield self._facts.waited(ack.answered, self._last_sent[stale - 1]), ack
 
     def _version_with(self, ack: Try) -> float:
         shares = [self._history.shares.get((ack.tag, part.bucket)) for part in ack.parts]

@@ -3,8 +3,9 @@
 from collections import defaultdict
 from dataclasses import dataclass
 
-from audit.checks.answers import check_answers, longest_wait
+from audit.checks.answers import check_answers, waits
 from audit.checks.catalog import check_catalog
+from audit.checks.cuts import CutFigures, figures_by_cut
 from audit.checks.facts import Facts, Violation, grouped
 from audit.checks.history import History
 from audit.checks.imports import ImportCheck
@@ -22,6 +23,7 @@ class Verdict:
     longest_wait: float
     unread: int
     """Versions that were collected, as is allowed, before a reader got to them."""
+    cuts: list[CutFigures]
 
     @property
     def never_reached(self) -> list[str]:
@@ -32,6 +34,7 @@ class Verdict:
         lines.append(f"{self.unread:>9,}  versions collected before they were read")
         lines.append(f"{self.longest_invisible:>7.1f} s  longest invisible after acknowledgement")
         lines.append(f"{self.longest_wait:>7.1f} s  longest wait for a final answer")
+        lines += map(str, self.cuts)
         for (promise, kind), same in grouped(
             self.violations, lambda x: (x.promise, x.kind)
         ).items():
@@ -59,6 +62,12 @@ def judge(record: Record) -> Verdict:
         violations += ImportCheck(facts, plan, histories).check()
     violations += [*check_answers(facts), *check_reads(facts, histories)]
     violations += check_catalog(facts, histories)
-    invisible = max(table.longest_invisible()[0] for table in tables)
-    unread = len(record.all(Unreadable))
-    return Verdict(violations, reached(facts), invisible, longest_wait(facts)[0], unread)
+    invisible, waited = [each for table in tables for each in table.invisible()], waits(facts)
+    return Verdict(
+        violations,
+        reached(facts),
+        max([0, *(seconds for seconds, _ in invisible)]),
+        max([0, *(seconds for seconds, _ in waited)]),
+        len(record.all(Unreadable)),
+        list(figures_by_cut(facts, invisible, waited)),
+    )

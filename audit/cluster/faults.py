@@ -27,19 +27,27 @@ def has_rebalanced(http: Http, node: Node) -> bool:
     return moved is not None and http.call("GET", node.url + "/ready").status == 200
 
 
+def inspect(cluster: LocalCluster, recorder: Recorder) -> None:
+    http = Http(cluster.target)
+    for process, node in zip(cluster.nodes, cluster.target.nodes, strict=True):
+        if not process.running():
+            raise RuntimeError(f"{process.name} ended unasked; see its log")
+        if has_rebalanced(http, node):
+            recorder.add(Note("rebalancing"))
+
+
 class Faults:
     def __init__(self, cluster: LocalCluster, recorder: Recorder, seed: int) -> None:
         self._cluster = cluster
         self._recorder = recorder
         self._random = random.Random(f"{seed}/faults")
-        self._http = Http(cluster.target)
 
     def run(self, kinds: Sequence[str], until: float) -> None:
         """Goes through `kinds` in a shuffled order, each at least once, and ends healed."""
         order = self._random.sample(kinds, len(kinds))
         for done, kind in enumerate(itertools.cycle(order)):
             time.sleep(self._random.uniform(4, 9))
-            self._inspect()
+            inspect(self._cluster, self._recorder)
             if done >= len(order) and time.monotonic() > until:
                 return
             self._inflict(kind)
@@ -58,7 +66,7 @@ class Faults:
             "store-errors": (self._store_errors, cluster.nodes, 10),
             "kill-two": (self._kill, draw.sample(cluster.nodes, 2), draw.uniform(0, 6)),
             "kill-all": (self._kill, cluster.nodes, 0),
-            "kill-store": (self._kill, [cluster.store], draw.uniform(0, 4)),
+            "kill-store": (self._kill, cluster.stores, draw.uniform(0, 4)),
             "storm": (self._storm, cluster.nodes, 25),
         }
         harm, victims, seconds = plans[kind]
@@ -87,7 +95,7 @@ class Faults:
         self._kill(victims, seconds)
 
     def _cut_peers(self, victims: list[Process], seconds: float) -> None:
-        flowing = self._cluster.relays[victims[0].name].flowing
+        flowing = self._cluster.relays[victims[0].name].there.flowing
         flowing.clear()
         time.sleep(seconds)
         flowing.set()
@@ -129,10 +137,3 @@ class Faults:
         victims[0].signal(signal.SIGTERM)
         time.sleep(seconds)
         self._kill(victims, 0)
-
-    def _inspect(self) -> None:
-        for process, node in zip(self._cluster.nodes, self._cluster.target.nodes, strict=True):
-            if not process.running():
-                raise RuntimeError(f"{process.name} ended unasked; see its log")
-            if has_rebalanced(self._http, node):
-                self._recorder.add(Note("rebalancing"))

@@ -17,7 +17,8 @@ from botocore.awsrequest import AWSRequest
 from botocore.credentials import Credentials
 
 from audit.clients.http import Http
-from audit.cluster.relay import Relay
+from audit.cluster.network import Network
+from audit.cluster.relay import Gate, Relay
 from audit.cluster.target import Node, Store, Target
 
 ROOT = Path(__file__).resolve().parents[2]
@@ -68,27 +69,36 @@ class Process:
 
 
 class LocalCluster:
-    """Nodes reach each other through `relays`, and clients reach them directly."""
+    """Nodes reach each other through `relays`, and clients reach them directly.
 
-    def __init__(self, folder: Path, nodes: int, grace: int, minio: bool) -> None:
+    For `cuts` the store has two processes, and nodes reach everything through `network` instead.
+    """
+
+    def __init__(self, folder: Path, nodes: int, grace: int, minio: bool, cuts: bool) -> None:
         self.minio = minio
         logs = folder / "logs"
         logs.mkdir()
         certificate, key = _make_certificate(folder)
-        store_port, *ports = _free_ports(1 + 3 * nodes)
-        store = Store(f"http://127.0.0.1:{store_port}", "us-east-1", "audit", secrets.token_hex(16))
+        store_ports, ports = _free_ports(2 if cuts else 1), _free_ports(3 * nodes)
+        endpoint = f"http://{'localhost' if cuts else '127.0.0.1'}:{store_ports[0]}"
+        store = Store(endpoint, "us-east-1", "audit", secrets.token_hex(16))
         token_secret = secrets.token_hex(32)
         self.target = Target([], store, certificate, token_secret)
-        self.store = (_minio if minio else _stand_in)(store, store_port, folder / "store", logs)
+        self.stores = (_minio if minio else _stand_in)(store, store_ports, folder, logs)
+        names = [f"node-{index}" for index in range(nodes)]
+        servers = dict(zip(names, ports[::3], strict=True))
+        servers |= {each.name: port for each, port in zip(self.stores, store_ports, strict=True)}
+        self.network = Network(names if cuts else [], servers, folder)
         self.nodes: list[Process] = []
         self.relays: dict[str, Relay] = {}
-        for index in range(nodes):
-            name, (http, flight, relay) = f"node-{index}", ports[3 * index : 3 * index + 3]
+        for index, name in enumerate(names):
+            http, flight, relay = ports[3 * index : 3 * index + 3]
+            address = f"localhost:{http}" if cuts else f"127.0.0.1:{relay}"
             node = Node(f"https://127.0.0.1:{http}", f"grpc+tls://127.0.0.1:{flight}")
             arguments = (
                 f"serve --store s3://firth/audit --endpoint {store.endpoint} --name {name}"
                 f" --region {store.region} --port {http} --flight-port {flight}"
-                f" --advertise 127.0.0.1:{relay} --memory 1g --grace {grace}s"
+                f" --advertise {address} --memory 1g --grace {grace}s"
             )
             env = {
                 "AWS_ACCESS_KEY_ID": store.access_key if minio else name,
@@ -99,7 +109,11 @@ class LocalCluster:
                 "FIRTH_TLS_CA": certificate,
             }
             self.target.nodes.append(node)
-            self.relays[name] = Relay(relay, http)
+            if cuts:
+                env["FIRTH_JAVA_OPTS"] = self.network.java_option(name)
+            else:
+                gate = Gate(holds_closes=False)
+                self.relays[name] = Relay(("127.0.0.1", relay), http, gate, gate)
             command = [FIRTH, *arguments.split()]
             self.nodes.append(Process(name, command, env, node.url + "/ready", logs))
 
@@ -125,28 +139,34 @@ class LocalCluster:
 
 
 @contextmanager
-def local_cluster(folder: Path, nodes: int, grace: int, minio: bool) -> Iterator[LocalCluster]:
-    """Leaves the logs and the store's data in `folder`."""
-    cluster = LocalCluster(folder, nodes, grace, minio)
+def started(cluster: LocalCluster) -> Iterator[LocalCluster]:
+    """Leaves the logs and the store's data in the cluster's folder."""
     with ExitStack() as stack:
-        for process in [cluster.store, *cluster.nodes]:
+        for process in [*cluster.stores, *cluster.nodes]:
             stack.callback(process.kill)
-        for relay in cluster.relays.values():
+        for relay in [*cluster.relays.values(), *cluster.network.relays]:
             stack.callback(relay.close)
-        cluster.start([cluster.store])
-        if minio:
+        cluster.start(cluster.stores)
+        if cluster.minio:
             cluster.target.store.filesystem(allow_bucket_creation=True).create_dir("firth")
         cluster.start(cluster.nodes)
         yield cluster
 
 
-def _stand_in(store: Store, port: int, data: Path, logs: Path) -> Process:
-    command = [FIRTH, "store", f"--dir={data}", f"--port={port}"]
-    env = {"FIRTH_STORE_SECRET": store.secret_key}
-    return Process("store", command, env, store.endpoint + "/_firth/ready", logs)
+def _stand_in(store: Store, ports: list[int], folder: Path, logs: Path) -> list[Process]:
+    env, processes = {"FIRTH_STORE_SECRET": store.secret_key}, []
+    peers = ",".join(f"http://localhost:{port}" for port in ports)
+    for index, port in enumerate(ports):
+        name = f"store-{index}" if len(ports) > 1 else "store"
+        command = [FIRTH, "store", f"--dir={folder / name}", f"--port={port}"]
+        if len(ports) > 1:
+            command += [f"--peers={peers}", f"--index={index}"]
+        processes.append(Process(name, command, env, f"http://127.0.0.1:{port}/_firth/ready", logs))
+    return processes
 
 
-def _minio(store: Store, port: int, data: Path, logs: Path) -> Process:
+def _minio(store: Store, ports: list[int], folder: Path, logs: Path) -> list[Process]:
+    (port,), data = ports, folder / "store"
     command = ["minio", "server", str(data), f"--address=127.0.0.1:{port}", f"--certs-dir={logs}"]
     env = {
         "MINIO_ROOT_USER": store.access_key,
@@ -155,14 +175,14 @@ def _minio(store: Store, port: int, data: Path, logs: Path) -> Process:
         "MINIO_BROWSER": "off",
         "MINIO_CALLHOME_ENABLE": "off",
     }
-    return Process("store", command, env, store.endpoint + "/minio/health/cluster", logs)
+    return [Process("store", command, env, store.endpoint + "/minio/health/cluster", logs)]
 
 
 def _make_certificate(folder: Path) -> tuple[str, str]:
     certificate, key = str(folder / "node.pem"), str(folder / "node.key")
     command = (
         "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -days 2"
-        " -subj /CN=audit -addext subjectAltName=IP:127.0.0.1"
+        " -subj /CN=audit -addext subjectAltName=IP:127.0.0.1,DNS:localhost"
     )
     files = ["-out", certificate, "-keyout", key]
     subprocess.run([*command.split(), *files], check=True, capture_output=True)

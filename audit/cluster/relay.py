@@ -5,14 +5,37 @@ import threading
 from contextlib import suppress
 
 
-class Relay:
+class Gate:
     """While `flowing` is clear nothing passes. What was sent arrives once it is set again."""
 
-    def __init__(self, port: int, to_port: int) -> None:
+    def __init__(self, holds_closes: bool) -> None:
         self.flowing = threading.Event()
         self.flowing.set()
+        self.held = 0
+        """How many times it has held something back."""
+        self._holds_closes = holds_closes
+
+    def pump(self, source: socket.socket, sink: socket.socket) -> None:
+        with suppress(OSError):
+            sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            while data := source.recv(1 << 18):
+                self.held += not self.flowing.is_set()
+                self.flowing.wait()
+                sink.sendall(data)
+        if self._holds_closes:
+            self.flowing.wait()
+        with suppress(OSError):
+            sink.shutdown(socket.SHUT_RDWR)
+
+
+class Relay:
+    """Requests pass through the gate `there`, and answers through `back`."""
+
+    def __init__(self, address: tuple[str, int], to_port: int, there: Gate, back: Gate) -> None:
+        self.there = there
+        self._back = back
         self._to_port = to_port
-        self._listener = socket.create_server(("127.0.0.1", port))
+        self._listener = socket.create_server(address)
         threading.Thread(target=self._accept, daemon=True).start()
 
     def close(self) -> None:
@@ -28,16 +51,7 @@ class Relay:
     def _serve(self, caller: socket.socket) -> None:
         with suppress(OSError), caller, socket.socket() as node:
             node.connect(("127.0.0.1", self._to_port))
-            back = threading.Thread(target=self._pump, args=[node, caller], daemon=True)
+            back = threading.Thread(target=self._back.pump, args=[node, caller], daemon=True)
             back.start()
-            self._pump(caller, node)
+            self.there.pump(caller, node)
             back.join()
-
-    def _pump(self, source: socket.socket, sink: socket.socket) -> None:
-        with suppress(OSError):
-            sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            while data := source.recv(1 << 18):
-                self.flowing.wait()
-                sink.sendall(data)
-        with suppress(OSError):
-            sink.shutdown(socket.SHUT_RDWR)
