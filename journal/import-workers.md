@@ -16,6 +16,10 @@ row's cells", so one overlong row became the header and the rows above it a titl
 **Starting in an outage.** The client gave up at once if no node had ever answered, to spare whoever mistypes a URL. A fault run killed all
 nodes as workers started, and they all failed. The two cases look alike, so import calls now say at once that nothing answers, and try for 30 s.
 
+**A machine that is gone** sends no reset, and a report's timeout is a minute, because reports queue while a node reads footers. A shorter timeout would
+throw away a large report's work, and sending a late report to a second node too would double the load just when nodes are busy. So a call that has waited a second
+asks the same node for `/health`, again and again, and leaves it if that takes 2 s. Behind a load balancer the question may reach another node, and the minute still holds.
+
 **What inference changed.** Some eighty files made the way people make them found silent changes, all in inferred columns: `9007199254740993`
 beside `1.5` was rounded, `192.168.100.200` became a long, and `01234` after the first megabyte lost its zero. The first two are now strings.
 The third cannot be known in time, so the plan records that its columns were inferred, and a worker then refuses such a cell. With a type that

@@ -93,7 +93,7 @@ The first fleet run imported at 0.41 GB/s, with 100 MB for each worker, in two w
 The next two, which overlapped, ran at 0.55 GB/s each. Both ran after a node had been destroyed.
 
 At a sixth of the load the same happened: three imports took 23 to 50 s, and the one that ran when a node was destroyed took 86 s. A worker's report has a first timeout of a minute, and a destroyed machine
-sends no reset, so one report to it would explain both runs. That is from reading the client. No log confirms it, and it is not fixed.
+sends no reset, so one report to it would explain both runs. That is from reading the client. No log confirms it. The client [now leaves such a node](import-workers.md) after 3 s.
 
 ## The checker took a broken download for lost rows
 

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import socket
 import subprocess
 import threading
 import time
@@ -213,3 +214,15 @@ def test_ten_imports_at_once_into_a_streaming_table(cluster: DevCluster, table: 
     assert len(run.versions) == 10
     assert sorted(cluster.read(table, len(run.rows))["n"].to_pylist()) == sorted(run.rows)
     assert run.slowest_write_s < 10
+
+
+def test_an_import_passes_over_a_silent_node(
+    cluster: DevCluster, table: str, tmp_path: Path
+) -> None:
+    rows = tmp_path / "rows.csv"
+    rows.write_text("n\n1\n2\n")
+    with socket.create_server(("127.0.0.1", 0)) as silent:
+        urls = f"http://127.0.0.1:{silent.getsockname()[1]},{cluster.url}"
+        cluster.firth("import", table, str(rows), "--url", urls)
+        assert "the one node" in cluster.firth("drain", "--url", urls, check=False).stderr
+    assert cluster.read(table, 2)["n"].to_pylist() == [1, 2]

@@ -21,6 +21,9 @@ final class DrainCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    if (node.settings().urls().size() > 1) {
+      throw new IllegalArgumentException("--url must name the one node to drain");
+    }
     // No second try: behind a load balancer, that would drain a second node.
     try (FirthClient client = FirthClient.connect(node.settings().withGiveUpAfter(Duration.ZERO))) {
       JsonNode answer = client.api().call("POST", "/api/drain", null, PATIENCE);

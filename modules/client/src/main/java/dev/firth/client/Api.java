@@ -20,8 +20,14 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.net.http.HttpTimeoutException;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -37,16 +43,21 @@ public final class Api {
   /** Long enough for a whole cluster to restart. */
   private static final Duration OUTAGE = Duration.ofSeconds(30);
 
+  /** How long a node may keep unattended work waiting before it is asked whether it is alive. */
+  private static final Duration QUIET = Duration.ofSeconds(1);
+
+  /** How long it has to say so. This doubles with the call's timeout. */
+  private static final Duration FIRST_PULSE_TIMEOUT = Duration.ofSeconds(2);
+
   private final HttpClient http;
   private final Nodes nodes;
   private final Supplier<@Nullable String> token;
   private final Duration giveUpAfter;
 
-  /** How long a call is retried while no node has ever answered, as with a wrong address. */
-  private final Duration firstAnswerWithin;
+  private final boolean unattended;
 
   Api(HttpClient http, Nodes nodes, Supplier<@Nullable String> token, Duration giveUpAfter) {
-    this(http, nodes, token, giveUpAfter, Duration.ZERO);
+    this(http, nodes, token, giveUpAfter, false);
   }
 
   private Api(
@@ -54,20 +65,21 @@ public final class Api {
       Nodes nodes,
       Supplier<@Nullable String> token,
       Duration giveUpAfter,
-      Duration firstAnswerWithin) {
+      boolean unattended) {
     this.http = http;
     this.nodes = nodes;
     this.token = token;
     this.giveUpAfter = giveUpAfter;
-    this.firstAnswerWithin = firstAnswerWithin;
+    this.unattended = unattended;
   }
 
   /**
    * This API for work that nobody watches, which may start during an outage. If no node has ever
-   * answered, a call logs a warning and tries for 30 s, where it would otherwise fail at once.
+   * answered, a call logs a warning and tries for 30 s, where it would otherwise fail at once. A
+   * call also leaves a node that stops answering within seconds, however long its own timeout.
    */
   public Api unattended() {
-    return new Api(http, nodes, token, giveUpAfter, OUTAGE);
+    return new Api(http, nodes, token, giveUpAfter, true);
   }
 
   /** Escapes a name for use as one segment of a path. */
@@ -93,12 +105,15 @@ public final class Api {
   public JsonNode call(String method, String path, @Nullable Object body, Duration firstTimeout) {
     long startMs = Node.nowMs();
     boolean warned = false;
+    Duration firstAnswerWithin = unattended ? OUTAGE : Duration.ZERO;
     Duration timeout = firstTimeout;
+    Duration pulseTimeout = FIRST_PULSE_TIMEOUT;
     for (int tries = 1; ; tries++) {
       Node node = nodes.pick(null);
       FirthException failure;
       try {
-        HttpResponse<String> response = send(node, method, path, body, timeout);
+        HttpResponse<String> response =
+            send(node, request(node, method, path, body, timeout), pulseTimeout);
         nodes.reached();
         if (response.statusCode() / 100 == 2) {
           return parse(response.body());
@@ -109,6 +124,7 @@ public final class Api {
         failure = Http.unreachable(node.url(), e);
         if (e instanceof HttpTimeoutException) {
           timeout = timeout.multipliedBy(2);
+          pulseTimeout = pulseTimeout.multipliedBy(2);
         } else if (nodes.neverReached()) {
           // No amount of waiting mends a wrong certificate.
           if (e instanceof SSLException || Node.nowMs() - startMs >= firstAnswerWithin.toMillis()) {
@@ -135,9 +151,8 @@ public final class Api {
     }
   }
 
-  private HttpResponse<String> send(
-      Node node, String method, String path, @Nullable Object body, Duration timeout)
-      throws IOException {
+  private HttpRequest request(
+      Node node, String method, String path, @Nullable Object body, Duration timeout) {
     HttpRequest.Builder request =
         HttpRequest.newBuilder(URI.create(node.url() + path))
             .timeout(timeout)
@@ -151,10 +166,45 @@ public final class Api {
     if (authorization != null) {
       request.header("Authorization", authorization);
     }
+    return request.build();
+  }
+
+  private HttpResponse<String> send(Node node, HttpRequest request, Duration pulseTimeout)
+      throws IOException {
     try {
-      return http.send(request.build(), HttpResponse.BodyHandlers.ofString());
+      return unattended
+          ? sendWatching(node, request, pulseTimeout)
+          : http.send(request, BodyHandlers.ofString());
     } catch (InterruptedException e) {
       throw Waits.interrupted(e);
+    }
+  }
+
+  /** A machine that is gone sends no reset, so only a second request tells it from a busy one. */
+  private HttpResponse<String> sendWatching(Node node, HttpRequest request, Duration pulseTimeout)
+      throws IOException, InterruptedException {
+    CompletableFuture<HttpResponse<String>> answer =
+        http.sendAsync(request, BodyHandlers.ofString());
+    try {
+      while (!endsWithin(answer, QUIET)) {
+        HttpRequest pulse = request(node, "GET", "/health", null, pulseTimeout);
+        CompletableFuture.anyOf(answer, http.sendAsync(pulse, BodyHandlers.discarding())).get();
+      }
+      return answer.get();
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof IOException failure ? failure : new IOException(e.getCause());
+    } finally {
+      answer.cancel(true);
+    }
+  }
+
+  private static boolean endsWithin(Future<?> answer, Duration wait)
+      throws ExecutionException, InterruptedException {
+    try {
+      answer.get(wait.toMillis(), TimeUnit.MILLISECONDS);
+      return true;
+    } catch (TimeoutException e) {
+      return false;
     }
   }
 }
