@@ -6,8 +6,6 @@ import random
 import time
 from collections.abc import Sequence
 
-from pyarrow import fs
-
 from audit.cluster.faults import inspect
 from audit.cluster.local import LocalCluster
 from audit.cluster.network import Link
@@ -77,14 +75,13 @@ class Cuts:
 
     def _holder_of_record(self, node: str) -> int:
         """As docs/storage-format.md and docs/stand-in-store.md say."""
-        store = self._cluster.target.store.filesystem()
-        for _ in range(30):  # It may be about to rejoin.
-            for file in store.get_file_info(fs.FileSelector("firth/audit/nodes")):
-                with store.open_input_stream(file.path) as stream:
-                    record = json.loads(stream.read())
+        client = self._cluster.target.store.client()  # pyarrow would tear a record that changes.
+        for _ in range(30):  # The node may be about to rejoin.
+            listing = client.list_objects_v2(Bucket="firth", Prefix="audit/nodes/")
+            for key in (each["Key"] for each in listing["Contents"]):
+                record = json.load(client.get_object(Bucket="firth", Key=key)["Body"])
                 if (record["member"]["name"], record["state"]) == (node, "LIVE"):
-                    key = file.path.removeprefix("firth/").encode()
-                    return _crc32c(key) * 0x9E3779B97F4A7C15 % 2**64 >> 63
+                    return _crc32c(key.encode()) * 0x9E3779B97F4A7C15 % 2**64 >> 63
             time.sleep(1)
         raise RuntimeError(f"{node} has no live record")
 

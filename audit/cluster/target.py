@@ -7,6 +7,7 @@ import time
 from dataclasses import dataclass
 from typing import Any
 
+import boto3
 from pyarrow import fs
 
 
@@ -31,6 +32,10 @@ class Store:
             secret_key=self.secret_key,
             **options,
         )
+
+    def client(self) -> Any:
+        session = boto3.Session(self.access_key, self.secret_key, region_name=self.region)
+        return session.client("s3", endpoint_url=self.endpoint)
 
     def iceberg_properties(self) -> dict[str, str]:
         return {
