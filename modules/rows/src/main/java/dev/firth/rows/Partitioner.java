@@ -5,12 +5,10 @@ import dev.firth.rows.format.RowBytes;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Function;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.StructLike;
-import org.apache.iceberg.transforms.Transform;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types.NestedField;
 import org.jspecify.annotations.Nullable;
@@ -66,45 +64,20 @@ final class Partitioner {
     return null;
   }
 
-  /**
-   * One partition field. It remembers its last answer, since neighbouring rows tend to share it.
-   */
+  /** One partition field. */
   private final class Source {
-    private static final long MINUTE_MICROS = 60_000_000;
-
     private final @Nullable NestedField column;
     private final int @Nullable [] path;
-    private final Function<Object, ?> function;
-    private final boolean byMinute;
-    private @Nullable Object lastInput;
-    private @Nullable Object lastOutput;
+    private final @Nullable PartitionTransform function;
 
-    @SuppressWarnings("unchecked") // The transform is bound to the type that read() returns.
     Source(PartitionField field, Schema current) {
-      Transform<Object, ?> transform = (Transform<Object, ?>) field.transform();
       this.column = current.findField(field.sourceId());
       this.path = pathTo(row, field.sourceId(), 0);
-      this.function = column == null ? value -> value : transform.bind(column.type());
-      this.byMinute =
-          column != null
-              && column.type().typeId() == Type.TypeID.TIMESTAMP
-              && transform.preservesOrder()
-              && !transform.isIdentity();
+      this.function = column == null ? null : new PartitionTransform(field, column.type());
     }
 
     @Nullable Object transform(@Nullable Object value) {
-      if (value == null) {
-        return null;
-      }
-      Object input =
-          byMinute && value instanceof Long micros && micros > 0
-              ? (Object) (micros - micros % MINUTE_MICROS)
-              : value;
-      if (!input.equals(lastInput)) {
-        lastInput = input;
-        lastOutput = function.apply(input);
-      }
-      return lastOutput;
+      return value == null || function == null ? null : function.apply(value);
     }
 
     @Nullable Object read(LoggedRows share, ByteBuffer rows, int rowAt, int rowInShare) {

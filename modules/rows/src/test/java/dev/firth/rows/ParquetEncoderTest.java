@@ -11,6 +11,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -69,6 +70,21 @@ class ParquetEncoderTest {
         assertMetrics(table.schema, column, log.expected(), file);
       }
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-7_200_000_000L, -7_199_000_001L, -3_600_000_001L})
+  void everyInstantOfAnHourBefore1970IsInThatHour(long micros) {
+    RowSchema schema =
+        Layouts.of(spec -> spec.hour("v"), optional(2, "v", Types.TimestampType.withZone()));
+    ByteBuffer row = ByteBuffer.allocate(9).order(ByteOrder.LITTLE_ENDIAN);
+    row.put((byte) 0b10).putLong(micros).flip();
+
+    List<EncodedFile> files =
+        ParquetEncoder.encodeUnlogged(schema, row, 1, UnpooledByteBufAllocator.DEFAULT);
+
+    assertThat(files.getFirst().partition().get(0, Integer.class)).isEqualTo(-2);
+    files.getFirst().bytes().release();
   }
 
   @ParameterizedTest

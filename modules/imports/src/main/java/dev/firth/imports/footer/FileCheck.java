@@ -26,6 +26,7 @@ import org.apache.iceberg.types.Type;
 import org.apache.iceberg.util.BinaryUtil;
 import org.apache.iceberg.util.UnicodeUtil;
 import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.ColumnOrder;
 import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.RowGroup;
@@ -102,7 +103,10 @@ public final class FileCheck {
         }
       }
       if (!leaf.repeated()) {
-        ColumnSummary column = ColumnSummary.of(leaf.field().type().asPrimitiveType(), chunks);
+        ColumnOrder order =
+            i < footer.getColumn_ordersSize() ? footer.getColumn_orders().get(i) : null;
+        ColumnSummary column =
+            ColumnSummary.of(leaf.field().type().asPrimitiveType(), order, chunks);
         if (isStreamColumn(leaf.path()) && !column.allNull()) {
           throw new Misfit("column '%s' must be null in imported rows. Leave it out", leaf.path());
         }

@@ -1,9 +1,9 @@
 package dev.firth.imports.footer;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.firth.rows.PartitionTransform;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Function;
 import org.apache.iceberg.PartitionData;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpec;
@@ -65,17 +65,17 @@ final class FilePartition {
     if (bounds == null) {
       return stated(field);
     }
-    Function<Object, Object> transform = transform(field).bind(source);
+    PartitionTransform transform = new PartitionTransform(field, source);
     Object low = transform.apply(bounds.lower());
     Object high = transform.apply(bounds.upper());
     boolean ordered = field.transform().preservesOrder() || bounds.lower().equals(bounds.upper());
-    if (provable && ordered && low.equals(high)) {
+    if (provable && ordered && Objects.equals(low, high)) {
       return agreed(field, low);
     }
     if (!bounds.exact() || !provable) {
       return stated(field);
     }
-    if (!low.equals(high)) {
+    if (!Objects.equals(low, high)) {
       throw spans(field, text(field, low), text(field, high));
     }
     stated(field);

@@ -1,5 +1,6 @@
 package dev.firth.rows.arrow;
 
+import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
 import org.apache.arrow.flatbuf.CompressionType;
@@ -30,12 +31,20 @@ final class Inflater implements AutoCloseable {
     }
   }
 
+  /** Padding may follow the last frame. */
   private int zstd(byte[] packed, byte[] raw) {
     if (zstd == null) {
       zstd = new ZstdDecompressCtx();
     }
     try {
-      return zstd.decompressByteArray(raw, 0, raw.length, packed, 0, packed.length);
+      int at = 0;
+      int got = 0;
+      do {
+        int frame = (int) Zstd.findFrameCompressedSize(packed, at);
+        got += zstd.decompressByteArray(raw, got, raw.length - got, packed, at, frame);
+        at += frame;
+      } while (at < packed.length && packed[at] != 0);
+      return got;
     } catch (ZstdException corrupt) {
       throw Messages.malformed("a buffer does not decompress: " + corrupt.getMessage());
     }
