@@ -14,6 +14,8 @@ import java.net.Socket;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import org.apache.iceberg.IcebergBuild;
+import org.apache.iceberg.rest.RESTUtil;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -64,6 +66,25 @@ class HttpTest {
     assertThat(replies)
         .extracting(reply -> reply.json().at("/parts/0/offset").asInt(-1))
         .containsExactly(0, 1, 3);
+  }
+
+  @Test
+  void tellsASpaceFromAPlusInANameAsEachClientWritesThem() throws Exception {
+    for (String other : List.of("a b", "a+b")) {
+      cluster.createTable("fleet." + other, other.equals("a b") ? 1 : 2);
+    }
+
+    String java = IcebergBuild.fullVersion();
+    assertThat(bucketsOf(RESTUtil.encodeString("a b"), java)).isEqualTo(1);
+    assertThat(bucketsOf(RESTUtil.encodeString("a+b"), java)).isEqualTo(2);
+    assertThat(bucketsOf("a%20b", "another")).isEqualTo(1);
+    assertThat(bucketsOf("a+b", "another")).isEqualTo(2);
+  }
+
+  private static int bucketsOf(String segment, String client) throws Exception {
+    String path = "/iceberg/v1/namespaces/fleet/tables/" + segment;
+    Reply reply = cluster.send(0, "GET", path, "", "X-Client-Version", client);
+    return reply.json().at("/metadata/properties/firth.buckets").asInt();
   }
 
   @Test

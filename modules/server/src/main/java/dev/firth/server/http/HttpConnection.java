@@ -119,7 +119,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       upgrading = true;
       return;
     }
-    Router.Match route = router.find(head.method().name(), Uris.segments(head.uri()));
+    Router.Match route = router.find(head.method().name(), Uris.segments(head));
     if (inLobby && route.needsToken()) {
       throw Connections.full();
     }

@@ -2,6 +2,7 @@ package dev.firth.server.http;
 
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -11,6 +12,12 @@ import java.util.Map;
 /** Takes a request's target apart. */
 final class Uris {
   private Uris() {}
+
+  /** Iceberg's Java client encodes a path as a form: a plus in it is a space. */
+  static List<String> segments(HttpRequest request) {
+    boolean form = request.headers().get("x-client-version", "").startsWith("Apache Iceberg");
+    return segments(form ? request.uri().replace("+", "%20") : request.uri());
+  }
 
   /** Each segment is decoded alone, so that an escaped slash stays inside its segment. */
   static List<String> segments(String uri) {
