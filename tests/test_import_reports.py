@@ -224,6 +224,22 @@ def test_a_column_renamed_during_an_import_keeps_its_values(
     assert sorted(cluster.read(table, 0)["label"].to_pylist()) == ["after", "before"]
 
 
+def test_files_without_field_ids_stay_readable_after_columns_are_dropped(
+    cluster: DevCluster, table: str
+) -> None:
+    rows = pa.table({"n": [1], "name": ["x"], "pose": [{"x": 1.0, "y": 2.0}]})
+    bulk = Bulk(cluster, table, 1, rows.schema)
+    bulk.work(0, parquet(rows))
+    bulk.commit()
+    live = cluster.catalog().load_table(table)
+
+    live.update_schema().delete_column("name").delete_column("pose.y").commit()
+
+    assert live.scan().to_arrow().to_pylist() == [{"n": 1, "pose": {"x": 1.0}}]
+    earlier = live.scan(snapshot_id=live.snapshots()[0].snapshot_id)
+    assert earlier.to_arrow().to_pylist() == rows.to_pylist()
+
+
 def test_a_delete_by_range_spares_rows_of_nan(cluster: DevCluster, table: str) -> None:
     rows = pa.table({"x": [1.0, math.nan, 2.0]})
     bulk = Bulk(cluster, table, 1, rows.schema)

@@ -2,9 +2,11 @@ package dev.firth.tables;
 
 import static dev.firth.tables.TestCluster.files;
 import static dev.firth.tables.TestCluster.uris;
+import static org.apache.iceberg.TableProperties.DEFAULT_NAME_MAPPING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.firth.runtime.api.ApiResponse;
 import dev.firth.tables.TableFiles.LiveFile;
 import dev.firth.wire.TableName;
 import java.io.IOException;
@@ -15,15 +17,20 @@ import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.FileMetadata;
 import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.Transaction;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.exceptions.BadRequestException;
 import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.expressions.Literal;
+import org.apache.iceberg.mapping.NameMapping;
 import org.apache.iceberg.mapping.NameMappingParser;
 import org.apache.iceberg.rest.RESTCatalog;
+import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
+import org.apache.iceberg.util.SnapshotUtil;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -200,12 +207,70 @@ final class OutsideCommitTest {
         .isTrue();
     assertThat(now.layout().spec().isPartitioned()).isTrue();
     assertThat(outside.properties()).containsEntry("firth.bucket-key", "robot_id");
-    assertThat(
-            NameMappingParser.fromJson(outside.properties().get("schema.name-mapping.default"))
-                .find(1)
-                .names())
-        .containsExactlyInAnyOrder("robot", "robot_id");
+    assertThat(mapping(outside).find(1).names()).containsExactlyInAnyOrder("robot", "robot_id");
     assertThat(files(cluster.read().newScan())).hasSize(1);
+  }
+
+  @Test
+  void aDroppedColumnStaysInTheNameMappingUntilAnotherTakesItsName() {
+    cluster.create(1);
+    Table outside = catalog.loadTable(EVENTS);
+    outside.updateSchema().renameColumn("note", "remark").commit();
+    outside.updateSchema().deleteColumn("remark").deleteColumn("ts").commit();
+    outside.updateSchema().addColumn("ts", Types.LongType.get()).commit();
+
+    assertThat(mapping(outside).find(3).names()).containsExactlyInAnyOrder("note", "remark");
+    assertThat(mapping(outside).find("ts").id())
+        .isEqualTo(outside.schema().findField("ts").fieldId());
+
+    outside.updateProperties().set(DEFAULT_NAME_MAPPING, "[{\"names\": [\"x\"]}]").commit();
+    assertThat(mapping(outside).find(3).names()).containsExactlyInAnyOrder("note", "remark");
+  }
+
+  @Test
+  void aReaderThatLoadsSnapshotsLazilyTravelsToTheRightOne() throws IOException {
+    StreamTable table = cluster.create(1);
+    cluster.trickle(table, 1);
+    Table outside = catalog.loadTable(EVENTS);
+    outside.manageSnapshots().createTag("first", outside.currentSnapshot().snapshotId()).commit();
+    cluster.trickle(table, 50);
+
+    try (RESTCatalog lazy = server.connect("lazy", Map.of("snapshot-loading-mode", "refs"))) {
+      for (Snapshot wanted : cluster.read().snapshots()) {
+        assertThat(
+                SnapshotUtil.snapshotIdAsOfTime(lazy.loadTable(EVENTS), wanted.timestampMillis()))
+            .isEqualTo(wanted.snapshotId());
+      }
+    }
+  }
+
+  @Test
+  void whatCouldNotBeWrittenAsTheTableAsksIsRefused() {
+    cluster.create(1);
+    Table outside = catalog.loadTable(EVENTS);
+    Object field = Map.of("source-id", 2, "field-id", 1000, "name", "p", "transform", "daily");
+    List<Object> updates =
+        List.of(
+            Map.of("action", "add-spec", "spec", Map.of("spec-id", 1, "fields", List.of(field))),
+            Map.of("action", "set-default-spec", "spec-id", -1));
+
+    ApiResponse answer =
+        cluster
+            .node(2)
+            .call(
+                "POST",
+                "v1/namespaces/fleet/tables/events",
+                Map.of("requirements", List.of(), "updates", updates));
+
+    assertThat(answer.status()).isEqualTo(400);
+    assertThat(answer.body()).asString().contains("unknown transform 'daily'");
+    refused(
+        "'note' has a default",
+        () -> outside.updateSchema().updateColumnDefault("note", Literal.of("none")).commit());
+    for (Type decimal : List.of(Types.DecimalType.of(2, 5), Types.DecimalType.of(0, 0))) {
+      refused(
+          "Parquet cannot store", () -> outside.updateSchema().addColumn("d", decimal).commit());
+    }
   }
 
   @Test
@@ -284,6 +349,10 @@ final class OutsideCommitTest {
                 .schema()
                 .findField("_offset"))
         .isNotNull();
+  }
+
+  private static NameMapping mapping(Table table) {
+    return NameMappingParser.fromJson(table.properties().get(DEFAULT_NAME_MAPPING));
   }
 
   private static void refused(String why, Runnable commit) {

@@ -43,7 +43,7 @@ final class Loads {
   /**
    * What a reader asks for.
    *
-   * @param refsOnly whether to leave the history out
+   * @param refsOnly whether to leave out the snapshots that no branch or tag names
    * @param withFile whether to name the version's metadata file
    */
   private record Form(boolean refsOnly, boolean withFile) {

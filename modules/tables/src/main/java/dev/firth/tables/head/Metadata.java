@@ -190,14 +190,18 @@ public record Metadata(
         previous);
   }
 
-  /** Without history: only the snapshots that branches and tags name. */
+  /**
+   * With only the snapshots that branches and tags name. The log stays whole: a reader that fetches
+   * the other snapshots later still picks among them by this log.
+   */
   public Metadata outline() {
-    return retain(referenced());
+    return retain(referenced()).withLogs(updatedMs, log, previous);
   }
 
-  /** About what the snapshots take in memory. */
+  /** About what the snapshots and their log take in memory. */
   public long memoryBytes() {
-    return snapshots.stream().mapToLong(snap -> snap.json().length() + 160).sum();
+    return snapshots.stream().mapToLong(snap -> snap.json().length() + 120).sum()
+        + 40L * log.size();
   }
 
   public Metadata withSnapshots(List<Snap> newSnapshots) {

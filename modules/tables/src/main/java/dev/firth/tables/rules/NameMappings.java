@@ -5,6 +5,7 @@ import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -52,16 +53,22 @@ public final class NameMappings {
     }
   }
 
-  /** Maps each column by its name, and by its earlier names unless a sibling has taken them. */
+  /**
+   * Maps each column by its name, and by its earlier names unless a sibling has taken them. Dropped
+   * columns stay: older versions have them, and PyIceberg reads no file with an unmapped column.
+   */
   static TableMetadata update(TableMetadata table) {
-    MappedFields current = MappingUtil.create(table.schema()).asMappedFields();
-    String earlier = table.properties().get(TableProperties.DEFAULT_NAME_MAPPING);
-    NameMapping mapping =
-        NameMapping.of(
-            earlier == null ? current : merge(current, NameMappingParser.fromJson(earlier)));
+    MappedFields mapping = MappingUtil.create(table.schema()).asMappedFields();
+    String stored = table.properties().get(TableProperties.DEFAULT_NAME_MAPPING);
+    if (stored != null) {
+      mapping = merge(mapping, NameMappingParser.fromJson(stored));
+    }
+    for (Schema earlier : table.schemas().reversed()) {
+      mapping = merge(mapping, MappingUtil.create(earlier));
+    }
+    String json = NameMappingParser.toJson(NameMapping.of(mapping));
     return TableMetadata.buildFrom(table)
-        .setProperties(
-            Map.of(TableProperties.DEFAULT_NAME_MAPPING, NameMappingParser.toJson(mapping)))
+        .setProperties(Map.of(TableProperties.DEFAULT_NAME_MAPPING, json))
         .build();
   }
 
@@ -73,17 +80,44 @@ public final class NameMappings {
     return places;
   }
 
-  private static MappedFields merge(MappedFields current, NameMapping earlier) {
+  private static MappedFields merge(MappedFields later, NameMapping earlier) {
+    return merge(later, earlier.asMappedFields(), NameMapping.of(later));
+  }
+
+  /** The fields of one struct. Neither a name nor, in the whole mapping, an ID is given twice. */
+  private static MappedFields merge(MappedFields later, MappedFields earlier, NameMapping whole) {
     List<MappedField> merged = new ArrayList<>();
-    for (MappedField field : current.fields()) {
-      Set<String> names = new LinkedHashSet<>(field.names());
-      MappedField was = earlier.find(field.id());
-      if (was != null) {
-        was.names().stream().filter(name -> current.id(name) == null).forEach(names::add);
+    Set<String> taken = new HashSet<>();
+    later.fields().forEach(field -> taken.addAll(field.names()));
+    for (MappedField field : later.fields()) {
+      MappedField was = earlier.field(field.id());
+      if (was == null) {
+        merged.add(field);
+        continue;
       }
+      Set<String> names = new LinkedHashSet<>(field.names());
+      was.names().stream().filter(taken::add).forEach(names::add);
       MappedFields nested = field.nestedMapping();
-      merged.add(MappedField.of(field.id(), names, nested == null ? null : merge(nested, earlier)));
+      if (nested != null && was.nestedMapping() != null) {
+        nested = merge(nested, was.nestedMapping(), whole);
+      }
+      merged.add(MappedField.of(field.id(), names, nested));
+    }
+    for (MappedField dropped : earlier.fields()) {
+      if (isUnknownTo(whole, dropped)) {
+        List<String> names = dropped.names().stream().filter(taken::add).toList();
+        if (!names.isEmpty()) {
+          merged.add(MappedField.of(dropped.id(), names, dropped.nestedMapping()));
+        }
+      }
     }
     return MappedFields.of(merged);
+  }
+
+  private static boolean isUnknownTo(NameMapping mapping, MappedField field) {
+    MappedFields nested = field.nestedMapping();
+    return field.id() != null
+        && mapping.find(field.id()) == null
+        && (nested == null || nested.fields().stream().allMatch(f -> isUnknownTo(mapping, f)));
   }
 }

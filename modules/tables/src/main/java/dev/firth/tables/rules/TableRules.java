@@ -10,13 +10,21 @@ import dev.firth.wire.FirthException;
 import dev.firth.wire.TableName;
 import java.util.List;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Supplier;
+import org.apache.iceberg.PartitionField;
+import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.RetryableValidationException;
+import org.apache.iceberg.Schema;
 import org.apache.iceberg.SortOrder;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.exceptions.CommitFailedException;
+import org.apache.iceberg.transforms.UnknownTransform;
+import org.apache.iceberg.types.TypeUtil;
+import org.apache.iceberg.types.Types;
+import org.apache.iceberg.types.Types.NestedField;
 import org.jspecify.annotations.Nullable;
 
 /** What every table must look like, whoever creates or changes it. */
@@ -81,6 +89,8 @@ public final class TableRules {
         throw invalid("The property " + property + " cannot be set: files stay under " + location);
       }
     }
+    checkTransforms(after.spec());
+    checkNewColumns(before, after.schema());
     Expiry.check(after.properties());
     UpkeepRules.of(after.properties(), after.schema());
     return judge(() -> NameMappings.update(withStreams(name, before, after)));
@@ -97,6 +107,33 @@ public final class TableRules {
     } catch (RuntimeException e) {
       throw new FirthException(
           ErrorCode.INVALID, Objects.requireNonNullElse(e.getMessage(), e.toString()), e);
+    }
+  }
+
+  /** Iceberg's library takes any text for a transform, and fails only when a row meets it. */
+  private static void checkTransforms(PartitionSpec spec) {
+    for (PartitionField field : spec.fields()) {
+      if (field.transform() instanceof UnknownTransform) {
+        throw invalid(
+            "The partition field '%s' has the unknown transform '%s'"
+                .formatted(field.name(), field.transform()));
+      }
+    }
+  }
+
+  /** A column that a table already has is let be, so that the table can still be changed. */
+  private static void checkNewColumns(@Nullable TableMetadata before, Schema schema) {
+    for (NestedField field : new TreeMap<>(TypeUtil.indexById(schema.asStruct())).values()) {
+      NestedField was = before == null ? null : before.schema().findField(field.fieldId());
+      String name = schema.findColumnName(field.fieldId());
+      if (field.writeDefault() != null && (was == null || was.writeDefault() == null)) {
+        throw invalid("Column '" + name + "' has a default, which Iceberg format 2 lacks");
+      }
+      if (was == null
+          && field.type() instanceof Types.DecimalType decimal
+          && decimal.precision() < Math.max(1, decimal.scale())) {
+        throw invalid("Column '" + name + "' is a " + decimal + ", which Parquet cannot store");
+      }
     }
   }
 
