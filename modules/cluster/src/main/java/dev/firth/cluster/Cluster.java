@@ -233,16 +233,19 @@ public final class Cluster implements Writes, Owners {
       return;
     }
     LOG.warn("{} drops its state and rejoins, as {}", settings.name(), reason);
-    world
-        .loop()
-        .schedule(
-            REJOIN_MS,
-            () -> {
-              if (drained == null) {
-                current = incarnate();
-                join();
-              }
-            });
+    Futures.logFailure(
+        current
+            .blindSpots
+            .cleared()
+            .thenCompose(_ -> world.loop().sleep(REJOIN_MS))
+            .thenRun(
+                () -> {
+                  if (drained == null) {
+                    current = incarnate();
+                    join();
+                  }
+                }),
+        "Rejoining");
   }
 
   private void dropped(KnownTable table) {

@@ -14,6 +14,7 @@ public final class Counters {
     WRITE_BYTES,
     DUPLICATES,
     FORWARDED,
+    DETOURED,
     OVERLOAD_REFUSALS,
     SEGMENTS,
     FLUSHED_FILES,

@@ -3,6 +3,7 @@ package dev.firth.cluster;
 import dev.firth.cluster.flush.Backlog;
 import dev.firth.cluster.ingest.Ingest;
 import dev.firth.cluster.ingest.OwnedTable;
+import dev.firth.cluster.membership.BlindSpots;
 import dev.firth.cluster.membership.Pulse;
 import dev.firth.cluster.membership.Reachability;
 import dev.firth.cluster.membership.Roster;
@@ -40,6 +41,7 @@ final class Incarnation {
   final StreamEnds ends;
   final Closer closer;
   final Reachability reachability;
+  final BlindSpots blindSpots;
 
   private final Pulse pulse;
   private final Checkpointer checkpointer;
@@ -65,7 +67,8 @@ final class Incarnation {
     balancer = new Balancer(context, ingest, watcher, mover);
     closer = new Closer(context, tables, ingest, directory);
     reachability = new Reachability(context, watcher);
-    router = new Router(context, ingest, directory, reachability);
+    blindSpots = new BlindSpots(context, watcher, pulse);
+    router = new Router(context, tables, owners, ingest, directory, reachability);
     ends = new StreamEnds(context, ingest, directory);
     atlas = new Atlas(context, ingest, directory, watcher);
     IdCollector.start(context, owners, settings.graceMs());

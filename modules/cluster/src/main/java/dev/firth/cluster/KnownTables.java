@@ -35,12 +35,17 @@ public final class KnownTables {
     return known == null ? reload(name) : completedFuture(known.current());
   }
 
-  CompletableFuture<StreamTable> reload(TableName name) {
+  public CompletableFuture<StreamTable> reload(TableName name) {
     return loads.read(name);
   }
 
   public @Nullable KnownTable cached(TableRef ref) {
     return byRef.get(ref);
+  }
+
+  public boolean knowsSchema(TableRef ref, int schemaId) {
+    return byRef.get(ref) instanceof KnownTable known
+        && known.current().layout().schemas().containsKey(schemaId);
   }
 
   /** The table, read from its head if it is new here. Fails if it has been dropped. */

@@ -22,6 +22,7 @@ final class Attempts<T> {
   private final long startMs;
   private final CompletableFuture<T> result = new CompletableFuture<>();
   private Loop.Timer next = () -> {};
+  private Runnable slow = () -> {};
   private int sent;
   private int inFlight;
   private boolean hedging;
@@ -37,6 +38,12 @@ final class Attempts<T> {
     this.startMs = loop.nowMs();
   }
 
+  /** Sets what runs whenever the request has failed once more, or is still overdue. */
+  Attempts<T> whenSlow(Runnable action) {
+    slow = action;
+    return this;
+  }
+
   CompletableFuture<T> run() {
     send();
     return result;
@@ -48,6 +55,9 @@ final class Attempts<T> {
   }
 
   private void send() {
+    if (sent > 0) {
+      slow.run();
+    }
     // A process that was paused past the deadline still owes the request a few tries.
     if (pastDeadline() && (sent > MAX_IN_FLIGHT || inFlight == MAX_IN_FLIGHT)) {
       fail(lastProblem);

@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,7 @@ public final class Storage {
   private final Store store;
   private final Hedges smallHedges;
   private final Hedges largeHedges;
+  private Consumer<String> slow = _ -> {};
 
   public Storage(Loop loop, Store store) {
     this.loop = loop;
@@ -40,9 +42,16 @@ public final class Storage {
     this.largeHedges = new Hedges(loop, 3);
   }
 
+  /** Sets who is told the keys of whole reads and of puts that are slow or have failed. */
+  public void onSlow(Consumer<String> listener) {
+    slow = listener;
+  }
+
   /** Reads an object of up to a few megabytes. Read larger ones by range. */
   public CompletableFuture<Optional<Blob>> get(String key) {
-    return attempts("read " + key, RECORD_BYTES, () -> store.get(key)).run();
+    return attempts("read " + key, RECORD_BYTES, () -> store.get(key))
+        .whenSlow(() -> slow.accept(key))
+        .run();
   }
 
   /** See {@link Store#getRange}. */
@@ -52,7 +61,9 @@ public final class Storage {
 
   /** See {@link Store#refresh}. */
   public CompletableFuture<Optional<Blob>> refresh(String key, Blob known) {
-    return attempts("read " + key, known.objectSize(), () -> store.refresh(key, known)).run();
+    return attempts("read " + key, known.objectSize(), () -> store.refresh(key, known))
+        .whenSlow(() -> slow.accept(key))
+        .run();
   }
 
   /**
@@ -136,18 +147,19 @@ public final class Storage {
 
   Attempts<PutResult> putIf(String key, @Nullable String etag, ByteBuf body) {
     return transfer(
-        "write " + key,
-        body.readableBytes(),
-        () ->
-            store
-                .putIf(key, etag, body)
-                .thenApply(
-                    result -> {
-                      if (result instanceof PutResult.Unknown(String reason)) {
-                        throw new StoreException(reason, true);
-                      }
-                      return result;
-                    }));
+            "write " + key,
+            body.readableBytes(),
+            () ->
+                store
+                    .putIf(key, etag, body)
+                    .thenApply(
+                        result -> {
+                          if (result instanceof PutResult.Unknown(String reason)) {
+                            throw new StoreException(reason, true);
+                          }
+                          return result;
+                        }))
+        .whenSlow(() -> slow.accept(key));
   }
 
   private CompletableFuture<List<Listed>> listFrom(String prefix, String after, List<Listed> all) {

@@ -26,10 +26,11 @@ public final class Pulse {
 
   private record Report(Progress progress, long atMs) {}
 
-  private record Landed(Progress progress, long atMs, long unbrokenSinceMs) {}
+  private record Landed(NodeRecord record, long atMs, long unbrokenSinceMs) {}
 
   private final Context context;
   private final Loop loop;
+  private final Store store;
   private final Storage storage;
   private final CompletableFuture<Void> stopped = new CompletableFuture<>();
   private volatile Report report;
@@ -39,6 +40,7 @@ public final class Pulse {
   public Pulse(Context context, Loop pulseLoop, Store pulseStore) {
     this.context = context;
     this.loop = pulseLoop;
+    this.store = pulseStore;
     this.storage = new Storage(pulseLoop, pulseStore);
     this.report = new Report(Progress.START, context.loop().nowMs());
     context.life().onEnd(_ -> stopAs(NodeRecord.State.FROZEN));
@@ -85,7 +87,19 @@ public final class Pulse {
   /** What the record is known to say. */
   public Progress recorded() {
     Landed last = landed;
-    return last == null ? Progress.START : last.progress();
+    return last == null ? Progress.START : last.record().progress();
+  }
+
+  /** How many heartbeats have landed. */
+  long beats() {
+    Landed last = landed;
+    return last == null ? 0 : last.record().counter();
+  }
+
+  /** Tries once to read a byte of any key, by the same way as the heartbeats go. */
+  CompletableFuture<Boolean> reads(String key) {
+    return Futures.enter(loop, () -> store.getRange(key, 0, 1))
+        .handleAsync((_, error) -> error == null, context.loop());
   }
 
   private void stopAs(NodeRecord.State state) {
@@ -116,7 +130,7 @@ public final class Pulse {
     long nowMs = loop.nowMs();
     Landed last = landed;
     long sinceMs = last != null && nowMs - last.atMs() <= GAP_MS ? last.unbrokenSinceMs() : nowMs;
-    landed = new Landed(record.value().progress(), nowMs, sinceMs);
+    landed = new Landed(record.value(), nowMs, sinceMs);
     loop.schedule(Math.max(0, startMs + PERIOD_MS - nowMs), () -> beat(record));
   }
 

@@ -8,8 +8,6 @@ import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
 import dev.firth.runtime.Peers;
 import dev.firth.store.Stored;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -18,10 +16,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Freezes a node that still reaches the store but that no other node can reach, since its
- * heartbeats would otherwise keep buckets that nobody can write to. Several witnesses must all
- * answer and agree, so that the node that is itself cut off, or one side of a split, freezes
- * nobody.
+ * Knows which live nodes cannot be reached from here. One that no other node can reach either is
+ * frozen, so that its buckets go where writes need no detour. Several witnesses must all answer and
+ * agree, so that the node that is itself cut off, or one side of a split, freezes nobody.
  */
 public final class Reachability {
   private static final Logger LOG = LoggerFactory.getLogger(Reachability.class);
@@ -31,6 +28,7 @@ public final class Reachability {
   private static final long PING_TIMEOUT_MS = 2_000;
   private static final long TRY_TIMEOUT_MS = Peers.DIAL_TIMEOUT_MS + 500;
   private static final long PAUSE_MS = 2_000;
+  private static final long PING_PAUSE_MS = 250;
   private static final int WITNESSES = 6;
 
   /** A freeze races with the node's heartbeats. */
@@ -38,6 +36,8 @@ public final class Reachability {
 
   private final Context context;
   private final Watcher watcher;
+  private final Set<Member> doubted = new HashSet<>();
+  private final Set<Member> pinging = new HashSet<>();
   private final Set<Member> checking = new HashSet<>();
 
   public Reachability(Context context, Watcher watcher) {
@@ -49,12 +49,25 @@ public final class Reachability {
         .serve(TRY, request -> reaches(Json.read(request, Member.class)).thenApply(Json::write));
   }
 
-  /** Looks into a node that has left a forwarded write unanswered. */
+  /** Whether a node has been doubted and not reached since, though it seems to be alive. */
+  public boolean outOfReach(Member member) {
+    return doubted.contains(member) && watcher.seemsWell(member);
+  }
+
+  /** Looks into a node that has left a forwarded write unanswered, or is still out of reach. */
   public void doubt(Member member) {
-    if (watcher.seemsWell(member) && checking.add(member)) {
+    if (!watcher.seemsWell(member) || !pinging.add(member)) {
+      return;
+    }
+    doubted.removeIf(other -> !watcher.seemsWell(other));
+    doubted.add(member);
+    CompletableFuture<Boolean> reaches = reaches(member);
+    Futures.logFailure(reaches.thenAccept(reached -> pinged(member, reached)), "Pinging");
+    if (checking.add(member)) {
       Futures.logFailure(
-          isolated(member)
-              .thenCompose(is -> is ? freeze(member) : Futures.done())
+          reaches
+              .thenCombine(othersFail(member), (reached, agreed) -> !reached && agreed)
+              .thenCompose(isolated -> isolated ? freeze(member) : Futures.done())
               .whenComplete(
                   (_, _) -> context.life().after(PAUSE_MS, () -> checking.remove(member))),
           "Checking on " + member.name());
@@ -73,16 +86,18 @@ public final class Reachability {
         this::freeze);
   }
 
-  private CompletableFuture<Boolean> isolated(Member member) {
-    List<Member> others = new ArrayList<>(watcher.healthy());
-    others.removeIf(other -> context.isSelf(other) || other.url().equals(member.url()));
-    Collections.shuffle(others, context.loop().random());
-    List<Member> witnesses = others.stream().limit(WITNESSES).toList();
-    if (witnesses.isEmpty()) {
-      return completedFuture(false);
+  private void pinged(Member member, boolean reached) {
+    if (reached) {
+      doubted.remove(member);
+      pinging.remove(member);
+    } else {
+      context.life().after(PING_PAUSE_MS, () -> pinging.remove(member));
     }
-    return Futures.map(witnesses, witness -> confirms(witness, member))
-        .thenCombine(reaches(member), (agreed, reached) -> !reached && !agreed.contains(false));
+  }
+
+  private CompletableFuture<Boolean> othersFail(Member member) {
+    return Futures.map(watcher.witnesses(member, WITNESSES), witness -> confirms(witness, member))
+        .thenApply(agreed -> !agreed.isEmpty() && !agreed.contains(false));
   }
 
   private CompletableFuture<Boolean> confirms(Member witness, Member member) {

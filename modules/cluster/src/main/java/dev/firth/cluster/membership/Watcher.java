@@ -3,6 +3,7 @@ package dev.firth.cluster.membership;
 import dev.firth.cluster.Context;
 import dev.firth.cluster.Member;
 import dev.firth.runtime.Futures;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -80,6 +81,14 @@ public final class Watcher {
   /** The members that may be given buckets, by name. */
   public List<Member> healthy() {
     return roster.members().stream().filter(m -> !suspect(m) && !draining(m)).toList();
+  }
+
+  /** A few healthy nodes, drawn at random, that are neither this one nor the one in question. */
+  List<Member> witnesses(Member about, int most) {
+    List<Member> others = new ArrayList<>(healthy());
+    others.removeIf(other -> context.isSelf(other) || other.url().equals(about.url()));
+    Collections.shuffle(others, context.loop().random());
+    return others.stream().limit(most).toList();
   }
 
   /** The nodes that share the takeover of a member: its nearest successors that seem well. */

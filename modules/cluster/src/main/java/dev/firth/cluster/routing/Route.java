@@ -3,7 +3,6 @@ package dev.firth.cluster.routing;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.cluster.Context;
-import dev.firth.cluster.Counters;
 import dev.firth.cluster.Member;
 import dev.firth.cluster.ingest.OwnedBucket;
 import dev.firth.cluster.ownership.BucketRecord;
@@ -115,8 +114,7 @@ final class Route {
     } else if (owner == null || owner.url().equals(context.self().url())) {
       callback.accept(new Answer.Refusal(ErrorCode.NOT_OWNER, "it is changing hands"));
     } else if (passenger.mayForward) {
-      context.counters().add(Counters.Name.FORWARDED, 1);
-      context.peers().forward(owner.url(), router.vouchedFor(passenger.share), callback);
+      router.forward(owner, router.vouchedFor(passenger.share), callback);
       timeAnswers();
     } else {
       finish(passenger, new Answer.Refusal(ErrorCode.NOT_OWNER, "it belongs to " + owner.name()));

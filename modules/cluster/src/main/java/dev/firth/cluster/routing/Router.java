@@ -3,6 +3,7 @@ package dev.firth.cluster.routing;
 import static java.util.Objects.requireNonNull;
 
 import dev.firth.cluster.Context;
+import dev.firth.cluster.KnownTables;
 import dev.firth.cluster.Member;
 import dev.firth.cluster.ingest.Ingest;
 import dev.firth.cluster.ingest.OwnedBucket;
@@ -11,6 +12,7 @@ import dev.firth.cluster.membership.Reachability;
 import dev.firth.cluster.ownership.BucketRecords;
 import dev.firth.cluster.ownership.Directory;
 import dev.firth.runtime.Json;
+import dev.firth.tables.Owners;
 import dev.firth.wire.Answer;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
@@ -39,6 +41,7 @@ public final class Router {
   private final Ingest ingest;
   private final Directory directory;
   private final Reachability reachability;
+  private final Detours detours;
   private final Map<TableRef, Map<Integer, Route>> routes = new LinkedHashMap<>();
 
   /** The tickets of the shares that came in here, and whose owners have durably taken them. */
@@ -46,12 +49,21 @@ public final class Router {
 
   private long carriedBytes;
 
-  public Router(Context context, Ingest ingest, Directory directory, Reachability reachability) {
+  public Router(
+      Context context,
+      KnownTables tables,
+      Owners owners,
+      Ingest ingest,
+      Directory directory,
+      Reachability reachability) {
     this.reachability = reachability;
     this.context = context;
     this.ingest = ingest;
     this.settled = new Tickets(context);
     this.directory = directory;
+    this.detours =
+        new Detours(
+            context, tables, owners, reachability, (share, answer) -> submit(share, false, answer));
     context.peers().serve(WRITTEN, this::writtenAsked);
     context
         .life()
@@ -123,6 +135,10 @@ public final class Router {
 
   CompletableFuture<Boolean> live(Member owner) {
     return directory.live(owner);
+  }
+
+  void forward(Member owner, Share share, Consumer<Answer> callback) {
+    detours.forward(owner, share, callback);
   }
 
   void doubt(Member owner) {

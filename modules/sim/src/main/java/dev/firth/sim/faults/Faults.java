@@ -10,6 +10,7 @@ import dev.firth.sim.world.SimStore;
 import dev.firth.sim.world.World;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.function.Predicate;
 
 /** Single faults. Each lasts for a given time, or until {@link #heal}. */
@@ -90,6 +91,19 @@ public final class Faults {
           }
           return true;
         });
+  }
+
+  /** The store's keys are spread over some machines, and a node loses one of them. */
+  public void cutFromPartOfStore(Host host, int machines, long ms) {
+    long salt = world.random().nextLong();
+    cutFromStore(
+        request ->
+            request.from() == host
+                && (request.verb() == Request.Verb.LIST
+                    || new SplittableRandom(salt + request.key().hashCode()).nextInt(machines)
+                        == 0),
+        world.chance(0.3),
+        ms);
   }
 
   /** Requests hang, and then all take effect. */

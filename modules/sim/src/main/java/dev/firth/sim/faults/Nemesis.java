@@ -25,6 +25,8 @@ public final class Nemesis {
     CUT_FROM_STORE,
     CUT_FROM_PEERS,
     CUT_FROM_CLIENTS,
+    CUT_FROM_PART_OF_STORE,
+    SPLIT,
     DRAIN,
     CRASH_MANY,
     WALL_CLOCK_JUMP,
@@ -102,6 +104,8 @@ public final class Nemesis {
       case CUT_FROM_STORE -> faults.cutFromStore(r -> r.from() == host, world.chance(0.3), ms);
       case CUT_FROM_PEERS -> others.forEach(other -> cutSomeWay(host.name(), other.name(), ms));
       case CUT_FROM_CLIENTS -> cutSomeWay(host.name(), Network.CLIENTS, ms);
+      case CUT_FROM_PART_OF_STORE -> faults.cutFromPartOfStore(host, world.oneOf(2, 2, 8), ms);
+      case SPLIT -> split(running, ms);
       case DRAIN -> faults.drain(host, ms);
       case CRASH_MANY -> others.stream().filter(_ -> world.chance(0.7)).forEach(h -> stop(h, ms));
       case WALL_CLOCK_JUMP -> jumpClock(host);
@@ -172,6 +176,15 @@ public final class Nemesis {
     }
     if ((ways & 2) != 0) {
       faults.cut(other, one, ms);
+    }
+  }
+
+  private void split(List<Host> running, long ms) {
+    List<Host> side = running.stream().filter(_ -> world.chance(0.5)).toList();
+    for (Host other : running) {
+      if (!side.contains(other)) {
+        side.forEach(one -> cutSomeWay(one.name(), other.name(), ms));
+      }
     }
   }
 

@@ -1,0 +1,106 @@
+package dev.firth.cluster.membership;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.firth.cluster.Context;
+import dev.firth.cluster.Member;
+import dev.firth.runtime.Futures;
+import dev.firth.runtime.Json;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Ends an incarnation that has lost part of the store, but not the part that takes its heartbeats,
+ * which would otherwise keep rows that it cannot commit.
+ *
+ * <p>After a slow request it reads that key again and again on the heartbeats' own connections. It
+ * gives way only if several heartbeats land while none of those reads is answered, which a full
+ * link or a busy node does not cause, and if another node reads the key before and after that,
+ * which trouble in the store itself does not allow.
+ */
+public final class BlindSpots {
+  private static final String TRY = "try-to-read";
+  private static final long TRY_TIMEOUT_MS = 1_000;
+  private static final long READ_EVERY_MS = 150;
+  private static final long PAUSE_MS = 300;
+  private static final int WITNESSES = 3;
+
+  /** The first of these may have left before the first read. */
+  private static final int HEARTBEATS = 4;
+
+  private final Context context;
+  private final Watcher watcher;
+  private final Pulse pulse;
+  private boolean looking;
+  private CompletableFuture<Void> cleared = Futures.done();
+
+  public BlindSpots(Context context, Watcher watcher, Pulse pulse) {
+    this.context = context;
+    this.watcher = watcher;
+    this.pulse = pulse;
+    context.storage().onSlow(this::look);
+    context.peers().serve(TRY, key -> pulse.reads(new String(key, UTF_8)).thenApply(Json::write));
+  }
+
+  /** Completes when the node can read what it gave way for, if it did, and so is fit to rejoin. */
+  public CompletableFuture<Void> cleared() {
+    return cleared;
+  }
+
+  private void look(String key) {
+    if (looking || !pulse.landing() || context.life().over()) {
+      return;
+    }
+    looking = true;
+    CompletableFuture<Void> answered = new CompletableFuture<>();
+    Futures.logFailure(
+        othersRead(key)
+            .thenCompose(before -> before ? outrun(key, answered) : completedFuture(false))
+            .thenCompose(outrun -> outrun ? othersRead(key) : completedFuture(false))
+            .thenAccept(
+                after -> {
+                  if (after && !answered.isDone()) {
+                    cleared = answered;
+                    context.life().end("other nodes can read " + key + " and it cannot");
+                  } else {
+                    answered.complete(null);
+                    context.life().after(PAUSE_MS, () -> looking = false);
+                  }
+                }),
+        "Looking into " + key);
+  }
+
+  /** Reads the key until that is answered, and tells whether enough heartbeats land first. */
+  private CompletableFuture<Boolean> outrun(String key, CompletableFuture<Void> answered) {
+    CompletableFuture<Boolean> outrun = new CompletableFuture<>();
+    read(key, pulse.beats() + HEARTBEATS, answered, outrun);
+    return outrun;
+  }
+
+  private void read(
+      String key, long beats, CompletableFuture<Void> answered, CompletableFuture<Boolean> outrun) {
+    if (answered.isDone() || !pulse.landing()) {
+      outrun.complete(false);
+    } else if (pulse.beats() >= beats) {
+      outrun.complete(true);
+    }
+    if (!answered.isDone()) {
+      var _ = pulse.reads(key).thenApply(read -> read && answered.complete(null));
+      context.loop().schedule(READ_EVERY_MS, () -> read(key, beats, answered, outrun));
+    }
+  }
+
+  /** Whether any of a few other nodes reads the key in time. */
+  private CompletableFuture<Boolean> othersRead(String key) {
+    CompletableFuture<Boolean> any = new CompletableFuture<>();
+    for (Member witness : watcher.witnesses(context.self(), WITNESSES)) {
+      var _ =
+          context
+              .peers()
+              .call(witness.url(), TRY, key.getBytes(UTF_8), TRY_TIMEOUT_MS)
+              .thenApply(answer -> Json.read(answer, Boolean.class) && any.complete(true));
+    }
+    context.loop().schedule(TRY_TIMEOUT_MS, () -> any.complete(false));
+    return any;
+  }
+}

@@ -1,0 +1,104 @@
+package dev.firth.cluster.routing;
+
+import dev.firth.cluster.Context;
+import dev.firth.cluster.Counters;
+import dev.firth.cluster.KnownTables;
+import dev.firth.cluster.Member;
+import dev.firth.cluster.membership.Reachability;
+import dev.firth.runtime.Futures;
+import dev.firth.tables.Owners;
+import dev.firth.wire.Answer;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.Frames;
+import dev.firth.wire.Share;
+import java.nio.ByteBuffer;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/**
+ * Forwards shares: directly, or through the store while their owner is alive but cannot be reached
+ * from here. So however the network between nodes is cut, any node takes any write.
+ */
+final class Detours {
+  private static final long CHECK_MS = 200;
+
+  private record Sent(Member to, Consumer<Answer> callback, long atMs) {}
+
+  private final Context context;
+  private final KnownTables tables;
+  private final Reachability reachability;
+  private final BiConsumer<Share, Consumer<Answer>> intake;
+  private final Letterbox letterbox;
+  private final Map<Integer, Sent> unanswered = new LinkedHashMap<>();
+  private final ByteBuffer scratch = ByteBuffer.allocate(Frames.HEAD_BYTES);
+  private int lastTag;
+
+  /** The intake is given the shares that other nodes send here through the store. */
+  Detours(
+      Context context,
+      KnownTables tables,
+      Owners owners,
+      Reachability reachability,
+      BiConsumer<Share, Consumer<Answer>> intake) {
+    this.context = context;
+    this.tables = tables;
+    this.reachability = reachability;
+    this.intake = intake;
+    this.letterbox = new Letterbox(context, owners, this::received);
+    context.life().every(CHECK_MS, this::giveUp);
+  }
+
+  /** As {@link dev.firth.runtime.Peers#forward}. */
+  void forward(Member owner, Share share, Consumer<Answer> callback) {
+    context.counters().add(Counters.Name.FORWARDED, 1);
+    if (!reachability.outOfReach(owner)) {
+      context.peers().forward(owner.url(), share, callback);
+      return;
+    }
+    context.counters().add(Counters.Name.DETOURED, 1);
+    lastTag = Frames.nextTag(lastTag);
+    unanswered.put(lastTag, new Sent(owner, callback, context.loop().nowMs()));
+    letterbox.send(owner.id(), Letter.Frame.of(lastTag, share, scratch));
+    reachability.doubt(owner);
+  }
+
+  private void received(String from, ByteBuffer frame) {
+    int tag = Frames.tag(frame);
+    if (Frames.type(frame) != Frames.TICKETED_SHARE) {
+      answer(tag, Frames.getAnswer(frame, ""));
+      return;
+    }
+    Share share = Frames.getShare(frame, _ -> null);
+    Consumer<Answer> reply = answer -> letterbox.send(from, Letter.Frame.of(tag, answer, scratch));
+    if (tables.knowsSchema(share.table(), share.schemaId())) {
+      intake.accept(share, reply);
+    } else {
+      // Its sender holds it and those behind it, which keeps their order.
+      Futures.on(tables.reload(share.table().name()), _ -> {}, _ -> {});
+      reply.accept(new Answer.Refusal(ErrorCode.NOT_OWNER, "its table is being loaded"));
+    }
+  }
+
+  private void answer(int tag, Answer answer) {
+    if (unanswered.remove(tag) instanceof Sent sent) {
+      sent.callback().accept(answer);
+    }
+  }
+
+  /** Shares are also called back when their owner is in reach again, or later ones would pass. */
+  private void giveUp() {
+    long lateMs = context.loop().nowMs() - Letterbox.PATIENCE_MS;
+    refuse(sent -> !reachability.outOfReach(sent.to()), ErrorCode.NOT_OWNER, "its way has changed");
+    refuse(sent -> sent.atMs() < lateMs, ErrorCode.UNAVAILABLE, "no answer came through the store");
+  }
+
+  private void refuse(Predicate<Sent> which, ErrorCode code, String why) {
+    List<Integer> tags =
+        unanswered.keySet().stream().filter(tag -> which.test(unanswered.get(tag))).toList();
+    tags.forEach(tag -> answer(tag, new Answer.Refusal(code, why)));
+  }
+}
