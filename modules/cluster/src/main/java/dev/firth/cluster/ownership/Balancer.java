@@ -33,6 +33,13 @@ public final class Balancer {
   private static final int SAMPLE = 8;
   private static final double TOLERANCE = 1.15;
 
+  /**
+   * Once nothing has changed for a while, a node near the tolerance is not to cross it by chance.
+   */
+  private static final double TOLERANCE_AT_REST = 1.25;
+
+  private static final long REST_MS = 25_000;
+
   /** Below this load, about a hundred small writes a second, balance is not worth a move. */
   private static final long MIN_LOAD = 1_000_000;
 
@@ -53,6 +60,8 @@ public final class Balancer {
   private final Watcher watcher;
   private final Mover mover;
   private long lastLoad;
+  private List<Integer> lastCounts = List.of();
+  private long changedAtMs;
 
   public Balancer(Context context, Ingest ingest, Watcher watcher, Mover mover) {
     this.context = context;
@@ -70,6 +79,11 @@ public final class Balancer {
     boolean recovering = watcher.watches().stream().anyMatch(w -> watcher.suspect(w.member()));
     boolean steady = Math.abs(ingest.load() - lastLoad) <= lastLoad * (TOLERANCE - 1);
     lastLoad = ingest.load();
+    List<Integer> counts = List.of(watcher.healthy().size(), ingest.buckets().size());
+    if (!steady || !counts.equals(lastCounts)) {
+      lastCounts = counts;
+      changedAtMs = context.loop().nowMs();
+    }
     // The others' figures are a second older than ours, so while load climbs each seems the
     // busiest.
     if (ingest.load() < MIN_LOAD
@@ -102,7 +116,8 @@ public final class Balancer {
     long mean =
         (own + lightestFirst.stream().mapToLong(Peer::load).sum()) / (lightestFirst.size() + 1);
     boolean starved = !lightestFirst.isEmpty() && lightestFirst.getFirst().load() < mean / 2;
-    if (own <= mean * (starved ? 1.05 : TOLERANCE)) {
+    boolean atRest = context.loop().nowMs() - changedAtMs > REST_MS;
+    if (own <= mean * (starved ? 1.05 : atRest ? TOLERANCE_AT_REST : TOLERANCE)) {
       return Futures.done();
     }
     List<Unit> units = units(mean);

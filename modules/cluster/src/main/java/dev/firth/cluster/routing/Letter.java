@@ -54,6 +54,9 @@ final class Letter {
 
   /** The frames, as {@link Frames} reads them. Nothing checks their rows again. */
   static List<ByteBuffer> read(byte[] bytes) {
+    if (bytes.length < HEADER_BYTES) {
+      throw new IllegalArgumentException("it is cut short");
+    }
     ByteBuffer in = ByteBuffer.wrap(bytes);
     Records.checkFormat(in.getInt());
     int expected = in.getInt();
