@@ -9,13 +9,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.firth.runtime.api.ApiResponse;
 import dev.firth.tables.TableFiles.LiveFile;
 import dev.firth.wire.TableName;
+import dev.firth.wire.TableRef;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.FileMetadata;
+import org.apache.iceberg.ManifestFile;
+import org.apache.iceberg.ManifestFiles;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.Table;
@@ -34,6 +38,8 @@ import org.apache.iceberg.util.SnapshotUtil;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Iceberg's own client commits, through a node that is not the committer, to a streaming table. */
 final class OutsideCommitTest {
@@ -271,6 +277,43 @@ final class OutsideCommitTest {
       refused(
           "Parquet cannot store", () -> outside.updateSchema().addColumn("d", decimal).commit());
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRewriteKeepsThePartitionsOfAColumnThatWasWidenedOrDropped(boolean dropped) {
+    catalog.createNamespace(Namespace.of("fleet"));
+    Table outside =
+        catalog.createTable(
+            EVENTS,
+            TestCluster.SCHEMA,
+            PartitionSpec.builderFor(TestCluster.SCHEMA).identity("robot").build());
+    AppendFiles append = outside.newAppend();
+    for (int robot = 1; robot <= 3; robot++) {
+      append.appendFile(
+          cluster.file(outside.spec(), "x/", robot).withPartitionPath("robot=" + robot).build());
+    }
+    append.commit();
+    if (dropped) {
+      outside.updateSpec().removeField("robot").commit();
+      outside.updateSchema().deleteColumn("robot").commit();
+    } else {
+      outside.updateSchema().updateColumn("robot", Types.LongType.get()).commit();
+    }
+    List<LiveFile> first = UpkeepTest.live(cluster).subList(0, 1);
+    TableRef table = new TableRef(outside.uuid(), TestCluster.EVENTS);
+
+    assertThat(
+            cluster.loop.await(
+                cluster.node(0).tables.files().rewrite(table, first, List.of(), "node-0")))
+        .isTrue();
+
+    BaseTable read = cluster.read();
+    ManifestFile manifest = read.currentSnapshot().dataManifests(read.io()).getFirst();
+    Iterable<DataFile> kept = ManifestFiles.read(manifest, read.io(), null);
+    assertThat(kept)
+        .extracting(file -> String.valueOf(file.partition().get(0, Object.class)))
+        .containsExactly("2", "3");
   }
 
   @Test
