@@ -1,0 +1,49 @@
+# Cuts that leave everyone alive
+
+## The problem
+
+Heartbeats decide who owns what, and they show only that a node reaches one key of the store. Our fault suite cut a node from all of its peers, or from all of the store.
+The audit, on separate machines, tried cuts in between, and two of them broke promises. It now makes such cuts on one machine too (`--cuts`), where commit 745505d gave:
+
+| Cut, for 30 s | Broke | Why |
+|---|---|---|
+| Two nodes from the other two | P6: writes waited 31.0 s | A write with buckets on both sides fails through every node. Nobody is frozen, since each suspect has a witness that reaches it. |
+| A node from one of the store's two processes | P1 and P6: 15.3 s each | Its heartbeats landed, so it kept its buckets until the 8 s rule ended it. Then it rejoined, and could be given buckets again. |
+
+## A split
+
+| Option | For | Against |
+|---|---|---|
+| Break the tie, and freeze the losing side | Writes are fast again afterwards | Half the capacity goes. The losers rejoin within a second, so placement must remember them, and agree on that through the store. They still cannot take a write. A chain of cuts has no two sides. |
+| Pass the share through a third node | Fast | A clean split has no such node |
+| Pass the share through the store | Any shape of cut, with no agreement and no move. It needs only what ownership needs. | About a second more for each write, and someone must poll |
+
+The first two were reasoned about and not built. We chose the third. Tickets already made a lost, repeated or late share harmless, so a letter needs no protocol of its own, and anyone may delete one.
+
+How does an owner know to look? A list each second is billed as a put, and on the stand-in asks every process. Ringing through the roster would make every node download it. Changing the owner's own
+record would count as a heartbeat, and keep a dead node alive. So each node reads a bell of its own, which adds two reads a second to its 23.5 for membership.
+
+There is no handshake. A route whose owner is silent already probes with a single share, and that share is the first letter, so a dead owner costs little. When the direct way answers again,
+shares that are still on the detour are called back and sent again in order. Left alone, they would be overtaken, and stock Flight clients would see `out_of_order` just as the network healed.
+
+A node that nobody reaches is still frozen. The detour could serve it, but for as long as the cut lasted all its writes would be slow and pass through the store twice.
+
+## Part of the store
+
+Lowering the 8 s to 3 was the obvious fix, and is wrong twice. A node on a full link also commits nothing for 3 s, and deposing it adds a takeover to an overload. And when one key or one
+store machine is stuck for everyone (MinIO once locked a key for ten minutes), every node would give way together.
+
+What tells these apart is a comparison. Reads of the slow key go on the heartbeats' own thread and connections, and time is counted in heartbeats, so a slow link or a busy node slows both sides alike.
+And another node must read the same key. Asking it only at the end has a race: when a store machine comes back, the witness's read can succeed a moment before ours, on every node at once.
+Asking only at the start has the opposite race. So it is asked before and after.
+
+The node stays out until the key answers. Without that it would rejoin in a second, under an ID whose record may well land, and be given buckets.
+
+## Result
+
+The same three cuts and seed gave 4.7 s for the longest wait in the split, and 4.8 s to be visible with part of the store gone. The simulation now draws both kinds among the faults through which the time limits must hold.
+
+## A side effect
+
+The new reads changed the order of every simulated run, and `BalanceTest` failed on one of its three seeds: two buckets moved over a minute after the last node had joined. Of 60 seeds, 2 did that.
+A node that ends at 1.13 or 1.14 times the mean crosses the threshold of 1.15 by chance, sooner or later. After 25 s without a change the threshold is now 1.25, and none of the 60 moves late.
