@@ -31,6 +31,7 @@ def _arguments() -> argparse.Namespace:
     add("--grace", type=int, default=20, help="the nodes' --grace in seconds (20)")
     add("--crowd", action="store_true", help="so many more tables that nodes flush less often")
     add("--flood", action="store_true", help="bursts that overload one more table")
+    add("--upkeep", action="store_true", help="retention, delete files and partitioned imports too")
     add("--judge", type=Path, metavar="DIR", help="only check an earlier run's record")
     add = parser.add_argument_group("a new cluster").add_argument
     add("--nodes", type=int, default=4, help="at least 3 (4)")
@@ -80,7 +81,7 @@ def _record(arguments: argparse.Namespace, folder: Path) -> None:
     recorder = Recorder(record)
     clock_error = 1.0 if arguments.node else 0.01
     clocks = time.time() - time.monotonic(), clock_error
-    run = Run(seed, arguments.grace, *clocks, arguments.crowd, arguments.flood)
+    run = Run(seed, arguments.grace, *clocks, arguments.crowd, arguments.flood, arguments.upkeep)
     recorder.add(run)
     if arguments.node:
         target = _running_cluster(arguments)

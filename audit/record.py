@@ -38,6 +38,7 @@ class Run:
     clock_error: float
     crowd: bool = False
     flood: bool = False
+    upkeep: bool = False
 
 
 @dataclass(frozen=True)
@@ -95,6 +96,14 @@ class Write:
     stream: str | None = None
     seq: int = 0
     culprit: str = ""
+
+
+@dataclass(frozen=True)
+class Lifetimes:
+    """From when retention may drop each row of a write. None means never."""
+
+    tag: str
+    ends: list[float | None]
 
 
 @dataclass(frozen=True)
@@ -198,6 +207,14 @@ class File:
 
 
 @dataclass(frozen=True)
+class DeleteFile:
+    """It hides the rows at these places of data files, in each version that lists it."""
+
+    path: str
+    places: list[tuple[str, int]]
+
+
+@dataclass(frozen=True)
 class Entry:
     """What a manifest says of a file. `bounds` are by field of `Row`; tables partition by `n`."""
 
@@ -242,6 +259,7 @@ class Import:
     table: str
     parts: int
     creates: bool
+    partitioned: bool = False
 
 
 @dataclass(frozen=True)
@@ -254,12 +272,15 @@ class Attempt:
     rows: list[SentRow]
 
 
+ImportVerb = Literal["plan", "attempt", "report", "bad-report", "commit", "abort", "status"]
+
+
 @dataclass(frozen=True)
 class ImportCall:
     """`status` is 0 if no answer came. A report has its attempt's `tag`."""
 
     import_id: str
-    verb: Literal["plan", "attempt", "report", "commit", "abort", "status"]
+    verb: ImportVerb
     node: str
     sent: float
     answered: float
@@ -300,6 +321,7 @@ Event = (
     Run | Fault | Created | Dropped | Write | Try | Delivery | Question | Load | Owner | File
     | Version | Unreadable | Scan | Import | Attempt | ImportCall | Note | Crash
     | Flood | FailedLoad | MetadataFile | Entry | EngineCommit | Passed | Cut
+    | Lifetimes | DeleteFile
 )  # fmt: skip
 E = TypeVar("E", bound=Event)
 _ADAPTERS: dict[str, TypeAdapter[Any]] = {k.__name__: TypeAdapter(k) for k in get_args(Event)}

@@ -12,6 +12,7 @@ from secrets import token_hex
 
 from audit.clients.admin import Admin
 from audit.clients.context import Context, Setup, join
+from audit.clients.dated_writer import DatedWriter
 from audit.clients.engine import Engine
 from audit.clients.flight_writer import FlightWriter
 from audit.clients.flood import flood_now_and_then
@@ -36,6 +37,11 @@ def _tables(namespace: str) -> tuple[Table, Table, Table]:
 def _engine_tables(namespace: str) -> tuple[Table, Table]:
     """One that is partitioned, and one that an engine commits to."""
     return Table(f"{namespace}.partitioned", 8, partitioned=True), Table(f"{namespace}.edited", 2)
+
+
+def _upkeep_tables(namespace: str) -> tuple[Table, Table]:
+    """One with retention, and one with delete files."""
+    return Table(f"{namespace}.aging", 4, retention=True), Table(f"{namespace}.masked", 2)
 
 
 def _crowd(namespace: str) -> list[Table]:
@@ -80,8 +86,8 @@ def _admins_and_importers(context: Context) -> None:
     threads = [
         context.spawn(Admin(context, changing).alter_now_and_then),
         context.spawn(Admin(context, dropped).drop_and_create_now_and_then),
-        context.spawn(import_again_and_again, context, wide.name, False),
-        context.spawn(import_again_and_again, context, history, True),
+        context.spawn(import_again_and_again, context, wide.name, False, False),
+        context.spawn(import_again_and_again, context, history, True, False),
     ]
     join(threads)
 
@@ -96,6 +102,22 @@ def _engine_and_its_writers(context: Context) -> None:
         context.spawn(engine.run),
     ]
     join(threads)
+
+
+def _upkeep_writers(context: Context) -> None:
+    aging, masked = _upkeep_tables(context.setup.namespace)
+    threads = [
+        context.spawn(DatedWriter(context, aging).run),
+        context.spawn(HttpWriter(context, masked, "http-0").run),
+        context.spawn(Engine(context, masked).delete_by_position),
+    ]
+    join(threads)
+
+
+def _partitioned_importers(context: Context) -> None:
+    partitioned, _ = _engine_tables(context.setup.namespace)
+    targets = [(partitioned.name, False), (f"{context.setup.namespace}.by_n", True)]
+    join([context.spawn(import_again_and_again, context, *each, True) for each in targets])
 
 
 def _crowd_writers(context: Context) -> None:
@@ -145,6 +167,9 @@ def workload(target: Target, run: Run, record: Path) -> Iterator[None]:
     if run.crowd:
         groups.append(_crowd_writers)
         shelves += [_crowd(namespace)[half::2] for half in range(2)]
+    if run.upkeep:
+        groups += [_upkeep_writers, _partitioned_importers]
+        shelves.append(list(_upkeep_tables(namespace)))
     if run.flood:
         groups += [_flooders, _streams_in_the_flood]
         shelves.append([_flooded(namespace)])

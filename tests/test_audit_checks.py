@@ -7,12 +7,14 @@ from typing import Any
 import pytest
 
 from audit.checks.verdict import judge
+from audit.clients.http_writer import outcome_of
 from audit.cluster.running import reported_faults
 from audit.record import (
     Attempt,
     Crash,
     Created,
     Cut,
+    DeleteFile,
     Delivery,
     Dropped,
     EngineCommit,
@@ -23,6 +25,7 @@ from audit.record import (
     Flood,
     Import,
     ImportCall,
+    Lifetimes,
     Load,
     MetadataFile,
     Owner,
@@ -128,6 +131,20 @@ APPEND = EngineCommit("u", "append", "e", [SentRow(0, 80)], 4, 19, "committed")
 DELETE = EngineCommit("u", "delete", "c", [SentRow(0, 30)], 4, 19, "committed")
 APPENDED = last_version_adds(E) | {"engine": APPEND}
 DELETED = edit("merged", rows=[A0, A1, A2, B]) | {"engine": DELETE}
+MASKED = edit("v4", files=["merged", "parts", "mask"]) | {
+    "engine": DELETE,
+    "mask": DeleteFile("mask", [("merged", 1)]),
+}
+WITHOUT_C = edit("merged", rows=[A0, A1, A2, B])
+OLD_FILE: Changes = edit("v4", files=["f1", "f2", "parts"]) | {
+    "ends_b": Lifetimes("b", [10]),
+    "ends_c": Lifetimes("c", [11]),
+    **{f"at {at}": load(at, 4) for at in range(24, 73, 8)},
+}
+STALE_ACK: Changes = {
+    "d": Write("t", "d", "w:4", "good", [SentRow(0, 90)]),
+    "try_d": ack("d", 19, Part(0, 2, 1, False, 3)),
+}
 
 PLANTED: list[tuple[str, str, Changes]] = [
     ("P1", "a write was invisible for over 10 s", LATE),
@@ -240,6 +257,38 @@ PLANTED: list[tuple[str, str, Changes]] = [
     ("P5", "a row left the table", DELETED | edit("merged", rows=[A0, A1, A2])),
     ("P6", "a write waited over 15 s", edit("delivery", ended=20) | {"x": Flood("other", 0, 20)}),
     ("P1", "a write was invisible for over 10 s", {**LATE, "x": Flood("t", 0, 20)}),
+    ("P2", "an acknowledged write is lost", {**STALE_ACK, "x": Dropped("u", 30, 31)}),
+    (
+        "W1",
+        "a bad write is not refused by row and column",
+        edit("try_bad", message="row 10, column km: not a number"),
+    ),
+    (
+        "P4",
+        "a report of a bad file was not refused",
+        {"x": call("bad-report", 4, {"accepted": False}, tag="loser")},
+    ),
+    ("P2", "a write is doubled", MASKED | {"x": Version("u", 5, ["merged", "parts"], {})}),
+    (
+        "P2",
+        "a write is doubled",
+        MASKED | {"x": Version("u", 5, ["f1", "f2", "parts", "mask"], {})},
+    ),
+    ("P5", "a row left the table", MASKED | {"mask": DeleteFile("mask", [("merged", 2)])}),
+    ("upkeep", "retention dropped a row that was not old", WITHOUT_C | {"x": Lifetimes("c", [21])}),
+    (
+        "upkeep",
+        "retention dropped a row that was not old",
+        WITHOUT_C | {"x": Lifetimes("c", [None])},
+    ),
+    ("upkeep", "retention left a file of old rows", OLD_FILE),
+    (
+        "P2",
+        "a write is doubled",
+        WITHOUT_C
+        | {"ends": Lifetimes("c", [20]), "again": File("again", [C._replace(offset=4)])}
+        | {"x": Version("u", 5, ["merged", "parts", "again"], {})},
+    ),
     ("run", "a client failed", {"x": Crash("a client", "")}),
 ]
 
@@ -255,6 +304,12 @@ ALLOWED: dict[str, Changes] = {
     "an unanswered write that is absent": NO_C | edit("try_c", outcome="silent", parts=()),
     "an engine's append": APPENDED,
     "an engine's delete": DELETED,
+    "a delete file": MASKED,
+    "a row that aged out": WITHOUT_C | {"x": Lifetimes("c", [20])},
+    "an old row in a file with a null": OLD_FILE | {"ends_c": Lifetimes("c", [None])},
+    "a bad file that is refused": {"x": call("bad-report", 4, {}, 400, tag="loser")},
+    "a drop that takes the newest write": STALE_ACK
+    | {"try_d": ack("d", 19, Part(0, 2, 1, False, 4)), "x": Dropped("u", 30, 31)},
     "a commit with no answer": APPENDED | {"engine": replace(APPEND, outcome="unknown")},
     "a long wait in a flood": edit("delivery", ended=20) | {"x": Flood("t", 0, 20)},
     "a long wait in an outage": edit("delivery", ended=20) | {"x": Fault("kill", [], 2, 9, True)},
@@ -294,6 +349,11 @@ def test_each_cut_has_its_own_figures_and_must_have_held_something_back() -> Non
     assert [(cut.invisible, cut.waits) for cut in verdict.cuts] == [(10.5, {"HTTP": 16}), (0, {})]
     assert "sends held back by pair" in verdict.never_reached
     assert "sends held back by split" not in verdict.never_reached
+
+
+def test_a_status_means_one_outcome() -> None:
+    outcomes = [outcome_of(status) for status in (200, 400, 429, 500, 503)]
+    assert outcomes == ["ack", "refused", "retry", None, "retry"]
 
 
 def test_reported_faults_are_put_on_the_records_clock(tmp_path: Path) -> None:

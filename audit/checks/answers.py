@@ -70,7 +70,9 @@ def _reused(facts: Facts, original: Write, answer: Try) -> Iterator[Violation]:
 
 
 def _names_the_cause(write: Write, answer: Try) -> bool:
-    row = re.search(r"\b(row|line) \d+", answer.message, re.IGNORECASE)
+    """The bad row is the last. The manual does not say whether rows count from 0 or from 1."""
+    last = len(write.rows)
+    row = re.search(rf"\b(row|line) ({last - 1}|{last})\b", answer.message, re.IGNORECASE)
     return answer.code == "invalid" and write.culprit in answer.message and row is not None
 
 

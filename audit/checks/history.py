@@ -4,7 +4,10 @@ from collections import Counter, defaultdict
 from dataclasses import dataclass
 
 from audit.checks.facts import Facts, Violation, grouped
-from audit.record import Attempt, EngineCommit, File, Row, SentRow, Version
+from audit.record import Attempt, DeleteFile, EngineCommit, File, Lifetimes, Row, SentRow, Version
+
+Masked = tuple[str, frozenset[int]]
+"""A data file, and the places in it that delete files hide."""
 
 
 @dataclass(frozen=True)
@@ -25,15 +28,20 @@ class History:
         """For each attempt whose rows came, the first version that was read with them."""
         self.edited: dict[str, int] = {}
         """For each tag that an engine added or deleted, the first version that was read so."""
+        self.aged_out: dict[int, list[Row]] = defaultdict(list)
+        """The rows that left a table with retention, by the first version read without them."""
+        self.ends: dict[int, int] = defaultdict(int)
+        """For each bucket, the first offset that no version has held."""
         self.totals = {0: (0, 0)}
         """For each version that was read, its number of rows and the sum of their digests."""
         self._facts = facts
         self._files = {file.path: file.rows for file in facts.record.all(File)}
+        self._hides = {file.path: file.places for file in facts.record.all(DeleteFile)}
+        self._dated = {each.tag for each in facts.record.all(Lifetimes)}
         self._attempts = {attempt.tag: attempt for attempt in facts.record.all(Attempt)}
         edits = facts.record.all(EngineCommit)
         self._appends = {edit.tag: edit for edit in edits if edit.verb == "append"}
         self._deletes = {edit.tag: edit for edit in edits if edit.verb == "delete"}
-        self._ends: dict[int, int] = defaultdict(int)
         self._ids: dict[tuple[str, int], str] = {}
         previous = Version("", 0, [], {})
         for version in sorted(versions, key=lambda each: each.number):
@@ -41,7 +49,7 @@ class History:
             previous = version
 
     def _step(self, previous: Version, version: Version) -> None:
-        old, new = Counter(previous.files), Counter(version.files)
+        old, new = self._masked(previous), self._masked(version)
         came, went = self._rows(new - old), self._rows(old - new)
         added, removed = list((came - went).elements()), list((went - came).elements())
         self._remove(version, removed)
@@ -59,11 +67,25 @@ class History:
             else:
                 self._broke("P2", "a row that nobody sent", version, rows[0])
 
-    def _rows(self, files: Counter[str]) -> Counter[Row]:
-        return Counter(row for path in files.elements() for row in self._files[path])
+    def _masked(self, version: Version) -> Counter[Masked]:
+        hidden: dict[str, set[int]] = defaultdict(set)
+        for path, place in (each for file in version.files for each in self._hides.get(file, [])):
+            hidden[path].add(place)
+        return Counter((x, frozenset(hidden[x])) for x in version.files if x not in self._hides)
+
+    def _rows(self, files: Counter[Masked]) -> Counter[Row]:
+        return Counter(
+            row
+            for path, hidden in files.elements()
+            for place, row in enumerate(self._files[path])
+            if place not in hidden
+        )
 
     def _remove(self, version: Version, removed: list[Row]) -> None:
         for tag, rows in grouped(removed, lambda row: row.tag).items():
+            if tag in self._dated:
+                self.aged_out[version.number] += rows
+                continue
             if tag not in self._deletes or len(rows) != len(self._deletes[tag].rows):
                 self._broke("P5", "a row left the table", version, rows[0])
             self.edited.setdefault(tag, version.number)
@@ -73,14 +95,14 @@ class History:
             if bucket is None:
                 continue
             offsets = sorted(-1 if row.offset is None else row.offset for row in rows)
-            start = self._ends[bucket]
+            start = self.ends[bucket]
             if offsets != list(range(start, start + len(rows))):
                 detail = f"bucket {bucket} went from {start} to {offsets[:20]}"
                 self._broke("P5", "offsets have a gap or a repeat", version, detail)
-            self._ends[bucket] = max(start, offsets[-1] + 1)
+            self.ends[bucket] = max(start, offsets[-1] + 1)
         if stated := version.summary.get("firth.offsets"):
             ends = [int(end) for end in stated.split(",")]
-            if ends != [self._ends[bucket] for bucket in range(len(ends))]:
+            if ends != [self.ends[bucket] for bucket in range(len(ends))]:
                 self._broke("R1", "firth.offsets differs from the rows", version, stated)
 
     def _add_share(self, version: Version, tag: str, bucket: int, rows: list[Row]) -> None:

@@ -30,7 +30,10 @@ class ImportCheck:
                 yield "two attempts at a part were accepted", calls
         for call in self._calls:
             reported = {self._part(x) for x in self._accepted if x.answered < call.sent}
-            if call.status not in (0, 200, 409, 429, 503):
+            if call.verb == "bad-report":
+                if call.status not in (0, 400, 429, 503):
+                    yield "a report of a bad file was not refused", call
+            elif call.status not in (0, 200, 409, 429, 503):
                 yield "a sound call was refused", call
             if call.body.get("state") == "open" and reported & set(call.body["missing"]):
                 yield "an accepted part is missing again", call

@@ -3,13 +3,16 @@
 from collections import Counter
 
 from audit.checks.facts import Facts
+from audit.checks.history import History
 from audit.record import (
     Cut,
+    DeleteFile,
     Dropped,
     EngineCommit,
     Entry,
     Fault,
     Flood,
+    Import,
     ImportCall,
     Load,
     MetadataFile,
@@ -24,7 +27,7 @@ from audit.record import (
 MANY_TABLES = 16
 
 
-def reached(facts: Facts) -> dict[str, int]:
+def reached(facts: Facts, histories: dict[str, History]) -> dict[str, int]:
     record = facts.record
     tries, versions = record.all(Try), record.all(Version)
     acks = [each for each in tries if each.outcome == "ack"]
@@ -70,6 +73,8 @@ def reached(facts: Facts) -> dict[str, int]:
     if facts.run.crowd:
         tables = Counter(node for node, _ in {(x.node, x.uuid) for x in record.all(Owner)})
         counts["nodes with many tables"] = sum(count > MANY_TABLES for count in tables.values())
+    if facts.run.upkeep:
+        counts |= _upkeep(facts, histories)
     if facts.run.flood:
         overloaded = [each for each in tries if each.code == "overloaded"]
         counts |= {
@@ -91,6 +96,23 @@ def reached(facts: Facts) -> dict[str, int]:
         what = f"sends held back by {fault.kind}"
         counts[what] = counts.get(what, 0) + held[fault.began]
     return counts
+
+
+def _upkeep(facts: Facts, histories: dict[str, History]) -> dict[str, int]:
+    record = facts.record
+    aged = [row for x in histories.values() for rows in x.aged_out.values() for row in rows]
+    deletes = {file.path for file in record.all(DeleteFile)}
+    merges = (x for x in record.all(Version) if x.summary.get("operation") == "replace")
+    partitioned = {plan.id for plan in record.all(Import) if plan.partitioned}
+    calls = [call for call in record.all(ImportCall) if call.import_id in partitioned]
+    committed = {call.import_id for call in calls if call.body.get("state") == "committed"}
+    return {
+        "rows aged out": len(aged),
+        "delete files": len(deletes),
+        "compactions beside delete files": sum(not deletes.isdisjoint(x.files) for x in merges),
+        "imports into partitions": len(committed),
+        "bad files refused": sum(call.status == 400 for call in calls),
+    }
 
 
 def _repeats_on_streams(facts: Facts) -> list[Try]:

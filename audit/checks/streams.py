@@ -51,7 +51,9 @@ class Streams:
         for ack in self._acks:
             for part in ack.parts:
                 share = self._history.shares.get((ack.tag, part.bucket))
-                if share is None and not self._life.dropped:
+                # A drop may take the newest rows, but none that later ones have passed.
+                passed = part.offset is not None and part.offset < self._history.ends[part.bucket]
+                if share is None and (passed or not self._life.dropped):
                     detail = f"{self._facts.when(ack.answered)} {ack}"
                     yield Violation("P2", "an acknowledged write is lost", detail)
                 elif share and part.offset not in (None, share.offset):

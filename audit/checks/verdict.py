@@ -11,6 +11,7 @@ from audit.checks.history import History
 from audit.checks.imports import ImportCheck
 from audit.checks.reach import reached
 from audit.checks.reads import check_reads
+from audit.checks.retention import Retention
 from audit.checks.streams import Streams
 from audit.record import Crash, Import, Record, Unreadable, Version
 
@@ -54,8 +55,8 @@ def judge(record: Record) -> Verdict:
         histories[uuid] = History(facts, versions)
     tables = [Streams(facts, life, histories[uuid]) for uuid, life in facts.lives.items()]
     violations = [Violation("run", f"{x.who} failed", x.message) for x in record.all(Crash)]
-    for history in histories.values():
-        violations += history.violations
+    for uuid, history in histories.items():
+        violations += [*history.violations, *Retention(facts, uuid, history).check()]
     for table in tables:
         violations += table.check()
     for plan in record.all(Import):
@@ -65,7 +66,7 @@ def judge(record: Record) -> Verdict:
     invisible, waited = [each for table in tables for each in table.invisible()], waits(facts)
     return Verdict(
         violations,
-        reached(facts),
+        reached(facts, histories),
         max([0, *(seconds for seconds, _ in invisible)]),
         max([0, *(seconds for seconds, _ in waited)]),
         len(record.all(Unreadable)),

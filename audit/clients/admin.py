@@ -12,7 +12,7 @@ from pyiceberg.types import LongType
 from audit.clients.context import Context
 from audit.clients.http import PAST_ANY_PAUSE, Reply
 from audit.clients.http_writer import JSON, HttpWriter
-from audit.clients.rows import BY_N, ICEBERG_SCHEMA, Table
+from audit.clients.rows import BY_N, ICEBERG_SCHEMA, RETENTION_SECONDS, TIMESTAMP, Table
 from audit.record import Created, Dropped, Note
 
 BUSY_UPKEEP = {
@@ -20,6 +20,7 @@ BUSY_UPKEEP = {
     "history.expire.max-snapshot-age-ms": "10000",
     "firth.compaction.files": "8",
 }
+_RETENTION = {"firth.retention.column": "ts", "firth.retention.ms": str(RETENTION_SECONDS * 1000)}
 
 
 class Admin:
@@ -36,6 +37,9 @@ class Admin:
         body = {"name": self._name, "schema": ICEBERG_SCHEMA, "properties": stream | BUSY_UPKEEP}
         if self._table.partitioned:
             body["partition-spec"] = BY_N
+        if self._table.retention:
+            body["schema"] = ICEBERG_SCHEMA | {"fields": [*ICEBERG_SCHEMA["fields"], TIMESTAMP]}
+            body["properties"] = stream | BUSY_UPKEEP | _RETENTION
         sent = time.monotonic()
         reply = self._call("POST", f"namespaces/{self._namespace}/tables", body, (200, 409))
         self._context.recorder.add(Created(self._table.name, self._uuid(), sent, reply.answered))

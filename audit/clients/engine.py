@@ -16,6 +16,7 @@ from pyiceberg.exceptions import (
 from pyiceberg.table import Transaction
 
 from audit.clients.context import Context
+from audit.clients.delete_file import PositionDelete
 from audit.clients.http_writer import HttpWriter
 from audit.clients.rows import REQUIRED_ARROW_SCHEMA, Batch, Table
 from audit.record import EngineCommit, Write
@@ -43,6 +44,17 @@ class Engine:
                 self._insist(partial(self._delete, victim, offset))
                 self._writer.deliver(victim)
 
+    def delete_by_position(self) -> None:
+        """Leaves time for files to pile up, so that each delete races their compaction."""
+        while self._context.writing():
+            victim = self._writer.batch()
+            parts = self._writer.submit(victim).parts
+            if len(parts) == 1 and (offset := parts[0].offset) is not None:
+                self._context.writing(after=self._draw.uniform(3, 20))
+                delete = PositionDelete(victim.write.tag, _rows_of(victim, offset))
+                self._insist(partial(self._commit, "delete", victim.write, delete.stage))
+                self._writer.deliver(victim)
+
     def stream_in_spells(self) -> None:
         """PyIceberg deletes too slowly to get in between flushes, so it is given lulls."""
         writer = HttpWriter(self._context, self._table, "spells")
@@ -63,9 +75,7 @@ class Engine:
         return self._commit("append", batch.write, lambda change: change.append(data))
 
     def _delete(self, victim: Batch, offset: int) -> bool:
-        """The offsets spare the engine from reading every file."""
-        end = offset + len(victim.values)
-        rows = f"tag = '{victim.write.tag}' and _offset >= {offset} and _offset < {end}"
+        rows = _rows_of(victim, offset)
         return self._commit("delete", victim.write, lambda change: change.delete(rows))
 
     def _commit(
@@ -86,6 +96,12 @@ class Engine:
             EngineCommit(uuid, verb, write.tag, write.rows, number, time.monotonic(), outcome)
         )
         return outcome == "committed"
+
+
+def _rows_of(victim: Batch, offset: int) -> str:
+    """The offsets spare the engine from reading every file."""
+    end = offset + len(victim.values)
+    return f"tag = '{victim.write.tag}' and _offset >= {offset} and _offset < {end}"
 
 
 def _send(change: Transaction) -> Outcome:

@@ -17,6 +17,13 @@ ARROW = "application/vnd.apache.arrow.stream"
 MEDIA_TYPES = [JSON, "application/x-ndjson", ARROW]
 
 
+def outcome_of(status: int) -> str | None:
+    """What a client that reads only the status takes it to mean."""
+    if status in (429, 503):
+        return "retry"
+    return {2: "ack", 4: "refused"}.get(status // 100)
+
+
 class HttpWriter:
     """Sends one write at a time. Writers of the same name use the same IDs in every table."""
 
@@ -80,7 +87,7 @@ class HttpWriter:
         else:
             result = Try(batch.write.tag, node.url, *times, "silent", message=reply.body.decode())
         self._context.recorder.add(result)
-        if reply.status and reply.final == (result.outcome == "retry"):
+        if reply.status and result.outcome != outcome_of(reply.status):
             raise ValueError(f"The status and the body disagree: {reply}")
         return result
 

@@ -6,6 +6,7 @@ import random
 import re
 import zlib
 from dataclasses import dataclass
+from datetime import datetime
 from typing import Any
 
 import pyarrow as pa
@@ -27,13 +28,15 @@ _COLUMNS = [
 ]
 ARROW_SCHEMA = pa.schema([(name, arrow) for name, _, arrow in _COLUMNS])
 REQUIRED_ARROW_SCHEMA = ARROW_SCHEMA.set(0, ARROW_SCHEMA.field(0).with_nullable(False))
-ICEBERG_SCHEMA = {
+ICEBERG_SCHEMA: dict[str, Any] = {
     "type": "struct",
     "fields": [
         {"id": index + 1, "name": name, "type": kind, "required": name == "robot"}
         for index, (name, kind, _) in enumerate(_COLUMNS)
     ],
 }
+TIMESTAMP = {"id": len(_COLUMNS) + 1, "name": "ts", "type": "timestamptz", "required": False}
+RETENTION_SECONDS = 30
 BY_N = {
     "spec-id": 0,
     "fields": [{"source-id": 3, "field-id": 1000, "name": "n", "transform": "identity"}],
@@ -50,6 +53,8 @@ class Table:
     """By `n`, so that every share of several rows lies in several files."""
     dropped: bool = False
     """Now and then, and created again."""
+    retention: bool = False
+    """By one more column, `ts`."""
 
     def bucket_of(self, robot: str) -> int | None:
         return BucketTransform(self.buckets).transform(StringType())(robot)
@@ -127,8 +132,13 @@ def read_rows(data: Any) -> list[Row]:
 def digest(row: Values) -> int:
     """The same under every schema: nulls are left out, and `label_v2` counts as `label`."""
     cells = [(_RENAMED.sub("", k), v) for k, v in row.items() if v is not None and k[0] != "_"]
-    brief = [(k, (len(v), zlib.crc32(v)) if isinstance(v, bytes) else v) for k, v in cells]
-    return zlib.crc32(repr(sorted(brief)).encode())
+    return zlib.crc32(repr(sorted((k, _brief(v)) for k, v in cells)).encode())
+
+
+def _brief(value: object) -> object:
+    if isinstance(value, bytes):
+        return len(value), zlib.crc32(value)
+    return value.isoformat() if isinstance(value, datetime) else value
 
 
 def _json(value: object) -> bytes:

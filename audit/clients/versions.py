@@ -17,7 +17,7 @@ from pyiceberg.manifest import DataFile, ManifestFile, read_manifest_list
 
 from audit.clients.context import GIVE_UP, Context, join
 from audit.clients.rows import read_rows
-from audit.record import Entry, File, MetadataFile, Note, Unreadable, Version
+from audit.record import DeleteFile, Entry, File, MetadataFile, Note, Unreadable, Version
 
 T = TypeVar("T")
 Json = dict[str, Any]
@@ -136,7 +136,11 @@ class Versions:
 
     def _record_file(self, path: str) -> None:
         data = pq.ParquetFile(pa.BufferReader(self._bytes(path))).read(use_threads=False)
-        self._context.recorder.add(File(path, read_rows(data)))
+        if "file_path" in data.column_names:
+            places = [(row["file_path"], row["pos"]) for row in data.to_pylist()]
+            self._context.recorder.add(DeleteFile(path, places))
+        else:
+            self._context.recorder.add(File(path, read_rows(data)))
 
 
 def _gist(metadata: Json) -> str:
