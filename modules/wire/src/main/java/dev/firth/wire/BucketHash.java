@@ -3,7 +3,6 @@ package dev.firth.wire;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.UUID;
 
 /** Iceberg's {@code bucket[N]} transform: 32-bit Murmur3 with seed 0, over each type's bytes. */
 public final class BucketHash {
@@ -21,12 +20,6 @@ public final class BucketHash {
 
   public static int ofDecimal(BigInteger unscaled) {
     return ofBytes(unscaled.toByteArray());
-  }
-
-  public static int ofUuid(UUID value) {
-    ByteBuffer bytes = ByteBuffer.allocate(2 * Long.BYTES);
-    bytes.putLong(value.getMostSignificantBits()).putLong(value.getLeastSignificantBits());
-    return ofBytes(bytes.array());
   }
 
   public static int ofString(String value) {

@@ -2,6 +2,7 @@ package dev.firth.importer.text;
 
 import com.fasterxml.jackson.core.io.NumberInput;
 import dev.firth.rows.format.Kind;
+import dev.firth.rows.text.PlainValues;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
@@ -87,7 +88,8 @@ final class Rounding {
       }
     }
     long places =
-        (point < 0 ? 0L : end - point - 1) - (end == to ? 0 : exponent(text, end + 1, to));
+        (point < 0 ? 0L : end - point - 1)
+            - (end == to ? 0 : PlainValues.shortExponent(text, end + 1, to));
     if (Math.abs(places) > MOST_PLACES) {
       return false;
     }
@@ -97,21 +99,5 @@ final class Rounding {
     // The fused operation gives what the product lost, both to rounding and to the cast.
     double lost = Math.fma(nearest, scale.nearest(), (double) -scaled) + nearest * scale.rest();
     return Math.abs((scaled - digits) + lost) < 0.499;
-  }
-
-  /** The largest int unless it is one or two digits, perhaps signed. */
-  private static int exponent(char[] text, int from, int to) {
-    int first = from < to && (text[from] == '-' || text[from] == '+') ? from + 1 : from;
-    if (first == to || to - first > 2) {
-      return Integer.MAX_VALUE;
-    }
-    int value = 0;
-    for (int i = first; i < to; i++) {
-      if (text[i] < '0' || text[i] > '9') {
-        return Integer.MAX_VALUE;
-      }
-      value = 10 * value + text[i] - '0';
-    }
-    return text[from] == '-' ? -value : value;
   }
 }

@@ -185,14 +185,25 @@ public final class PlainValues {
 
   /** A short number with an exponent of one or two digits is well within a double's range. */
   private static boolean scientific(Field field, char[] text, int from, int e, int to, Bytes out) {
-    int first = e + 1 < to && (text[e + 1] == '-' || text[e + 1] == '+') ? e + 2 : e + 1;
     return field.kind == Kind.DOUBLE
         && to - from <= SAFE_FRACTION_CHARS
         && (text[e] | LOWER_CASE) == 'e'
-        && (to - first == 1 || to - first == 2)
-        && (char) (text[first] - '0') <= 9
-        && (char) (text[to - 1] - '0') <= 9
+        && shortExponent(text, e + 1, to) != Integer.MAX_VALUE
         && nearest(field, text, from, to - from, out);
+  }
+
+  /** The value of one or two digits, perhaps signed. For other text, the largest int. */
+  public static int shortExponent(char[] text, int from, int to) {
+    int first = from < to && (text[from] == '-' || text[from] == '+') ? from + 1 : from;
+    if (first == to || to - first > 2) {
+      return Integer.MAX_VALUE;
+    }
+    char tens = to - first == 2 ? (char) (text[first] - '0') : 0;
+    char units = (char) (text[to - 1] - '0');
+    if (tens > 9 || units > 9) {
+      return Integer.MAX_VALUE;
+    }
+    return (text[from] == '-' ? -1 : 1) * (10 * tens + units);
   }
 
   private static boolean decimal(
