@@ -44,3 +44,29 @@ which would end travel in time after three minutes. A query by time therefore ge
 The S3 client was read beside the API text and retry rules that botocore ships. Two passing errors that come with status 400 were
 taken for final, and are now retried. It has still never met Amazon S3. Reading the Arrow and Flight code found nothing, though only
 Arrow's message schema was at hand.
+
+## A third reading, beside the texts
+
+The first two readings leaned on memory. This one had the texts open, as of August 2026: Iceberg's table spec, its REST OpenAPI and its Java source;
+`parquet.thrift`, `LogicalTypes.md` and `Encodings.md`; Arrow's `Schema.fbs`, `Message.fbs`, `Flight.proto` and IPC chapter; and botocore's S3 model.
+The encoders were right again. Most faults lay in what Iceberg's library accepts without a word, which we had taken for a check.
+
+| Fault | Why the tests missed it | Options, and the choice |
+|---|---|---|
+| After a drop of a column, PyIceberg could not scan a table with imported files that lack IDs | The one test that dropped a column read only the files with IDs | Keep the stored mapping's entries, or rebuild them from the old schemas. Both: the first survives an engine's removal of schemas, and the second repairs tables. |
+| A transform such as `days` was accepted. Rows were acknowledged, no flush could encode them, and after 8 s the node gave up every table's buckets. | Our own tools parse transforms strictly; the library takes any text | Refuse the rows or the spec. The spec, so that the mistake shows where it is made. A table already stuck commits its rows once its spec is changed. |
+| `write-default` was ignored; a `decimal(2,5)` is not valid Parquet | The library allows both in format 2 | Defaults would have to go into every converter and both clients, for a feature of format 3. Both are refused, but only in new columns. |
+| With `snapshots=refs` the snapshot log was cut too. Java fetches the snapshots later but not the log, so a query by time took a tag's version. | No test loaded lazily | A log of one entry would turn the wrong answer into an error for free. The whole log costs about 15 kB a load at 230 versions, and is what the spec says. |
+| Iceberg's Java client writes a space in a path as `+` | Our test's server decoded paths as Iceberg's does, and the real one as HTTP does | Decoding every `+` would break clients that send it bare. The Java client names itself in a header, so only its paths are read as forms. |
+| A copied manifest lost the partition values of a dropped column, and its header did not parse | Tables with streams refuse that drop, and the others were not tried | Bind the spec to the last schema that had the column |
+| Before 1970, the library puts the instant 0.999999 s into an hour in the hour before | Our oracle was the same library | Cut to the minute first, as was done after 1970 for speed. Java's filters allow for both answers. |
+| Imported bounds were trusted without `column_orders` | Every stock writer at hand gives it | Without it, trust numbers, which have one order, and bounds that are equal |
+| A zstd buffer whose length counts its padding was refused | No writer at hand does that | Decode frame by frame |
+
+A wrong guess: a spec of only `void` fields looked sure to fail in the manifest, and works.
+
+Every primitive type was then written under every transform that takes it, 62 tables, with extreme values, compacted, and read by PyIceberg with filters.
+That showed one more fault, not ours to fix. Iceberg's Java library writes and reads a `fixed` partition value with a length before it, against Avro's rules,
+and PyIceberg follows the rules. No bytes suit both, so the manual says so.
+
+`max-ref-age-ms` is still not applied. The manual has promised that tags stay, and an upgrade should not start to delete what they hold.
