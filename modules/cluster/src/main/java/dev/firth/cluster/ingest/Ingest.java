@@ -84,6 +84,11 @@ public final class Ingest {
             });
   }
 
+  /** Whether this incarnation has ever taken writes for the bucket in this epoch or a later one. */
+  public boolean adopted(TableRef ref, int number, long epoch) {
+    return tables.get(ref) instanceof OwnedTable table && table.spent(number, epoch);
+  }
+
   /** Which of these write IDs a bucket has durably accepted. */
   public CompletableFuture<List<Boolean>> written(OwnedBucket bucket, List<String> writeIds) {
     return Futures.map(writeIds, bucket::knows)
@@ -138,8 +143,10 @@ public final class Ingest {
   }
 
   private boolean mayAdopt(KnownTable known, int number, long epoch) {
-    boolean spent = tables.get(known.ref()) instanceof OwnedTable t && t.spent(number, epoch);
-    return !spent && !draining && !dropped.contains(known.ref()) && !context.life().over();
+    return !adopted(known.ref(), number, epoch)
+        && !draining
+        && !dropped.contains(known.ref())
+        && !context.life().over();
   }
 
   private void durable(Section section) {

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.rows.LoggedRows;
 import dev.firth.runtime.Futures;
+import dev.firth.runtime.Loop;
 import dev.firth.store.Blob;
 import dev.firth.store.Listed;
 import dev.firth.store.Storage;
@@ -37,13 +38,16 @@ public final class DeadLog {
 
   private record Read(Segment segment, byte[] front) {}
 
+  private final Loop loop;
   private final Storage storage;
   private final String incarnation;
   private final Map<Long, Read> slots = new HashMap<>();
   private final Map<Long, CompletableFuture<byte[]>> smallParts = new HashMap<>();
   private long lastSeenEmpty = -1;
+  private long heardEnd = -1;
 
-  public DeadLog(Storage storage, String incarnation) {
+  public DeadLog(Loop loop, Storage storage, String incarnation) {
+    this.loop = loop;
     this.storage = storage;
     this.incarnation = incarnation;
   }
@@ -72,7 +76,7 @@ public final class DeadLog {
    */
   public CompletableFuture<Sealed> seal(long replayStart, long position) {
     long end = firstUnread(replayStart);
-    if (slots.containsKey(end)) {
+    if (slots.containsKey(end) || end == heardEnd) {
       return completedFuture(new Sealed(end, parts(replayStart, end)));
     }
     if (end == lastSeenEmpty && end >= position) {
@@ -96,23 +100,14 @@ public final class DeadLog {
             });
   }
 
+  /** Takes another heir's word for where {@link #seal} has found or put the seal. */
+  public void sealedAt(long end) {
+    heardEnd = end;
+  }
+
   /** Reads a part's shares, and checks each against its digest. */
   public CompletableFuture<List<LoggedRows>> rows(Part part) {
-    return bytes(part)
-        .thenApply(
-            bytes -> {
-              List<LoggedRows> shares = new ArrayList<>();
-              for (Entry entry : part.entries()) {
-                shares.add(Section.take(entry, bytes));
-                if (Entry.digestOf(shares.getLast().bytes()) != entry.digest()) {
-                  throw Segment.corrupt(
-                      Segment.key(incarnation, part.slot()),
-                      "the rows of %s, bucket %d, offset %d fail their checksum"
-                          .formatted(part.table(), entry.bucket(), entry.offset()));
-                }
-              }
-              return shares;
-            });
+    return bytes(part).thenCompose(bytes -> loop.compute(() -> shares(part, bytes)));
   }
 
   /** The segments of all logs, without the seals. */
@@ -133,6 +128,20 @@ public final class DeadLog {
             found ->
                 storage.delete(
                     found.stream().map(Listed::key).filter(key -> !key.equals(seal)).toList()));
+  }
+
+  private List<LoggedRows> shares(Part part, ByteBuffer bytes) {
+    List<LoggedRows> shares = new ArrayList<>();
+    for (Entry entry : part.entries()) {
+      shares.add(Section.take(entry, bytes));
+      if (Entry.digestOf(shares.getLast().bytes()) != entry.digest()) {
+        throw Segment.corrupt(
+            Segment.key(incarnation, part.slot()),
+            "the rows of %s, bucket %d, offset %d fail their checksum"
+                .formatted(part.table(), entry.bucket(), entry.offset()));
+      }
+    }
+    return shares;
   }
 
   private CompletableFuture<ByteBuffer> bytes(Part part) {
@@ -175,11 +184,12 @@ public final class DeadLog {
                   ? storage.getRange(key, 0, needed)
                   : completedFuture(first);
             })
-        .thenAccept(
-            front ->
-                front.ifPresent(
-                    blob ->
-                        slots.put(slot, new Read(Segment.decode(key, slot, blob), blob.bytes()))));
+        .thenCompose(front -> front.isEmpty() ? Futures.done() : keep(slot, front.get()));
+  }
+
+  private CompletableFuture<Void> keep(long slot, Blob front) {
+    return loop.compute(() -> Segment.decode(Segment.key(incarnation, slot), slot, front))
+        .thenAccept(segment -> slots.put(slot, new Read(segment, front.bytes())));
   }
 
   /** The first slot that is not known to hold data: a seal, or one unread or empty. */

@@ -1,7 +1,6 @@
 package dev.firth.cluster.log;
 
 import dev.firth.wire.TableRef;
-import java.nio.ByteBuffer;
 import java.util.List;
 
 /**
@@ -10,14 +9,4 @@ import java.util.List;
  * @param position where the rows start in the segment
  */
 public record Part(
-    TableRef table,
-    long slot,
-    long loggedWallMs,
-    long position,
-    int length,
-    ByteBuffer encodedEntries) {
-
-  public List<Entry> entries() {
-    return Entry.readAll(encodedEntries);
-  }
-}
+    TableRef table, long slot, long loggedWallMs, long position, int length, List<Entry> entries) {}

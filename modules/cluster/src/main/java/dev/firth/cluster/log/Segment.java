@@ -140,7 +140,7 @@ record Segment(boolean seal, List<Part> parts) {
     int entryBytes = in.getInt();
     ByteBuffer entries = in.slice(in.position(), entryBytes);
     in.position(in.position() + entryBytes);
-    return new Part(table, slot, loggedWallMs, position, rowBytes, entries);
+    return new Part(table, slot, loggedWallMs, position, rowBytes, Entry.readAll(entries));
   }
 
   private static ByteBuffer checkHeader(String key, byte[] start) {

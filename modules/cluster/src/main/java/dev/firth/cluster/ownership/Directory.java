@@ -13,19 +13,17 @@ import dev.firth.cluster.membership.Roster;
 import dev.firth.cluster.membership.Watcher;
 import dev.firth.cluster.ownership.BucketRecords.Read;
 import dev.firth.runtime.Futures;
-import dev.firth.runtime.Json;
 import dev.firth.runtime.SharedReads;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.TableRef;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -33,11 +31,6 @@ import java.util.stream.IntStream;
  * this node's. So no bucket depends on anyone having seen an event: a write is enough to revive it.
  */
 public final class Directory {
-  private static final String ADOPT = "adopt";
-  private static final long CALL_TIMEOUT_MS = 2_000;
-
-  record Adopt(TableRef table, List<Integer> buckets) {}
-
   private record Key(TableRef table, int bucket) {}
 
   private final Context context;
@@ -46,7 +39,9 @@ public final class Directory {
   private final Roster roster;
   private final Watcher watcher;
   private final BucketRecords records;
+  private final News news;
   private final Map<Key, CompletableFuture<Read>> locating = new HashMap<>();
+  private final Map<News.Change, CompletableFuture<Void>> adopting = new HashMap<>();
 
   /** What the sealed incarnations that this node is taking over have left. */
   private final Map<Member, List<Estate>> estates = new HashMap<>();
@@ -66,7 +61,11 @@ public final class Directory {
             id ->
                 NodeRecord.read(context.storage(), id)
                     .thenApply(r -> r.orElseThrow().value().state()));
-    context.peers().serve(ADOPT, this::adoptAsked);
+    this.news =
+        new News(
+            context,
+            watcher,
+            read -> tables.find(read.table()).thenCompose(table -> adopt(table, read)));
   }
 
   /**
@@ -74,18 +73,19 @@ public final class Directory {
    * ErrorCode#STALE_TABLE} if the table has been dropped.
    */
   public CompletableFuture<Read> locate(TableRef table, int bucket) {
-    Key key = new Key(table, bucket);
-    CompletableFuture<Read> running = locating.get(key);
-    if (running != null) {
-      return running;
-    }
-    CompletableFuture<Read> result = new CompletableFuture<>();
-    locating.put(key, result);
-    Futures.pipe(
-        Futures.both(tables.find(table), records.read(table, bucket), this::settle)
-            .whenComplete((_, _) -> locating.remove(key)),
-        result);
-    return result;
+    return shared(
+        locating,
+        new Key(table, bucket),
+        () -> Futures.both(tables.find(table), records.read(table, bucket), this::settle));
+  }
+
+  /** How many buckets are being located now. */
+  public int locating() {
+    return locating.size();
+  }
+
+  public News news() {
+    return news;
   }
 
   /** The bucket's record as it is, with or without an owner. */
@@ -98,21 +98,6 @@ public final class Directory {
     return tables.cached(table) instanceof KnownTable known && !Placement.spreads(known.buckets())
         ? IntStream.range(0, known.buckets()).filter(other -> other != bucket)
         : IntStream.empty();
-  }
-
-  /** Tells the new owners of buckets, so that they are ready before the first write. */
-  void announce(List<Read> assigned) {
-    Map<Member, Map<TableRef, List<Integer>>> byOwner = new LinkedHashMap<>();
-    for (Read read : assigned) {
-      if (read.record().owner() instanceof Member owner) {
-        byOwner
-            .computeIfAbsent(owner, _ -> new LinkedHashMap<>())
-            .computeIfAbsent(read.table(), _ -> new ArrayList<>())
-            .add(read.bucket());
-      }
-    }
-    byOwner.forEach(
-        (owner, byTable) -> byTable.forEach((table, all) -> tell(owner, new Adopt(table, all))));
   }
 
   /**
@@ -167,9 +152,7 @@ public final class Directory {
       return assign(table, read);
     }
     if (context.isSelf(owner)) {
-      return ingest
-          .adopt(table, read.bucket(), record.epoch(), record.ids(), requireNonNull(read.etag()))
-          .thenApply(_ -> read);
+      return adopt(table, read).thenApply(_ -> read);
     }
     if (neverWrote(owner, read)) {
       return assign(table, read);
@@ -199,26 +182,44 @@ public final class Directory {
         .handOver(read, chosen, read.record().ids())
         .thenCompose(
             next -> {
-              boolean ours = next.record().ownedBy(chosen) && !context.isSelf(chosen);
-              if (ours) {
-                announce(List.of(next));
+              boolean won = next.record().ownedBy(chosen);
+              if (won) {
+                news.announce(List.of(next));
               }
-              return ours ? completedFuture(next) : settle(table, next);
+              return won && !context.isSelf(chosen) ? completedFuture(next) : settle(table, next);
             });
   }
 
-  private void tell(Member owner, Adopt adopt) {
-    byte[] request = Json.write(adopt);
-    // If this is lost, the first write to arrive has the same effect.
-    var _ =
-        context.isSelf(owner)
-            ? adoptAsked(request)
-            : context.peers().call(owner.url(), ADOPT, request, CALL_TIMEOUT_MS);
+  private CompletableFuture<Void> adopt(KnownTable table, Read read) {
+    BucketRecord record = read.record();
+    String etag = requireNonNull(read.etag());
+    return shared(
+        adopting,
+        News.Change.of(read),
+        () ->
+            ingest
+                .adopt(table, read.bucket(), record.epoch(), record.ids(), etag)
+                .thenCompose(_ -> passOnIfDraining(table, read)));
   }
 
-  private CompletableFuture<byte[]> adoptAsked(byte[] request) {
-    Adopt adopt = Json.read(request, Adopt.class);
-    return Futures.each(adopt.buckets(), bucket -> locate(adopt.table(), bucket))
-        .thenApply(_ -> new byte[0]);
+  /** A bucket that arrives during a drain would otherwise wait until this node has retired. */
+  private CompletableFuture<Void> passOnIfDraining(KnownTable table, Read read) {
+    return ingest.draining()
+            && !ingest.adopted(read.table(), read.bucket(), read.record().epoch())
+            && !context.isSelf(place(read, table.buckets()))
+        ? assign(table, read).thenAccept(_ -> {})
+        : Futures.done();
+  }
+
+  /** Starts the work, unless it is running already. */
+  private static <K, V> CompletableFuture<V> shared(
+      Map<K, CompletableFuture<V>> running, K key, Supplier<CompletableFuture<V>> work) {
+    CompletableFuture<V> result = running.get(key);
+    if (result == null) {
+      result = new CompletableFuture<>();
+      running.put(key, result);
+      Futures.pipe(work.get().whenComplete((_, _) -> running.remove(key)), result);
+    }
+    return result;
   }
 }

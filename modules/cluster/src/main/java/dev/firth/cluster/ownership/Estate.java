@@ -1,5 +1,7 @@
 package dev.firth.cluster.ownership;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.firth.cluster.log.Entry;
 import dev.firth.cluster.log.Part;
 import dev.firth.ids.IdSnapshot;
@@ -17,28 +19,36 @@ import java.util.TreeMap;
  *
  * @param held its buckets at its last checkpoint
  * @param parts the table's parts of its log, in order
+ * @param entries every bucket that it may have written to, with that bucket's entries in the log
  */
-record Estate(TableRef table, List<Holdings.Bucket> held, List<Part> parts) {
+record Estate(
+    TableRef table,
+    List<Holdings.Bucket> held,
+    List<Part> parts,
+    Map<Integer, List<Entry>> entries) {
   static List<Estate> of(Holdings holdings, List<Part> parts) {
     Map<TableRef, Estate> estates = new LinkedHashMap<>();
     for (Holdings.Table table : holdings.tables()) {
-      estates.put(table.ref(), new Estate(table.ref(), table.buckets(), new ArrayList<>()));
+      estates.put(table.ref(), holding(table.ref(), table.buckets()));
     }
     for (Part part : parts) {
-      estates
-          .computeIfAbsent(part.table(), table -> new Estate(table, List.of(), new ArrayList<>()))
-          .parts()
-          .add(part);
+      Estate estate = estates.computeIfAbsent(part.table(), table -> holding(table, List.of()));
+      estate.parts.add(part);
+      for (Entry entry : part.entries()) {
+        estate.entries.computeIfAbsent(entry.bucket(), _ -> new ArrayList<>()).add(entry);
+      }
     }
     return List.copyOf(estates.values());
   }
 
+  private static Estate holding(TableRef table, List<Holdings.Bucket> held) {
+    Estate estate = new Estate(table, held, new ArrayList<>(), new TreeMap<>());
+    held.forEach(bucket -> estate.entries.put(bucket.bucket(), new ArrayList<>()));
+    return estate;
+  }
+
   boolean has(TableRef ref, int bucket) {
-    return table.equals(ref)
-        && (held.stream().anyMatch(kept -> kept.bucket() == bucket)
-            || parts.stream()
-                .flatMap(part -> part.entries().stream())
-                .anyMatch(entry -> entry.bucket() == bucket));
+    return table.equals(ref) && entries.containsKey(bucket);
   }
 
   int anyBucket() {
@@ -47,20 +57,8 @@ record Estate(TableRef table, List<Holdings.Bucket> held, List<Part> parts) {
         : parts.getLast().entries().getLast().bucket();
   }
 
-  /** Every bucket that it may have written to, with that bucket's entries in the log. */
-  Map<Integer, List<Entry>> entriesByBucket() {
-    Map<Integer, List<Entry>> byBucket = new TreeMap<>();
-    held.forEach(bucket -> byBucket.put(bucket.bucket(), new ArrayList<>()));
-    for (Part part : parts) {
-      for (Entry entry : part.entries()) {
-        byBucket.computeIfAbsent(entry.bucket(), _ -> new ArrayList<>()).add(entry);
-      }
-    }
-    return byBucket;
-  }
-
   /** The write IDs of a bucket whose record still names the dead owner. */
-  WriteIds.Tail ids(BucketRecords.Read read, List<Entry> entries) {
+  WriteIds.Tail ids(BucketRecords.Read read) {
     long epoch = read.record().epoch();
     IdSnapshot snapshot =
         held.stream()
@@ -70,7 +68,7 @@ record Estate(TableRef table, List<Holdings.Bucket> held, List<Part> parts) {
             .orElse(read.record().ids());
     List<WriteIds.Logged> writes = new ArrayList<>();
     long next = snapshot.through();
-    for (Entry e : entries) {
+    for (Entry e : requireNonNull(entries.get(read.bucket()))) {
       if (e.offset() < snapshot.through()) {
         continue;
       }

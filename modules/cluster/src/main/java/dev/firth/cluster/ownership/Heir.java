@@ -1,5 +1,7 @@
 package dev.firth.cluster.ownership;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import dev.firth.cluster.Context;
 import dev.firth.cluster.Member;
 import dev.firth.cluster.membership.Roster;
@@ -7,6 +9,8 @@ import dev.firth.cluster.membership.Watch;
 import dev.firth.cluster.membership.Watcher;
 import dev.firth.ids.WriteIds;
 import dev.firth.runtime.Futures;
+import dev.firth.runtime.Json;
+import dev.firth.store.Stored;
 import dev.firth.tables.Owners;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -38,6 +42,14 @@ public final class Heir {
 
   public void start() {
     watcher.start(this::advance);
+    context
+        .peers()
+        .serve(
+            Takeover.WORD,
+            request -> {
+              hear(Json.read(request, Takeover.Word.class));
+              return completedFuture(new byte[0]);
+            });
     // Uneven pauses keep the watchers of one node from all swapping the roster at once.
     long pauseMs = CLEAR_MS + context.loop().random().nextLong(CLEAR_MS);
     context.life().repeat(pauseMs, "Clearing away retired nodes", this::clearRetired);
@@ -57,6 +69,20 @@ public final class Heir {
     takeovers = next;
     tools.directory().forgetSealedExcept(next.keySet().stream().map(Watch::member).toList());
     next.values().forEach(Takeover::advance);
+  }
+
+  private void hear(Takeover.Word word) {
+    for (Watch watch : watcher.watches()) {
+      if (watch.member().equals(word.record().member()) && !context.life().over()) {
+        long nowMs = context.loop().nowMs();
+        watch.saw(new Stored<>(word.record(), word.etag()), nowMs, nowMs);
+        advance();
+        if (word.end() instanceof Long end && takeovers.get(watch) instanceof Takeover takeover) {
+          takeover.sealedAt(end);
+          takeover.advance();
+        }
+      }
+    }
   }
 
   /** A member leaves the roster last, so that a clearing that fails is repeated. */

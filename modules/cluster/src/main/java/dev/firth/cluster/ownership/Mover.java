@@ -118,7 +118,7 @@ public final class Mover {
                         all ->
                             Futures.map(
                                 table.getValue(), i -> handOver(buckets.get(i), to, all.get(i))))
-                    .thenAccept(directory::announce)
+                    .thenAccept(directory.news()::announce)
                     .exceptionallyCompose(
                         error ->
                             table.getKey().closed()

@@ -13,10 +13,12 @@ import dev.firth.runtime.Gate;
 import dev.firth.tables.Flush;
 import dev.firth.tables.Owners;
 import dev.firth.tables.StreamTable;
+import dev.firth.wire.TableRef;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * Makes a table's head cover the rows in a sealed log. Any number of nodes may do so at once, with
@@ -24,6 +26,14 @@ import java.util.concurrent.CompletableFuture;
  */
 final class Rescue {
   private static final long SLOW_MS = 2_000;
+
+  /**
+   * A rescue up to its commit.
+   *
+   * @param head nothing if the table has been dropped
+   * @param flushes the rows that the head lacks, of the log's first so many parts of the table
+   */
+  record Begun(Optional<StreamTable> head, int parts, List<Flush> flushes) {}
 
   private final Context context;
   private final Owners owners;
@@ -43,10 +53,16 @@ final class Rescue {
     this.memory = new Gate(context.bufferBytes() / 3);
   }
 
-  /** Answers with a head that covers the parts, or with nothing if the table has been dropped. */
-  CompletableFuture<Optional<StreamTable>> run(DeadLog log, Estate estate) {
+  /** Writes files but changes no table, so the log need not be sealed yet. */
+  CompletableFuture<Begun> begin(DeadLog log, TableRef table, List<Part> parts) {
     return running.during(
-        context.streams().load(estate.table()).thenCompose(head -> from(head, log, estate)));
+        context.streams().load(table).thenCompose(head -> begin(log, head, parts)));
+  }
+
+  /** Answers with a head that covers the parts, or with nothing if the table has been dropped. */
+  CompletableFuture<Optional<StreamTable>> finish(
+      DeadLog log, List<Part> parts, CompletableFuture<Begun> begun) {
+    return running.during(begun.thenCompose(start -> commit(log, parts, start)));
   }
 
   /**
@@ -58,28 +74,59 @@ final class Rescue {
     return nowMs < slowUntilMs;
   }
 
-  private CompletableFuture<Optional<StreamTable>> from(
-      Optional<StreamTable> found, DeadLog log, Estate estate) {
-    List<List<Part>> pieces = found.map(head -> pieces(head, estate.parts())).orElse(List.of());
-    if (pieces.isEmpty()) {
-      return completedFuture(found);
+  private CompletableFuture<Begun> begin(
+      DeadLog log, Optional<StreamTable> found, List<Part> parts) {
+    return found
+        .map(head -> flushes(head, log, parts))
+        .orElseGet(() -> completedFuture(List.of()))
+        .thenApply(flushes -> new Begun(found, parts.size(), flushes));
+  }
+
+  private CompletableFuture<Optional<StreamTable>> commit(
+      DeadLog log, List<Part> parts, Begun begun) {
+    if (begun.head().isEmpty()) {
+      return completedFuture(begun.head());
     }
-    StreamTable head = found.orElseThrow();
-    return Futures.both(
-            Futures.map(pieces, piece -> flush(head, log, piece)),
-            owners.committers(head.ref(), head.layout().buckets()),
-            (flushes, committers) ->
+    StreamTable head = begun.head().get();
+    return flushes(head, log, parts.stream().skip(begun.parts()).toList())
+        .thenApply(later -> Stream.concat(begun.flushes().stream(), later.stream()).toList())
+        .thenCompose(
+            flushes ->
+                flushes.isEmpty()
+                    ? completedFuture(begun.head())
+                    : offer(head, flushes)
+                        .thenCompose(next -> begin(log, next, parts))
+                        .thenCompose(again -> commit(log, parts, again)));
+  }
+
+  private CompletableFuture<Optional<StreamTable>> offer(StreamTable head, List<Flush> flushes) {
+    return committers(head)
+        .thenCompose(
+            committers ->
                 committers.isEmpty()
                     ? context.streams().commitHere(head.ref(), flushes)
                     : context.streams().commitUrgently(head.ref(), flushes))
-        .thenCompose(
+        .thenApply(
             next -> {
               if (next.isPresent() && next.get().committed().equals(head.committed())) {
                 throw new IllegalStateException(
                     "The log's rows of " + head.ref() + " do not continue " + head.committed());
               }
-              return from(next, log, estate);
+              return next;
             });
+  }
+
+  private CompletableFuture<List<String>> committers(StreamTable head) {
+    return owners.committers(head.ref(), head.layout().buckets());
+  }
+
+  private CompletableFuture<List<Flush>> flushes(StreamTable head, DeadLog log, List<Part> parts) {
+    List<List<Part>> pieces = pieces(head, parts);
+    if (!pieces.isEmpty()) {
+      // The answer is kept, so the commit need not wait for it.
+      var _ = committers(head);
+    }
+    return Futures.map(pieces, piece -> flush(head, log, piece));
   }
 
   /** Groups the parts that hold uncommitted rows into flushes of a bounded size. */

@@ -1,13 +1,13 @@
 package dev.firth.cluster.ownership;
 
-import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
 
 import dev.firth.cluster.Context;
 import dev.firth.cluster.Counters;
 import dev.firth.cluster.Member;
 import dev.firth.cluster.NodeStatus;
 import dev.firth.cluster.log.DeadLog;
-import dev.firth.cluster.log.Entry;
 import dev.firth.cluster.log.Part;
 import dev.firth.cluster.membership.NodeRecord;
 import dev.firth.cluster.membership.Progress;
@@ -17,10 +17,13 @@ import dev.firth.cluster.ownership.BucketRecords.Read;
 import dev.firth.ids.IdSnapshot;
 import dev.firth.ids.WriteIds;
 import dev.firth.runtime.Futures;
+import dev.firth.runtime.Json;
 import dev.firth.store.Stored;
 import dev.firth.tables.StreamTable;
 import dev.firth.wire.TableRef;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -41,8 +44,9 @@ import org.slf4j.LoggerFactory;
  *   <li>Retire the record.
  * </ol>
  *
- * Anyone can repeat any step. The heirs share the tables out, and each later goes over the shares
- * of the others, so none has to hear that another has finished or died.
+ * The rows are written as Parquet during the first step, and an heir tells the others of what it
+ * has done of it. Anyone can repeat any step. The heirs share the tables out, and each later goes
+ * over the shares of the others, so none has to hear that another has finished or died.
  */
 final class Takeover {
   private static final Logger LOG = LoggerFactory.getLogger(Takeover.class);
@@ -53,12 +57,25 @@ final class Takeover {
    */
   private static final long TURN_MS = 3_500;
 
+  static final String WORD = "takeover";
+
+  private static final long WORD_TIMEOUT_MS = 1_000;
   private static final long LOOK_MS = 500;
   private static final long RETRY_MS = 1_000;
 
   /** The parts of an incarnation that takeovers work with. */
   record Tools(
       Context context, Watcher watcher, Directory directory, Rescue rescue, WriteIds ids) {}
+
+  /** A frozen record, and the slot of its log's seal once that is known. */
+  record Word(NodeRecord record, String etag, @Nullable Long end) {}
+
+  /** The log as it was before its seal, and the rescues that were begun from that. */
+  private record Preview(
+      Progress progress,
+      CompletableFuture<List<Part>> parts,
+      CompletableFuture<Holdings> holdings,
+      Map<TableRef, CompletableFuture<Rescue.Begun>> begun) {}
 
   /** What one reading of the sealed log found. After a failure the log is read afresh. */
   private record Legacy(DeadLog log, long end, List<Estate> estates) {}
@@ -73,8 +90,10 @@ final class Takeover {
   private final Set<TableRef> finished = new HashSet<>();
   private @Nullable Legacy legacy;
   private String cause = "it gave up or was frozen by another heir";
-  private boolean readAhead;
-  private boolean stepping;
+  private @Nullable Preview preview;
+  private boolean moving;
+  private boolean sealing;
+  private boolean told;
   private long startMs = -1;
   private long notBeforeMs = Long.MIN_VALUE;
   private long nextLookMs = Long.MIN_VALUE;
@@ -85,94 +104,159 @@ final class Takeover {
     this.context = tools.context();
     this.watch = watch;
     this.dead = watch.member();
-    this.log = new DeadLog(context.storage(), dead.id());
+    this.log = new DeadLog(context.loop(), context.storage(), dead.id());
   }
 
   /** Does whatever can be done now. It is called several times a second. */
   void advance() {
-    if (stepping || context.life().over() || context.loop().nowMs() < notBeforeMs) {
+    if (context.life().over()
+        || context.loop().nowMs() < notBeforeMs
+        || watch.state() == NodeRecord.State.RETIRED) {
       return;
     }
     Stored<NodeRecord> record = watch.record().orElseThrow();
     Progress progress = record.value().progress();
-    if (watch.state() == NodeRecord.State.RETIRED) {
-      return;
-    }
     if (watch.state() == NodeRecord.State.LIVE) {
-      if (tools.watcher().dead(watch)) {
+      Preview ahead = preview(progress);
+      if (tools.watcher().dead(watch) && !moving) {
         startMs = context.loop().nowMs();
         cause = "its heartbeats stopped";
-        step(move(record, NodeRecord.State.FROZEN, progress));
-      } else if (!readAhead) {
-        readAhead = true;
-        var _ = readAhead(progress);
+        move(record, NodeRecord.State.FROZEN, progress);
+        begin(ahead);
       }
     } else if (!(legacy instanceof Legacy found)) {
       startMs = startMs < 0 ? context.loop().nowMs() : startMs;
-      step(seal(progress));
+      if (!sealing) {
+        Preview ahead = preview(progress);
+        seal(ahead);
+        begin(ahead);
+      }
     } else if (finished.size() < found.estates().size()) {
       found.estates().stream().filter(this::ourTurn).toList().forEach(e -> start(found, e));
       maybeLookAtOthers(found);
-    } else {
+    } else if (!moving) {
       long end = found.end();
-      step(move(record, NodeRecord.State.RETIRED, new Progress(end, end, null, 0, false)));
+      move(record, NodeRecord.State.RETIRED, new Progress(end, end, null, 0, false));
+    }
+  }
+
+  /** Takes another heir's word for the seal, and does not wait for its own try. */
+  void sealedAt(long end) {
+    if (!told) {
+      told = true;
+      sealing = false;
+      log.sealedAt(end);
     }
   }
 
   /** Spends the wait for certainty on reads, which are harmless if the node turns out alive. */
-  private CompletableFuture<Void> readAhead(Progress progress) {
-    return log.peek(progress.replayStart(), progress.position())
-        .thenCompose(
-            parts ->
-                Futures.each(
-                    parts.stream().map(Part::table).distinct().filter(t -> rank(t) == 0).toList(),
-                    context.streams()::warm));
+  private Preview preview(Progress progress) {
+    if (preview == null || !preview.progress().equals(progress)) {
+      CompletableFuture<List<Part>> parts = log.peek(progress.replayStart(), progress.position());
+      var _ = parts.thenCompose(read -> Futures.each(ours(read).keySet(), context.streams()::warm));
+      preview = new Preview(progress, parts, holdings(progress), new HashMap<>());
+    }
+    return preview;
   }
 
-  private CompletableFuture<Void> move(
-      Stored<NodeRecord> record, NodeRecord.State state, Progress progress) {
-    long sentMs = context.loop().nowMs();
-    return NodeRecord.move(context.loop(), context.storage(), record, state, progress)
-        .thenAccept(seen -> watch.saw(seen, sentMs, context.loop().nowMs()));
+  private CompletableFuture<Holdings> holdings(Progress progress) {
+    return Holdings.read(context.storage(), progress.holdings());
   }
 
-  private CompletableFuture<Void> seal(Progress progress) {
+  /** What was read is an unbroken run of slots, so the sealed log will start with it. */
+  private void begin(Preview ahead) {
     DeadLog source = log;
-    return source
-        .seal(progress.replayStart(), progress.position())
-        .thenAcceptBoth(
-            Holdings.read(context.storage(), progress.holdings()),
-            (result, holdings) -> {
-              List<Estate> estates = Estate.of(holdings, result.parts());
-              legacy = new Legacy(source, result.end(), estates);
-              tools.directory().sealed(dead, estates);
-            });
+    var _ =
+        ahead
+            .parts()
+            .thenAccept(
+                read ->
+                    ours(read)
+                        .forEach(
+                            (table, parts) -> {
+                              if (waiting(table) && !ahead.begun().containsKey(table)) {
+                                ahead
+                                    .begun()
+                                    .put(table, tools.rescue().begin(source, table, parts));
+                              }
+                            }));
+  }
+
+  /** The parts of the tables for which this heir comes first. */
+  private Map<TableRef, List<Part>> ours(List<Part> parts) {
+    Map<TableRef, List<Part>> byTable =
+        parts.stream().collect(groupingBy(Part::table, LinkedHashMap::new, toList()));
+    byTable.keySet().removeIf(table -> rank(table) > 0);
+    return byTable;
+  }
+
+  private void move(Stored<NodeRecord> record, NodeRecord.State state, Progress progress) {
+    moving = true;
+    long sentMs = context.loop().nowMs();
+    step(
+        NodeRecord.move(context.loop(), context.storage(), record, state, progress)
+            .whenComplete((_, _) -> moving = false)
+            .thenAccept(
+                seen -> {
+                  watch.saw(seen, sentMs, context.loop().nowMs());
+                  tellOthers(null);
+                }));
+  }
+
+  private void seal(Preview ahead) {
+    sealing = true;
+    DeadLog source = log;
+    Progress progress = ahead.progress();
+    step(
+        ahead
+            .parts()
+            .exceptionally(_ -> List.of())
+            .thenCompose(_ -> source.seal(progress.replayStart(), progress.position()))
+            .thenAcceptBoth(
+                ahead.holdings().exceptionallyCompose(_ -> holdings(progress)),
+                (result, holdings) -> {
+                  if (legacy == null && source == log) {
+                    List<Estate> estates = Estate.of(holdings, result.parts());
+                    legacy = new Legacy(source, result.end(), estates);
+                    tools.directory().sealed(dead, estates);
+                    tellOthers(result.end());
+                  }
+                }));
+  }
+
+  /** An heir that loses the race for the freeze or the seal would need two trips for each. */
+  private void tellOthers(@Nullable Long end) {
+    Stored<NodeRecord> record = watch.record().orElseThrow();
+    if (told || watch.state() != NodeRecord.State.FROZEN) {
+      return;
+    }
+    byte[] word = Json.write(new Word(record.value(), record.etag(), end));
+    for (Member heir : tools.watcher().heirs(dead)) {
+      if (!context.isSelf(heir)) {
+        var _ = context.peers().call(heir.url(), WORD, word, WORD_TIMEOUT_MS);
+      }
+    }
   }
 
   private void step(CompletableFuture<Void> step) {
-    stepping = true;
     Futures.on(
         step,
         _ -> {
-          stepping = false;
           if (tools.watcher().dead(watch)) {
             advance();
           }
         },
-        error -> {
-          stepping = false;
-          failed(error);
-        });
+        this::failed);
   }
 
   private boolean ourTurn(Estate estate) {
     int rank = rank(estate.table());
     long turnMs = tools.rescue().slow() ? 2 * TURN_MS : TURN_MS;
-    return waiting(estate) && context.loop().nowMs() - startMs >= rank * turnMs;
+    return waiting(estate.table()) && context.loop().nowMs() - startMs >= rank * turnMs;
   }
 
-  private boolean waiting(Estate estate) {
-    return !running.contains(estate.table()) && !finished.contains(estate.table());
+  private boolean waiting(TableRef table) {
+    return !running.contains(table) && !finished.contains(table);
   }
 
   /**
@@ -186,11 +270,11 @@ final class Takeover {
       return;
     }
     nextLookMs = context.loop().nowMs() + LOOK_MS;
-    for (Estate estate : found.estates().stream().filter(this::waiting).toList()) {
+    for (Estate estate : found.estates().stream().filter(e -> waiting(e.table())).toList()) {
       Futures.on(
           tools.directory().records().read(estate.table(), estate.anyBucket()),
           read -> {
-            if (!read.record().ownedBy(dead) && waiting(estate) && found.equals(legacy)) {
+            if (!read.record().ownedBy(dead) && waiting(estate.table()) && found.equals(legacy)) {
               start(found, estate);
             }
           },
@@ -228,17 +312,18 @@ final class Takeover {
   }
 
   private CompletableFuture<Void> recover(DeadLog source, Estate estate) {
-    Map<Integer, List<Entry>> entries = estate.entriesByBucket();
     BucketRecords records = tools.directory().records();
-    CompletableFuture<Optional<StreamTable>> rescued = tools.rescue().run(source, estate);
-    return Futures.map(entries.keySet(), bucket -> records.read(estate.table(), bucket))
+    CompletableFuture<Optional<StreamTable>> rescued = rescue(source, estate);
+    return Futures.map(estate.entries().keySet(), bucket -> records.read(estate.table(), bucket))
         .thenCompose(
             all -> {
               List<Read> left = all.stream().filter(r -> r.record().ownedBy(dead)).toList();
               // An owner that has heard of a drop stops keeping the table's write IDs, so these may
               // fail.
               CompletableFuture<List<IdSnapshot>> extended =
-                  Futures.done().thenCompose(_ -> tools.ids().extend(tails(estate, entries, left)));
+                  Futures.done()
+                      .thenCompose(
+                          _ -> tools.ids().extend(left.stream().map(estate::ids).toList()));
               return rescued.thenCompose(
                   head ->
                       head.isEmpty()
@@ -247,11 +332,15 @@ final class Takeover {
             });
   }
 
-  private static List<WriteIds.Tail> tails(
-      Estate estate, Map<Integer, List<Entry>> entries, List<Read> left) {
-    return left.stream()
-        .map(read -> estate.ids(read, requireNonNull(entries.get(read.bucket()))))
-        .toList();
+  private CompletableFuture<Optional<StreamTable>> rescue(DeadLog source, Estate estate) {
+    CompletableFuture<Rescue.Begun> begun =
+        preview == null ? null : preview.begun().remove(estate.table());
+    return tools
+        .rescue()
+        .finish(
+            source,
+            estate.parts(),
+            begun != null ? begun : tools.rescue().begin(source, estate.table(), estate.parts()));
   }
 
   private CompletableFuture<Void> handOn(List<Read> left, List<IdSnapshot> ids, StreamTable head) {
@@ -261,7 +350,7 @@ final class Takeover {
         .thenAccept(
             swapped -> {
               handedOn += swapped.size();
-              directory.announce(swapped);
+              directory.news().announce(swapped);
             });
   }
 
@@ -298,7 +387,9 @@ final class Takeover {
       LOG.error("The takeover of {} failed, and will be tried again: {}", dead.name(), "" + error);
     }
     notBeforeMs = context.loop().nowMs() + RETRY_MS;
-    log = new DeadLog(context.storage(), dead.id());
+    log = new DeadLog(context.loop(), context.storage(), dead.id());
+    preview = null;
+    sealing = false;
     legacy = null;
   }
 }

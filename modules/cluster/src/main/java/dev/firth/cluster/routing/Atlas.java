@@ -10,6 +10,7 @@ import dev.firth.cluster.ingest.Ingest;
 import dev.firth.cluster.membership.Watcher;
 import dev.firth.cluster.ownership.BucketRecords;
 import dev.firth.cluster.ownership.Directory;
+import dev.firth.cluster.ownership.News;
 import dev.firth.cluster.ownership.Placement;
 import dev.firth.runtime.Futures;
 import dev.firth.tables.StreamTable;
@@ -22,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Cached answers about who owns what, for clients and for finding a table's committer. */
 public final class Atlas {
@@ -34,6 +36,8 @@ public final class Atlas {
 
   private record Cached(long readMs, CompletableFuture<List<BucketRecords.Read>> reads) {}
 
+  private record Key(TableRef table, int bucket) {}
+
   private final Context context;
   private final Ingest ingest;
   private final Directory directory;
@@ -41,11 +45,15 @@ public final class Atlas {
   private final Map<TableRef, Cached> maps = new HashMap<>();
   private final Map<TableRef, Cached> candidates = new HashMap<>();
 
+  /** What has been heard lately, which may be newer than what was read. */
+  private final Map<Key, News.Change> heard = new HashMap<>();
+
   public Atlas(Context context, Ingest ingest, Directory directory, Watcher watcher) {
     this.context = context;
     this.ingest = ingest;
     this.directory = directory;
     this.watcher = watcher;
+    directory.news().listen(change -> heard.put(new Key(change.table(), change.bucket()), change));
     context.life().every(60_000, this::evict);
   }
 
@@ -96,13 +104,20 @@ public final class Atlas {
 
   private List<String> urls(List<BucketRecords.Read> reads) {
     return reads.stream()
-        .flatMap(read -> Stream.ofNullable(read.record().owner()))
+        .flatMap(read -> Stream.ofNullable(latestOwner(read)))
         .filter(watcher::seemsWell)
         .map(Member::url)
         .takeWhile(url -> !url.equals(context.self().url()))
         .distinct()
         .limit(2)
         .toList();
+  }
+
+  private @Nullable Member latestOwner(BucketRecords.Read read) {
+    News.Change change = heard.get(new Key(read.table(), read.bucket()));
+    return change != null && change.epoch() > read.record().epoch()
+        ? change.owner()
+        : read.record().owner();
   }
 
   private static BucketMap describe(StreamTable table, List<BucketRecords.Read> reads) {
@@ -129,6 +144,7 @@ public final class Atlas {
   }
 
   private void evict() {
+    heard.clear();
     maps.values().removeIf(cached -> stale(cached, MAP_FRESH_MS));
     candidates.values().removeIf(cached -> stale(cached, COMMITTER_USABLE_MS));
   }

@@ -26,12 +26,18 @@ import org.jspecify.annotations.Nullable;
  * The way from this node to one bucket's owner, and the shares that are on it, oldest first.
  *
  * <p>While the owner answers, shares are sent as they come. When it does not, the route is
- * unsettled: it holds them, polls the bucket's record, and probes with the oldest. A new owner, or
- * an answer to the probe, settles it, and everything is sent again in order. Sending a share twice
- * is harmless, and {@link Share#place} keeps the order.
+ * unsettled: it holds them, polls the bucket's record, and probes with the oldest. A new owner,
+ * read or heard of, or an answer to the probe, settles it, and everything is sent again in order.
+ * Sending a share twice is harmless, and {@link Share#place} keeps the order.
  */
 final class Route {
   private static final long POLL_MS = 100;
+
+  /**
+   * The pause between polls grows by this for each that the node has under way. Hundreds of routes
+   * would otherwise take more of its time than the takeover that they wait for.
+   */
+  private static final long CROWDED_POLL_MS = 25;
 
   /** An answer that takes longer than this is reason to see whether its owner has been replaced. */
   private static final long OVERDUE_MS = 1_200;
@@ -68,6 +74,7 @@ final class Route {
   private long epoch;
   private boolean settled;
   private boolean polling;
+  private Loop.@Nullable Timer nextPoll;
   private boolean timing;
   private long rereadAtMs = Long.MIN_VALUE;
   private String problem = "its owner is being looked up";
@@ -101,6 +108,18 @@ final class Route {
 
   void refuseAll(Answer.Refusal refusal) {
     List.copyOf(passengers).forEach(passenger -> finish(passenger, refusal));
+  }
+
+  /** Takes in news of an owner, which is as good as a read of the record. */
+  void heard(long itsEpoch, Member itsOwner) {
+    if (itsEpoch > epoch || router.accepting(table, bucket) != null) {
+      if (nextPoll != null) {
+        nextPoll.cancel();
+        nextPoll = null;
+        polling = false;
+      }
+      learn(itsEpoch, itsOwner);
+    }
   }
 
   private void send(Passenger passenger) {
@@ -211,8 +230,9 @@ final class Route {
   }
 
   private void poll() {
+    nextPoll = null;
     expire();
-    if (settled || passengers.isEmpty()) {
+    if (settled || passengers.isEmpty() || context.life().over()) {
       polling = false;
       return;
     }
@@ -222,7 +242,9 @@ final class Route {
             .whenComplete(
                 (_, _) -> {
                   expiry.cancel();
-                  context.life().after(POLL_MS, this::poll);
+                  long pauseMs =
+                      Math.clamp(CROWDED_POLL_MS * router.locating(), POLL_MS, REREAD_MS);
+                  nextPoll = context.loop().schedule(pauseMs, this::poll);
                 }),
         this::located,
         error -> {
@@ -257,10 +279,7 @@ final class Route {
   private void located(Optional<BucketRecord> found) {
     if (found.orElse(null) instanceof BucketRecord record && record.epoch() > epoch) {
       router.companions(table, bucket).forEach(other -> other.follow(owner, record.owner()));
-      epoch = record.epoch();
-      owner = record.owner();
-      passengers.forEach(passenger -> passenger.sent = false);
-      settle();
+      learn(record.epoch(), record.owner());
     } else if (router.accepting(table, bucket) != null) {
       settle();
     } else if (!settled) {
@@ -268,6 +287,15 @@ final class Route {
       waiting.stream().filter(p -> !p.mayForward && !p.sent).forEach(this::send);
       waiting.stream().filter(p -> p.mayForward).limit(1).filter(p -> !p.sent).forEach(this::send);
     }
+  }
+
+  private void learn(long itsEpoch, @Nullable Member itsOwner) {
+    if (itsEpoch > epoch) {
+      epoch = itsEpoch;
+      owner = itsOwner;
+      passengers.forEach(passenger -> passenger.sent = false);
+    }
+    settle();
   }
 
   /**

@@ -11,6 +11,7 @@ import dev.firth.cluster.ingest.Tickets;
 import dev.firth.cluster.membership.Reachability;
 import dev.firth.cluster.ownership.BucketRecords;
 import dev.firth.cluster.ownership.Directory;
+import dev.firth.cluster.ownership.News;
 import dev.firth.runtime.Json;
 import dev.firth.tables.Owners;
 import dev.firth.wire.Answer;
@@ -65,6 +66,7 @@ public final class Router {
         new Detours(
             context, tables, owners, reachability, (share, answer) -> submit(share, false, answer));
     context.peers().serve(WRITTEN, this::writtenAsked);
+    directory.news().listen(this::heard);
     context
         .life()
         .onEnd(
@@ -126,6 +128,10 @@ public final class Router {
 
   CompletableFuture<BucketRecords.Read> locate(TableRef table, int bucket) {
     return directory.locate(table, bucket);
+  }
+
+  int locating() {
+    return directory.locating();
   }
 
   /** The routes to the other buckets that usually have the same owner as this one. */
@@ -198,6 +204,12 @@ public final class Router {
 
   private static FirthException changingHands() {
     return new FirthException(ErrorCode.UNAVAILABLE, "The bucket is changing hands");
+  }
+
+  private void heard(News.Change change) {
+    if (routes.containsKey(change.table())) {
+      route(change.table(), change.bucket()).heard(change.epoch(), change.owner());
+    }
   }
 
   private Route route(Share share) {

@@ -129,7 +129,7 @@ class LogTest {
   }
 
   private DeadLog heir() {
-    return new DeadLog(new Storage(loop, store.behind()), "writer");
+    return new DeadLog(loop, new Storage(loop, store.behind()), "writer");
   }
 
   private static String key(long slot) {
