@@ -67,28 +67,38 @@ final class Mailbox {
         .isPresent();
   }
 
-  /** Posts the batch's flushes, once, and completes when the others' are read, or cannot be. */
+  /** Posts the batch's flushes, and completes when the others' are read, or cannot be. */
   CompletableFuture<Void> exchange() {
     if (posted == null) {
-      Change.Flushes flushes = requireNonNull(own);
-      posted = Keys.mail(flushes.table()) + context.loop().nonce();
-      posting = context.storage().put(posted, Json.write(new Letter(FORMAT, flushes)));
+      post();
     }
     return collect().handle((_, _) -> null);
   }
 
+  private void post() {
+    Change.Flushes flushes = requireNonNull(own);
+    posted = Keys.mail(flushes.table()) + context.loop().nonce();
+    posting = context.storage().put(posted, Json.write(new Letter(FORMAT, flushes)));
+  }
+
   private CompletableFuture<Void> collect() {
+    String expected = posting.isDone() ? posted : null;
     return context
         .storage()
         .list(Keys.mail(requireNonNull(own).table()))
         .thenCompose(
-            listed ->
-                Futures.each(
-                    listed.stream()
-                        .map(Listed::key)
-                        .filter(key -> !key.equals(posted) && !collected.containsKey(key))
-                        .toList(),
-                    this::read));
+            listed -> {
+              List<String> keys = listed.stream().map(Listed::key).toList();
+              // Without its letter, a batch that keeps losing would starve.
+              if (expected != null && expected.equals(posted) && !keys.contains(expected)) {
+                post();
+              }
+              return Futures.each(
+                  keys.stream()
+                      .filter(key -> !key.equals(posted) && !collected.containsKey(key))
+                      .toList(),
+                  this::read);
+            });
   }
 
   List<Change.Flushes> collected() {
@@ -100,6 +110,7 @@ final class Mailbox {
       List<String> keys = List.of(posted);
       Futures.logFailure(
           posting.thenCompose(_ -> context.storage().delete(keys)), "Withdrawing " + posted);
+      posted = null;
     }
   }
 
