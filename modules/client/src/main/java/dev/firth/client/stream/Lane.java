@@ -23,6 +23,11 @@ final class Lane {
 
   private static final int OPEN_WINDOW = Integer.MAX_VALUE - WINDOW_GROWTH;
 
+  /** The writes that are out were made within this time, plus a part of the oldest one's wait. */
+  private static final long SPAN_MS = 700;
+
+  private static final int WAIT_PER_SPAN = 5;
+
   final Route route;
 
   /** Every part whose write has not ended. */
@@ -57,7 +62,22 @@ final class Lane {
 
   boolean wantsToSend(long nowMs) {
     boolean hasRoom = sent.size() < window || route.owner() != narrowedFor;
-    return !waiting.isEmpty() && !held && nowMs >= resumeAtMs && hasRoom;
+    return !waiting.isEmpty() && !held && nowMs >= resumeAtMs && hasRoom && nextIsInSpan(nowMs);
+  }
+
+  /**
+   * After a stall, every client has seconds of writes to send, and an owner can hold only part of
+   * them. If each has the same stretch of time out, the owner gets them about oldest first,
+   * whatever their rates. The stretch grows with the wait, so the last catch up, and a long trip is
+   * no limit.
+   */
+  private boolean nextIsInSpan(long nowMs) {
+    if (sent.isEmpty()) {
+      return true;
+    }
+    long firstMs = sent.getFirst().write.submittedAtMs;
+    return waiting.getFirst().write.submittedAtMs - firstMs
+        <= SPAN_MS + (nowMs - firstMs) / WAIT_PER_SPAN;
   }
 
   void send(Connection connection, long nowMs) {

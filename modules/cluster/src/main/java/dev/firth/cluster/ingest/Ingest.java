@@ -28,6 +28,7 @@ public final class Ingest {
   private final WriteIds ids;
   private final LogWriter log;
   private final Backlog backlog;
+  private final WaitingRoom room;
 
   /**
    * The tickets of the shares taken in order. They need not be durable: whatever they let in lies
@@ -46,6 +47,7 @@ public final class Ingest {
     this.ids = ids;
     this.log = new LogWriter(context, heartbeatsLand, this::durable);
     this.backlog = new Backlog(context, log);
+    this.room = new WaitingRoom(context);
     this.taken = new Tickets(context);
     this.lastSampleMs = context.loop().nowMs();
     context.life().every(SAMPLE_MS, this::sample);
@@ -74,7 +76,7 @@ public final class Ingest {
               if (mayAdopt(known, number, epoch)) {
                 OwnedTable table =
                     tables.computeIfAbsent(
-                        known.ref(), _ -> new OwnedTable(context, known, log, backlog));
+                        known.ref(), _ -> new OwnedTable(context, known, log, backlog, room));
                 table.add(
                     new OwnedBucket(
                         table, number, epoch, recordEtag, opened, taken, snapshot.through()));

@@ -1,5 +1,6 @@
 package dev.firth.cluster.ingest;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.cluster.Counters;
@@ -65,12 +66,21 @@ public final class OwnedBucket {
 
   /** Logs a share unless its ID is known. Every acknowledgement waits its turn in the log. */
   public void accept(Share share, Consumer<Answer> callback) {
+    accept(share, callback, false);
+  }
+
+  /** The same for a share that has waited its turn, and so waits no more. */
+  void acceptInTurn(Share share, Consumer<Answer> callback) {
+    accept(share, callback, true);
+  }
+
+  private void accept(Share share, Consumer<Answer> callback, boolean inTurn) {
     CompletableFuture<Void> ahead = held.isEmpty() ? null : heldAhead(share);
     if (ahead != null) {
       // Its lookup starts now, or a stream of cold IDs would move at one write for each trip.
       ids.find(share.id());
     }
-    CompletableFuture<Void> wait = ahead != null ? ahead : decide(share, callback);
+    CompletableFuture<Void> wait = ahead != null ? ahead : decide(share, callback, inTurn);
     if (wait != null) {
       hold(share.detached(), callback, wait);
     }
@@ -88,7 +98,8 @@ public final class OwnedBucket {
   }
 
   /** Answers the share, or returns what to wait for before asking again. */
-  private @Nullable CompletableFuture<Void> decide(Share share, Consumer<Answer> callback) {
+  private @Nullable CompletableFuture<Void> decide(
+      Share share, Consumer<Answer> callback, boolean inTurn) {
     if (!accepting) {
       callback.accept(new Answer.Refusal(ErrorCode.NOT_OWNER, moved()));
       return null;
@@ -105,9 +116,13 @@ public final class OwnedBucket {
       return pending.ready();
     }
     if (previous instanceof Sighting.Never) {
-      callback.accept(outOfOrder(share));
+      if (!inTurn && table.room().holdsPrevious(share)) {
+        table.room().add(this, share, callback);
+      } else {
+        callback.accept(outOfOrder(share));
+      }
     } else if (seen instanceof Sighting.Never) {
-      admit(share, callback);
+      admit(share, callback, inTurn);
     } else {
       answerRepeat(share, seen, callback);
     }
@@ -122,15 +137,18 @@ public final class OwnedBucket {
     return place.after() == null ? Sighting.LONG_AGO : ids.find(place.after());
   }
 
-  private void admit(Share share, Consumer<Answer> callback) {
-    String objection = table.objection();
-    if (objection != null) {
-      // Or a node that turns writes away would seem to have room for more.
-      load.add(share.rows().remaining() + WRITE_COST_BYTES);
-      callback.accept(overloaded(objection));
-    } else {
+  private void admit(Share share, Consumer<Answer> callback, boolean inTurn) {
+    if (inTurn || (table.objection() == null && !table.room().hasLine(table))) {
       append(share, callback);
+    } else {
+      table.room().add(this, share, callback);
     }
+  }
+
+  void turnAway(Share share, Consumer<Answer> callback) {
+    // Or a node that turns writes away would seem to have room for more.
+    load.add(share.rows().remaining() + WRITE_COST_BYTES);
+    callback.accept(overloaded(requireNonNullElse(table.objection(), "others have waited longer")));
   }
 
   private void answerRepeat(Share share, Sighting seen, Consumer<Answer> callback) {
@@ -243,7 +261,7 @@ public final class OwnedBucket {
       CompletableFuture<Void> wait, Share share, Consumer<Answer> callback) {
     return wait.thenCompose(
         _ -> {
-          CompletableFuture<Void> again = decide(share, callback);
+          CompletableFuture<Void> again = decide(share, callback, false);
           return again == null ? Futures.done() : decideAfter(again, share, callback);
         });
   }

@@ -27,6 +27,7 @@ public final class OwnedTable {
   private final KnownTable known;
   private final LogWriter log;
   private final Backlog backlog;
+  private final WaitingRoom room;
   private final TableFlusher flusher;
   private final @Nullable OwnedBucket[] buckets;
 
@@ -35,7 +36,8 @@ public final class OwnedTable {
 
   private boolean closed;
 
-  OwnedTable(Context context, KnownTable known, LogWriter log, Backlog backlog) {
+  OwnedTable(Context context, KnownTable known, LogWriter log, Backlog backlog, WaitingRoom room) {
+    this.room = room;
     this.context = context;
     this.known = known;
     this.log = log;
@@ -130,6 +132,10 @@ public final class OwnedTable {
 
   Context context() {
     return context;
+  }
+
+  WaitingRoom room() {
+    return room;
   }
 
   LogWriter log() {
