@@ -75,7 +75,7 @@ public final class OwnedBucket {
   }
 
   private void accept(Share share, Consumer<Answer> callback, boolean inTurn) {
-    CompletableFuture<Void> ahead = held.isEmpty() ? null : heldAhead(share);
+    CompletableFuture<Void> ahead = held.isEmpty() || !accepting ? null : heldAhead(share);
     if (ahead != null) {
       // Its lookup starts now, or a stream of cold IDs would move at one write for each trip.
       ids.find(share.id());
