@@ -9,11 +9,14 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledDirectByteBuf;
+import java.lang.management.BufferPoolMXBean;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,9 +25,12 @@ import org.jspecify.annotations.Nullable;
  * pay for fresh pages and for zeroing them.
  */
 public final class BlockPool extends AbstractByteBufAllocator {
-  /** Direct memory is limited to the heap's size, and idle blocks may hold an eighth of it. */
+  /** Direct memory is limited to the heap's size. */
   public static final BlockPool SHARED =
-      new BlockPool(Math.min(Runtime.getRuntime().maxMemory() / 8, 256 << 20));
+      new BlockPool(Runtime.getRuntime().maxMemory(), directMemory()::getMemoryUsed);
+
+  /** How often to {@link #shrink}: several times as long as from one flush to the next. */
+  static final long SHRINK_MS = 15_000;
 
   /** One use of a block, with a reference count of its own. */
   private final class Loan extends UnpooledDirectByteBuf {
@@ -42,16 +48,22 @@ public final class BlockPool extends AbstractByteBufAllocator {
     }
   }
 
-  private final long mostIdleBytes;
+  private final long limitBytes;
+  private final LongSupplier usedBytes;
 
   /** By size, the last used first. */
   private final Map<Integer, Deque<ByteBuf>> idle = new TreeMap<>();
 
   private long idleBytes;
 
-  BlockPool(long mostIdleBytes) {
+  /** The least that has been idle since the last {@link #shrink}. */
+  private long unneededBytes;
+
+  /** The limit and the use are those of all the process's direct memory. */
+  BlockPool(long limitBytes, LongSupplier usedBytes) {
     super(true);
-    this.mostIdleBytes = mostIdleBytes;
+    this.limitBytes = limitBytes;
+    this.usedBytes = usedBytes;
   }
 
   @Override
@@ -60,6 +72,7 @@ public final class BlockPool extends AbstractByteBufAllocator {
         || size < LEAST_BLOCK_BYTES
         || size > BLOCK_BYTES
         || Integer.bitCount(size) != 1) {
+      leaveRoom();
       return ByteBufAllocator.DEFAULT.directBuffer(size, maxSize);
     }
     ByteBuf block = take(size);
@@ -76,6 +89,12 @@ public final class BlockPool extends AbstractByteBufAllocator {
     return true;
   }
 
+  /** Frees as much as has lain idle ever since the last call. */
+  synchronized void shrink() {
+    freeDownTo(idleBytes - unneededBytes);
+    unneededBytes = idleBytes;
+  }
+
   synchronized long idleBytes() {
     return idleBytes;
   }
@@ -83,22 +102,43 @@ public final class BlockPool extends AbstractByteBufAllocator {
   private synchronized @Nullable ByteBuf take(int size) {
     ByteBuf block = blocksOf(size).pollFirst();
     idleBytes -= block == null ? 0 : size;
+    unneededBytes = Math.min(unneededBytes, idleBytes);
     return block;
   }
 
   private synchronized void giveBack(ByteBuf block) {
     blocksOf(block.capacity()).addFirst(block);
     idleBytes += block.capacity();
-    while (idleBytes > mostIdleBytes) {
+    leaveRoom();
+  }
+
+  /** Once two thirds of the limit are in use, idle blocks may hold only an eighth of it. */
+  private synchronized void leaveRoom() {
+    if (idleBytes > limitBytes / 8) {
+      long excessBytes = usedBytes.getAsLong() - limitBytes / 3 * 2;
+      freeDownTo(Math.max(limitBytes / 8, idleBytes - excessBytes));
+    }
+  }
+
+  private void freeDownTo(long bytes) {
+    while (idleBytes > bytes) {
       ByteBuf oldest = blocksOf(sizeThatHoldsMost()).removeLast();
       idleBytes -= oldest.capacity();
       oldest.release();
     }
+    unneededBytes = Math.min(unneededBytes, idleBytes);
   }
 
   /** So that a size which is no longer asked for cannot keep the others out. */
   private int sizeThatHoldsMost() {
     return Collections.max(idle.keySet(), comparingInt(size -> size * blocksOf(size).size()));
+  }
+
+  static BufferPoolMXBean directMemory() {
+    return ManagementFactory.getPlatformMXBeans(BufferPoolMXBean.class).stream()
+        .filter(pool -> pool.getName().equals("direct"))
+        .findAny()
+        .orElseThrow();
   }
 
   private Deque<ByteBuf> blocksOf(int size) {

@@ -31,6 +31,15 @@ public final class Threads implements AutoCloseable {
   private final NettyLoop protocol = loopOn(protocolGroup);
   private final NettyLoop pulse = loopOn(pulseGroup);
 
+  public Threads() {
+    var _ =
+        io.scheduleWithFixedDelay(
+            BlockPool.SHARED::shrink,
+            BlockPool.SHRINK_MS,
+            BlockPool.SHRINK_MS,
+            TimeUnit.MILLISECONDS);
+  }
+
   /** Runs the node, and its calls to other nodes. */
   public NettyLoop protocol() {
     return protocol;

@@ -9,7 +9,10 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class BlockPoolTest {
-  private final BlockPool pool = new BlockPool(BLOCK_BYTES);
+  private static final long LIMIT_BYTES = 8L * BLOCK_BYTES;
+
+  private long usedBytes;
+  private final BlockPool pool = new BlockPool(LIMIT_BYTES, () -> usedBytes);
 
   @Test
   void blockIsLentAgainOnlyOnceItsLastSliceIsReleased() {
@@ -27,7 +30,32 @@ class BlockPoolTest {
   }
 
   @Test
-  void idleBlocksStayWithinTheLimitAndMakeRoomForAnotherSize() {
+  void blocksAreKeptUntilTheyHaveGoneUnusedFromOneShrinkToTheNext() {
+    List.of(block(), block(), block()).forEach(ByteBuf::release);
+    pool.shrink();
+    assertThat(pool.idleBytes()).isEqualTo(3 * BLOCK_BYTES);
+
+    List.of(block(), block()).forEach(ByteBuf::release);
+    pool.shrink();
+    assertThat(pool.idleBytes()).isEqualTo(2 * BLOCK_BYTES);
+
+    pool.shrink();
+    assertThat(pool.idleBytes()).isZero();
+  }
+
+  @Test
+  void idleBlocksGiveWayToOtherBuffersWhenMemoryIsShort() {
+    List.of(block(), block(), block()).forEach(ByteBuf::release);
+    usedBytes = LIMIT_BYTES;
+
+    pool.directBuffer(2 * BLOCK_BYTES).release();
+
+    assertThat(pool.idleBytes()).isEqualTo(BLOCK_BYTES);
+  }
+
+  @Test
+  void whenMemoryIsShortIdleBlocksStayWithinAnEighthAndMakeRoomForAnotherSize() {
+    usedBytes = LIMIT_BYTES;
     List.of(block(), block(), block()).forEach(ByteBuf::release);
     assertThat(pool.idleBytes()).isEqualTo(BLOCK_BYTES);
 
@@ -40,6 +68,15 @@ class BlockPoolTest {
     pool.directBuffer(BLOCK_BYTES).writeZero(2 * BLOCK_BYTES).release();
 
     assertThat(pool.idleBytes()).isZero();
+  }
+
+  /** The pool would never give way if Netty took its memory where the JVM does not count it. */
+  @Test
+  void theJvmCountsNettysDirectBuffers() {
+    ByteBuf large = pool.directBuffer(256 << 20);
+
+    assertThat(BlockPool.directMemory().getMemoryUsed()).isGreaterThanOrEqualTo(256 << 20);
+    large.release();
   }
 
   private ByteBuf block() {
