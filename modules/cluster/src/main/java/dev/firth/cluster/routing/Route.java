@@ -55,6 +55,7 @@ final class Route {
     final long deadlineMs;
     int attempt;
     boolean sent;
+    boolean sentHere;
     long sentAtMs;
 
     Passenger(Share share, Consumer<Answer> callback, boolean mayForward, long deadlineMs) {
@@ -72,6 +73,7 @@ final class Route {
   private final Set<Passenger> passengers = new LinkedHashSet<>();
   private @Nullable Member owner;
   private long epoch;
+  private int sentHere;
   private boolean settled;
   private boolean polling;
   private Loop.@Nullable Timer nextPoll;
@@ -88,6 +90,11 @@ final class Route {
 
   boolean isEmpty() {
     return passengers.isEmpty();
+  }
+
+  /** Whether a new share may go straight to this node's bucket, as all on the route have. */
+  boolean isClear() {
+    return isEmpty() || (settled && sentHere == passengers.size());
   }
 
   boolean stalled() {
@@ -128,6 +135,7 @@ final class Route {
     passenger.sentAtMs = context.loop().nowMs();
     Consumer<Answer> callback = answer -> answered(passenger, attempt, answer);
     OwnedBucket local = router.accepting(table, bucket);
+    noteSentHere(passenger, local != null);
     if (local != null) {
       local.accept(router.vouchedFor(passenger.share), callback);
     } else if (owner == null || owner.url().equals(context.self().url())) {
@@ -138,6 +146,11 @@ final class Route {
     } else {
       finish(passenger, new Answer.Refusal(ErrorCode.NOT_OWNER, "it belongs to " + owner.name()));
     }
+  }
+
+  private void noteSentHere(Passenger passenger, boolean here) {
+    sentHere += (here ? 1 : 0) - (passenger.sentHere ? 1 : 0);
+    passenger.sentHere = here;
   }
 
   private void timeAnswers() {
@@ -199,6 +212,7 @@ final class Route {
 
   private void finish(Passenger passenger, Answer answer) {
     if (passengers.remove(passenger)) {
+      noteSentHere(passenger, false);
       router.release(passenger.share);
       passenger.callback.accept(answer);
     }

@@ -81,7 +81,7 @@ public final class Router {
   public void submit(Share share, boolean mayForward, Consumer<Answer> sender) {
     Consumer<Answer> callback = mayForward ? noting(share.place().ticket(), sender) : sender;
     OwnedBucket local = ingest.accepting(share.table(), share.bucket());
-    if (local != null && (carriedBytes == 0 || route(share).isEmpty())) {
+    if (local != null && (carriedBytes == 0 || route(share).isClear())) {
       local.accept(vouchedFor(share), callback);
       return;
     }
