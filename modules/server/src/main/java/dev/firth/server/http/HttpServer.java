@@ -3,7 +3,6 @@ package dev.firth.server.http;
 import dev.firth.server.auth.Gate;
 import dev.firth.server.net.BodyBudget;
 import dev.firth.server.net.Connections;
-import dev.firth.server.net.PackedReads;
 import dev.firth.server.net.Refusals;
 import dev.firth.server.net.Tls;
 import dev.firth.store.http.Transport;
@@ -75,8 +74,7 @@ public final class HttpServer extends ChannelInitializer<SocketChannel> {
             .channel(Transport.serverSocket(io))
             .option(ChannelOption.SO_BACKLOG, BACKLOG)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
-            .childOption(
-                ChannelOption.RECVBUF_ALLOCATOR, tls == null ? new PackedReads(READS) : READS)
+            .childOption(ChannelOption.RECVBUF_ALLOCATOR, READS)
             .handler(connections.acceptor(bytesEach, true))
             .childHandler(this)
             .bind(address)

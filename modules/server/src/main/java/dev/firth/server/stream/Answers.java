@@ -2,7 +2,6 @@ package dev.firth.server.stream;
 
 import dev.firth.wire.Answer;
 import dev.firth.wire.Frames;
-import io.netty.channel.Channel;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -20,14 +19,14 @@ final class Answers {
   }
 
   private final StreamServer server;
-  private final Outlet outlet;
+  private final Link link;
   private @Nullable Gathered first;
   private @Nullable Gathered last;
   private String lastOwner = "";
 
-  Answers(StreamServer server, Channel channel) {
+  Answers(StreamServer server, Link link) {
     this.server = server;
-    this.outlet = new Outlet(channel);
+    this.link = link;
   }
 
   void send(int tag, Answer answer) {
@@ -51,7 +50,7 @@ final class Answers {
         }
       }
       last = first == null ? null : last;
-      outlet.write(out.flip());
+      link.write(out.flip());
     }
   }
 }

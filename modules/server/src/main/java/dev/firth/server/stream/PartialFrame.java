@@ -23,8 +23,8 @@ final class PartialFrame {
   private int seen;
   private @Nullable FirthException refusal;
 
-  PartialFrame(ByteBufAllocator allocator, BodyBudget budget) {
-    bytes = allocator.directBuffer(PREFIX_BYTES);
+  PartialFrame(BodyBudget budget) {
+    bytes = ByteBufAllocator.DEFAULT.directBuffer(PREFIX_BYTES);
     memory = budget.open();
   }
 

@@ -109,7 +109,12 @@ final class Relay {
   /** Takes over a buffer, and releases it after the shares submitted so far have been taken in. */
   void release(ByteBuf buffer) {
     buffers.add(buffer);
-    weigh(1 + buffer.writerIndex() / 1024);
+    weigh(1);
+  }
+
+  /** Counts bytes that have been read against what may wait for the loop. */
+  void count(int bytes) {
+    weigh(1 + bytes / 1024);
   }
 
   /** Keeps the next nap short, since a connection has more to send than its socket holds. */

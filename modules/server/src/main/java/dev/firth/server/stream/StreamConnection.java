@@ -7,19 +7,14 @@ import dev.firth.wire.Frames;
 import dev.firth.wire.Share;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Reads one connection's frames, in place whenever a read holds them whole. A bad share is refused
- * alone; bytes that are not frames end the connection. It stops reading while the sender does.
+ * alone; bytes that are not frames end the connection.
  */
-final class StreamConnection extends ChannelInboundHandlerAdapter {
-  private static final Logger LOG = LoggerFactory.getLogger(StreamConnection.class);
+final class StreamConnection implements Link.Reader {
   private static final long STALLED_MS = 30_000;
   private static final long IDLE_MS = 600_000;
 
@@ -32,7 +27,7 @@ final class StreamConnection extends ChannelInboundHandlerAdapter {
   final Answers answers;
 
   private final StreamServer server;
-  private final Channel channel;
+  private final Link link;
   private final Admission admission;
   private @Nullable PartialFrame partial;
   private long turnBytes;
@@ -41,31 +36,30 @@ final class StreamConnection extends ChannelInboundHandlerAdapter {
 
   StreamConnection(StreamServer server, Channel channel, Caller caller, boolean forwarded) {
     this.server = server;
-    this.channel = channel;
-    answers = new Answers(server, channel);
+    link = Link.of(channel, this, server.slabs);
+    answers = new Answers(server, link);
     admission = new Admission(server, caller, answers, forwarded);
   }
 
   @Override
-  public void channelRead(ChannelHandlerContext context, Object message) {
-    ByteBuf in = (ByteBuf) message;
+  public void read(ByteBuf in) {
+    int bytes = in.readableBytes();
     sinceBytesMs = 0;
-    turnBytes += in.readableBytes();
+    turnBytes += bytes;
     try {
-      while (in.isReadable() && channel.isOpen()) {
+      while (in.isReadable() && link.isOpen()) {
         readFrame(in);
       }
     } catch (FirthException e) {
       answers.send(Frames.NO_TAG, Refusals.answer(e));
       answers.flush();
-      var _ = channel.close();
-    } finally {
-      server.relay.release(in);
+      link.close();
     }
+    server.relay.count(bytes);
   }
 
   @Override
-  public void channelReadComplete(ChannelHandlerContext context) {
+  public void turnEnded() {
     if (turnBytes >= (partial == null ? BULK_BYTES : CUT_OFF_BYTES)) {
       server.relay.hurry();
     }
@@ -81,12 +75,12 @@ final class StreamConnection extends ChannelInboundHandlerAdapter {
         return;
       }
     }
-    PartialFrame frame =
-        partial != null ? partial : new PartialFrame(channel.alloc(), server.budget);
+    PartialFrame frame = partial != null ? partial : new PartialFrame(server.budget);
     partial = frame;
     if (frame.take(in)) {
       partial = null;
       serve(frameAt(frame.bytes(), frame.bytes().readableBytes()), frame.refusal());
+      server.relay.count(frame.bytes().writerIndex());
       server.relay.release(frame.bytes().retain());
       frame.release();
     }
@@ -117,29 +111,18 @@ final class StreamConnection extends ChannelInboundHandlerAdapter {
   void age(long elapsedMs) {
     sinceBytesMs += elapsedMs;
     sinceFrameMs += elapsedMs;
-    boolean holdsMemory = partial != null || !channel.isWritable();
+    boolean holdsMemory = partial != null || link.isBackedUp();
     if (sinceFrameMs > IDLE_MS || (holdsMemory && sinceBytesMs > STALLED_MS)) {
-      var _ = channel.close();
+      link.close();
     }
   }
 
   @Override
-  public void channelWritabilityChanged(ChannelHandlerContext context) {
-    channel.config().setAutoRead(channel.isWritable());
-  }
-
-  @Override
-  public void channelInactive(ChannelHandlerContext context) {
+  public void closed() {
     server.closed(this);
     if (partial != null) {
       partial.release();
       partial = null;
     }
-  }
-
-  @Override
-  public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
-    LOG.debug("A stream from {} failed", channel.remoteAddress(), error);
-    var _ = channel.close();
   }
 }

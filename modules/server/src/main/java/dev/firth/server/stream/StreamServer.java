@@ -28,6 +28,7 @@ final class StreamServer {
 
   final Schemas schemas;
   final Relay relay;
+  final Slabs slabs;
   final BodyBudget budget;
   final ByteBuffer scratch = ByteBuffer.allocateDirect(8 * Frames.HEAD_BYTES);
 
@@ -42,14 +43,13 @@ final class StreamServer {
     this.loop = loop;
     this.budget = budget;
     relay = new Relay(loop, writes, thread, this::flushAll, this::sayBusy);
+    slabs = new Slabs(relay::release);
     schemas = new Schemas(targets, thread);
   }
 
   void accept(Channel channel, Caller caller, boolean forwarded) {
     if (channel.isActive()) {
-      StreamConnection connection = new StreamConnection(this, channel, caller, forwarded);
-      connections.add(connection);
-      channel.pipeline().addLast(connection);
+      connections.add(new StreamConnection(this, channel, caller, forwarded));
     }
   }
 

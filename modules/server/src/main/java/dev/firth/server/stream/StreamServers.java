@@ -6,7 +6,6 @@ import dev.firth.cluster.Writes;
 import dev.firth.runtime.Loop;
 import dev.firth.server.ingest.Targets;
 import dev.firth.server.net.BodyBudget;
-import dev.firth.server.net.PackedReads;
 import dev.firth.server.net.Upgrade;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.EventExecutor;
@@ -28,7 +27,6 @@ public final class StreamServers {
     for (EventExecutor thread : threads) {
       StreamServer server = new StreamServer(thread, loop, writes, targets, budget);
       servers.put(thread, server);
-      thread.execute(PackedReads::useOnThisThread);
       var _ =
           thread.scheduleWithFixedDelay(
               () -> server.age(SWEEP_MS), SWEEP_MS, SWEEP_MS, TimeUnit.MILLISECONDS);
