@@ -12,6 +12,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * One thread that serves any number of clients. It owns the buffers through which all their bytes
@@ -23,6 +24,9 @@ public final class IoThread extends Thread {
   private static final long SLOWEST_TICK_MS = 300;
   private static final long TICKS_PER_MS = 10;
   private static final int TASKS_PER_TURN = 4096;
+  private static final int MANY_CLIENTS = 100;
+  private static final int BUSY_TURNS = 3;
+  private static final long NAP_NS = 1_000_000;
   private static final int SEND_BYTES = 256 << 10;
   private static final int RECEIVE_BYTES = 64 << 10;
 
@@ -40,6 +44,8 @@ public final class IoThread extends Thread {
   private final Set<Runnable> tickers = new LinkedHashSet<>();
   private final AtomicBoolean asleep = new AtomicBoolean();
   private boolean finished;
+  private int turns;
+  private long turnsSinceNs;
 
   private IoThread(int index) throws IOException {
     super("firth-io-" + index);
@@ -94,6 +100,7 @@ public final class IoThread extends Thread {
     try (selector) {
       long tickAtMs = 0;
       while (!finished) {
+        napIfBusy();
         select(tickAtMs - Node.nowMs());
         runSome(tasks, TASKS_PER_TURN);
         if (Node.nowMs() >= tickAtMs) {
@@ -106,6 +113,21 @@ public final class IoThread extends Thread {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /**
+   * Answers to many clients come one by one, microseconds apart. Being woken for each costs more
+   * than reading it, so a thread that keeps being woken lets them gather.
+   */
+  private void napIfBusy() {
+    if (tickers.size() < MANY_CLIENTS || ++turns < BUSY_TURNS) {
+      return;
+    }
+    if (System.nanoTime() - turnsSinceNs < NAP_NS && tasks.isEmpty()) {
+      LockSupport.parkNanos(NAP_NS);
+    }
+    turns = 0;
+    turnsSinceNs = System.nanoTime();
   }
 
   private void select(long waitMs) throws IOException {
