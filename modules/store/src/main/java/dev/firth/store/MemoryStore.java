@@ -2,9 +2,12 @@ package dev.firth.store;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.firth.runtime.Crc;
 import dev.firth.runtime.Futures;
+import dev.firth.runtime.SummedBody;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
@@ -86,6 +89,9 @@ public final class MemoryStore implements Store {
 
   private String store(String key, ByteBuf body) {
     byte[] bytes = ByteBufUtil.getBytes(body);
+    if (Crc.of(ByteBuffer.wrap(bytes)) != SummedBody.crcOf(body)) {
+      throw new IllegalArgumentException("The body of " + key + " fails its checksum");
+    }
     String etag = UUID.nameUUIDFromBytes(bytes).toString();
     objects.put(key, new Stored(new Blob(bytes, etag, bytes.length), wallMs.getAsLong()));
     return etag;

@@ -1,10 +1,10 @@
 package dev.firth.cluster.log;
 
+import dev.firth.runtime.Crc;
 import dev.firth.wire.Limits;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.zip.CRC32C;
 
 /**
  * The log's description of one share. The rows themselves lie elsewhere in the segment.
@@ -35,9 +35,7 @@ public record Entry(
 
   /** The CRC32C of a buffer's remaining bytes. Its position does not move. */
   public static int digestOf(ByteBuffer bytes) {
-    CRC32C crc = new CRC32C();
-    crc.update(bytes.duplicate());
-    return (int) crc.getValue();
+    return Crc.of(bytes);
   }
 
   void writeTo(ByteBuffer out) {

@@ -1,6 +1,8 @@
 package dev.firth.cluster.log;
 
 import dev.firth.rows.LoggedRows;
+import dev.firth.runtime.Crc;
+import dev.firth.runtime.SummedBody;
 import dev.firth.wire.Limits;
 import dev.firth.wire.TableRef;
 import io.netty.buffer.ByteBuf;
@@ -21,6 +23,7 @@ public final class Section {
   private final List<ByteBuf> chunks = new ArrayList<>();
   private ByteBuffer entries = ByteBuffer.allocate(Entry.MAX_BYTES);
   private int rowBytes;
+  private int rowsCrc;
   private int memoryBytes;
 
   Section(TableRef table, long slot, long loggedWallMs) {
@@ -44,6 +47,7 @@ public final class Section {
     int start = entries.position();
     entry.writeTo(entries);
     rowBytes += entry.length();
+    rowsCrc = Crc.join(rowsCrc, entry.digest(), entry.length());
     memoryBytes += entries.position() - start;
     return memoryBytes - before;
   }
@@ -102,8 +106,9 @@ public final class Section {
     return rowBytes;
   }
 
-  List<ByteBuf> chunks() {
-    return chunks;
+  /** Has the body share this section's rows. */
+  void addRowsTo(SummedBody body) {
+    body.add(chunks.stream().map(ByteBuf::retainedSlice).toList(), rowsCrc);
   }
 
   ByteBuffer entries() {

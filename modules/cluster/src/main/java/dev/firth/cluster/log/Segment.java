@@ -1,5 +1,7 @@
 package dev.firth.cluster.log;
 
+import dev.firth.runtime.Crc;
+import dev.firth.runtime.SummedBody;
 import dev.firth.store.Blob;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
@@ -7,7 +9,6 @@ import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
-import io.netty.buffer.CompositeByteBuf;
 import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -16,7 +17,6 @@ import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.UUID;
-import java.util.zip.CRC32C;
 
 /**
  * The format of a log's objects: a header, an index of every share, then the rows, table by table.
@@ -67,11 +67,9 @@ record Segment(boolean seal, List<Part> parts) {
       front.putLong(section.loggedWallMs()).putInt(section.rowBytes());
       front.putInt(section.entries().remaining()).put(section.entries());
     }
-    CompositeByteBuf body = allocator.compositeBuffer(Integer.MAX_VALUE);
-    body.addComponent(true, allocator.ioBuffer(front.capacity()).writeBytes(finish(front)));
-    for (Section section : bySize) {
-      section.chunks().forEach(chunk -> body.addComponent(true, chunk.retainedSlice()));
-    }
+    SummedBody body = new SummedBody(allocator);
+    body.add(allocator.ioBuffer(front.capacity()).writeBytes(finish(front)));
+    bySize.forEach(section -> section.addRowsTo(body));
     return body;
   }
 
@@ -169,9 +167,6 @@ record Segment(boolean seal, List<Part> parts) {
   }
 
   private static int checksum(ByteBuffer front, int length) {
-    CRC32C crc = new CRC32C();
-    crc.update(front.slice(0, CHECKSUM_AT));
-    crc.update(front.slice(HEADER_BYTES, length - HEADER_BYTES));
-    return (int) crc.getValue();
+    return Crc.of(front.slice(0, CHECKSUM_AT), front.slice(HEADER_BYTES, length - HEADER_BYTES));
   }
 }

@@ -1,12 +1,13 @@
 package dev.firth.rows.parquet;
 
 import dev.firth.rows.format.Bytes;
+import dev.firth.runtime.SummedBody;
 import dev.firth.wire.Limits;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
-import io.netty.buffer.CompositeByteBuf;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 
 /** A run of bytes held by reference, so that a file's contents are copied once, at the end. */
@@ -73,33 +74,30 @@ final class Parts {
   }
 
   ByteBuf toByteBuf(ByteBufAllocator allocator) {
-    CompositeByteBuf whole = allocator.compositeBuffer(size / Limits.BLOCK_BYTES + 2);
+    SummedBody whole = new SummedBody(allocator);
     try {
-      ByteBuffer piece = ByteBuffer.allocate(0);
-      int filled = 0;
-      for (ByteBuffer part : parts) {
-        int at = 0;
-        while (at < part.limit()) {
-          if (filled == piece.limit()) {
-            piece = extend(whole, allocator);
-            filled = 0;
+      Iterator<ByteBuffer> rest = parts.iterator();
+      ByteBuffer part = ByteBuffer.allocate(0);
+      int at = 0;
+      while (whole.readableBytes() < size) {
+        int pieceBytes = Math.min(Limits.BLOCK_BYTES, size - whole.readableBytes());
+        ByteBuf piece = allocator.buffer(pieceBytes, pieceBytes).writerIndex(pieceBytes);
+        ByteBuffer into = piece.nioBuffer().slice();
+        for (int filled = 0; filled < pieceBytes; ) {
+          if (at == part.limit()) {
+            part = rest.next();
+            at = 0;
           }
-          int length = Math.min(part.limit() - at, piece.limit() - filled);
-          piece.put(filled, part, at, length);
+          int length = Math.min(part.limit() - at, pieceBytes - filled);
+          into.put(filled, part, at, length);
           filled += length;
           at += length;
         }
+        whole.add(piece);
       }
       return whole.retain();
     } finally {
       whole.release();
     }
-  }
-
-  private ByteBuffer extend(CompositeByteBuf whole, ByteBufAllocator allocator) {
-    int length = Math.min(Limits.BLOCK_BYTES, size - whole.readableBytes());
-    ByteBuf piece = allocator.buffer(length, length).writerIndex(length);
-    whole.addComponent(true, piece);
-    return piece.nioBuffer().slice();
   }
 }

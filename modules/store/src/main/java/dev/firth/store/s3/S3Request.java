@@ -2,6 +2,9 @@ package dev.firth.store.s3;
 
 import static java.util.stream.Collectors.joining;
 
+import dev.firth.runtime.Crc;
+import dev.firth.runtime.SummedBody;
+import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
@@ -14,7 +17,7 @@ import java.util.Base64;
 import java.util.Locale;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.zip.CRC32C;
+import java.util.function.IntSupplier;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
 import software.amazon.awssdk.http.SdkHttpMethod;
 import software.amazon.awssdk.utils.http.SdkHttpUtils;
@@ -31,6 +34,7 @@ public final class S3Request {
   private final SortedMap<String, String> query = new TreeMap<>();
   private final SortedMap<String, String> headers = new TreeMap<>();
   private ByteBuffer[] body = {};
+  private IntSupplier crc = () -> Crc.of(body);
   private boolean padded;
 
   /** The path is not yet escaped. */
@@ -52,6 +56,12 @@ public final class S3Request {
   public S3Request body(ByteBuffer... pieces) {
     body = pieces.clone();
     return this;
+  }
+
+  /** The buffer must stay alive and unchanged until the request has ended. */
+  S3Request body(ByteBuf whole) {
+    crc = () -> SummedBody.crcOf(whole);
+    return body(whole.nioBuffers());
   }
 
   /** The bytes to send, once the request is signed. */
@@ -106,11 +116,7 @@ public final class S3Request {
   }
 
   private String checksum() {
-    CRC32C crc = new CRC32C();
-    for (ByteBuffer piece : body) {
-      crc.update(piece.duplicate());
-    }
     return Base64.getEncoder()
-        .encodeToString(ByteBuffer.allocate(4).putInt((int) crc.getValue()).array());
+        .encodeToString(ByteBuffer.allocate(4).putInt(crc.getAsInt()).array());
   }
 }

@@ -192,7 +192,7 @@ public final class S3Store implements Store, AutoCloseable {
 
   private CompletableFuture<Reply> upload(String key, S3Request request, ByteBuf body) {
     body.retain();
-    request.body(body.nioBuffers());
+    request.body(body);
     return router
         .padded(prefix + key, () -> request(SdkHttpMethod.HEAD, key))
         .thenCompose(padded -> send(key, request.padded(padded)))
