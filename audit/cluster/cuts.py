@@ -13,7 +13,7 @@ from audit.record import Cut, Fault, Recorder
 
 SHAPES = (
     "split", "pair", "mute", "chain", "two-pairs", "one-friend",
-    "store-heartbeat", "store-other", "two-from-store",
+    "store-heartbeat", "store-other", "two-from-store", "peers-and-store", "split-and-store",
 )  # fmt: skip
 _SECONDS = 30
 
@@ -31,6 +31,8 @@ def links(shape: str, nodes: list[str], heartbeat: str, other: str) -> list[Link
         "store-heartbeat": _between([a], [heartbeat]),
         "store-other": _between([a], [other]),
         "two-from-store": _between([a, b], [other]),
+        "peers-and-store": _between([a], [*nodes[1:], other]),
+        "split-and-store": _between([a, b], [c, d, *more, other]),
     }[shape]
 
 
