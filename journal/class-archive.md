@@ -19,7 +19,7 @@ start: trained on `firth scan` too, it held 13,000 and made `firth --version` no
 
 A node that had just become ready had used 6.6, 4.9 and 5.6 CPU seconds with the archive, and 8.8, 7.4 and 7.6 without. Each pair started together on one core.
 
-**What it is made from.** `Rehearsal` runs a store, a node, a write and an import in one JVM, so that one archive serves every command.
+**What it is made from.** `TrainingRun` runs a store, a node, a write and an import in one JVM, so that one archive serves every command.
 If that fails, the build goes on without an archive, and says so.
 
 **What it needs.**

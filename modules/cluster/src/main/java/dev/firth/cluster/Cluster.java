@@ -70,8 +70,12 @@ public final class Cluster implements Writes, Owners {
     join();
     // Only once, so that two live nodes that were given one address do not depose each other for
     // ever.
+    Incarnation first = current;
     Futures.logFailure(
-        started.thenCompose(_ -> current.reachability.freezePredecessors(current.roster.members())),
+        first
+            .roster
+            .refresh()
+            .thenCompose(_ -> first.reachability.freezePredecessors(first.roster.members())),
         "Freezing this node's predecessor");
     return started;
   }

@@ -19,9 +19,9 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Takes one row from a write to a loaded version, on a node whose store and clock are make-believe.
- * A process's first commit spends seconds of CPU on loading classes. This spends them before the
- * node is given any bucket, so that they come out of no write's 10 s.
+ * Takes a row from a write to a loaded version, on a node whose store and clock are make-believe. A
+ * process's first commit spends seconds of CPU on loading classes. This spends them before the node
+ * is given any bucket, so that they come out of no write's 10 s.
  */
 public final class Rehearsal {
   private static final String TABLE =
@@ -38,36 +38,57 @@ public final class Rehearsal {
   /** Long enough for a flush, a commit and a checkpoint of write IDs. */
   private static final long RUN_MS = 5_000;
 
-  private final ManualLoop loop = new ManualLoop(0);
+  /** Long enough for a write to be logged, and no more. */
+  private static final long LOG_MS = 100;
+
+  private final ManualLoop loop;
   private final Node node;
 
-  private Rehearsal(ByteBufAllocator allocator) {
-    Store store = new MemoryStore(loop::wallMs);
+  private Rehearsal(ManualLoop loop, Store store, ByteBufAllocator allocator) {
+    this.loop = loop;
     node =
         new Node(
             new Environment(loop, store, loop, store, new NoPeers(), allocator),
             new NodeSettings(
                 "", "", "", MEMORY_BYTES, MEMORY_BYTES, MEMORY_BYTES, Map.of(), 10 * RUN_MS));
+    loop.await(node.start());
   }
 
   public static void run(ByteBufAllocator allocator) {
-    new Rehearsal(allocator).run();
+    ManualLoop clock = new ManualLoop(0);
+    new Rehearsal(clock, new MemoryStore(clock::wallMs), allocator).stream();
   }
 
-  private void run() {
-    loop.await(node.start());
+  /** Goes on to a takeover. That is for the class archive: it would only delay a node's start. */
+  public static void runWithTakeover(ByteBufAllocator allocator) {
+    ManualLoop clock = new ManualLoop(0);
+    Store store = new MemoryStore(clock::wallMs);
+    Rehearsal owner = new Rehearsal(clock, store, allocator);
+    owner.stream();
+    owner.write("w:2", LOG_MS);
+
+    Rehearsal heir = new Rehearsal(new ManualLoop(1, clock.wallMs()), store, allocator);
+    heir.write("w:2", RUN_MS);
+    heir.write("w:3", RUN_MS);
+  }
+
+  private void stream() {
     ask("POST", "v1/namespaces", "{\"namespace\": [\"n\"]}");
     ask("POST", "v1/namespaces/n/tables", TABLE);
+    write("w:1", RUN_MS);
+    ask("GET", "v1/namespaces/n/tables/t", "");
+  }
+
+  private void write(String id, long runMs) {
     StreamTable table = loop.await(node.writes().table(new TableName("n", "t")));
     RowSchema schema = RowSchema.of(table.layout(), table.layout().schemaId());
     BucketRows rows = JsonRows.parse(schema, ROW.getBytes(UTF_8), false).getFirst();
     node.writes()
         .submit(
             new Share(
-                table.ref(), rows.bucket(), "w:1", Place.ALONE, schema.schemaId(), 1, rows.bytes()),
+                table.ref(), rows.bucket(), id, Place.ALONE, schema.schemaId(), 1, rows.bytes()),
             _ -> {});
-    loop.advance(RUN_MS);
-    ask("GET", "v1/namespaces/n/tables/t", "");
+    loop.advance(runMs);
   }
 
   private void ask(String method, String path, String body) {

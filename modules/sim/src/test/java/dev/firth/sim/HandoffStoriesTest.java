@@ -48,6 +48,53 @@ class HandoffStoriesTest {
   }
 
   @Stories
+  void aMoveIsHeardOfWithoutAReadOfTheRecord(long seed) {
+    Story story = new Story(seed, 1);
+    story.rig.running().forEach(host -> story.write(story.stream(0).via(host.name())));
+    Host old = story.owner(0);
+    List<Host> others = story.rig.running().stream().filter(host -> host != old).toList();
+    story.faults.hold(request -> Step.of(request) == Step.READ_BUCKET, FOREVER);
+    story.faults.drain(old, FOREVER);
+    story.until(() -> !old.alive());
+    others.forEach(host -> story.write(story.stream(0).via(host.name())));
+    story.end();
+  }
+
+  @Stories
+  void aBucketThatReachesADrainingNodeIsPassedOn(long seed) {
+    Story story = new Story(seed, 16);
+    List.of(0, 1, 2).forEach(bucket -> story.write(story.stream(bucket)));
+    story.world.run(4_000);
+    Host first = story.owner(0);
+    Host second = story.owner(1);
+    story.faults.hold(at(first, Step.CLAIM), 1_500);
+    story.faults.drain(first, FOREVER);
+    story.faults.hold(at(second, Step.DATA), 6_000);
+    story.write(story.stream(1).via(second.name()));
+    story.faults.drain(second, FOREVER);
+
+    story.write(story.stream(0).via(story.owner(2).name()));
+    assertThat(story.owner(0)).isSameAs(story.owner(2));
+    assertThat(story.owner(1)).as("it is still draining").isSameAs(second);
+    story.end();
+  }
+
+  @Stories
+  void anHeirThatIsSlowToReadTheLogIsNotWaitedFor(long seed) {
+    for (int slow = 0; slow < 2; slow++) {
+      Story story = new Story(seed, 1);
+      story.write(story.stream(0));
+      Host old = story.owner(0);
+      List<Host> heirs = story.rig.running().stream().filter(host -> host != old).toList();
+      story.faults.hold(at(heirs.get(slow), Step.READ_LOG), 20_000);
+      story.faults.crash(old, FOREVER);
+      story.world.run(4_500);
+      assertThat(story.owner(0)).isNotSameAs(old);
+      story.end();
+    }
+  }
+
+  @Stories
   void anHeirsSealLandsAfterAnotherHeirHasFinished(long seed) {
     Story story = new Story(seed, 1);
     Stream stream = story.stream(0);

@@ -86,6 +86,11 @@ public final class Ingest {
             });
   }
 
+  /** Whether this node owns the bucket, though it may be handing it on. */
+  public boolean holds(TableRef ref, int number) {
+    return tables.get(ref) instanceof OwnedTable table && table.bucket(number) != null;
+  }
+
   /** Whether this incarnation has ever taken writes for the bucket in this epoch or a later one. */
   public boolean adopted(TableRef ref, int number, long epoch) {
     return tables.get(ref) instanceof OwnedTable table && table.spent(number, epoch);

@@ -95,7 +95,9 @@ public final class Roster {
         .storage()
         .put(marker, new byte[0])
         .thenCompose(_ -> addMarked(200))
-        .thenCompose(_ -> context.storage().delete(List.of(marker)));
+        .thenRun(
+            () ->
+                Futures.logFailure(context.storage().delete(List.of(marker)), "Deleting a marker"));
   }
 
   private CompletableFuture<Void> addMarked(long backoffMs) {
@@ -148,7 +150,7 @@ public final class Roster {
         .thenAccept(swap -> learn(swap.current()));
   }
 
-  private CompletableFuture<Void> refresh() {
+  public CompletableFuture<Void> refresh() {
     Storage storage = context.storage();
     return blob.map(known -> storage.refresh(KEY, known))
         .orElseGet(() -> storage.get(KEY))

@@ -44,15 +44,14 @@ public final class Watcher {
 
   /** Starts to watch. {@code changed} runs after each round, and after each read of a suspect. */
   public void start(Runnable changed) {
-    context
-        .life()
-        .every(
-            READ_EVERY_MS,
-            () -> {
-              chooseWatches();
-              watches.values().forEach(watch -> read(watch, changed));
-              changed.run();
-            });
+    Runnable round =
+        () -> {
+          chooseWatches();
+          watches.values().forEach(watch -> read(watch, changed));
+          changed.run();
+        };
+    context.life().every(READ_EVERY_MS, round);
+    context.life().after(0, round);
   }
 
   public List<Watch> watches() {

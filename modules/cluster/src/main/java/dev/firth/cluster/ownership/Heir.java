@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.cluster.Context;
 import dev.firth.cluster.Member;
+import dev.firth.cluster.membership.NodeRecord;
 import dev.firth.cluster.membership.Roster;
 import dev.firth.cluster.membership.Watch;
 import dev.firth.cluster.membership.Watcher;
@@ -56,6 +57,11 @@ public final class Heir {
   }
 
   private void advance() {
+    choose();
+    takeovers.values().forEach(Takeover::advance);
+  }
+
+  private void choose() {
     Map<Watch, Takeover> next = new LinkedHashMap<>();
     for (Watch watch : watcher.watches()) {
       Member member = watch.member();
@@ -68,17 +74,19 @@ public final class Heir {
     }
     takeovers = next;
     tools.directory().forgetSealedExcept(next.keySet().stream().map(Watch::member).toList());
-    next.values().forEach(Takeover::advance);
   }
 
   private void hear(Takeover.Word word) {
     for (Watch watch : watcher.watches()) {
       if (watch.member().equals(word.record().member()) && !context.life().over()) {
-        long nowMs = context.loop().nowMs();
-        watch.saw(new Stored<>(word.record(), word.etag()), nowMs, nowMs);
-        advance();
-        if (word.end() instanceof Long end && takeovers.get(watch) instanceof Takeover takeover) {
-          takeover.sealedAt(end);
+        // Word of a live record may be old, and so shows no silence.
+        if (word.record().state() != NodeRecord.State.LIVE) {
+          long nowMs = context.loop().nowMs();
+          watch.saw(new Stored<>(word.record(), word.etag()), nowMs, nowMs);
+        }
+        choose();
+        if (takeovers.get(watch) instanceof Takeover takeover) {
+          takeover.hear(word);
           takeover.advance();
         }
       }

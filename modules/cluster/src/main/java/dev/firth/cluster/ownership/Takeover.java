@@ -57,6 +57,9 @@ final class Takeover {
    */
   private static final long TURN_MS = 3_500;
 
+  /** The same, from the seal on, for a table that no heir has said it is at work on. */
+  private static final long UNCLAIMED_TURN_MS = 400;
+
   static final String WORD = "takeover";
 
   private static final long WORD_TIMEOUT_MS = 1_000;
@@ -67,8 +70,13 @@ final class Takeover {
   record Tools(
       Context context, Watcher watcher, Directory directory, Rescue rescue, WriteIds ids) {}
 
-  /** A frozen record, and the slot of its log's seal once that is known. */
-  record Word(NodeRecord record, String etag, @Nullable Long end) {}
+  /**
+   * What an heir tells the others.
+   *
+   * @param end the slot of the log's seal, once that is known
+   * @param claimed the tables that it has just begun on
+   */
+  record Word(NodeRecord record, String etag, @Nullable Long end, List<TableRef> claimed) {}
 
   /** The log as it was before its seal, and the rescues that were begun from that. */
   private record Preview(
@@ -78,7 +86,7 @@ final class Takeover {
       Map<TableRef, CompletableFuture<Rescue.Begun>> begun) {}
 
   /** What one reading of the sealed log found. After a failure the log is read afresh. */
-  private record Legacy(DeadLog log, long end, List<Estate> estates) {}
+  private record Legacy(DeadLog log, long end, List<Estate> estates, long atMs) {}
 
   private final Tools tools;
   private final Context context;
@@ -88,12 +96,13 @@ final class Takeover {
 
   private final Set<TableRef> running = new HashSet<>();
   private final Set<TableRef> finished = new HashSet<>();
+  private final Set<TableRef> claimedByOthers = new HashSet<>();
   private @Nullable Legacy legacy;
   private String cause = "it gave up or was frozen by another heir";
   private @Nullable Preview preview;
   private boolean moving;
   private boolean sealing;
-  private boolean told;
+  private boolean toldOfSeal;
   private long startMs = -1;
   private long notBeforeMs = Long.MIN_VALUE;
   private long nextLookMs = Long.MIN_VALUE;
@@ -132,7 +141,9 @@ final class Takeover {
         begin(ahead);
       }
     } else if (finished.size() < found.estates().size()) {
-      found.estates().stream().filter(this::ourTurn).toList().forEach(e -> start(found, e));
+      List<Estate> due = found.estates().stream().filter(e -> ourTurn(found, e.table())).toList();
+      claim(due.stream().map(Estate::table).toList());
+      due.forEach(estate -> start(found, estate));
       maybeLookAtOthers(found);
     } else if (!moving) {
       long end = found.end();
@@ -140,10 +151,13 @@ final class Takeover {
     }
   }
 
-  /** Takes another heir's word for the seal, and does not wait for its own try. */
-  void sealedAt(long end) {
-    if (!told) {
-      told = true;
+  /**
+   * Takes in another heir's word. If that has sealed the log, this one's own try is not awaited.
+   */
+  void hear(Word word) {
+    claimedByOthers.addAll(word.claimed());
+    if (word.end() instanceof Long end && !toldOfSeal) {
+      toldOfSeal = true;
       sealing = false;
       log.sealedAt(end);
     }
@@ -166,20 +180,17 @@ final class Takeover {
   /** What was read is an unbroken run of slots, so the sealed log will start with it. */
   private void begin(Preview ahead) {
     DeadLog source = log;
-    var _ =
-        ahead
-            .parts()
-            .thenAccept(
-                read ->
-                    ours(read)
-                        .forEach(
-                            (table, parts) -> {
-                              if (waiting(table) && !ahead.begun().containsKey(table)) {
-                                ahead
-                                    .begun()
-                                    .put(table, tools.rescue().begin(source, table, parts));
-                              }
-                            }));
+    Futures.on(
+        ahead.parts(),
+        read -> {
+          Map<TableRef, List<Part>> ours = ours(read);
+          ours.keySet().removeIf(table -> !waiting(table) || ahead.begun().containsKey(table));
+          claim(List.copyOf(ours.keySet()));
+          ours.forEach(
+              (table, parts) ->
+                  ahead.begun().put(table, tools.rescue().begin(source, table, parts)));
+        },
+        _ -> {});
   }
 
   /** The parts of the tables for which this heir comes first. */
@@ -199,7 +210,9 @@ final class Takeover {
             .thenAccept(
                 seen -> {
                   watch.saw(seen, sentMs, context.loop().nowMs());
-                  tellOthers(null);
+                  if (watch.state() == NodeRecord.State.FROZEN) {
+                    tellOthers(null, List.of());
+                  }
                 }));
   }
 
@@ -217,20 +230,25 @@ final class Takeover {
                 (result, holdings) -> {
                   if (legacy == null && source == log) {
                     List<Estate> estates = Estate.of(holdings, result.parts());
-                    legacy = new Legacy(source, result.end(), estates);
+                    legacy = new Legacy(source, result.end(), estates, context.loop().nowMs());
                     tools.directory().sealed(dead, estates);
-                    tellOthers(result.end());
+                    if (!toldOfSeal) {
+                      tellOthers(result.end(), List.of());
+                    }
                   }
                 }));
   }
 
-  /** An heir that loses the race for the freeze or the seal would need two trips for each. */
-  private void tellOthers(@Nullable Long end) {
-    Stored<NodeRecord> record = watch.record().orElseThrow();
-    if (told || watch.state() != NodeRecord.State.FROZEN) {
-      return;
+  private void claim(List<TableRef> tables) {
+    if (!tables.isEmpty()) {
+      tellOthers(null, tables);
     }
-    byte[] word = Json.write(new Word(record.value(), record.etag(), end));
+  }
+
+  /** An heir that loses the race for the freeze or the seal would need two trips for each. */
+  private void tellOthers(@Nullable Long end, List<TableRef> claimed) {
+    Stored<NodeRecord> record = watch.record().orElseThrow();
+    byte[] word = Json.write(new Word(record.value(), record.etag(), end, claimed));
     for (Member heir : tools.watcher().heirs(dead)) {
       if (!context.isSelf(heir)) {
         var _ = context.peers().call(heir.url(), WORD, word, WORD_TIMEOUT_MS);
@@ -249,10 +267,17 @@ final class Takeover {
         this::failed);
   }
 
-  private boolean ourTurn(Estate estate) {
-    int rank = rank(estate.table());
-    long turnMs = tools.rescue().slow() ? 2 * TURN_MS : TURN_MS;
-    return waiting(estate.table()) && context.loop().nowMs() - startMs >= rank * turnMs;
+  private boolean ourTurn(Legacy found, TableRef table) {
+    if (!waiting(table)) {
+      return false;
+    }
+    int rank = preview != null && preview.begun().containsKey(table) ? 0 : rank(table);
+    long nowMs = context.loop().nowMs();
+    if (tools.rescue().slow()) {
+      return nowMs - startMs >= 2 * TURN_MS * rank;
+    }
+    return nowMs - startMs >= rank * TURN_MS
+        || (!claimedByOthers.contains(table) && nowMs - found.atMs() >= rank * UNCLAIMED_TURN_MS);
   }
 
   private boolean waiting(TableRef table) {
@@ -288,13 +313,15 @@ final class Takeover {
    */
   private int rank(TableRef table) {
     List<Member> heirs = tools.watcher().heirs(dead);
-    long own = claim(context.self(), table);
+    long own = score(context.self(), table);
     return heirs.contains(context.self())
-        ? (int) heirs.stream().filter(heir -> claim(heir, table) > own).count()
+        ? Math.max(
+            claimedByOthers.contains(table) ? 1 : 0,
+            (int) heirs.stream().filter(heir -> score(heir, table) > own).count())
         : heirs.size();
   }
 
-  private static long claim(Member heir, TableRef table) {
+  private static long score(Member heir, TableRef table) {
     return new SplittableRandom(31L * table.hashCode() + heir.id().hashCode()).nextLong();
   }
 

@@ -70,7 +70,7 @@ public final class Atlas {
   /** See {@link Owners#committers}. A stale answer is given while a fresh one is read. */
   public CompletableFuture<List<String>> committers(TableRef table, int buckets) {
     int first = Placement.committerBucket(table, buckets);
-    if (ingest.accepting(table, first) != null) {
+    if (ingest.holds(table, first)) {
       return completedFuture(List.of());
     }
     Cached known = candidates.get(table);
@@ -105,12 +105,21 @@ public final class Atlas {
   private List<String> urls(List<BucketRecords.Read> reads) {
     return reads.stream()
         .flatMap(read -> Stream.ofNullable(latestOwner(read)))
-        .filter(watcher::seemsWell)
+        .filter(this::answersAtItsAddress)
         .map(Member::url)
         .takeWhile(url -> !url.equals(context.self().url()))
         .distinct()
         .limit(2)
         .toList();
+  }
+
+  /**
+   * A restarted node stands in for its predecessor. After every node has restarted, each heir would
+   * otherwise commit for itself, and all would race for the head.
+   */
+  private boolean answersAtItsAddress(Member owner) {
+    return watcher.seemsWell(owner)
+        || watcher.healthy().stream().anyMatch(member -> member.url().equals(owner.url()));
   }
 
   private @Nullable Member latestOwner(BucketRecords.Read read) {

@@ -3,6 +3,8 @@ package dev.firth.cli;
 import static java.util.Objects.requireNonNull;
 
 import dev.firth.local.Ports;
+import dev.firth.node.Rehearsal;
+import dev.firth.server.net.BlockPool;
 import dev.firth.standin.StandIn;
 import dev.firth.standin.StandInSettings;
 import java.io.IOException;
@@ -22,7 +24,7 @@ import java.util.concurrent.TimeUnit;
  * Runs a store, a node and the common commands in one process, while bin/class-archive has the JVM
  * record the classes that they load. Its one argument is a scratch folder.
  */
-final class Rehearsal {
+final class TrainingRun {
   private static final Duration LIMIT = Duration.ofSeconds(90);
   private static final Duration POLL = Duration.ofMillis(50);
   private static final String COLUMNS = "robot string not null, ts timestamptz, x double, n long";
@@ -32,13 +34,15 @@ final class Rehearsal {
       {"robot": "r2", "ts": "2027-01-05T12:00:01Z", "x": 2.5, "n": 2}
       """;
 
-  private Rehearsal() {}
+  private TrainingRun() {}
 
   static void main(String[] args) throws IOException, InterruptedException {
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> giveUp(failure.toString()));
     CompletableFuture.delayedExecutor(LIMIT.toSeconds(), TimeUnit.SECONDS)
         .execute(() -> giveUp("it took over " + LIMIT.toSeconds() + " s"));
     Main.joinLogs();
+
+    Rehearsal.runWithTakeover(BlockPool.SHARED);
 
     Path scratch = Path.of(args[0]);
     String csv = Files.writeString(scratch.resolve("rows.csv"), CSV).toString();
@@ -91,7 +95,7 @@ final class Rehearsal {
 
   /** Halts, since a node that drains on the way out would report success. */
   private static void giveUp(String reason) {
-    System.err.println("The rehearsal was given up: " + reason);
+    System.err.println("The training run was given up: " + reason);
     Runtime.getRuntime().halt(1);
   }
 }
