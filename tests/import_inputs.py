@@ -90,6 +90,30 @@ def orders(first: int, count: int) -> pa.Table:
     )
 
 
+def trips(first: int, count: int) -> pa.Table:
+    """Two times, and fourteen cells of a few characters each."""
+    random = np.random.default_rng(first)
+    start = 1_800_000_000 + random.integers(3 * 10**7, size=count)
+    fare = random.exponential(16, count).round(1)
+    return pa.table(
+        {
+            "start": pa.array(start * 10**6, pa.timestamp("us")),
+            "end": pa.array(
+                (start + random.integers(3000, size=count)) * 10**6, pa.timestamp("us")
+            ),
+            "riders": pa.array(random.integers(1, 6, count), mask=random.random(count) < 0.15),
+            "flag": random.choice(list("NNNNY"), count),
+            **{f"zone{i}": random.integers(265, size=count) for i in range(2)},
+            **{f"kind{i}": random.integers(1, 5, count) for i in range(3)},
+            "km": random.exponential(3, count).round(2),
+            "fare": fare,
+            "tip": (fare * random.choice([0, 0.2, 0.25], count)).round(2),
+            **{f"fee{i}": random.choice([0, 0.5, 1, 2.5, -2.5], count) for i in range(3)},
+            "total": (fare * 1.3 + 4).round(2),
+        }
+    )
+
+
 def nested(first: int, count: int) -> pa.Table:
     """Structs, and short lists of strings, structs and numbers."""
     random = Random(first)
@@ -152,6 +176,7 @@ INPUTS = {
     "csv-text": Input(remarks, 300_000, 20, write_plain_csv, ".csv"),
     "csv-wide": Input(wide, 60_000, 20, write_plain_csv, ".csv"),
     "csv-orders": Input(orders, 400_000, 25, write_plain_csv, ".csv"),
+    "csv-trips": Input(trips, 1_000_000, 20, write_plain_csv, ".csv"),
     "csv-gzip": Input(telemetry, 1_000_000, 15, pyarrow.csv.write_csv, ".csv.gz"),
     "csv-small": Input(telemetry, 10_000, 1_000, pyarrow.csv.write_csv, ".csv"),
     "csv-short": Input(telemetry, 1_000_000, 1, pyarrow.csv.write_csv, ".csv"),

@@ -5,13 +5,14 @@ import dev.firth.rows.EncodedFile;
 import dev.firth.rows.GrowingFile;
 import dev.firth.rows.RowSchema;
 import dev.firth.rows.TextRows;
+import dev.firth.rows.format.ColumnBatch;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Turns small batches of an unpartitioned table's rows into large files, one after another. */
-final class FileSeries implements RowFeed.Drain, AutoCloseable {
+final class FileSeries implements RowFeed.ColumnDrain, AutoCloseable {
   /** Small enough to stay in a core's cache. */
   static final int BATCH_BYTES = 64 << 10;
 
@@ -28,11 +29,25 @@ final class FileSeries implements RowFeed.Drain, AutoCloseable {
 
   @Override
   public void accept(TextRows rows) throws IOException {
+    growing().add(rows);
+    finishIfFull();
+  }
+
+  @Override
+  public void accept(ColumnBatch rows) throws IOException {
+    growing().add(rows);
+    finishIfFull();
+  }
+
+  private GrowingFile growing() {
     if (file == null) {
       file = new GrowingFile(schema);
     }
-    file.add(rows);
-    if (file.rowBytes() >= fileRowBytes) {
+    return file;
+  }
+
+  private void finishIfFull() throws IOException {
+    if (rowBytes() >= fileRowBytes) {
       finishFile();
     }
   }

@@ -1,5 +1,9 @@
 package dev.firth.importer;
 
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.firth.client.Catalog;
 import dev.firth.importer.input.InputFile;
 import dev.firth.importer.input.Inputs;
@@ -9,9 +13,11 @@ import dev.firth.importer.input.RowFeed;
 import dev.firth.importer.schema.TypeText;
 import dev.firth.importer.text.ReadOptions;
 import dev.firth.importer.text.TextPipe;
+import dev.firth.rows.EncodedFile;
 import dev.firth.rows.RowSchema;
 import dev.firth.rows.TextRows;
 import dev.firth.store.MemoryStore;
+import dev.firth.wire.FirthException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.UnpooledByteBufAllocator;
@@ -30,10 +36,12 @@ import org.apache.iceberg.SchemaParser;
 final class Sample {
   final List<String> notes = new ArrayList<>();
 
+  private final Path folder;
   private final InputFile file;
   private final Readers readers;
 
   Sample(Path folder, byte[] content, ReadOptions options) throws IOException {
+    this.folder = folder;
     Path path = Files.write(Files.createTempFile(folder, "sample", ""), content);
     Inputs inputs = new Inputs(new ObjectStores(_ -> new MemoryStore(() -> 0)));
     file = inputs.find(List.of(path.toString())).getFirst();
@@ -48,14 +56,21 @@ final class Sample {
     return rows(columns, Long.MAX_VALUE);
   }
 
+  /** Reads it by rows and by columns, which must agree on the rows, or on the refusal. */
   byte[] rows(String columns, long pieceBytes) throws IOException {
-    return gather(
-        columns,
-        feed -> {
-          for (Range piece : file.whole().cut(pieceBytes)) {
-            readers.readText(piece, feed);
-          }
-        });
+    Parallel.Action<RowFeed> again =
+        pieces(new Readers(readers.inputs(), readers.options(), _ -> {}), pieceBytes);
+    byte[] rows;
+    try {
+      rows = gather(columns, pieces(readers, pieceBytes));
+    } catch (FirthException refusal) {
+      String message = requireNonNull(refusal.getMessage());
+      assertThatThrownBy(() -> grow(columns, again)).hasMessage(message);
+      throw refusal;
+    }
+    Sample grown = new Sample(folder, grow(columns, again), ReadOptions.NONE);
+    assertThat(gather(columns, feed -> grown.readers.read(grown.file, feed))).isEqualTo(rows);
+    return rows;
   }
 
   byte[] piped(String columns) throws IOException {
@@ -64,13 +79,38 @@ final class Sample {
     }
   }
 
+  private Parallel.Action<RowFeed> pieces(Readers reader, long pieceBytes) {
+    return feed -> {
+      for (Range piece : file.whole().cut(pieceBytes)) {
+        reader.readText(piece, feed);
+      }
+    };
+  }
+
   private static byte[] gather(String columns, Parallel.Action<RowFeed> reader) throws IOException {
-    Schema schema = SchemaParser.fromJson(Catalog.schemaOf(columns));
     AtomicReference<TextRows> gathered = new AtomicReference<>();
-    RowFeed feed =
-        new RowFeed(RowSchema.unkeyed(schema, PartitionSpec.unpartitioned()), 1, gathered::set);
-    reader.accept(feed);
-    ByteBuf file = gathered.get().encode(UnpooledByteBufAllocator.DEFAULT).getFirst().bytes();
+    reader.accept(new RowFeed(schema(columns), 1, gathered::set));
+    return bytes(gathered.get().encode(UnpooledByteBufAllocator.DEFAULT));
+  }
+
+  private static byte[] grow(String columns, Parallel.Action<RowFeed> reader) throws IOException {
+    List<EncodedFile> files = new ArrayList<>();
+    try (FileSeries series = new FileSeries(schema(columns), Integer.MAX_VALUE, files::addAll)) {
+      RowFeed feed = series.newFeed();
+      reader.accept(feed);
+      feed.flush();
+      series.finishFile();
+    }
+    return bytes(files);
+  }
+
+  private static RowSchema schema(String columns) {
+    Schema schema = SchemaParser.fromJson(Catalog.schemaOf(columns));
+    return RowSchema.unkeyed(schema, PartitionSpec.unpartitioned());
+  }
+
+  private static byte[] bytes(List<EncodedFile> files) {
+    ByteBuf file = files.getFirst().bytes();
     byte[] bytes = ByteBufUtil.getBytes(file);
     file.release();
     return bytes;

@@ -1,6 +1,7 @@
 package dev.firth.rows;
 
 import dev.firth.rows.Partitioner.Partition;
+import dev.firth.rows.format.ColumnBatch;
 import dev.firth.rows.format.Field;
 import dev.firth.rows.parquet.ParquetFile;
 import io.netty.buffer.ByteBufAllocator;
@@ -24,6 +25,11 @@ public final class GrowingFile implements AutoCloseable {
   public void add(TextRows rows) {
     rowBytes += rows.bytes();
     rows.moveTo(file);
+  }
+
+  public void add(ColumnBatch rows) {
+    rowBytes += rows.bytes();
+    file.add(schema.row(), rows);
   }
 
   /** The size that the rows so far had in the row format. */

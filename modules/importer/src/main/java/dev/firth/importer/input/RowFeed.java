@@ -2,6 +2,7 @@ package dev.firth.importer.input;
 
 import dev.firth.rows.RowSchema;
 import dev.firth.rows.TextRows;
+import dev.firth.rows.format.ColumnBatch;
 import dev.firth.rows.format.Field;
 import dev.firth.rows.text.RowParser;
 import java.io.IOException;
@@ -11,6 +12,11 @@ public final class RowFeed {
   /** Takes the gathered rows out. */
   public interface Drain {
     void accept(TextRows rows) throws IOException;
+  }
+
+  /** A drain for a table without a key or partitions, which needs no row whole. */
+  public interface ColumnDrain extends Drain {
+    void accept(ColumnBatch rows) throws IOException;
   }
 
   private final TextRows rows;
@@ -50,6 +56,17 @@ public final class RowFeed {
     if (rows.bytes() >= batchBytes) {
       flush();
     }
+  }
+
+  public boolean takesColumns() {
+    return drain instanceof ColumnDrain;
+  }
+
+  /** Only if it {@link #takesColumns}. */
+  public void add(ColumnBatch batch) throws IOException {
+    flush();
+    ((ColumnDrain) drain).accept(batch);
+    count += batch.rows();
   }
 
   public long count() {

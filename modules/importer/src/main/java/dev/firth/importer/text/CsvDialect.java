@@ -102,8 +102,39 @@ final class CsvDialect implements Dialect {
     CellText text = CellText.of(head.charset(), syntax.delimiter());
     CsvRows cells =
         new CsvRows(feed.row(), columns, spelling(types), text, options, syntax.padded());
-    cells.skipThrough(header != null && body.isFirst() ? header.line() : 0);
-    try (Reader content = text.reader(body.open())) {
+    long headerLine = header != null && body.isFirst() ? header.line() : 0;
+    // The parser of padded cells gives copies, whose places in the text are not known.
+    if (feed.takesColumns()
+        && cells.isFlat()
+        && text instanceof CellText.Undecoded
+        && !syntax.padded()) {
+      CsvBatch batch = new CsvBatch(headerLine);
+      readColumns(body, batch, new CsvColumns(feed, columns, cells, batch, options));
+    } else {
+      cells.skipThrough(headerLine);
+      readRows(text.reader(body.open()), cells, feed);
+    }
+  }
+
+  private void readColumns(Body body, CsvBatch batch, CsvColumns columns) throws IOException {
+    try (Reader content = batch.reader(body.open())) {
+      for (CsvBatch _ : syntax.reader().build(batch, content)) {
+        if (batch.isFull()) {
+          columns.drain();
+        }
+      }
+    } catch (CsvParseException e) {
+      // An earlier record may be bad too.
+      columns.drain();
+      throw malformed(batch.line(), e);
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+    columns.drain();
+  }
+
+  private void readRows(Reader content, CsvRows cells, RowFeed feed) throws IOException {
+    try (content) {
       for (CsvRows record : syntax.reader().build(cells, content)) {
         if (record.isRow()) {
           feed.add(record);
@@ -112,15 +143,18 @@ final class CsvDialect implements Dialect {
     } catch (BadValue bad) {
       throw new BadLine(cells.line(), bad);
     } catch (CsvParseException e) {
-      String problem = String.valueOf((e.getCause() == null ? e : e.getCause()).getMessage());
-      throw new BadLine(
-          cells.line(), "malformed CSV: " + problem.replaceAll(" (in|at|\\().*line.*", ""));
+      throw malformed(cells.line(), e);
     } catch (UncheckedIOException e) {
       if (e.getCause() instanceof CharacterCodingException) {
         throw BadLine.undecodable(cells.line(), head.charset());
       }
       throw e.getCause();
     }
+  }
+
+  private static BadLine malformed(long line, CsvParseException e) {
+    String problem = String.valueOf((e.getCause() == null ? e : e.getCause()).getMessage());
+    return new BadLine(line, "malformed CSV: " + problem.replaceAll(" (in|at|\\().*line.*", ""));
   }
 
   @Override

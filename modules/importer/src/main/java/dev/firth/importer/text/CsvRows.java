@@ -8,6 +8,7 @@ import dev.firth.rows.format.Bytes;
 import dev.firth.rows.format.Field;
 import dev.firth.rows.format.Kind;
 import dev.firth.rows.format.RowBytes;
+import dev.firth.rows.format.RowChecker;
 import dev.firth.rows.text.PlainValues;
 import dev.firth.rows.text.RowParser;
 import java.io.IOException;
@@ -121,6 +122,38 @@ final class CsvRows extends CsvCallbackHandler<CsvRows> implements TextRows.Enco
 
   void skipThrough(long line) {
     headerLine = line;
+  }
+
+  char mark() {
+    return mark;
+  }
+
+  int columnOf(int cell) {
+    return columnOf[cell];
+  }
+
+  /** Whether rows need nothing but their cells, each of which has a value of its own. */
+  boolean isFlat() {
+    return !lacksRequiredColumn
+        && Arrays.stream(columns).allMatch(field -> field == null || field.children.length == 0);
+  }
+
+  /**
+   * Appends the checked value of one cell, which is neither empty nor for a string, apart from any
+   * record. Returns false for a null, and throws {@link BadValue} if it does not fit.
+   */
+  boolean writeAlone(int cell, Field field, char[] text, int length, Bytes out) {
+    beginRecord(line);
+    addValue(cell, field, text, 0, length);
+    if (problem != null) {
+      throw problem;
+    }
+    int size = values.size() - starts[0];
+    if (size > 0 && !plain) {
+      new RowChecker(row, values.view()).value(field, starts[0]);
+    }
+    out.put(values, starts[0], size);
+    return size > 0;
   }
 
   boolean isRow() {

@@ -23,6 +23,11 @@ final class Rounding {
   /** A double keeps every number of this many digits. */
   private static final int KEPT_DIGITS = 15;
 
+  private static final long KEPT_BELOW = 1_000_000_000_000_000L;
+
+  /** A double holds the powers of ten up to this one exactly. */
+  private static final int EXACT_PLACES = 22;
+
   private static final long ROOM_FOR_A_DIGIT = Long.MAX_VALUE / 100;
 
   private static final int MOST_PLACES = 64;
@@ -65,6 +70,31 @@ final class Rounding {
 
   private static boolean printsAs(double value, BigDecimal written, MathContext printer) {
     return written.compareTo(new BigDecimal(value, printer)) == 0;
+  }
+
+  /**
+   * The double nearest to up to 18 digits times a power of ten. It is NaN in the rare cases that
+   * twice a double's precision does not settle, and if the number must be kept and may not be.
+   */
+  static double nearest(long digits, int exponent, boolean mustKeep) {
+    if (digits < KEPT_BELOW && exponent <= 0 && exponent >= -EXACT_PLACES) {
+      // Both numbers are exact as doubles, so their quotient is correctly rounded.
+      return digits / POWERS_OF_TEN[MOST_PLACES - exponent].nearest();
+    } else if (Math.abs(exponent) > MOST_PLACES) {
+      return Double.NaN;
+    }
+    Power scale = POWERS_OF_TEN[exponent + MOST_PLACES];
+    double rough = (double) digits;
+    double product = rough * scale.nearest();
+    double lost =
+        Math.fma(rough, scale.nearest(), -product)
+            + (rough * scale.rest() + (double) (digits - (long) rough) * scale.nearest());
+    double nearest = product + lost;
+    double error = product - nearest + lost;
+    boolean settled = nearest + 1.0001 * error == nearest;
+    return settled && (!mustKeep || Math.abs(error) < 0.499_999 * scale.nearest())
+        ? nearest
+        : Double.NaN;
   }
 
   /** For a double, without garbage. False only means that {@link #changes} must be asked. */

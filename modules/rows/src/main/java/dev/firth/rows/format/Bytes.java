@@ -128,6 +128,18 @@ public final class Bytes {
     }
   }
 
+  /** Adds the length as an int, and then the bytes. */
+  public void putCounted(Bytes source, int from, int length) {
+    int at = extend(Integer.BYTES + length) + Integer.BYTES;
+    INT.set(array, at - Integer.BYTES, length);
+    if (length > 2 * Long.BYTES) {
+      System.arraycopy(source.array, from, array, at, length);
+    } else {
+      LONG.set(array, at, source.getLong(from));
+      LONG.set(array, at + Long.BYTES, source.getLong(from + Long.BYTES));
+    }
+  }
+
   public void put(Bytes source) {
     put(source.array, 0, source.size);
   }
@@ -152,6 +164,10 @@ public final class Bytes {
 
   public void setInt(int at, int value) {
     INT.set(array, at, value);
+  }
+
+  public void setLong(int at, long value) {
+    LONG.set(array, at, value);
   }
 
   /** Sets a bit of the bitmap that starts at the given index. */

@@ -51,7 +51,8 @@ public final class RowChecker {
     return at;
   }
 
-  private int value(Field field, int at) {
+  /** As {@link #check}, for one value. */
+  public int value(Field field, int at) {
     if (field.width > 0) {
       int next = need(field, at, field.width);
       checkRange(field, at);

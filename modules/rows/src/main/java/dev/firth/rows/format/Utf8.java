@@ -54,7 +54,8 @@ public final class Utf8 {
     return isAscii(bytes, from, to) || isValid(bytes, from, to) ? -1 : validUntil(bytes, from, to);
   }
 
-  private static boolean isAscii(ByteBuffer bytes, int from, int to) {
+  /** It may say no for a few bytes at the end of the buffer. */
+  public static boolean isAscii(ByteBuffer bytes, int from, int to) {
     int length = to - from;
     if (length < Long.BYTES) {
       return bytes.limit() - from >= Long.BYTES

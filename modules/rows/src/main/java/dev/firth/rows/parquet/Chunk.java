@@ -15,6 +15,11 @@ final class Chunk {
   /** After a page of binary values has not shrunk, this many go by before the next is sampled. */
   private static final int UNSAMPLED_PAGES = 3;
 
+  /** A chunk with this many pages is likely to repay a trial of the faster compressor. */
+  private static final int FIRST_TRIAL = 5;
+
+  private static final int PAGES_PER_TRIAL = 64;
+
   /**
    * A finished chunk.
    *
@@ -48,11 +53,19 @@ final class Chunk {
   /** Whether the last page of long values shrank, which makes a sample of the next needless. */
   private boolean shrinking;
 
+  private int pagesUntilTrial = Integer.MAX_VALUE;
+  private boolean nearby;
+
   Chunk(Leaf leaf, Workspace workspace) {
     this.leaf = leaf;
     this.workspace = workspace;
     this.bounds = new Bounds(leaf);
     this.plain = leaf.physical() == Physical.BOOLEAN;
+  }
+
+  /** Lets a long chunk be a little larger, if that makes compressing it faster. */
+  void hurry() {
+    pagesUntilTrial = FIRST_TRIAL;
   }
 
   /** Takes what the column has gathered, which must end with a whole row. */
@@ -163,12 +176,22 @@ final class Chunk {
     }
     return leaf.width() > 0 && leaf.width() <= 16
         ? numbers(Role.VALUES, count, page)
-        : new Page(Role.VALUES, count, page.size(), workspace.compress(page));
+        : new Page(Role.VALUES, count, page.size(), compress(page));
   }
 
   private Page numbers(Role role, int count, Bytes raw) {
-    Parts body = workspace.looksRandom(raw) ? Parts.of(raw.toArray()) : workspace.compress(raw);
+    Parts body = workspace.looksRandom(raw) ? Parts.of(raw.toArray()) : compress(raw);
     return new Page(role, count, raw.size(), body);
+  }
+
+  private Parts compress(Bytes raw) {
+    if (pagesUntilTrial-- > 0) {
+      return nearby ? workspace.compressNearby(raw) : workspace.compress(raw);
+    }
+    pagesUntilTrial = PAGES_PER_TRIAL;
+    Parts thorough = workspace.compress(raw);
+    nearby = thorough.size() > Workspace.WORTHWHILE * workspace.compressNearby(raw).size();
+    return thorough;
   }
 
   private Page longValues(List<Column.Tail> tails, int count, byte[] copied, int valuesAt) {

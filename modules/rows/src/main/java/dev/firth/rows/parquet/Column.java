@@ -52,6 +52,15 @@ final class Column {
     }
   }
 
+  /** Gives a top-level primitive column the levels of rows that each have a byte: 1 for a value. */
+  void presentAs(int fromRow, Bytes present) {
+    fillTo(fromRow + present.size());
+    if (leaf.maxDef() > 0) {
+      System.arraycopy(
+          present.array(), 0, defs.array(), defs.size() - present.size(), present.size());
+    }
+  }
+
   /** Gives a top-level int or long column a value in each of these rows, a step apart. */
   void count(int fromRow, int toRow, long first, int step) {
     presentIn(fromRow, toRow);

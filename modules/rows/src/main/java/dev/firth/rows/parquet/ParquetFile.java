@@ -1,5 +1,6 @@
 package dev.firth.rows.parquet;
 
+import dev.firth.rows.format.ColumnBatch;
 import dev.firth.rows.format.Field;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -42,7 +43,11 @@ public final class ParquetFile implements AutoCloseable {
 
   /** A file for rows that were never in a log, and whose buffers are used again at once. */
   public static ParquetFile copying(Field row) {
-    return new ParquetFile(row, -1, -1, STRIDE_ROWS, Integer.MAX_VALUE);
+    ParquetFile file = new ParquetFile(row, -1, -1, STRIDE_ROWS, Integer.MAX_VALUE);
+    for (Chunk chunk : file.chunks) {
+      chunk.hurry();
+    }
+    return file;
   }
 
   private ParquetFile(
@@ -82,6 +87,13 @@ public final class ParquetFile implements AutoCloseable {
         cutPages(false);
       }
     }
+  }
+
+  /** Adds rows by column, to a {@link #copying} file. */
+  public void add(Field source, ColumnBatch batch) {
+    shredderOf(source).shred(batch, rows);
+    rows += batch.rows();
+    cutPages(false);
   }
 
   /** The file must have a row. */

@@ -3,6 +3,7 @@ package dev.firth.rows.parquet;
 import static java.util.Objects.requireNonNull;
 
 import dev.firth.rows.format.Bytes;
+import dev.firth.rows.format.ColumnBatch;
 import dev.firth.rows.format.Field;
 import dev.firth.rows.format.Kind;
 import dev.firth.rows.format.RowBytes;
@@ -98,6 +99,26 @@ final class Shredder {
       }
     }
     return at;
+  }
+
+  /** Deals out a batch, to columns that copy long values. */
+  void shred(ColumnBatch batch, int firstRow) {
+    endRuns(firstRow);
+    for (int i = 0; i < fields.length; i++) {
+      Column column = fields[i].column;
+      if (column == null) {
+        continue;
+      }
+      column.presentAs(firstRow, batch.present[i]);
+      if (isPlainAlready(fields[i]) || fields[i].source.kind == Kind.STRING) {
+        column.values.put(batch.values[i]);
+      } else {
+        rows = batch.values[i].view();
+        for (int at = 0; at < rows.limit(); ) {
+          at = primitive(fields[i], column, at);
+        }
+      }
+    }
   }
 
   /** Must come before the columns are read, or are given a row by anything else. */

@@ -16,7 +16,7 @@ final class Workspace implements AutoCloseable {
   private static final int KEPT_BYTES = 4 << 20;
 
   /** Compression is worth its CPU when it leaves less than this share of the bytes. */
-  private static final double WORTHWHILE = 0.92;
+  static final double WORTHWHILE = 0.92;
 
   private static final int SMALLEST_WORTHWHILE = 96;
   private static final int SAMPLE_BYTES = 32 << 10;
@@ -31,6 +31,8 @@ final class Workspace implements AutoCloseable {
   }
 
   private final ZstdCompressCtx zstd = new ZstdCompressCtx().setLevel(1);
+  private final ZstdCompressCtx nearby =
+      new ZstdCompressCtx().setLevel(1).setHashLog(8).setMinMatch(5);
   private final ZstdDecompressCtx unzstd = new ZstdDecompressCtx();
   private final Bytes page = new Bytes(1 << 16);
   private final Bytes flat = new Bytes(SAMPLE_BYTES);
@@ -60,8 +62,19 @@ final class Workspace implements AutoCloseable {
 
   /** The bytes compressed, or as they are if that gains too little. */
   Parts compress(Bytes raw) {
+    return compress(raw, zstd);
+  }
+
+  /**
+   * Faster, as it finds only repeats that are close together. Codes and numbers have few others.
+   */
+  Parts compressNearby(Bytes raw) {
+    return compress(raw, nearby);
+  }
+
+  private Parts compress(Bytes raw, ZstdCompressCtx compressor) {
     if (raw.size() >= SMALLEST_WORTHWHILE) {
-      int length = zstd(raw);
+      int length = zstd(raw, compressor);
       if (length < WORTHWHILE * raw.size()) {
         return Parts.of(Arrays.copyOf(packed.array(), length));
       }
@@ -86,7 +99,7 @@ final class Workspace implements AutoCloseable {
   /** Whether the first bytes compress well. */
   boolean sampleShrinks(Parts raw) {
     Bytes sample = flatten(raw, SAMPLE_BYTES);
-    return zstd(sample) < WORTHWHILE * sample.size();
+    return zstd(sample, zstd) < WORTHWHILE * sample.size();
   }
 
   /**
@@ -120,6 +133,7 @@ final class Workspace implements AutoCloseable {
     long held = (long) page.array().length + flat.array().length + 4L * ints.length;
     if (held > KEPT_BYTES || !IDLE.offerFirst(this)) {
       zstd.close();
+      nearby.close();
       unzstd.close();
     }
   }
@@ -130,9 +144,10 @@ final class Workspace implements AutoCloseable {
     return flat;
   }
 
-  private int zstd(Bytes raw) {
+  private int zstd(Bytes raw, ZstdCompressCtx compressor) {
     packed.truncate(0);
     packed.extend(Math.toIntExact(Zstd.compressBound(raw.size())));
-    return zstd.compressByteArray(packed.array(), 0, packed.size(), raw.array(), 0, raw.size());
+    return compressor.compressByteArray(
+        packed.array(), 0, packed.size(), raw.array(), 0, raw.size());
   }
 }

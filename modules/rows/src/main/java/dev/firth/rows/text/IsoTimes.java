@@ -9,7 +9,7 @@ import java.time.ZoneOffset;
  * Reads ISO 8601 dates and times from a range of characters, many times faster than java.time's
  * parsers. Each method throws {@link DateTimeException} for other text.
  */
-final class IsoTimes {
+public final class IsoTimes {
   private static final long SECOND_MICROS = 1_000_000;
   private static final long DAY_MICROS = 86_400 * SECOND_MICROS;
   private static final int MICRO_PLACES = 6;
@@ -33,8 +33,10 @@ final class IsoTimes {
   static int epochDay(char[] text, int from, int to) {
     require(to - from == DATE_CHARS && text[from + 4] == '-' && text[from + 7] == '-');
     int year = 100 * pair(text, from) + pair(text, from + 2);
-    int month = pair(text, from + 5);
-    int day = pair(text, from + 8);
+    return epochDay(year, pair(text, from + 5), pair(text, from + 8));
+  }
+
+  public static int epochDay(int year, int month, int day) {
     int index = 12 * (year - FIRST_YEAR) + month - 1;
     boolean listed = month >= 1 && month <= 12 && index >= 0 && index < MONTH_STARTS.length - 1;
     return listed && day >= 1 && MONTH_STARTS[index] + day <= MONTH_STARTS[index + 1]
