@@ -43,6 +43,17 @@ The node stays out until the key answers. Without that it would rejoin in a seco
 
 The same three cuts and seed gave 4.7 s for the longest wait in the split, and 4.8 s to be visible with part of the store gone. The simulation now draws both kinds among the faults through which the time limits must hold.
 
+## Two near misses
+
+Runs that kept every promise still showed two figures close to their limits, and both were faults.
+
+**A Java write waited 12.5 s**, long after the takeovers, while two of four nodes were out. Those refuse every write at once, and the client took that for silence: it stayed 1.75 s, then
+went to the other one for 3.5 s, and back for 5.25, since it remembers only the last node that failed it. A test with two such nodes took 12.5 s too. A node that takes writes holds one for seconds before it says
+`unavailable`, so the client now leaves a node whose first answers say so at once. It is as patient as before with a node that has served it, or a hiccup would send thousands of clients elsewhere together.
+
+**Rows were visible after 9.6 s.** They had been held back for an engine's retry, which was allowed until they were 6 s old, and then their owner lost part of the store. A story that cuts the owner off just as a hold ends took
+9.1 to 9.3 s in the simulation, where real takeovers are a second or more slower. Holds now end at 5 s, and the story takes 7.7 to 8.3. An engine on a node with many tables has up to a second less for its retry.
+
 ## A side effect
 
 The new reads changed the order of every simulated run, and `BalanceTest` failed on one of its three seeds: two buckets moved over a minute after the last node had joined. Of 60 seeds, 2 did that.

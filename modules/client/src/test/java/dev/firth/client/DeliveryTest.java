@@ -115,6 +115,19 @@ class DeliveryTest {
   }
 
   @Test
+  void aNodeThatTakesNoWritesIsLeftAtItsFirstRefusal() {
+    List<FakeNode> joining = List.of(cluster.owner(0), cluster.owner(1));
+    joining.forEach(node -> node.unavailable = true);
+    try (FirthClient client = FirthClient.connect(cluster.settings())) {
+      TableWriter table = client.table(TABLE);
+      table.write("w:1", rows(table, 10, 0)).join();
+
+      assertThat(joining.get(0).shares.get()).isPositive();
+      assertThat(joining).allMatch(node -> node.shares.get() <= node.upgradeRequests.size());
+    }
+  }
+
+  @Test
   void writeGoesStraightToAnOwnerThatItsPeersCannotReach() {
     cluster.owner(0).ignores = share -> share.bucket() == 1;
     try (FirthClient client = FirthClient.connect(cluster.settings())) {

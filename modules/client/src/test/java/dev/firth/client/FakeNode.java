@@ -3,6 +3,7 @@ package dev.firth.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.firth.wire.Answer;
+import dev.firth.wire.ErrorCode;
 import dev.firth.wire.Frames;
 import dev.firth.wire.Share;
 import java.io.BufferedInputStream;
@@ -32,6 +33,9 @@ final class FakeNode {
 
   /** Shares that the node logs, and then closes the connection instead of answering. */
   volatile Predicate<Share> hangsUpAfter = share -> false;
+
+  /** Whether it refuses every share, as a node does while it is joining. */
+  volatile boolean unavailable;
 
   volatile boolean takesTickets = true;
   volatile String upgradeStatus = "101 Switching Protocols";
@@ -96,7 +100,10 @@ final class FakeNode {
       Share share = Frames.getShare(frame, uuid -> null);
       shares.incrementAndGet();
       if (!ignores.test(share)) {
-        Answer answer = cluster.accept(share);
+        Answer answer =
+            unavailable
+                ? new Answer.Refusal(ErrorCode.UNAVAILABLE, "joining")
+                : cluster.accept(share);
         if (hangsUpAfter.test(share)) {
           return;
         }

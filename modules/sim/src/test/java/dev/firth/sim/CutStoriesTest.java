@@ -4,16 +4,22 @@ import static dev.firth.sim.Story.FOREVER;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.firth.sim.check.Write;
+import dev.firth.sim.faults.Step;
 import dev.firth.sim.load.Stream;
 import dev.firth.sim.world.Host;
 import dev.firth.sim.world.Network;
 import dev.firth.sim.world.Request;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /** Cuts that leave every node alive, and its heartbeats landing. */
 class CutStoriesTest {
   private static final Predicate<Request> DATA = request -> request.key().endsWith(".parquet");
+  private static final String STALE_COMMIT =
+      """
+      {"requirements": [{"type": "assert-ref-snapshot-id", "ref": "main", "snapshot-id": 7}],
+       "updates": []}""";
 
   @Stories
   void aNodeTakesWritesForAnOwnerThatItCannotReach(long seed) {
@@ -78,6 +84,37 @@ class CutStoriesTest {
     story.end();
   }
 
+  /** Many tables make a node flush seldom, so that rows are old when an engine has them held. */
+  @Stories
+  void anOwnerLosesPartOfTheStoreAsAHoldForAnEngineEnds(long seed) {
+    Story story = new Story(seed, 1);
+    Stream stream = story.stream(0);
+    story.write(stream);
+    Host old = story.owner(0);
+    List<Stream> crowd = IntStream.range(0, 80).mapToObj(i -> story.another("t" + i)).toList();
+    story.keepTime();
+    every(story, 2_000, () -> crowd.forEach(story::send));
+    story.world.run(8_000);
+    every(story, 300, () -> story.send(stream));
+    String table = "namespaces/fleet/tables/" + Story.TABLE.name();
+    every(
+        story, 500, () -> story.rig.clients().api().catalog("POST", table, STALE_COMMIT, _ -> {}));
+    story.world.run(8_000);
+
+    boolean[] cut = {false};
+    story.faults.cutFromStore(
+        request -> {
+          cut[0] |= Step.of(request) == Step.HEAD && request.key().endsWith(Story.TABLE.name());
+          return cut[0] && request.from() == old && request.key().startsWith("catalog/");
+        },
+        false,
+        FOREVER);
+    story.world.run(15_000);
+    assertThat(counter(old, "commit_holds")).isPositive();
+    assertThat(story.owner(0)).isNotSameAs(old);
+    assertThat(story.rig.ledger().deadlines().slowestVisibleMs()).isLessThan(9_000);
+  }
+
   @Stories
   void nobodyGivesWayWhenPartOfTheStoreIsBrieflyDownForAll(long seed) {
     Story story = new Story(seed, 16);
@@ -89,6 +126,11 @@ class CutStoriesTest {
     }
     assertThat(story.rig.running()).allMatch(host -> counter(host, "incarnations") == 1);
     story.end();
+  }
+
+  private static void every(Story story, long ms, Runnable action) {
+    action.run();
+    story.world.after(ms, () -> every(story, ms, action));
   }
 
   private static Host another(Story story, Host than) {

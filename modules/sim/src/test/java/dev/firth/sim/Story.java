@@ -52,9 +52,7 @@ final class Story {
     admin.create(TABLE, buckets, false, true);
     until(() -> admin.idle() && hosts.stream().allMatch(Host::started));
     world.run(2_000);
-    CompletableFuture<StreamTable> loaded = rig.clients().api().once(n -> n.writes().table(TABLE));
-    until(loaded::isDone);
-    table = loaded.join();
+    table = load(TABLE);
     watch(TABLE);
   }
 
@@ -68,6 +66,20 @@ final class Story {
 
   Stream stream(int bucket) {
     return new Stream(rig.clients(), table, bucket, false);
+  }
+
+  /** A stream to a new table of one bucket. */
+  Stream another(String name) {
+    Admin admin = new Admin(rig.clients());
+    admin.create(Admin.name(name), 1, false, true);
+    until(admin::idle);
+    return new Stream(rig.clients(), load(Admin.name(name)), 0, true);
+  }
+
+  private StreamTable load(TableName name) {
+    CompletableFuture<StreamTable> loaded = rig.clients().api().once(n -> n.writes().table(name));
+    until(loaded::isDone);
+    return loaded.join();
   }
 
   Write send(Stream stream) {

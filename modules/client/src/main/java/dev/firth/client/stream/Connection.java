@@ -31,6 +31,8 @@ final class Connection implements FrameSocket.Listener {
    */
   private static final long HANDOFF_MS = 4_500;
 
+  private static final long AT_ONCE_MS = 1_500;
+
   /** Hears of what happens on a connection. */
   interface Events {
     void answered(Connection connection, Part part, Answer answer);
@@ -71,6 +73,16 @@ final class Connection implements FrameSocket.Listener {
   /** Whether the last delay was the node's own, and not perhaps that of an owner behind it. */
   boolean isToBlame() {
     return !everOpened || overdueAsOwner;
+  }
+
+  /**
+   * Whether this part's {@code unavailable} shows a node that takes no writes at all. One that does
+   * would have held the part for seconds. A node that has served this connection gets the usual
+   * patience, so that a moment's trouble does not send all its clients elsewhere.
+   */
+  boolean turnsAway(Part part, long nowMs) {
+    overdueAsOwner = part.direct;
+    return servedAtMs == 0 && nowMs - part.waitingSinceMs < AT_ONCE_MS;
   }
 
   boolean isIdle() {

@@ -202,7 +202,10 @@ public final class Session {
         if (lane.retry(part, refusal.code(), nowMs)) {
           lines.join(lane, requireNonNullElse(lane.route.owner(), connection.node), nowMs);
         }
-        if (connection.isOverdue(part, nowMs, patienceMs)) {
+        if (refusal.code() == ErrorCode.UNAVAILABLE && connection.turnsAway(part, nowMs)) {
+          connections.avoid(connection);
+          drop(connection, nowMs);
+        } else if (connection.isOverdue(part, nowMs, patienceMs)) {
           timedOut(connection, nowMs);
         }
       } else {

@@ -33,7 +33,7 @@ final class Committer {
   private static final long HOLD_MS = 4_000;
 
   /** Rows this old are not held back, which leaves time for this node to fail. */
-  private static final long HOLD_AGE_MS = 6_000;
+  private static final long HOLD_AGE_MS = 5_000;
 
   /** The longest that one change is held, whatever the owners' clocks say. */
   static final long MAX_HELD_MS = 3_500;
