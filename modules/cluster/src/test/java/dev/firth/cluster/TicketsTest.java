@@ -22,7 +22,7 @@ class TicketsTest {
     for (int i = 0; i < added.length; i++) {
       tickets.add(added[i]);
       tickets.add(Place.NO_TICKET);
-      if (!tickets.contains(added[Math.max(0, i - KEPT)])) {
+      if (!tickets.contains(added[i]) || !tickets.contains(added[Math.max(0, i - KEPT)])) {
         throw new AssertionError("A ticket was forgotten too soon, at " + i);
       }
     }

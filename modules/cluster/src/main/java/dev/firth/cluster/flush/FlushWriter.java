@@ -11,9 +11,9 @@ import dev.firth.tables.DataKey;
 import dev.firth.tables.Flush;
 import dev.firth.tables.StreamTable;
 import io.netty.buffer.ByteBufAllocator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.apache.iceberg.DataFile;
@@ -65,10 +65,13 @@ public final class FlushWriter {
   }
 
   private static List<Flush.Range> ranges(List<LoggedRows> shares) {
-    Map<Integer, long[]> spans = new TreeMap<>();
+    Map<Integer, long[]> spans = new HashMap<>();
     for (LoggedRows share : shares) {
-      long[] span =
-          spans.computeIfAbsent(share.bucket(), _ -> new long[] {share.offset(), share.offset()});
+      long[] span = spans.get(share.bucket());
+      if (span == null) {
+        span = new long[] {share.offset(), share.offset()};
+        spans.put(share.bucket(), span);
+      }
       if (share.offset() != span[1]) {
         throw new IllegalStateException(
             "Bucket %d jumps from offset %d to %d"
@@ -77,6 +80,7 @@ public final class FlushWriter {
       span[1] += share.rowCount();
     }
     return spans.entrySet().stream()
+        .sorted(Map.Entry.comparingByKey())
         .map(span -> new Flush.Range(span.getKey(), span.getValue()[0], span.getValue()[1]))
         .toList();
   }

@@ -26,6 +26,15 @@ public final class Tickets {
   private long[] older = new long[FEWEST_SLOTS];
   private int newerCount;
 
+  /** Each slot is a miss in the processor's caches, so tickets go in together, to overlap those. */
+  private final long[] latest = new long[16];
+
+  private int latestCount;
+
+  /** Keeps the compiler from dropping the reads that fetch slots. */
+  @SuppressWarnings("UnusedVariable")
+  private long fetched;
+
   public Tickets(Context context) {
     long affordable = Long.highestOneBit(context.bufferBytes() / BUFFER_BYTES_PER_SLOT);
     fullSlots = Math.clamp(affordable, FEWEST_SLOTS, MOST_SLOTS);
@@ -33,6 +42,19 @@ public final class Tickets {
   }
 
   public void add(long ticket) {
+    latest[latestCount++] = ticket;
+    if (latestCount == latest.length) {
+      latestCount = 0;
+      for (long added : latest) {
+        fetched += newer[home(added, newer)];
+      }
+      for (long added : latest) {
+        insert(added);
+      }
+    }
+  }
+
+  private void insert(long ticket) {
     int slot = slotOf(ticket, newer);
     if (ticket != NO_TICKET && newer[slot] != ticket) {
       newer[slot] = ticket;
@@ -43,8 +65,15 @@ public final class Tickets {
   }
 
   public boolean contains(long ticket) {
-    return ticket != NO_TICKET
-        && (newer[slotOf(ticket, newer)] == ticket || older[slotOf(ticket, older)] == ticket);
+    if (ticket == NO_TICKET) {
+      return false;
+    }
+    for (long added : latest) {
+      if (added == ticket) {
+        return true;
+      }
+    }
+    return newer[slotOf(ticket, newer)] == ticket || older[slotOf(ticket, older)] == ticket;
   }
 
   private void makeRoom() {
@@ -55,7 +84,7 @@ public final class Tickets {
       older = full;
     } else {
       for (long ticket : full) {
-        add(ticket);
+        insert(ticket);
       }
     }
   }
@@ -63,10 +92,14 @@ public final class Tickets {
   /** The slot that holds the ticket, or else the free one where it belongs. */
   private int slotOf(long ticket, long[] slots) {
     int mask = slots.length - 1;
-    int slot = (int) ((ticket * multiplier) >>> Long.numberOfLeadingZeros(mask));
+    int slot = home(ticket, slots);
     while (slots[slot] != ticket && slots[slot] != NO_TICKET) {
       slot = (slot + 1) & mask;
     }
     return slot;
+  }
+
+  private int home(long ticket, long[] slots) {
+    return (int) ((ticket * multiplier) >>> Long.numberOfLeadingZeros(slots.length - 1));
   }
 }

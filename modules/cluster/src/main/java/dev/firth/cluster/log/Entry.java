@@ -5,6 +5,7 @@ import dev.firth.wire.Limits;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 
 /**
  * The log's description of one share. The rows themselves lie elsewhere in the segment.
@@ -45,6 +46,15 @@ public record Entry(
   }
 
   static List<Entry> readAll(ByteBuffer encoded) {
+    return read(encoded, Segment::getText);
+  }
+
+  /** The IDs come out empty. */
+  static List<Entry> readWithoutIds(ByteBuffer encoded) {
+    return read(encoded, Segment::skipText);
+  }
+
+  private static List<Entry> read(ByteBuffer encoded, Function<ByteBuffer, String> id) {
     ByteBuffer in = encoded.duplicate();
     List<Entry> entries = new ArrayList<>();
     while (in.hasRemaining()) {
@@ -57,7 +67,7 @@ public record Entry(
               in.getInt(),
               in.getInt(),
               in.getInt(),
-              Segment.getText(in)));
+              id.apply(in)));
     }
     return entries;
   }

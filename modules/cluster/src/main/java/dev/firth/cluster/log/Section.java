@@ -64,7 +64,7 @@ public final class Section {
     List<LoggedRows> rows = new ArrayList<>();
     Iterator<ByteBuf> rest = chunks.iterator();
     ByteBuffer chunk = ByteBuffer.allocate(0);
-    for (Entry entry : Entry.readAll(entries())) {
+    for (Entry entry : Entry.readWithoutIds(entries())) {
       if (!chunk.hasRemaining()) {
         chunk = rest.next().nioBuffer();
       }

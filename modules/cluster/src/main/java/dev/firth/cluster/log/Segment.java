@@ -130,6 +130,12 @@ record Segment(boolean seal, List<Part> parts) {
     return new String(bytes, StandardCharsets.UTF_8);
   }
 
+  static String skipText(ByteBuffer in) {
+    int length = Short.toUnsignedInt(in.getShort());
+    in.position(in.position() + length);
+    return "";
+  }
+
   private static Part readPart(ByteBuffer in, long slot, long position) {
     TableRef table =
         new TableRef(new UUID(in.getLong(), in.getLong()), TableName.parse(getText(in)));

@@ -79,7 +79,8 @@ public final class Router {
 
   /** See {@link Writes#submit}. */
   public void submit(Share share, boolean mayForward, Consumer<Answer> sender) {
-    Consumer<Answer> callback = mayForward ? noting(share.place().ticket(), sender) : sender;
+    Consumer<Answer> callback =
+        mayForward ? new Noting(settled, share.place().ticket(), sender) : sender;
     OwnedBucket local = ingest.accepting(share.table(), share.bucket());
     if (local != null && (carriedBytes == 0 || route(share).isClear())) {
       local.accept(vouchedFor(share), callback);
@@ -160,15 +161,17 @@ public final class Router {
     return settled.contains(place.afterTicket()) ? share.at(Place.first(place.ticket())) : share;
   }
 
-  private Consumer<Answer> noting(long ticket, Consumer<Answer> sender) {
-    return answer -> {
+  private record Noting(Tickets settled, long ticket, Consumer<Answer> sender)
+      implements Consumer<Answer> {
+    @Override
+    public void accept(Answer answer) {
       // An owner finds an ID reused only in the share's turn, and says so only when that is
       // durable.
       if (!(answer instanceof Answer.Refusal refusal) || refusal.code() == ErrorCode.ID_REUSED) {
         settled.add(ticket);
       }
       sender.accept(answer);
-    };
+    }
   }
 
   void release(Share share) {

@@ -50,7 +50,8 @@ final class SocketLink implements Link, EpollIoHandle {
 
   SocketLink(EpollSocketChannel channel, Reader reader, Slabs slabs) {
     this.channel = channel;
-    this.socket = (Socket) channel.fd();
+    // A copy that only the link refers to, which the collector therefore keeps beside it.
+    this.socket = new Socket(channel.fd().intValue());
     this.reader = reader;
     this.slabs = slabs;
     channel.config().setAutoRead(false);

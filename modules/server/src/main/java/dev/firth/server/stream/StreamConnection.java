@@ -93,7 +93,7 @@ final class StreamConnection implements Link.Reader {
       if (refusal != null) {
         throw refusal;
       }
-      Share share = Frames.getShare(frame, server.schemas::table);
+      Share share = Frames.getShare(frame, server.tables);
       admission.admit(share, tag);
     } catch (RuntimeException e) {
       answers.send(tag, Refusals.answer(e));

@@ -8,6 +8,7 @@ import dev.firth.server.net.BodyBudget;
 import dev.firth.wire.Answer;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.Frames;
+import dev.firth.wire.TableRef;
 import io.netty.channel.Channel;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -15,7 +16,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One thread's end of the stream protocol. Reading, checking and answering happen here, away from
@@ -27,6 +31,7 @@ final class StreamServer {
   private static final Answer BUSY = new Answer.Refusal(ErrorCode.OVERLOADED, "The node is behind");
 
   final Schemas schemas;
+  final Function<UUID, @Nullable TableRef> tables;
   final Relay relay;
   final Slabs slabs;
   final BodyBudget budget;
@@ -45,6 +50,7 @@ final class StreamServer {
     relay = new Relay(loop, writes, thread, this::flushAll, this::sayBusy);
     slabs = new Slabs(relay::release);
     schemas = new Schemas(targets, thread);
+    tables = schemas::table;
   }
 
   void accept(Channel channel, Caller caller, boolean forwarded) {
