@@ -177,7 +177,11 @@ public final class LocalCluster implements AutoCloseable {
     environment.put("AWS_ACCESS_KEY_ID", standIn ? name : store.accessKey());
     environment.put("AWS_SECRET_ACCESS_KEY", store.secretKey());
     environment.putAll(settingsOfNode.of(index, store));
-    List<String> flags = List.of("-XX:MaxRAM=" + plan.nodeMemory(), "-XX:ErgoHeapSizeLimit=0");
+    List<String> flags =
+        List.of(
+            "-XX:MaxRAM=" + plan.nodeMemory(),
+            "-XX:ErgoHeapSizeLimit=0",
+            "-XX:InitialRAMPercentage=15");
     nodes.put(index, FirthProcess.start(arguments, flags, environment, logOf(name)));
   }
 
