@@ -95,7 +95,8 @@ final class SocketLink implements Link, EpollIoHandle {
       } else {
         read(((EpollIoEvent) event).ops().contains(EPOLLRDHUP));
       }
-    } catch (IOException | RuntimeException e) {
+    } catch (IOException | RuntimeException | Error e) {
+      // An error that reached Netty here would end the thread, and all its connections.
       fail(e);
     }
   }
@@ -181,7 +182,7 @@ final class SocketLink implements Link, EpollIoHandle {
     var _ = channel.close();
   }
 
-  private void fail(Exception error) {
+  private void fail(Throwable error) {
     LOG.debug("A stream from {} failed", channel.remoteAddress(), error);
     close();
   }

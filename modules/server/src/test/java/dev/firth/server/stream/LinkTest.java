@@ -39,9 +39,14 @@ class LinkTest {
   private final Link link = onThread(this::open);
   private final ByteBuffer scratch = ByteBuffer.allocateDirect(WRITE_BYTES);
 
+  private volatile boolean outOfMemory;
+
   private final class Listener implements Link.Reader {
     @Override
     public void read(ByteBuf bytes) {
+      if (outOfMemory) {
+        throw new OutOfMemoryError("direct buffers");
+      }
       heard.writeBytes(ByteBufUtil.getBytes(bytes));
       heardBytes.release(bytes.readableBytes());
     }
@@ -148,6 +153,16 @@ class LinkTest {
 
     closed.join();
     assertThat(channel.isOpen()).isFalse();
+  }
+
+  @Test
+  void runningOutOfMemoryClosesTheLinkAndSparesItsThread() throws IOException {
+    outOfMemory = true;
+    far.getOutputStream().write(1);
+
+    closed.join();
+    assertThat(connect().isActive()).isTrue();
+    assertThat(thread.isShuttingDown()).isFalse();
   }
 
   @Test
