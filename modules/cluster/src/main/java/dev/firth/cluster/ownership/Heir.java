@@ -46,9 +46,9 @@ public final class Heir {
     context
         .peers()
         .serve(
-            Takeover.WORD,
+            CoHeirs.WORD,
             request -> {
-              hear(Json.read(request, Takeover.Word.class));
+              hear(Json.read(request, CoHeirs.Word.class));
               return completedFuture(new byte[0]);
             });
     // Uneven pauses keep the watchers of one node from all swapping the roster at once.
@@ -76,7 +76,7 @@ public final class Heir {
     tools.directory().forgetSealedExcept(next.keySet().stream().map(Watch::member).toList());
   }
 
-  private void hear(Takeover.Word word) {
+  private void hear(CoHeirs.Word word) {
     for (Watch watch : watcher.watches()) {
       if (watch.member().equals(word.record().member()) && !context.life().over()) {
         // Word of a live record may be old, and so shows no silence.

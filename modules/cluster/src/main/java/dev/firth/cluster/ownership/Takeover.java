@@ -17,7 +17,6 @@ import dev.firth.cluster.ownership.BucketRecords.Read;
 import dev.firth.ids.IdSnapshot;
 import dev.firth.ids.WriteIds;
 import dev.firth.runtime.Futures;
-import dev.firth.runtime.Json;
 import dev.firth.store.Stored;
 import dev.firth.tables.StreamTable;
 import dev.firth.wire.TableRef;
@@ -28,7 +27,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -44,9 +42,9 @@ import org.slf4j.LoggerFactory;
  *   <li>Retire the record.
  * </ol>
  *
- * The rows are written as Parquet during the first step, and an heir tells the others of what it
- * has done of it. Anyone can repeat any step. The heirs share the tables out, and each later goes
- * over the shares of the others, so none has to hear that another has finished or died.
+ * The rows are written as Parquet during the first step. Anyone can repeat any step. The {@link
+ * CoHeirs} share the tables out, and each later goes over the shares of the others, so none has to
+ * hear that another has finished or died.
  */
 final class Takeover {
   private static final Logger LOG = LoggerFactory.getLogger(Takeover.class);
@@ -60,23 +58,12 @@ final class Takeover {
   /** The same, from the seal on, for a table that no heir has said it is at work on. */
   private static final long UNCLAIMED_TURN_MS = 400;
 
-  static final String WORD = "takeover";
-
-  private static final long WORD_TIMEOUT_MS = 1_000;
   private static final long LOOK_MS = 500;
   private static final long RETRY_MS = 1_000;
 
   /** The parts of an incarnation that takeovers work with. */
   record Tools(
       Context context, Watcher watcher, Directory directory, Rescue rescue, WriteIds ids) {}
-
-  /**
-   * What an heir tells the others.
-   *
-   * @param end the slot of the log's seal, once that is known
-   * @param claimed the tables that it has just begun on
-   */
-  record Word(NodeRecord record, String etag, @Nullable Long end, List<TableRef> claimed) {}
 
   /** The log as it was before its seal, and the rescues that were begun from that. */
   private record Preview(
@@ -92,11 +79,11 @@ final class Takeover {
   private final Context context;
   private final Watch watch;
   private final Member dead;
+  private final CoHeirs others;
   private DeadLog log;
 
   private final Set<TableRef> running = new HashSet<>();
   private final Set<TableRef> finished = new HashSet<>();
-  private final Set<TableRef> claimedByOthers = new HashSet<>();
   private @Nullable Legacy legacy;
   private String cause = "it gave up or was frozen by another heir";
   private @Nullable Preview preview;
@@ -113,6 +100,7 @@ final class Takeover {
     this.context = tools.context();
     this.watch = watch;
     this.dead = watch.member();
+    this.others = new CoHeirs(context, tools.watcher(), watch);
     this.log = new DeadLog(context.loop(), context.storage(), dead.id());
   }
 
@@ -142,7 +130,7 @@ final class Takeover {
       }
     } else if (finished.size() < found.estates().size()) {
       List<Estate> due = found.estates().stream().filter(e -> ourTurn(found, e.table())).toList();
-      claim(due.stream().map(Estate::table).toList());
+      others.claim(due.stream().map(Estate::table).toList());
       due.forEach(estate -> start(found, estate));
       maybeLookAtOthers(found);
     } else if (!moving) {
@@ -154,8 +142,8 @@ final class Takeover {
   /**
    * Takes in another heir's word. If that has sealed the log, this one's own try is not awaited.
    */
-  void hear(Word word) {
-    claimedByOthers.addAll(word.claimed());
+  void hear(CoHeirs.Word word) {
+    others.hear(word);
     if (word.end() instanceof Long end && !toldOfSeal) {
       toldOfSeal = true;
       sealing = false;
@@ -185,7 +173,7 @@ final class Takeover {
         read -> {
           Map<TableRef, List<Part>> ours = ours(read);
           ours.keySet().removeIf(table -> !waiting(table) || ahead.begun().containsKey(table));
-          claim(List.copyOf(ours.keySet()));
+          others.claim(List.copyOf(ours.keySet()));
           ours.forEach(
               (table, parts) ->
                   ahead.begun().put(table, tools.rescue().begin(source, table, parts)));
@@ -197,7 +185,7 @@ final class Takeover {
   private Map<TableRef, List<Part>> ours(List<Part> parts) {
     Map<TableRef, List<Part>> byTable =
         parts.stream().collect(groupingBy(Part::table, LinkedHashMap::new, toList()));
-    byTable.keySet().removeIf(table -> rank(table) > 0);
+    byTable.keySet().removeIf(table -> others.rank(table) > 0);
     return byTable;
   }
 
@@ -211,7 +199,7 @@ final class Takeover {
                 seen -> {
                   watch.saw(seen, sentMs, context.loop().nowMs());
                   if (watch.state() == NodeRecord.State.FROZEN) {
-                    tellOthers(null, List.of());
+                    others.tellFrozen();
                   }
                 }));
   }
@@ -233,27 +221,10 @@ final class Takeover {
                     legacy = new Legacy(source, result.end(), estates, context.loop().nowMs());
                     tools.directory().sealed(dead, estates);
                     if (!toldOfSeal) {
-                      tellOthers(result.end(), List.of());
+                      others.tellSealed(result.end());
                     }
                   }
                 }));
-  }
-
-  private void claim(List<TableRef> tables) {
-    if (!tables.isEmpty()) {
-      tellOthers(null, tables);
-    }
-  }
-
-  /** An heir that loses the race for the freeze or the seal would need two trips for each. */
-  private void tellOthers(@Nullable Long end, List<TableRef> claimed) {
-    Stored<NodeRecord> record = watch.record().orElseThrow();
-    byte[] word = Json.write(new Word(record.value(), record.etag(), end, claimed));
-    for (Member heir : tools.watcher().heirs(dead)) {
-      if (!context.isSelf(heir)) {
-        var _ = context.peers().call(heir.url(), WORD, word, WORD_TIMEOUT_MS);
-      }
-    }
   }
 
   private void step(CompletableFuture<Void> step) {
@@ -271,13 +242,13 @@ final class Takeover {
     if (!waiting(table)) {
       return false;
     }
-    int rank = preview != null && preview.begun().containsKey(table) ? 0 : rank(table);
+    int rank = preview != null && preview.begun().containsKey(table) ? 0 : others.rank(table);
     long nowMs = context.loop().nowMs();
     if (tools.rescue().slow()) {
       return nowMs - startMs >= 2 * TURN_MS * rank;
     }
     return nowMs - startMs >= rank * TURN_MS
-        || (!claimedByOthers.contains(table) && nowMs - found.atMs() >= rank * UNCLAIMED_TURN_MS);
+        || (!others.claimed(table) && nowMs - found.atMs() >= rank * UNCLAIMED_TURN_MS);
   }
 
   private boolean waiting(TableRef table) {
@@ -290,8 +261,7 @@ final class Takeover {
    * each table as soon as another has begun to hand that on.
    */
   private void maybeLookAtOthers(Legacy found) {
-    boolean first = tools.watcher().heirs(dead).indexOf(context.self()) == 0;
-    if (!first || !running.isEmpty() || context.loop().nowMs() < nextLookMs) {
+    if (!others.selfIsFirst() || !running.isEmpty() || context.loop().nowMs() < nextLookMs) {
       return;
     }
     nextLookMs = context.loop().nowMs() + LOOK_MS;
@@ -305,24 +275,6 @@ final class Takeover {
           },
           _ -> {});
     }
-  }
-
-  /**
-   * How many heirs come before this one for a table. Any two heirs compare alike whoever has died,
-   * so after many deaths few nodes contend for each table's head.
-   */
-  private int rank(TableRef table) {
-    List<Member> heirs = tools.watcher().heirs(dead);
-    long own = score(context.self(), table);
-    return heirs.contains(context.self())
-        ? Math.max(
-            claimedByOthers.contains(table) ? 1 : 0,
-            (int) heirs.stream().filter(heir -> score(heir, table) > own).count())
-        : heirs.size();
-  }
-
-  private static long score(Member heir, TableRef table) {
-    return new SplittableRandom(31L * table.hashCode() + heir.id().hashCode()).nextLong();
   }
 
   private void start(Legacy found, Estate estate) {
