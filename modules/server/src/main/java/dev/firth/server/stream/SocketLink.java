@@ -106,7 +106,8 @@ final class SocketLink implements Link, EpollIoHandle {
     for (int reads = 0; more && open && backlog == null && reads < READS_PER_TURN; reads++) {
       ByteBuf slab = slabs.withRoom();
       int from = slab.writerIndex();
-      int bytes = socket.recvAddress(slab.memoryAddress(), from, slab.capacity());
+      // Retiring the last slab may have sent answers, and so have closed this link.
+      int bytes = open ? socket.recvAddress(slab.memoryAddress(), from, slab.capacity()) : 0;
       if (bytes < 0) {
         close();
       } else if (bytes > 0) {

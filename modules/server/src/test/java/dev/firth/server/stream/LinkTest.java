@@ -12,6 +12,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -40,6 +41,7 @@ class LinkTest {
   private final ByteBuffer scratch = ByteBuffer.allocateDirect(WRITE_BYTES);
 
   private volatile boolean outOfMemory;
+  private volatile Runnable onRetire = () -> {};
 
   private final class Listener implements Link.Reader {
     @Override
@@ -142,6 +144,27 @@ class LinkTest {
     }
   }
 
+  /** Retiring a slab sends answers, and a failure to send one closes its link. */
+  @Test
+  void aLinkThatClosesAsItTakesASlabReadsNothingFromItsNumbersHeir() throws IOException {
+    CompletableFuture<Socket> heir = new CompletableFuture<>();
+    try (Socket sender = new Socket(listener.getInetAddress(), listener.getLocalPort())) {
+      sender.getOutputStream().write(7);
+      onRetire =
+          () -> {
+            link.close();
+            heir.complete(accept());
+          };
+      far.getOutputStream().write(1);
+      closed.join();
+      sender.shutdownOutput();
+
+      try (Socket accepted = heir.join()) {
+        assertThat(accepted.getInputStream().readAllBytes()).containsExactly(7);
+      }
+    }
+  }
+
   @Test
   void aResetClosesALinkThatIsBackedUp() throws IOException {
     exchangeAByte();
@@ -176,7 +199,20 @@ class LinkTest {
 
   private Link open() {
     channel.config().setAutoRead(true);
-    return Link.of(channel, new Listener(), new Slabs(ByteBuf::release));
+    return Link.of(channel, new Listener(), new Slabs(this::retire));
+  }
+
+  private void retire(ByteBuf slab) {
+    slab.release();
+    onRetire.run();
+  }
+
+  private Socket accept() {
+    try {
+      return listener.accept();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private void exchangeAByte() throws IOException {
