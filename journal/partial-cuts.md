@@ -50,6 +50,7 @@ Runs that kept every promise still showed two figures close to their limits, and
 **A Java write waited 12.5 s**, long after the takeovers, while two of four nodes were out. Those refuse every write at once, and the client took that for silence: it stayed 1.75 s, then
 went to the other one for 3.5 s, and back for 5.25, since it remembers only the last node that failed it. A test with two such nodes took 12.5 s too. A node that takes writes holds one for seconds before it says
 `unavailable`, so the client now leaves a node whose first answers say so at once. It is as patient as before with a node that has served it, or a hiccup would send thousands of clients elsewhere together.
+At first it did so without end, and while every node refused, a client dialled 43 times in 45 s where it had dialled 7 times. After six failures in a row it is now patient again, and dials 12 times.
 
 **Rows were visible after 9.6 s.** They had been held back for an engine's retry, which was allowed until they were 6 s old, and then their owner lost part of the store. A story that cuts the owner off just as a hold ends took
 9.1 to 9.3 s in the simulation, where real takeovers are a second or more slower. Holds now end at 5 s, and the story takes 7.7 to 8.3. An engine on a node with many tables has up to a second less for its retry.

@@ -128,6 +128,21 @@ class DeliveryTest {
   }
 
   @Test
+  void whenNoNodeTakesWritesTheClientStopsDiallingForEachTry() {
+    cluster.nodes.forEach(node -> node.unavailable = true);
+    try (FirthClient client = FirthClient.connect(cluster.settings())) {
+      TableWriter table = client.table(TABLE);
+      var write = table.write("w:1", rows(table, 10, 0));
+
+      await(() -> cluster.nodes.stream().anyMatch(n -> n.shares.get() > n.upgradeRequests.size()));
+      cluster.nodes.forEach(node -> node.unavailable = false);
+
+      write.join();
+      assertThat(cluster.log(0)).containsExactly("w:1");
+    }
+  }
+
+  @Test
   void writeGoesStraightToAnOwnerThatItsPeersCannotReach() {
     cluster.owner(0).ignores = share -> share.bucket() == 1;
     try (FirthClient client = FirthClient.connect(cluster.settings())) {

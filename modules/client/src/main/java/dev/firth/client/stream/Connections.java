@@ -21,6 +21,7 @@ final class Connections {
   private static final long LONGEST_PAUSE_MS = 2_000;
   private static final long REVIEW_MS = 600;
   private static final long BYPASS_MS = 5_000;
+  private static final int MANY_FAILURES = 6;
 
   private final Network network;
   private final Nodes nodes;
@@ -85,6 +86,11 @@ final class Connections {
   void served() {
     failures = 0;
     silent = null;
+  }
+
+  /** Whether so many homes in a row have failed that the next would only cost a handshake. */
+  boolean keepFailing() {
+    return failures >= MANY_FAILURES;
   }
 
   /**

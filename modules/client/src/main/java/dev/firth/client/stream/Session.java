@@ -202,7 +202,9 @@ public final class Session {
         if (lane.retry(part, refusal.code(), nowMs)) {
           lines.join(lane, requireNonNullElse(lane.route.owner(), connection.node), nowMs);
         }
-        if (refusal.code() == ErrorCode.UNAVAILABLE && connection.turnsAway(part, nowMs)) {
+        if (refusal.code() == ErrorCode.UNAVAILABLE
+            && !connections.keepFailing()
+            && connection.turnsAway(part, nowMs)) {
           connections.avoid(connection);
           drop(connection, nowMs);
         } else if (connection.isOverdue(part, nowMs, patienceMs)) {
