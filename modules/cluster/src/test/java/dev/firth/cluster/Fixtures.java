@@ -1,5 +1,6 @@
 package dev.firth.cluster;
 
+import dev.firth.rows.StreamLayout;
 import dev.firth.runtime.Loop;
 import dev.firth.store.Blob;
 import dev.firth.store.Listed;
@@ -7,16 +8,19 @@ import dev.firth.store.MemoryStore;
 import dev.firth.store.PutResult;
 import dev.firth.store.Storage;
 import dev.firth.store.Store;
+import dev.firth.tables.StreamTable;
+import dev.firth.wire.TableRef;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
-/** Parts of a world for tests that need no tables and no peers. */
+/** Parts of a world for tests that need no catalog and no peers. */
 public final class Fixtures {
   private Fixtures() {}
 
@@ -32,6 +36,12 @@ public final class Fixtures {
         new Counters(),
         new Overload(loop, new Counters()),
         1 << 30);
+  }
+
+  /** A table of one bucket, whose rows can be logged but not flushed. */
+  public static KnownTable table(TableRef ref) {
+    StreamLayout layout = new StreamLayout(Map.of(), 0, null, 1, 1);
+    return new KnownTable(new StreamTable(ref, layout, "", List.of(0L)), _ -> {});
   }
 
   /** A store that counts requests, and can delay them or hold those for one key. */

@@ -5,9 +5,11 @@ import dev.firth.client.route.Node;
 import dev.firth.client.route.Route;
 import dev.firth.wire.Answer;
 import dev.firth.wire.ErrorCode;
+import dev.firth.wire.Share;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Iterator;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,7 +82,7 @@ final class Lane {
         <= SPAN_MS + (nowMs - firstMs) / WAIT_PER_SPAN;
   }
 
-  void send(Connection connection, long nowMs) {
+  void send(long nowMs, BiConsumer<Part, Share> out) {
     while (wantsToSend(nowMs)) {
       Part after = lastUnanswered();
       // A node that takes no tickets goes by write IDs, and that it has a repeat does not show
@@ -90,7 +92,7 @@ final class Lane {
       }
       Part part = waiting.remove();
       sent.add(part);
-      connection.send(part, part.share(after), nowMs);
+      out.accept(part, part.share(after));
     }
   }
 

@@ -97,7 +97,7 @@ public final class Session {
     if (lane.wantsToSend(nowMs)) {
       Connection connection = connections.choose(lane.route, nowMs);
       if (connection != null) {
-        lane.send(connection, nowMs);
+        lane.send(nowMs, (part, share) -> connection.send(part, share, nowMs));
       }
     }
   }
