@@ -19,10 +19,17 @@ final class Hedges {
   /** On a full link small requests are still on time, which says nothing for those over this. */
   private static final long LARGE_BYTES = 1 << 20;
 
+  /** Two large requests that end late within this time were not just unlucky. */
+  private static final long TOGETHER_MS = 1_000;
+
   private final Loop loop;
   private int permits;
   private long crowdedUntilMs = Long.MIN_VALUE;
   private long largeCrowdedUntilMs = Long.MIN_VALUE;
+  private long largeEndedLateMs = Long.MIN_VALUE;
+
+  /** A full link has lulls in which a large request is on time, so nothing ends this early. */
+  private long fullUntilMs = Long.MIN_VALUE;
 
   Hedges(Loop loop, int most) {
     this.loop = loop;
@@ -35,7 +42,8 @@ final class Hedges {
   }
 
   boolean crowded(long bytes) {
-    return loop.nowMs() < (bytes > LARGE_BYTES ? largeCrowdedUntilMs : crowdedUntilMs);
+    return loop.nowMs()
+        < (bytes > LARGE_BYTES ? Math.max(largeCrowdedUntilMs, fullUntilMs) : crowdedUntilMs);
   }
 
   boolean tryAcquire(long bytes) {
@@ -56,9 +64,16 @@ final class Hedges {
     if (tookMs <= slowAfterMs(bytes)) {
       crowdedUntilMs = Long.MIN_VALUE;
       largeCrowdedUntilMs = bytes > LARGE_BYTES ? Long.MIN_VALUE : largeCrowdedUntilMs;
-    } else if (tookMs > 2 * slowAfterMs(bytes)) {
+      return;
+    }
+    if (tookMs > 2 * slowAfterMs(bytes)) {
       // Later than one hedge would explain.
       crowd();
+    }
+    if (bytes > LARGE_BYTES) {
+      long nowMs = loop.nowMs();
+      fullUntilMs = nowMs < largeEndedLateMs + TOGETHER_MS ? nowMs + CROWDED_MS : fullUntilMs;
+      largeEndedLateMs = nowMs;
     }
   }
 
