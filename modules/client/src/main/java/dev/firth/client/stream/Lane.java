@@ -108,10 +108,12 @@ final class Lane {
 
   /** Takes a refusal that may be retried, and tells whether the lane should wait in line. */
   boolean retry(Part part, ErrorCode code, long nowMs) {
+    int out = sent.size();
     rewindTo(part);
     refusals++;
     if (code == ErrorCode.OVERLOADED) {
-      window = Math.max(1, sent.size());
+      // Starting again from one would put this lane several trips behind those not refused.
+      window = Math.max(Math.max(1, out / 2), sent.size());
       narrowedFor = route.owner();
     }
     if (code != ErrorCode.OUT_OF_ORDER || refusals > 1) {

@@ -3,11 +3,8 @@ package dev.firth.cluster.flush;
 import dev.firth.cluster.Context;
 import dev.firth.cluster.Stage;
 import dev.firth.cluster.log.LogWriter;
-import dev.firth.runtime.Futures;
 import java.util.LinkedHashSet;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,17 +16,8 @@ public final class Backlog {
   /** Encoding that takes longer than this means that the CPU is behind. */
   private static final long MAX_ENCODE_MS = 800;
 
-  /** Uploads that take longer than this mean that the link to the store is. */
-  private static final long MAX_UPLOAD_MS = 1_200;
-
   /** What the quiet tables may hold between them, however far behind the node is. */
   private static final long SPARE_BYTES = 4 << 20;
-
-  /** While uploads are behind, a flush larger than this lets them finish first. */
-  private static final long LARGE_FLUSH_BYTES = 1 << 20;
-
-  /** It goes anyway when its rows are this old, in case the others are stuck and not just slow. */
-  private static final long DEFERRED_AGE_MS = 6_000;
 
   /** For how long after it was behind a node takes no large burst and no more buckets. */
   private static final long STRAINED_MS = 10_000;
@@ -41,8 +29,7 @@ public final class Backlog {
   private final Set<TableFlusher> active = new LinkedHashSet<>();
   private final LogWriter log;
   private final Stage encoding;
-  private final Stage uploading;
-  private CompletableFuture<Void> uploadsCaughtUp = Futures.done();
+  private final Uploads uploads;
   private long bytes;
   private long replayBytes;
   private long lastCommitMs;
@@ -54,7 +41,7 @@ public final class Backlog {
   public Backlog(Context context, LogWriter log) {
     this.log = log;
     this.encoding = new Stage(context.loop(), MAX_ENCODE_MS);
-    this.uploading = new Stage(context.loop(), MAX_UPLOAD_MS);
+    this.uploads = new Uploads(context.loop());
     this.context = context;
     this.lastCommitMs = context.loop().nowMs();
   }
@@ -90,14 +77,9 @@ public final class Backlog {
   public void review() {
     long nowMs = context.loop().nowMs();
     log.window().age(nowMs);
-    boolean uploadsBehind = uploading.behind();
-    linkBehind = uploadsBehind || log.behind();
+    uploads.review();
+    linkBehind = uploads.behind() || log.behind();
     log.setYielding(linkBehind);
-    if (!uploadsBehind) {
-      uploadsCaughtUp.complete(null);
-    } else if (uploadsCaughtUp.isDone()) {
-      uploadsCaughtUp = new CompletableFuture<>();
-    }
     behind = linkBehind || encoding.behind();
     strainedUntilMs = behind ? nowMs + STRAINED_MS : strainedUntilMs;
     strained = nowMs < strainedUntilMs;
@@ -183,17 +165,8 @@ public final class Backlog {
     return encoding;
   }
 
-  /**
-   * Connections share a slow link evenly, so the oldest flush is done soonest if newer ones wait.
-   */
-  <T> CompletableFuture<T> upload(
-      long flushBytes, long sinceMs, Supplier<CompletableFuture<T>> upload) {
-    long leftMs = sinceMs + DEFERRED_AGE_MS - context.loop().nowMs();
-    CompletableFuture<Void> turn =
-        flushBytes <= LARGE_FLUSH_BYTES || uploadsCaughtUp.isDone()
-            ? Futures.done()
-            : uploadsCaughtUp.acceptEither(context.loop().sleep(Math.max(0, leftMs)), _ -> {});
-    return turn.thenCompose(_ -> uploading.during(upload.get()));
+  Uploads uploads() {
+    return uploads;
   }
 
   void committed() {

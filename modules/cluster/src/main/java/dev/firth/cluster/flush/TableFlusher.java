@@ -222,7 +222,10 @@ public final class TableFlusher {
 
   private void upload(Job job, Supplier<CompletableFuture<Flush>> upload) {
     Futures.on(
-        backlog.upload(job.bytes, job.sinceMs, upload).whenComplete((_, _) -> charge(-job.bytes)),
+        backlog
+            .uploads()
+            .start(job.bytes, job.sinceMs, upload)
+            .whenComplete((_, _) -> charge(-job.bytes)),
         flush -> {
           job.uploaded = flush;
           job.uploadedMs = context.loop().nowMs();

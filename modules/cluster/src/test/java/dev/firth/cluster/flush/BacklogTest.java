@@ -13,8 +13,12 @@ import dev.firth.runtime.ManualLoop;
 import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
 import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 class BacklogTest {
@@ -34,11 +38,11 @@ class BacklogTest {
     flooded.charge(50 * MB);
     quiet.charge(10_000);
     CompletableFuture<Void> uploads = new CompletableFuture<>();
-    var _ = backlog.upload(1, loop.nowMs(), () -> uploads);
+    var _ = backlog.uploads().start(1, loop.nowMs(), () -> uploads);
     pass(1_500);
     assertThat(backlog.objection(flooded)).as("one slow upload is only bad luck").isNull();
 
-    var _ = backlog.upload(1, loop.nowMs(), () -> uploads);
+    var _ = backlog.uploads().start(1, loop.nowMs(), () -> uploads);
     pass(1_500);
     assertThat(backlog.objection(flooded)).contains("behind");
     assertThat(backlog.objection(quiet)).isNull();
@@ -72,7 +76,7 @@ class BacklogTest {
     TableFlusher lesser = new TableFlusher(context, null, backlog);
     lesser.charge(5 * MB);
     quiet.charge(MB);
-    var _ = backlog.upload(1, loop.nowMs(), CompletableFuture::new);
+    var _ = backlog.uploads().start(1, loop.nowMs(), CompletableFuture::new);
     pass(3_000);
 
     assertThat(backlog.objection(lesser)).contains("behind");
@@ -81,7 +85,7 @@ class BacklogTest {
 
   @Test
   void theLogYieldsTheLinkToLateUploads() {
-    var _ = backlog.upload(1, loop.nowMs(), CompletableFuture::new);
+    var _ = backlog.uploads().start(1, loop.nowMs(), CompletableFuture::new);
     pass(3_000);
     store.hold("logs/");
     for (int i = 0; i < 5; i++) {
@@ -98,12 +102,12 @@ class BacklogTest {
   @Test
   void aLargeFlushWaitsForLateUploadsUntilItsOwnRowsAreOld() {
     CompletableFuture<Void> late = new CompletableFuture<>();
-    var _ = backlog.upload(1, loop.nowMs(), () -> late);
+    var _ = backlog.uploads().start(1, loop.nowMs(), () -> late);
     pass(3_000);
-    CompletableFuture<Void> first = backlog.upload(8 * MB, loop.nowMs(), Futures::done);
-    assertThat(backlog.upload(1_000, loop.nowMs(), Futures::done)).isDone();
+    CompletableFuture<Void> first = backlog.uploads().start(8 * MB, loop.nowMs(), Futures::done);
+    assertThat(backlog.uploads().start(1_000, loop.nowMs(), Futures::done)).isDone();
     pass(2_000);
-    CompletableFuture<Void> second = backlog.upload(8 * MB, loop.nowMs(), Futures::done);
+    CompletableFuture<Void> second = backlog.uploads().start(8 * MB, loop.nowMs(), Futures::done);
     pass(3_900);
     assertThat(first).isNotDone();
 
@@ -113,6 +117,25 @@ class BacklogTest {
     late.complete(null);
     pass(100);
     assertThat(second).isDone();
+  }
+
+  @Test
+  void deferredFlushesLeaveOldestFirstAndTwoForEachThatEnds() {
+    CompletableFuture<Void> late = new CompletableFuture<>();
+    var _ = backlog.uploads().start(8 * MB, loop.nowMs(), () -> late);
+    pass(3_000);
+    Map<Integer, CompletableFuture<Void>> startedByAgeMs = new HashMap<>();
+    for (int ageMs : List.of(100, 400, 200, 300)) {
+      Supplier<CompletableFuture<Void>> upload =
+          () -> startedByAgeMs.computeIfAbsent(ageMs, _ -> new CompletableFuture<>());
+      var _ = backlog.uploads().start(8 * MB, loop.nowMs() - ageMs, upload);
+    }
+
+    late.complete(null);
+    pass(100);
+    assertThat(startedByAgeMs).containsOnlyKeys(400);
+    startedByAgeMs.get(400).complete(null);
+    assertThat(startedByAgeMs).containsOnlyKeys(400, 300, 200);
   }
 
   @Test
