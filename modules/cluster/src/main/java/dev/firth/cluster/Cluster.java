@@ -126,6 +126,11 @@ public final class Cluster implements Writes, Owners {
   }
 
   @Override
+  public long waitedMs() {
+    return current.ingest.waitedMs();
+  }
+
+  @Override
   public long nextSegmentMs() {
     return current.ingest.log().nextCloseMs();
   }

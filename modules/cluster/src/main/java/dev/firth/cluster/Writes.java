@@ -42,6 +42,9 @@ public interface Writes {
   /** The loop's time before which the log will close a segment only if it is full. */
   long nextSegmentMs();
 
+  /** The longest that a share has now been waiting for this node to have room for it. */
+  long waitedMs();
+
   /** Which of these write IDs a bucket has durably accepted, in order. */
   CompletableFuture<List<Boolean>> written(TableRef table, int bucket, List<String> ids);
 }

@@ -81,7 +81,9 @@ public final class Backlog {
     linkBehind = uploads.behind() || log.behind();
     log.setYielding(linkBehind);
     behind = linkBehind || encoding.behind();
-    strainedUntilMs = behind ? nowMs + STRAINED_MS : strainedUntilMs;
+    // While the narrow window still holds writes back, they would fill a wide one at once.
+    boolean stillShort = behind || (strained && log.window().full(true));
+    strainedUntilMs = stillShort ? nowMs + STRAINED_MS : strainedUntilMs;
     strained = nowMs < strainedUntilMs;
     active.forEach(table -> table.setLate(table.oldestInvisibleMs() > MAX_TABLE_AGE_MS));
   }

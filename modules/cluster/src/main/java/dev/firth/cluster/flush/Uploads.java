@@ -25,7 +25,7 @@ final class Uploads {
   /** A flush goes anyway when its rows are this old, in case the others are stuck, not slow. */
   private static final long DEFERRED_AGE_MS = 6_000;
 
-  private record Deferred(long sinceMs, CompletableFuture<Void> turn) {}
+  private record Deferred(long sinceMs, long atMs, CompletableFuture<Void> turn) {}
 
   private final Loop loop;
   private final Stage stage;
@@ -44,10 +44,10 @@ final class Uploads {
       return Futures.done().thenCompose(_ -> stage.during(upload.get()));
     }
     CompletableFuture<Void> turn = new CompletableFuture<>();
-    if (deferred.isEmpty() && !behind()) {
+    if (deferred.isEmpty() && !stage.behind()) {
       turn.complete(null);
     } else {
-      deferred.add(new Deferred(sinceMs, turn));
+      deferred.add(new Deferred(sinceMs, loop.nowMs(), turn));
     }
     return turn.thenCompose(
             _ -> {
@@ -63,12 +63,14 @@ final class Uploads {
   }
 
   boolean behind() {
-    return stage.behind();
+    return stage.behind()
+        || (deferred.peek() instanceof Deferred oldest
+            && loop.nowMs() - oldest.atMs() > MAX_UPLOAD_MS);
   }
 
   /** Lets go the flushes whose turn has come. */
   void review() {
-    mostLarge = behind() ? 0 : Math.max(1, mostLarge);
+    mostLarge = stage.behind() ? 0 : Math.max(1, mostLarge);
     while (deferred.peek() instanceof Deferred oldest
         && (large < mostLarge || loop.nowMs() - oldest.sinceMs() >= DEFERRED_AGE_MS)) {
       deferred.remove().turn().complete(null);

@@ -136,6 +136,11 @@ public final class Ingest {
     return log;
   }
 
+  /** For how long shares have waited their turn, if waiting on is of any use. */
+  public long waitedMs() {
+    return log.inDoubt() ? 0 : room.longestWaitMs();
+  }
+
   public Backlog backlog() {
     return backlog;
   }

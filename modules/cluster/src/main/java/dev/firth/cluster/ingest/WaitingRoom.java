@@ -27,8 +27,8 @@ import java.util.function.Consumer;
  * of a stream, this wait is like any delay in the network.
  */
 final class WaitingRoom {
-  /** With the log's own delay, about the silence that makes a sender look for another node. */
-  private static final long LONGEST_WAIT_MS = 1_000;
+  /** About as long as a node stays behind before its log has room again. */
+  private static final long LONGEST_WAIT_MS = 2_000;
 
   private static final long ROUND_MS = 20;
   private static final int SHARES_PER_ROUND = 4_000;
@@ -99,6 +99,10 @@ final class WaitingRoom {
     limitBytes = context.bufferBytes() / 4;
   }
 
+  long longestWaitMs() {
+    return byArrival.isEmpty() ? 0 : context.loop().nowMs() - byArrival.getFirst().sinceMs;
+  }
+
   boolean hasLine(OwnedTable table) {
     return !lines.isEmpty() && lines.containsKey(table);
   }
@@ -160,7 +164,7 @@ final class WaitingRoom {
     }
     context.loop().schedule(ROUND_MS, this::round);
     letIn();
-    while (!byArrival.isEmpty() && nowMs - byArrival.getFirst().sinceMs >= LONGEST_WAIT_MS) {
+    while (longestWaitMs() >= LONGEST_WAIT_MS) {
       turnAway(byArrival.getFirst());
     }
   }

@@ -71,6 +71,25 @@ class BacklogTest {
   }
 
   @Test
+  void aNodeStaysStrainedWhileItsWindowHoldsWritesBack() {
+    CompletableFuture<Void> late = new CompletableFuture<>();
+    var _ = backlog.uploads().start(1, loop.nowMs(), () -> late);
+    pass(3_000);
+    late.complete(null);
+    pass(100);
+
+    for (int round = 0; round < 16; round++) {
+      store.hold("logs/");
+      assertThat(fill()).isLessThan(20);
+      pass(800);
+      assertThat(backlog.behind()).isFalse();
+      store.release();
+      pass(150);
+      pass(1_100);
+    }
+  }
+
+  @Test
   void onAFullLinkALesserFloodIsRefusedToo() {
     flooded.charge(200 * MB);
     TableFlusher lesser = new TableFlusher(context, null, backlog);

@@ -48,6 +48,7 @@ class WaitingRoomTest {
     send("b", "a");
     loop.advance(800);
     assertThat(bucket.nextOffset()).isZero();
+    assertThat(ingest.waitedMs()).isEqualTo(800);
 
     ballast.charge(-context.bufferBytes());
     send("c", "b");
@@ -60,7 +61,7 @@ class WaitingRoomTest {
   @Test
   void refusedWritesComeBackAheadOfThoseThatCameSince() {
     send("a", null);
-    loop.advance(1_100);
+    loop.advance(2_100);
     send("b", "a");
     assertThat(refused).isEqualTo(Map.of("a", ErrorCode.OVERLOADED, "b", ErrorCode.OUT_OF_ORDER));
 
@@ -98,9 +99,9 @@ class WaitingRoomTest {
   void writesThatNameEachOtherAreStillAnswered() {
     send("a", null);
     send("b", "a");
-    loop.advance(900);
+    loop.advance(1_900);
     send("a", "b");
-    loop.advance(1_100);
+    loop.advance(2_100);
 
     assertThat(refused).containsOnlyKeys("a", "b");
     assertThat(bucket.table().room().hasLine(bucket.table())).isFalse();

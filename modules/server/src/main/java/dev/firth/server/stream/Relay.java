@@ -168,7 +168,7 @@ final class Relay {
     loop.admit(
         () -> {
           held.forEach(ByteBuf::release);
-          queuedMs = loop.nowMs() - nowMs;
+          queuedMs = loop.nowMs() - nowMs + writes.waitedMs();
           room.release(kb);
           naps.aimAt(writes.nextSegmentMs());
         });

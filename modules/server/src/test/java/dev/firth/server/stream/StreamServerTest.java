@@ -77,6 +77,11 @@ class StreamServerTest {
     }
 
     @Override
+    public long waitedMs() {
+      return 0;
+    }
+
+    @Override
     public long nextSegmentMs() {
       return -SEGMENT_MS;
     }
