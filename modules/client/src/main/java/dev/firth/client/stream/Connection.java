@@ -54,6 +54,7 @@ final class Connection implements FrameSocket.Listener {
   private long progressAtMs = Node.nowMs();
   private boolean overdueAsOwner;
   private long servedAtMs;
+  private long busyAtMs = Long.MIN_VALUE;
   private long servedAsOwnerAtMs;
 
   Connection(Node node, Events events, Function<FrameSocket.Listener, FrameSocket> dialer) {
@@ -83,6 +84,10 @@ final class Connection implements FrameSocket.Listener {
   boolean turnsAway(Part part, long nowMs) {
     overdueAsOwner = part.direct;
     return servedAtMs == 0 && nowMs - part.waitingSinceMs < AT_ONCE_MS;
+  }
+
+  boolean wasBusySince(long sinceMs) {
+    return busyAtMs >= sinceMs;
   }
 
   boolean isIdle() {
@@ -180,6 +185,7 @@ final class Connection implements FrameSocket.Listener {
     } else if (((Answer.Refusal) answer).code() == ErrorCode.OVERLOADED) {
       // A full node is alive, and the way round it leads back to it.
       progressed();
+      busyAtMs = progressAtMs;
     }
     Part part = unanswered.remove(tag);
     if (part != null) {

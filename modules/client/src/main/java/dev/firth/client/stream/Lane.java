@@ -30,6 +30,9 @@ final class Lane {
 
   private static final int WAIT_PER_SPAN = 5;
 
+  /** For how long after a sign of trouble that limit holds: longer than a handoff takes. */
+  private static final long PACED_MS = 8_000;
+
   final Route route;
 
   /** Every part whose write has not ended. */
@@ -52,6 +55,8 @@ final class Lane {
 
   private int refusals;
   private long resumeAtMs;
+  private boolean rewound;
+  private long pacedUntilMs;
 
   Lane(Route route) {
     this.route = route;
@@ -74,7 +79,7 @@ final class Lane {
    * no limit.
    */
   private boolean nextIsInSpan(long nowMs) {
-    if (sent.isEmpty()) {
+    if (sent.isEmpty() || !isPaced(nowMs)) {
       return true;
     }
     long firstMs = sent.getFirst().write.submittedAtMs;
@@ -82,7 +87,16 @@ final class Lane {
         <= SPAN_MS + (nowMs - firstMs) / WAIT_PER_SPAN;
   }
 
+  /** On a path that is only long, holding writes back would multiply their wait for nothing. */
+  private boolean isPaced(long nowMs) {
+    Connection connection = sent.getFirst().connection;
+    return nowMs < pacedUntilMs
+        || (connection != null && connection.wasBusySince(nowMs - PACED_MS));
+  }
+
   void send(long nowMs, BiConsumer<Part, Share> out) {
+    pacedUntilMs = rewound ? nowMs + PACED_MS : pacedUntilMs;
+    rewound = false;
     while (wantsToSend(nowMs)) {
       Part after = lastUnanswered();
       // A node that takes no tickets goes by write IDs, and that it has a repeat does not show
@@ -156,6 +170,7 @@ final class Lane {
   }
 
   private void rewindTo(Part first) {
+    rewound = true;
     Part part;
     do {
       part = sent.removeLast();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.firth.client.route.Route;
 import dev.firth.wire.Answer;
+import dev.firth.wire.ErrorCode;
 import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
 import java.nio.ByteBuffer;
@@ -18,9 +19,8 @@ class LaneTest {
 
   @Test
   void aBacklogGoesOutAStretchAtATimeAndALongerWaitEarnsALongerStretch() {
-    for (long madeAtMs = 0; madeAtMs < 5_000; madeAtMs += 100) {
-      add(madeAtMs);
-    }
+    addBacklog();
+    lane.retry(sendAt(4_900).get(0), ErrorCode.UNAVAILABLE, 4_900);
 
     List<Part> first = sendAt(5_000);
     assertThat(first.get(first.size() - 1).write.submittedAtMs).isEqualTo(1_700);
@@ -31,12 +31,21 @@ class LaneTest {
   }
 
   @Test
-  void writesThatAreMadeTogetherGoTogether() {
-    for (int n = 0; n < 1_000; n++) {
-      add(0);
-    }
+  void onlyRecentTroubleHoldsWritesBack() {
+    addBacklog();
+    List<Part> all = sendAt(5_000);
+    assertThat(all).hasSize(50);
 
-    assertThat(sendAt(0)).hasSize(1_000);
+    lane.retry(all.get(0), ErrorCode.UNAVAILABLE, 5_000);
+    int paced = sendAt(5_100).size();
+    assertThat(paced).isLessThan(20);
+    assertThat(sendAt(13_100)).hasSize(50 - paced);
+  }
+
+  private void addBacklog() {
+    for (long madeAtMs = 0; madeAtMs < 5_000; madeAtMs += 100) {
+      add(madeAtMs);
+    }
   }
 
   private void add(long madeAtMs) {
