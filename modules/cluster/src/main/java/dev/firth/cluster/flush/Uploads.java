@@ -48,6 +48,8 @@ final class Uploads {
       turn.complete(null);
     } else {
       deferred.add(new Deferred(sinceMs, loop.nowMs(), turn));
+      // Once the incarnation has ended, nothing else may come to let it go and free its files.
+      loop.schedule(Math.max(0, sinceMs + DEFERRED_AGE_MS - loop.nowMs()), this::review);
     }
     return turn.thenCompose(
             _ -> {

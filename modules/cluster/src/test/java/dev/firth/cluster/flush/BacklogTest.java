@@ -138,6 +138,19 @@ class BacklogTest {
     assertThat(second).isDone();
   }
 
+  /** Reviews stop with the incarnation, and only its upload releases a flush's files. */
+  @Test
+  void aDeferredFlushLeavesThoughNothingReviewsTheBacklog() {
+    var _ = backlog.uploads().start(1, loop.nowMs(), CompletableFuture::new);
+    pass(3_000);
+    CompletableFuture<Void> deferred = backlog.uploads().start(8 * MB, loop.nowMs(), Futures::done);
+    assertThat(deferred).isNotDone();
+
+    loop.advance(6_000);
+
+    assertThat(deferred).isDone();
+  }
+
   @Test
   void deferredFlushesLeaveOldestFirstAndTwoForEachThatEnds() {
     CompletableFuture<Void> late = new CompletableFuture<>();
