@@ -66,7 +66,7 @@ before, but cost 1 to 2 s more of compiling. Asking zlib for 256 KB instead of 8
   We do not know why sharing a core hurt pyarrow more, and publish the turns.
 
 What is left for CSV, with zstd as 100: cells 135, FastCSV 100, dictionaries 75, dealing rows to columns 40, reading 25.
-Parsing straight into columns would save 6 to 10%, and would need a second copy of the rules for rows. It was not built.
+Parsing straight into columns would save 6 to 10%, and would need a second copy of the rules for rows. It was built in the third pass.
 
 **A second pass** went after the inputs on which pyarrow still won. These are single runs under a profiler, at a load of 20 to 50.
 
@@ -93,6 +93,33 @@ Dates with month names, dates that are not ISO 8601 in JSON, and numbers of over
 - **gzip** is 29% of its job. We found no well-kept library for Java that inflates a stream faster than the JDK's zlib on both x86 and ARM. The binding of libdeflate is at version 0.1, and libdeflate takes only whole buffers.
 - No gain: a young generation of 120 or 240 MB, which saves 200 MB of memory and no time; inlining the dictionary and the dealing of rows by name.
 - **The comparison had flattered us.** pyarrow's side ran inside the measuring script, and so paid for importing PyIceberg, about a second. It now has a script of its own.
+
+**A third pass** was on a newer processor, where pyarrow led by more: 243 MB per CPU second to our 201 on `csv`, and about 270 to 175 on `csv-orders`.
+A third of our time went in making rows, checking them, and dealing them out to columns again.
+
+FastCSV still cuts the text, but its callback now only notes where each cell lies. The class that takes the cells also feeds the parser, so it knows which byte
+each character stands for, and no cell is copied. Then each column of 64 KB of records is converted in one loop. There is no second copy of the rules: the loop only
+accepts. An unusual cell goes to the code for rows, and so does a whole batch with anything wrong in it, which keeps every message. The tests read every sample both ways.
+
+| Step, in ms for one file once compiled, both versions at once on one core | `csv` | `csv-orders` |
+|---|---|---|
+| By columns, digits eight at a time, with the parser's state in fields | 447 to 438 | |
+| The same with the state in local variables, and a class for each type | 462 to 427 | 312 to 247 |
+| A trial of zstd with a hash table of 256 entries, kept for a chunk unless the usual one stores 8% less | 405 to 379 | 214 to 206 |
+
+- We expected a fifth from the first step and got 2%. Reading eight digits at once is no faster than a loop for a number of six, unless nothing goes through memory.
+  Most of the gain on `csv-orders` is that a long double was parsed twice, once to prove that it is kept. One product in twice the precision now gives both answers.
+- The small hash table had been turned down twice for storing more. Column by column it is another matter: addresses, URLs and hexadecimal codes come out 2 to 12% smaller, since
+  distant matches cost more than they save, and free text a fifth larger. With the trial `csv` grew by 1% and `csv-orders` shrank by 2%. Only imports use it.
+- Four inputs were made afterwards. A web log gained a fifth, and German dates and numbers nothing. Taxi trips gained 5%, and showed that every `NA` made a string, so a column now remembers its word for null.
+  A file with a blank row in every batch became slower, until such rows were dropped first.
+- Reading the code again found a fault that the random tests had missed: with no decimal mark settled, a zero as the seventeenth digit was taken for the mark. They now vary the mark.
+- No gain, or under 2%: dictionary loops for numbers and for short strings, inlining FastCSV's callbacks, five settings of the compiler's loop passes, other thresholds, a small young generation.
+- An AOT cache trained on the very job took `csv-short` from 2.3 CPU seconds to 1.8, where pyarrow needs 0.7. It would be a second archive of 50 MB, for half a second a worker. It was not built.
+
+Whole workers, before and after, at once on one core, in MB per CPU second: `csv` 112 and 137, `csv-orders` 98 and 136, the web log 130 and 161, the trips 66 and 79, `csv-text` 100 and 104.
+Taking turns on the busy machine hid gains of that size in one pair of three. Seven inputs gave exactly pyarrow's values. What is left of free text is zstd, 45%, and FastCSV, 16%.
+The web log, whose cells are all in quotes, ran at 246 to pyarrow's 317.
 
 **A mistake.** The first `firth import` looked for the store's address in the catalog's configuration, which did not carry it yet, and so
 fell back to Amazon's host name. The name did not resolve. The configuration now has the address, and the tests also set it outright.
