@@ -95,3 +95,54 @@ The early cut stays for the case that it does fix. The fleet's own causes are in
 With all six nodes killed and restarted on eight cores, rows took 11.5 s to become visible. The compiler's threads had over half the CPU, and heirs repeated each other's work after 3.5 s.
 Rehearsing a commit before joining moved 1.2 CPU-seconds out of the first one, and did not help here (12.6 s). Waiting longer for a slow heir gave 11.0 s, and three compiler threads in place of
 a number fit for the whole machine gave 9.7 s. Those are single runs, and their differences are near the noise.
+
+## Catching up after a handoff
+
+A two-core heir of a 49 MB/s bucket made writes wait 23 s ([scale.md](scale.md)). Four such VMs gave only 6.9 s, until a busy loop took one core from each: then 22.9 s.
+Four local nodes with links of 140 MB/s gave 15.2 s. We counted the heir's bytes by their fate, each second.
+
+In its first 14 s the heir received about 1,500 MB and logged about 600. The thresholds for "behind", which we had suspected first, were not the trouble. The largest loss was in no log line:
+over 600 MB was refused as `out_of_order`, because a client sends its whole backlog at once and one refusal dooms all behind it. The refused lane then began again from one write, while others went straight past.
+
+| Option | Verdict |
+|---|---|
+| Shares carry their age, and the owner announces the age that it serves | Not built. It changes the protocol both ways, and does nothing for HTTP or Flight. |
+| A refusal names a time to come back | Not built. The owner must guess its own rate, and followers are still wasted. |
+| The owner holds shares briefly, and remembers when a refused one first came | Chosen. To the order of a stream it is only a delay, and every kind of client gains. |
+| A client has only a stretch of time out, not a number of writes | Chosen, as the room cannot hold a whole backlog. Busy and quiet robots then advance together. |
+
+With both, the local rig gave 6.5 s, and next to nothing was sent twice. The VM runs at 49 MB/s are in docs/performance.md. We then raised the bucket to 60 MB/s, about all that the heir can take. Each figure is one run.
+
+| Build | Slowest acknowledgement |
+|---|---|
+| A wait of 1 s | 16.8 s |
+| That, and a narrower log window while rows are 5 s old. Dropped, as rows were visible no sooner (6.0 s in both). | 11.2 s |
+| A refusal halves the window; flushes go oldest first | 23.1 and 19.3 s |
+| A wait of 2 s, in which the node says that it is busy | 19.5 s, with almost nothing refused |
+| The stretch grows by a third of the wait, not a fifth. Dropped. | 128,000 writes over 15 s, and 11.6 s to be visible |
+
+The machines' speed drifted by as much as a factor of two during these runs, so they do not rank the builds, and the halving and the 2 s rest on the traces alone. In the slowest spell the old build and the new both
+waited over 40 s. There the heir could not keep up with the bucket at all. Receiving writes only to refuse them took its CPU, and a commit took up to 9 s. That is open.
+
+**Pacing was wrong on a healthy path.** At first the stretch always applied. With a round trip of 2 s and no overload at all, writes then waited 6.4 s. It now applies only for 8 s after a sign of trouble.
+
+**The room's price.** In a flood that lasts, every write passes through the heap, and the collector takes 0.7 cores more in `faults/overload`. Direct memory would avoid that, but has no budget left on the smallest node. Not tried.
+
+## The slow link, again
+
+Traces of the worst runs showed three causes.
+
+- **Copies.** In a lull a large put was on time, which switched hedging back on. Up to 55 MB of copies went out in the 8 s after the drop, a quarter of what the link carried.
+- **Deferred flushes all left together,** so the oldest shared the link with ten others.
+- **Success ended the caution.** The narrow window kept the node from being behind, so after 10 s it was no longer strained, and took 64 MB at once onto a link of 25 MB/s. The waiting room made that worse,
+  since it always has so much at hand. All four traced runs in which a quiet table waited about 9 s or more had such a burst. It may also explain the old 11.1 s, which was never traced.
+
+| Build | Runs | Longest to be visible | Quiet tables' slowest write |
+|---|---|---|---|
+| Before, and with the waiting room | 1 each | 8.2 and 7.7 s | 4.9 and 5.9 s |
+| No copies in lulls | 5 | 6.4 to 9.2 s | 3.4 to 9.0 s |
+| That, and the narrower window that was dropped | 5 | 6.0 to 8.3 s | 3.4 to 10.4 s |
+| No copies in lulls, and flushes oldest first | 8 | 6.3 to 8.2 s | 1.0 to 11.9 s, and once **17.5 s** |
+| And strained for as long as the window binds | 10 | 5.0 to 6.7 s | 3.8 to 6.0 s |
+
+Ten runs cannot show that a failure of one in sixteen is gone. The margin has grown from nothing to over 3 s.

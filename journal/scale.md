@@ -18,7 +18,7 @@ longest wait was 11.8 s.
 We hoped that the cures in [fleet-kill.md](fleet-kill.md) had closed this too. They had not. At a5ca01d, 12 two-core nodes took a sixth of the load, shaped to keep the 49 MB/s bucket.
 The pause gave waits of 22.9 s, and 3,237 writes passed 15 s. The takeover was done 4.9 s into the pause, and the heir had given 15 other buckets away by 10.5 s. But it turned writes away as "behind" for 26 s,
 and took only 46 MB/s in the one sample from that time. The longest wait grew by 0.8 s each second, even once the cluster was acknowledging more than it was offered, so the oldest writes were still not served first.
-The waits ended as the pause did, 30 s in. One run cannot say whether that is chance, nor what held the heir back.
+The waits ended as the pause did, 30 s in. One run cannot say whether that is chance, nor what held the heir back. That was found [later](overload.md#catching-up-after-a-handoff).
 
 The cut between nodes also held the busiest tail table's writes for 25 s. The logs account for 11 s: 5 until the freeze, and 5.7 for the takeover. Then the longest wait
 went on growing by a second each second for 15 s, and ended within two. So new writes were served while the oldest were not. That fits a client that let new writes go first, which has been fixed since.
