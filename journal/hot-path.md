@@ -125,7 +125,7 @@ Four reads with no branch did better, presumably since a wrongly guessed branch 
 **Measured and not built:**
 
 - **Checksums taken while the bytes are in the cache.** A put's CRC reads its body from memory at 14 GB/s, and the same CRC just after the copy into a file runs at 36. Leaving the first out took 139 of 5,100 samples from
-  the store's threads, and the second cost 28 for the files alone. With the log's, the gain would be 1.6% on two tables. Every large body would have to carry its checksum through three modules.
+  the store's threads, and the second cost 28 for the files alone. With the log's, the gain would be 1.6% on two tables. Every large body would have to carry its checksum through three modules. It was [built later](#sockets-blocks-and-checksums-a-fourth-pass).
 - **Tickets** are 1.5% of a node on small events, and 0.4% on twenty tables. That is two insertions into large sets, and [both are needed](order-by-tickets.md).
 - **Signing**, with the JDK's providers looked up once and the time cached, could save 0.5% at most.
 - **Merging without sorting**, by copying row groups, would remove most of compaction. Readers would lose the order by key.
@@ -152,6 +152,64 @@ Per cent of one node, in one profile each. The first two had two nodes and 100 s
 - **`twenty-tables`** made 95 MB/s per core. For 265 the two nodes would have 0.38 cores, and their stream and flush threads alone take 0.46. Its bytes come in writes as small as those of `two-tables`, with six times the puts for each.
   Forwarding is 6%. In a profile 35 s after the start, on cores that were short, the JIT was 23% and the first merges 13%.
 - **`two-tables`** has no single limit. Each byte of a frame is copied five times, three of them by the kernel, and goes through a CRC three times.
+
+## Sockets, blocks and checksums, a fourth pass
+
+This pass had seven vCPUs of a busy machine, and a faster processor than the earlier ones: before any change, a sixth of `fleet` on one node took 0.9 cores, and all of `small-events` 2.8.
+So its figures cannot be set beside those above. Builds ran **at the same time on the same cores**. Even so, one build in two or three took 5% more on all its threads.
+That was nearly all in the kernel, and we put it down to first touches of a heap that grew inside the timed window.
+
+Of that sixth, 45% was the kernel, 9% zstd, and 6% copies and checksums. Sending acknowledgements alone was 20%. We found no design that removes one of those, and took what lay around them.
+
+| Option | Measured by | Without | With | Verdict |
+|---|---|---|---|---|
+| Plain stream sockets leave Netty's channel, and are read by edge | Stream threads' cores; a quarter of `small-events` | 0.298 | 0.262 | Kept |
+| A client thread with over 100 clients naps 1 ms after three turns in 1 ms | The node's stream threads; the sixth twice, then small events | 0.345, 0.319, 0.285 | 0.327, 0.307, 0.277 | Kept |
+| | The generator, in the same runs | 0.95, 0.89, 0.68 | 0.88, 0.82, 0.68 | |
+| A large put's CRC is taken while its bytes are in the cache | The store's threads; the sixth, twice | 0.177, 0.173 | 0.149, 0.157 | Kept; about 0.005 comes back on other threads |
+| The pool keeps blocks for 15 to 30 s, while direct memory is under two thirds full | Per cent of a node in faults on new blocks; single profiles | 0.3 on one node, 2.5 on one of three | 0.1 on one node | Kept |
+| A route lets writes pass once all that it holds has gone to this node | Per cent of a node in writes that took a route to itself; small events, one profile | 1.2, and their copies | Not measured | Kept |
+| Tickets go in 16 at a time, three lambdas go, and a flush skips the IDs | The protocol loop; small events | 0.136, 0.138, 0.154 | 0.141, 0.132, 0.148 | Kept, though barely over the noise. Merges ran in only the second of the first pair. |
+| A node's heap starts at 15% of its memory | Cores; twenty tables for 30 s, small events for 130 s | 0.80, 0.652 | 0.76, 0.626 | Kept; the 0.626 also had the next row's flag |
+| The heap never shrinks | Cores; small events for 130 s | 0.652 | 0.652 | No |
+| C2 with no vectors, peeling, unswitching or split ifs | C2's cores; twenty tables | 0.110 | 0.106 | No |
+| Trap limits of 1, not 0 | The protocol loop; the sixth, twice | 0.116, 0.129 | 0.106, 0.121 | No; see below |
+| | The node, in the same runs | 0.81, 0.92 | 0.77, 0.87 | |
+
+What was kept, together, in three pairs each. The later build also has an hour of other changes, mostly to takeovers and overload. Every promise held, and stored bytes, ack p50 and the time to be visible did not change.
+
+| Load | Node cores before | After | Saved | Ack p99 before, s | After | Largest node before, GB | After |
+|---|---|---|---|---|---|---|---|
+| A sixth of `fleet`, one node, no import, 15 s | 0.95, 1.16, 1.24 | 0.89, 1.04, 1.17 | 6, 11, 6% | 0.30, 0.29, 0.31 | 0.28, 0.29, 0.35 | 1.1, 1.1, 1.2 | 1.4, 1.2, 1.4 |
+| Half of `two-tables`, one node, 25 s | 0.59, 0.65, 0.62 | 0.53, 0.61, 0.57 | 10, 7, 8% | 0.26, 0.27, 0.26 | 0.26, 0.26, 0.26 | 0.6, 0.8, 0.8 | 0.9, 0.9, 0.9 |
+| A quarter of `small-events`, two nodes, 60 s | 0.98, 0.93, 1.13 | 0.87, 0.85, 1.01 | 11, 9, 11% | 0.27, 0.27, 0.27 | 0.28, 0.27, 0.27 | 1.1, 1.1, 0.8 | 1.0, 0.9, 0.9 |
+| `twenty-tables` | 0.79, 0.87, 1.39 | 0.76, 0.79, 1.32 | 4, 10, 5% | 0.28, 0.29, 0.31 | 0.27, 0.28, 0.32 | 1.3, 1.2, 1.6 | 1.0, 1.2, 1.4 |
+
+**The bare socket.** Netty 4.2 polls by level, so the kernel looked at each socket again a turn after it was read, when it was cold. And a read passed some twenty objects, each a miss.
+The link that replaces them also took over the bare `send` and the packed reads. TLS and systems without epoll keep Netty's channel, and gain nothing. One trap: a handle of our own has no pipeline to catch
+an `OutOfMemoryError`, so it must do that itself.
+
+**The client's nap** is real for a gateway, but for the node it only removes an artefact. On loopback the node's `send` pays for waking the client's thread, which was 5% of the node in one profile and 1.3% in another after the change.
+On a network it never paid that.
+
+**Checksums** were set aside in the last pass, as every body would have to carry one through three modules. It turned out that the buffer itself can. A segment's comes from its shares' digests, by arithmetic,
+so the store now also refuses rows that changed in memory after they were logged.
+
+**Blocks.** A node's tables flush on the same ticks, so at 250 MB/s its buffer swings by 450 MB, and the pool kept 200. The rest was freed and faulted in again on every tick.
+
+**The route** was a fault, found in a profile. A write went straight to a local bucket only if that bucket's route was empty, and a write on the route stayed there until it was acknowledged.
+So a bucket that moved here under load never had an empty route again, and all its rows were copied to the heap.
+
+**The heap.** Of its 4 to 5%, about 1.5 is fewer collections. The rest is page faults that now come before the timed window, and that a long-lived node pays once either way. It costs up to 300 MB of resident memory on a node of 4 GB.
+
+**Trap limits of zero are not free**, as [we had thought](fleet-kill.md). In the profiles, compiled code allocates every capturing lambda through a call into the JVM, 0.9 to 1.3% of a node, and `checkIndex` is a call. It seems that
+C2 drops the intrinsics that rest on a trap. A limit of 1 looks worth 2 to 4%, once the page faults are allowed for. But it lets a takeover throw compiled code away again, and only the whole of `fleet-kill` can price that.
+
+**Not built:**
+
+- **Files that will be merged could skip zstd.** That would save about 4% of `twenty-tables` and of `small-events`, by their profiles. But the newest minute of such a table would be far larger than pyarrow's, and all of it if upkeep is off.
+- **Small store requests on the protocol loop** would save about 400 of a node's 1,400 wake-ups a second, under 1%, and would put TLS handshakes on that loop.
+- **Sending long values from the log's chunks** would save 2.4% of copying, and cost an estimated 1.3% in buffers and colder checksums.
 
 ## What limits `fleet`
 
