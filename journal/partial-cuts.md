@@ -36,6 +36,8 @@ store machine is stuck for everyone (MinIO once locked a key for ten minutes), e
 What tells these apart is a comparison. Reads of the slow key go on the heartbeats' own thread and connections, and time is counted in heartbeats, so a slow link or a busy node slows both sides alike.
 And another node must read the same key. Asking it only at the end has a race: when a store machine comes back, the witness's read can succeed a moment before ours, on every node at once.
 Asking only at the start has the opposite race. So it is asked before and after.
+One read was too little proof. With 70% of all requests for data files failing at random on every node, nodes gave way 57 times in 120 simulated minutes.
+The other node must now read the key four times without a failure, and one gave way. Eight more then ended by the 8 s rule, where two had.
 
 The node stays out until the key answers. Without that it would rejoin in a second, under an ID whose record may well land, and be given buckets.
 

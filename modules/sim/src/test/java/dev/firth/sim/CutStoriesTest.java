@@ -9,7 +9,9 @@ import dev.firth.sim.load.Stream;
 import dev.firth.sim.world.Host;
 import dev.firth.sim.world.Network;
 import dev.firth.sim.world.Request;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -125,6 +127,27 @@ class CutStoriesTest {
       story.world.run(12_000);
     }
     assertThat(story.rig.running()).allMatch(host -> counter(host, "incarnations") == 1);
+    story.end();
+  }
+
+  @Stories
+  void anOwnerDoesNotGiveWayOnTheWordOfNodesWhoseOwnReadsOftenFail(long seed) {
+    Story story = new Story(seed, 1);
+    Stream stream = story.stream(0);
+    story.write(stream);
+    Host owner = story.owner(0);
+    Map<Host, Integer> requests = new HashMap<>();
+    Predicate<Request> fails =
+        request ->
+            request.from() == owner || requests.merge(request.from(), 1, Integer::sum) % 3 == 0;
+    for (int round = 0; round < 5; round++) {
+      story.world.run(8_000);
+      story.write(stream);
+      story.faults.cutFromStore(DATA.and(fails), false, 4_500);
+      story.world.run(4_500);
+    }
+    assertThat(counter(owner, "incarnations")).isOne();
+    assertThat(story.owner(0)).isSameAs(owner);
     story.end();
   }
 

@@ -7,6 +7,7 @@ import dev.firth.cluster.Context;
 import dev.firth.cluster.Member;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
+import java.util.Collections;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -25,6 +26,9 @@ public final class BlindSpots {
   private static final long PAUSE_MS = 300;
   private static final int WITNESSES = 3;
 
+  /** A store that fails most requests for everyone would still let one read through. */
+  private static final int READS_PER_WITNESS = 4;
+
   /** The first of these may have left before the first read. */
   private static final int HEARTBEATS = 4;
 
@@ -39,7 +43,7 @@ public final class BlindSpots {
     this.watcher = watcher;
     this.pulse = pulse;
     context.storage().onSlow(this::look);
-    context.peers().serve(TRY, key -> pulse.reads(new String(key, UTF_8)).thenApply(Json::write));
+    context.peers().serve(TRY, key -> readsWell(new String(key, UTF_8)).thenApply(Json::write));
   }
 
   /** Completes when the node can read what it gave way for, if it did, and so is fit to rejoin. */
@@ -88,6 +92,11 @@ public final class BlindSpots {
       var _ = pulse.reads(key).thenApply(read -> read && answered.complete(null));
       context.loop().schedule(READ_EVERY_MS, () -> read(key, beats, answered, outrun));
     }
+  }
+
+  private CompletableFuture<Boolean> readsWell(String key) {
+    return Futures.map(Collections.nCopies(READS_PER_WITNESS, key), pulse::reads)
+        .thenApply(read -> !read.contains(false));
   }
 
   /** Whether any of a few other nodes reads the key in time. */
