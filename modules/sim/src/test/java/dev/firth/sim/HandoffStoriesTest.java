@@ -5,12 +5,14 @@ import static dev.firth.sim.Story.FOREVER;
 import static dev.firth.sim.Story.at;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.firth.runtime.Futures;
 import dev.firth.sim.check.Write;
 import dev.firth.sim.faults.Mishap;
 import dev.firth.sim.faults.Step;
 import dev.firth.sim.load.Stream;
 import dev.firth.sim.world.Host;
 import dev.firth.sim.world.Network;
+import dev.firth.tables.Owners;
 import dev.firth.wire.Answer;
 import java.util.List;
 
@@ -92,6 +94,25 @@ class HandoffStoriesTest {
       assertThat(story.owner(0)).isNotSameAs(old);
       story.end();
     }
+  }
+
+  @Stories
+  void aNodeThatHasNotJoinedGivesItselfNoBucket(long seed) {
+    Story story = new Story(seed, 1);
+    story.faults.hold(
+        request ->
+            request.from() instanceof Host from
+                && from.name().equals("joining")
+                && (request.key().equals("roster") || request.key().startsWith("nodes/")),
+        3_000);
+    Host joining = story.rig.start("joining");
+    story.world.run(100);
+    Owners owners = (Owners) joining.node().writes();
+    var asked = Futures.enter(joining.loop(), () -> owners.committers(story.table.ref(), 1));
+    story.until(asked::isDone);
+    assertThat(asked).isCompletedExceptionally();
+    assertThat(story.rig.store().keysUnder("buckets/")).isEmpty();
+    story.end();
   }
 
   @Stories
