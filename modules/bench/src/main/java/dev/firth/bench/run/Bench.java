@@ -142,6 +142,7 @@ public final class Bench {
     Range latency = scenario.workload().storeLatencyMs();
     Map<String, String> environment =
         new HashMap<>(security == null ? Map.of() : security.nodeSettings());
+    environment.put("FIRTH_GRACE", sizing.grace());
     if (!options.nodeJvmFlags().isEmpty()) {
       // The JVM reads this after its command line, so these flags win.
       environment.put("_JAVA_OPTIONS", String.join(" ", options.nodeJvmFlags()));

@@ -39,6 +39,11 @@ record Sizing(Scenario scenario) {
    */
   private static final double MOST_SHARDS_SHARE = 0.15;
 
+  private static final long DEFAULT_GRACE_S = 3_600;
+
+  /** Room for the warm-up and the check. */
+  private static final long CHECK_S = 1_800;
+
   private static final OperatingSystemMXBean MACHINE =
       ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
 
@@ -50,6 +55,11 @@ record Sizing(Scenario scenario) {
 
   int storeProcesses() {
     return (int) Math.ceil(scenario.bytesPerS() / STORE_BYTES_PER_S);
+  }
+
+  /** The check reads every version once the load has ended, so none may be collected before. */
+  String grace() {
+    return Math.max(DEFAULT_GRACE_S, (long) scenario.workload().seconds() + CHECK_S) + "s";
   }
 
   String nodeMemory() {

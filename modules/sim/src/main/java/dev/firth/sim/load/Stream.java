@@ -57,9 +57,14 @@ public final class Stream {
     return queue.size() >= WINDOW;
   }
 
-  /** Encodes later writes in this description's schema. */
-  public void describe(StreamTable newer) {
-    table = newer;
+  /**
+   * Encodes later writes in this description's schema, unless it is an older one that has come
+   * late. A repeat in that would lack a column that its first try had, and so be other rows.
+   */
+  public void describe(StreamTable found) {
+    if (found.layout().schemaId() >= table.layout().schemaId()) {
+      table = found;
+    }
   }
 
   /** Sends to this node, until it refuses or falls silent. */
