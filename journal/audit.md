@@ -66,7 +66,7 @@ they turn to another node, but wait for the first answer too. With the same seed
 
 On one machine a node is cut from all its peers or from the whole store. Those cuts passed on separate VMs too, so five partial ones were tried, and two broke a time limit.
 Split two against two, every node has a peer that reaches it, so none is frozen. Cut from one of two store machines, a node's heartbeats went on landing, and it gave up 9.5 s
-after the cut, by the rule of 8 s without a commit. The takeover ended 1.4 s later, so that rule cannot keep 10 s. Neither is fixed; the guarantees name both.
+after the cut, by the rule of 8 s without a commit. The takeover ended 1.4 s later, so that rule cannot keep 10 s. [Partial cuts](partial-cuts.md) has the remedies.
 
 ## A Python writer's 16.6 s
 

@@ -70,3 +70,8 @@ Seeds 200,000 to 299,999 ran on 8c9bf9a (the first 20,000) and c7c546a, and agai
 a storm's backlog 15 s after it should have finished, with writes going through all the while. Its rows sat in the buffer until their tick. 504e45f cuts flushes early in that state
 ([overload.md](overload.md)), which should cure it. A change of protocol changes what
 a seed does, so replaying it there proves little, and the range has not been run on that commit.
+
+## A robot that went back in time
+
+One seed in 100,000 had a good write refused as `id_reused`, 10 ms after it was acknowledged. The node was right. Two of the robot's loads of the table had overlapped, and the older ended last, as P5 allows.
+So the robot repeated the write without a column that its first try had filled. A simulated stream now ignores a schema older than its own. The check is unchanged.

@@ -82,3 +82,9 @@ The first hour of data for the query figures was wasted. The script waited for t
 
 To see whether memory stays flat past the hour, the soak was set to 90 minutes, with less `frames` traffic and 20 GB for its store. That filled at minute 62, so the run was never checked.
 The manual already said that an hour takes about 26 GB, and we had assumed that fewer rows would shrink that enough. Until then the heap of the node that was never stopped had risen to 80-82 MB, as in the first run.
+
+## A longer run that accused itself
+
+With room for its store, a run of 100 minutes finished, and `bench` reported late rows, a split import and versions that went backwards. All of it came from one cause: the check reads every version's manifests
+once the load has ended, and counts a version that it cannot read as empty. The grace period is an hour, so the nodes had rightly collected the oldest, all of them at least 78 minutes old by then.
+The hour's soak had passed only because versions take a few minutes to expire. `bench` now gives its own cluster a grace period that outlasts the run. There was no time to repeat the run, so it stands only for its memory.
