@@ -86,6 +86,22 @@ class CutStoriesTest {
     story.end();
   }
 
+  @Stories
+  void twoNodesLosePartOfTheStoreAndTheOnlyOtherNode(long seed) {
+    Story story = new Story(seed, 1);
+    Stream stream = story.stream(0);
+    story.keepTime();
+    story.write(stream);
+    Host sound = another(story, story.owner(0));
+    story.rig.running().stream()
+        .filter(host -> host != sound)
+        .forEach(host -> cutBetween(story, host.name(), sound.name()));
+    story.faults.cutFromStore(DATA.and(request -> request.from() != sound), false, FOREVER);
+    story.writeFor(stream, 30_000);
+    assertThat(story.owner(0)).isSameAs(sound);
+    story.end();
+  }
+
   /** Many tables make a node flush seldom, so that rows are old when an engine has them held. */
   @Stories
   void anOwnerLosesPartOfTheStoreAsAHoldForAnEngineEnds(long seed) {

@@ -7,7 +7,9 @@ import dev.firth.cluster.Context;
 import dev.firth.cluster.Member;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -17,11 +19,13 @@ import java.util.concurrent.CompletableFuture;
  * <p>After a slow request it reads that key again and again on the heartbeats' own connections. It
  * gives way only if several heartbeats land while none of those reads is answered, which a full
  * link or a busy node does not cause, and if another node reads the key before and after that,
- * which trouble in the store itself does not allow.
+ * which trouble in the store itself does not allow. If those that could confirm it are cut off too,
+ * their silence stands in for that.
  */
 public final class BlindSpots {
   private static final String TRY = "try-to-read";
   private static final long TRY_TIMEOUT_MS = 1_000;
+  private static final long WITNESS_MS = 700;
   private static final long READ_EVERY_MS = 150;
   private static final long PAUSE_MS = 300;
   private static final int WITNESSES = 3;
@@ -31,6 +35,17 @@ public final class BlindSpots {
 
   /** The first of these may have left before the first read. */
   private static final int HEARTBEATS = 4;
+
+  /** Without confirmation the key may be stuck for everyone, and the node is better in than out. */
+  private static final long UNCONFIRMED_STAY_MS = 60_000;
+
+  /** What other nodes say of a key. */
+  private enum Testimony {
+    READABLE,
+    /** None has read it, and one that is alive has not answered. */
+    CUT_OFF,
+    NONE
+  }
 
   private final Context context;
   private final Watcher watcher;
@@ -58,20 +73,30 @@ public final class BlindSpots {
     looking = true;
     CompletableFuture<Void> answered = new CompletableFuture<>();
     Futures.logFailure(
-        othersRead(key)
-            .thenCompose(before -> before ? outrun(key, answered) : completedFuture(false))
-            .thenCompose(outrun -> outrun ? othersRead(key) : completedFuture(false))
+        ask(key)
+            .thenCompose(
+                before -> before != Testimony.NONE ? outrun(key, answered) : completedFuture(false))
+            .thenCompose(outrun -> outrun ? ask(key) : completedFuture(Testimony.NONE))
             .thenAccept(
                 after -> {
-                  if (after && !answered.isDone()) {
-                    cleared = answered;
-                    context.life().end("other nodes can read " + key + " and it cannot");
+                  if (after != Testimony.NONE && !answered.isDone()) {
+                    giveWay(key, after, answered);
                   } else {
                     answered.complete(null);
                     context.life().after(PAUSE_MS, () -> looking = false);
                   }
                 }),
         "Looking into " + key);
+  }
+
+  private void giveWay(String key, Testimony testimony, CompletableFuture<Void> answered) {
+    cleared = answered;
+    if (testimony == Testimony.READABLE) {
+      context.life().end("other nodes can read " + key + " and it cannot");
+    } else {
+      context.loop().schedule(UNCONFIRMED_STAY_MS, () -> answered.complete(null));
+      context.life().end("it can neither read " + key + " nor reach all other nodes");
+    }
   }
 
   /** Reads the key until that is answered, and tells whether enough heartbeats land first. */
@@ -94,22 +119,39 @@ public final class BlindSpots {
     }
   }
 
+  /** It answers in time whatever the store does, so that silence means a cut between nodes. */
   private CompletableFuture<Boolean> readsWell(String key) {
-    return Futures.map(Collections.nCopies(READS_PER_WITNESS, key), pulse::reads)
-        .thenApply(read -> !read.contains(false));
+    return Futures.within(
+            context.loop(),
+            WITNESS_MS,
+            "Reading " + key,
+            Futures.map(Collections.nCopies(READS_PER_WITNESS, key), pulse::reads))
+        .handle((read, error) -> error == null && !read.contains(false));
   }
 
-  /** Whether any of a few other nodes reads the key in time. */
-  private CompletableFuture<Boolean> othersRead(String key) {
-    CompletableFuture<Boolean> any = new CompletableFuture<>();
-    for (Member witness : watcher.witnesses(context.self(), WITNESSES)) {
-      var _ =
-          context
-              .peers()
-              .call(witness.url(), TRY, key.getBytes(UTF_8), TRY_TIMEOUT_MS)
-              .thenApply(answer -> Json.read(answer, Boolean.class) && any.complete(true));
+  private CompletableFuture<Testimony> ask(String key) {
+    CompletableFuture<Testimony> testimony = new CompletableFuture<>();
+    List<Member> silent = new ArrayList<>(watcher.witnesses(context.self(), WITNESSES));
+    for (Member witness : List.copyOf(silent)) {
+      Futures.on(
+          context.peers().call(witness.url(), TRY, key.getBytes(UTF_8), TRY_TIMEOUT_MS),
+          answer -> {
+            silent.remove(witness);
+            if (Json.read(answer, Boolean.class)) {
+              testimony.complete(Testimony.READABLE);
+            }
+          },
+          _ -> {});
     }
-    context.loop().schedule(TRY_TIMEOUT_MS, () -> any.complete(false));
-    return any;
+    context
+        .loop()
+        .schedule(
+            TRY_TIMEOUT_MS,
+            () ->
+                testimony.complete(
+                    silent.stream().anyMatch(watcher::seemsWell)
+                        ? Testimony.CUT_OFF
+                        : Testimony.NONE));
+    return testimony;
   }
 }
