@@ -57,6 +57,14 @@ At first it did so without end, and while every node refused, a client dialled 4
 **Rows were visible after 9.6 s.** They had been held back for an engine's retry, which was allowed until they were 6 s old, and then their owner lost part of the store. A story that cuts the owner off just as a hold ends took
 9.1 to 9.3 s in the simulation, where real takeovers are a second or more slower. Holds now end at 5 s, and the story takes 7.7 to 8.3. An engine on a node with many tables has up to a second less for its retry.
 
+## When the witnesses are cut off too
+
+The last check added a shape that we had excused too narrowly: two nodes lose a store process and the other two nodes, as when a zone is cut off. Each could ask only the other, which could not read the key either.
+So both fell back on the 8 s rule, and rows were invisible for 10.8 s. A witness now always answers within 0.7 s, even if only to say no, so its silence means a cut between nodes. A node that has lost both a key and a live peer gives way.
+That can be wrong, if a key sticks for everyone just as a node dies, so it then stays out for a minute at most.
+
+The first version also let one successful read count as confirmation. With 70% of requests for data files failing for everyone, 57 nodes gave way in 120 simulated minutes. A witness now needs four reads of four, and one did.
+
 ## A side effect
 
 The new reads changed the order of every simulated run, and `BalanceTest` failed on one of its three seeds: two buckets moved over a minute after the last node had joined. Of 60 seeds, 2 did that.
