@@ -23,6 +23,8 @@ import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.net.http.HttpTimeoutException;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -39,6 +41,7 @@ public final class Api {
       new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
   private static final Duration FIRST_TIMEOUT = Duration.ofSeconds(4);
   private static final long LONGEST_PAUSE_MS = 2_000;
+  private static final int SILENT_BEFORE_SLOW = 4;
 
   /** Long enough for a whole cluster to restart. */
   private static final Duration OUTAGE = Duration.ofSeconds(30);
@@ -108,8 +111,17 @@ public final class Api {
     Duration firstAnswerWithin = unattended ? OUTAGE : Duration.ZERO;
     Duration timeout = firstTimeout;
     Duration pulseTimeout = FIRST_PULSE_TIMEOUT;
+    Set<Node> tried = new HashSet<>();
+    int timeouts = 0;
     for (int tries = 1; ; tries++) {
-      Node node = nodes.pick(null);
+      Node node = nodes.pickUntried(tried);
+      // One silent node says nothing of the next. It takes several to show that the call is slow.
+      if (tried.contains(node) || timeouts >= SILENT_BEFORE_SLOW) {
+        tried.clear();
+        timeouts = 0;
+        timeout = timeout.multipliedBy(2);
+        pulseTimeout = pulseTimeout.multipliedBy(2);
+      }
       FirthException failure;
       try {
         HttpResponse<String> response =
@@ -123,8 +135,7 @@ public final class Api {
         node.shun();
         failure = Http.unreachable(node.url(), e);
         if (e instanceof HttpTimeoutException) {
-          timeout = timeout.multipliedBy(2);
-          pulseTimeout = pulseTimeout.multipliedBy(2);
+          timeouts++;
         } else if (nodes.neverReached()) {
           // No amount of waiting mends a wrong certificate.
           if (e instanceof SSLException || Node.nowMs() - startMs >= firstAnswerWithin.toMillis()) {
@@ -135,6 +146,9 @@ public final class Api {
             LOG.log(Level.WARNING, "%s. Trying for %d s".formatted(failure.getMessage(), seconds));
           }
         }
+      }
+      if (timeouts > 0) {
+        tried.add(node);
       }
       if (!failure.code().retry() || Node.nowMs() - startMs >= giveUpAfter.toMillis()) {
         throw failure;

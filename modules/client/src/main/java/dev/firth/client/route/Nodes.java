@@ -3,6 +3,7 @@ package dev.firth.client.route;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
@@ -41,7 +42,16 @@ public final class Nodes {
 
   /** Any node, and if possible one that is neither shunned nor the one to avoid. */
   public Node pick(@Nullable Node avoid) {
-    List<Node> all = candidates;
+    return pick(candidates, avoid);
+  }
+
+  /** Like {@link #pick}, among the nodes not yet tried, if there are any. */
+  public Node pickUntried(Set<Node> tried) {
+    List<Node> untried = candidates.stream().filter(node -> !tried.contains(node)).toList();
+    return pick(untried.isEmpty() ? candidates : untried, null);
+  }
+
+  private static Node pick(List<Node> all, @Nullable Node avoid) {
     List<Node> trusted = all.stream().filter(node -> node != avoid && !node.isShunned()).toList();
     List<Node> choice = trusted.isEmpty() ? all : trusted;
     return choice.get(ThreadLocalRandom.current().nextInt(choice.size()));
