@@ -63,6 +63,11 @@ The last check added a shape that we had excused too narrowly: two nodes lose a 
 So both fell back on the 8 s rule, and rows were invisible for 10.8 s. A witness now always answers within 0.7 s, even if only to say no, so its silence means a cut between nodes. A node that has lost both a key and a live peer gives way.
 That can be wrong, if a key sticks for everyone just as a node dies, so it then stays out for a minute at most.
 
+The next run of that shape kept the 10 s, and a Java writer waited 27 s. A write that does not fit makes the client look its table up, on a random node, with a timeout of 4 s that doubled each time. A node that is cut from
+the table's head never answers, and its 4 s of shunning were over before the next try ended: 4 + 8 + 16. That was read from the code and the figures, since the record does not hold the client's tries. Waits of 12.3 and 12.4 s had
+stayed in these cuts after the fix above, and are 4 + 8, so the first 12.5 s may well have been this too: our test had matched its figure, and we stopped looking. A call now tries every node, or four, before it waits longer.
+A node that is out of service still lets such a lookup hang, where it could refuse it at once.
+
 The first version also let one successful read count as confirmation. With 70% of requests for data files failing for everyone, 57 nodes gave way in 120 simulated minutes. A witness now needs four reads of four, and one did.
 
 ## A side effect
