@@ -66,7 +66,7 @@ That can be wrong, if a key sticks for everyone just as a node dies, so it then 
 The next run of that shape kept the 10 s, and a Java writer waited 27 s. A write that does not fit makes the client look its table up, on a random node, with a timeout of 4 s that doubled each time. A node that is cut from
 the table's head never answers, and its 4 s of shunning were over before the next try ended: 4 + 8 + 16. That was read from the code and the figures, since the record does not hold the client's tries. Waits of 12.3 and 12.4 s had
 stayed in these cuts after the fix above, and are 4 + 8, so the first 12.5 s may well have been this too: our test had matched its figure, and we stopped looking. A call now tries every node, or four, before it waits longer.
-A node that is out of service still lets such a lookup hang, where it could refuse it at once.
+The same seed then held, narrowly: Java waited 12.8 s and Python 14.7. Each node has two addresses in the audit, so there can be four silent ones. A node that is out of service still lets such a lookup hang, where it could refuse it at once.
 
 The first version also let one successful read count as confirmation. With 70% of requests for data files failing for everyone, 57 nodes gave way in 120 simulated minutes. A witness now needs four reads of four, and one did.
 
