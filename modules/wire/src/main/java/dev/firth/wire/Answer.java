@@ -1,17 +1,38 @@
 package dev.firth.wire;
 
-/** What becomes of a {@link Share}. */
+/** What becomes of a {@link Share} or an {@link Ask}. */
 public sealed interface Answer {
   /**
    * The share is durable.
    *
    * @param offset that of its first row, or {@link #NO_OFFSET} for a duplicate of an old write
    * @param owner the HTTP URL of the node that owns the bucket
+   * @param crowded others wait for room in the bucket, so the sender should ask before it sends
+   *     more
    */
-  record Ack(int bucket, long epoch, long offset, int rows, boolean duplicate, String owner)
+  record Ack(
+      int bucket,
+      long epoch,
+      long offset,
+      int rows,
+      boolean duplicate,
+      String owner,
+      boolean crowded)
       implements Answer {
     public static final long NO_OFFSET = -1;
+
+    public Ack(int bucket, long epoch, long offset, int rows, boolean duplicate, String owner) {
+      this(bucket, epoch, offset, rows, duplicate, owner, false);
+    }
   }
+
+  /**
+   * The answer to an {@link Ask}: the sender may now send whole shares of up to this many bytes,
+   * marked as granted. Zero means that its turn has not come, and that it should ask again.
+   *
+   * @param owner the HTTP URL of the node that owns the bucket
+   */
+  record Grant(long bytes, String owner) implements Answer {}
 
   /** The share was not acknowledged. If the code allows a retry, it may still have been logged. */
   record Refusal(ErrorCode code, String message) implements Answer {}

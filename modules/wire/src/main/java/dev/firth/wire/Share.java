@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
  * @param place keeps a pipelined stream in order across retries, routes and owners
  * @param schemaId the Iceberg schema that the rows are encoded in
  * @param rows the encoded rows, from position to limit. Readers never move the position.
+ * @param granted it is sent on an {@link Answer.Grant}, so the owner has kept room for it
  */
 public record Share(
     TableRef table,
@@ -17,10 +18,26 @@ public record Share(
     Place place,
     int schemaId,
     int rowCount,
-    ByteBuffer rows) {
+    ByteBuffer rows,
+    boolean granted) {
+
+  public Share(
+      TableRef table,
+      int bucket,
+      String id,
+      Place place,
+      int schemaId,
+      int rowCount,
+      ByteBuffer rows) {
+    this(table, bucket, id, place, schemaId, rowCount, rows, false);
+  }
+
+  public Share asGranted() {
+    return new Share(table, bucket, id, place, schemaId, rowCount, rows, true);
+  }
 
   public Share at(Place other) {
-    return new Share(table, bucket, id, other, schemaId, rowCount, rows);
+    return new Share(table, bucket, id, other, schemaId, rowCount, rows, granted);
   }
 
   /** This share with rows that outlive the network buffer it was read from. */
@@ -30,6 +47,6 @@ public record Share(
     }
     byte[] copy = new byte[rows.remaining()];
     rows.get(rows.position(), copy);
-    return new Share(table, bucket, id, place, schemaId, rowCount, ByteBuffer.wrap(copy));
+    return new Share(table, bucket, id, place, schemaId, rowCount, ByteBuffer.wrap(copy), granted);
   }
 }

@@ -177,6 +177,7 @@ public final class Stream {
     world.trace(() -> "client's " + write + " gets " + answer);
     switch (answer) {
       case Answer.Ack ack -> clients.ledger().acknowledged(write, ack);
+      case Answer.Grant grant -> world.fail("no wrong refusal", write + " got " + grant);
       case Answer.Refusal(ErrorCode code, String message) -> {
         boolean gone = code == ErrorCode.NOT_FOUND || code == ErrorCode.STALE_TABLE;
         if (gone ? !dropped() : !code.retry()) {
