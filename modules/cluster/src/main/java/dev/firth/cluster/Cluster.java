@@ -1,5 +1,6 @@
 package dev.firth.cluster;
 
+import dev.firth.cluster.membership.Health;
 import dev.firth.cluster.membership.NodeRecord;
 import dev.firth.cluster.membership.Pulse;
 import dev.firth.runtime.Futures;
@@ -153,6 +154,22 @@ public final class Cluster implements Writes, Owners {
   @Override
   public boolean reachesStore() {
     return current.reachesStore();
+  }
+
+  @Override
+  public Condition condition(String incarnation) {
+    Health health = current.health;
+    return current
+        .roster
+        .member(incarnation)
+        .filter(health::seemsWell)
+        .map(member -> health.outOfReach(member) ? Condition.OUT_OF_REACH : Condition.WELL)
+        .orElse(Condition.UNWELL);
+  }
+
+  @Override
+  public void doubt(String incarnation) {
+    current.roster.member(incarnation).ifPresent(current.health::doubt);
   }
 
   @Override

@@ -4,6 +4,7 @@ import dev.firth.cluster.flush.Backlog;
 import dev.firth.cluster.ingest.Ingest;
 import dev.firth.cluster.ingest.OwnedTable;
 import dev.firth.cluster.membership.BlindSpots;
+import dev.firth.cluster.membership.Health;
 import dev.firth.cluster.membership.Pulse;
 import dev.firth.cluster.membership.Reachability;
 import dev.firth.cluster.membership.Roster;
@@ -40,6 +41,7 @@ final class Incarnation {
   final Atlas atlas;
   final StreamEnds ends;
   final Closer closer;
+  final Health health;
   final Reachability reachability;
   final BlindSpots blindSpots;
 
@@ -59,18 +61,19 @@ final class Incarnation {
             context.loop(), context.storage(), context.self().id(), settings.idBytes());
     roster = new Roster(context);
     Watcher watcher = new Watcher(context, roster, pulse);
+    reachability = new Reachability(context, watcher);
+    health = new Health(context, watcher, reachability);
     ingest = new Ingest(context, ids, pulse::landing);
-    Directory directory = new Directory(context, tables, ingest, roster, watcher);
+    Directory directory = new Directory(context, tables, ingest, roster, health);
     checkpointer = new Checkpointer(context, ingest, pulse);
     heir = new Heir(context, roster, watcher, directory, ids, owners);
-    mover = new Mover(context, ingest, watcher, directory);
+    mover = new Mover(context, ingest, health, directory);
     balancer = new Balancer(context, ingest, watcher, mover);
     closer = new Closer(context, tables, ingest, directory);
-    reachability = new Reachability(context, watcher);
     blindSpots = new BlindSpots(context, watcher, pulse);
-    router = new Router(context, tables, owners, ingest, directory, reachability);
+    router = new Router(context, tables, owners, ingest, directory, health);
     ends = new StreamEnds(context, ingest, directory);
-    atlas = new Atlas(context, ingest, directory, watcher);
+    atlas = new Atlas(context, ingest, directory, health);
     IdCollector.start(context, owners, settings.graceMs());
     context.life().onEnd(_ -> ids.close());
   }

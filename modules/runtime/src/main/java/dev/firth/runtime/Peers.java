@@ -36,6 +36,15 @@ public interface Peers {
     return CompletableFuture.completedFuture(true);
   }
 
+  /** The cause of a failed call when the other machine has said that nothing listens there. */
+  final class Refused extends Exception {
+    private static final long serialVersionUID = 1L;
+
+    public Refused() {
+      super("the connection was refused", null, false, false);
+    }
+  }
+
   long FORWARD_TIMEOUT_MS = 2_000;
   long DIAL_TIMEOUT_MS = 3_000;
 }

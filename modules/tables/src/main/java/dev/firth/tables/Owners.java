@@ -36,6 +36,23 @@ public interface Owners {
   /** Whether an incarnation's record, read after this call, is frozen. That never reverts. */
   CompletableFuture<Boolean> frozen(String incarnation);
 
+  /** What this node believes of an incarnation now. It is only advice, and costs no request. */
+  default Condition condition(String incarnation) {
+    return Condition.WELL;
+  }
+
+  /** Has an incarnation that left a call unanswered looked into. See {@link #condition}. */
+  default void doubt(String incarnation) {}
+
+  /** How another node seems from this one. */
+  enum Condition {
+    WELL,
+    /** It does not answer this node, but has not been seen to stop working on the store. */
+    OUT_OF_REACH,
+    /** It is gone, frozen or silent on the store, or is not on the roster as this node knows it. */
+    UNWELL
+  }
+
   /** An offset past every row of a bucket that was acknowledged before it was asked for. */
   record End(int bucket, long offset) {}
 }

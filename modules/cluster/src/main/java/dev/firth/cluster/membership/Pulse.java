@@ -26,7 +26,7 @@ public final class Pulse {
 
   private record Report(Progress progress, long atMs) {}
 
-  private record Landed(NodeRecord record, long atMs, long unbrokenSinceMs) {}
+  private record Landed(NodeRecord record, long sentMs, long atMs, long unbrokenSinceMs) {}
 
   private final Context context;
   private final Loop loop;
@@ -84,6 +84,12 @@ public final class Pulse {
     return last != null && recent ? last.unbrokenSinceMs() : Long.MAX_VALUE / 2;
   }
 
+  /** When the last heartbeat that landed was sent. The record was not frozen before then. */
+  public long provenMs() {
+    Landed last = landed;
+    return last == null ? Long.MIN_VALUE / 2 : last.sentMs();
+  }
+
   /** What the record is known to say. */
   public Progress recorded() {
     Landed last = landed;
@@ -130,7 +136,7 @@ public final class Pulse {
     long nowMs = loop.nowMs();
     Landed last = landed;
     long sinceMs = last != null && nowMs - last.atMs() <= GAP_MS ? last.unbrokenSinceMs() : nowMs;
-    landed = new Landed(record.value(), nowMs, sinceMs);
+    landed = new Landed(record.value(), startMs, nowMs, sinceMs);
     loop.schedule(Math.max(0, startMs + PERIOD_MS - nowMs), () -> beat(record));
   }
 

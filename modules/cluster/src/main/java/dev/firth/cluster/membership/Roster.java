@@ -14,6 +14,7 @@ import java.util.Base64;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -44,7 +45,7 @@ public final class Roster {
   private Optional<Blob> blob = Optional.empty();
   private Body body = new Body(Records.FORMAT, 0, "", List.of());
   private List<Member> ring = List.of();
-  private Set<String> ids = Set.of();
+  private Map<String, Member> byId = Map.of();
 
   public Roster(Context context) {
     this.context = context;
@@ -81,8 +82,12 @@ public final class Roster {
     return ring;
   }
 
+  public Optional<Member> member(String id) {
+    return Optional.ofNullable(byId.get(id));
+  }
+
   public boolean contains(Member member) {
-    return ids.contains(member.id());
+    return byId.containsKey(member.id());
   }
 
   /**
@@ -131,9 +136,12 @@ public final class Roster {
     List<String> keys = markers.stream().map(Listed::key).toList();
     Set<String> gone =
         keys.stream().map(key -> key.substring(LEAVING.length())).collect(Collectors.toSet());
-    return (Collections.disjoint(ids, gone) ? Futures.done() : swap(List.of(), gone))
+    return (Collections.disjoint(byId.keySet(), gone) ? Futures.done() : swap(List.of(), gone))
         .thenCompose(
-            _ -> Collections.disjoint(ids, gone) ? context.storage().delete(keys) : Futures.done());
+            _ ->
+                Collections.disjoint(byId.keySet(), gone)
+                    ? context.storage().delete(keys)
+                    : Futures.done());
   }
 
   private CompletableFuture<Void> swap(List<Member> added, Set<String> removed) {
@@ -166,7 +174,7 @@ public final class Roster {
       blob = found;
       body = read;
       ring = read.members().stream().sorted(Comparator.comparing(Member::id)).toList();
-      ids = read.members().stream().map(Member::id).collect(Collectors.toSet());
+      byId = read.members().stream().collect(Collectors.toMap(Member::id, member -> member));
     }
   }
 

@@ -8,9 +8,9 @@ import dev.firth.cluster.KnownTable;
 import dev.firth.cluster.KnownTables;
 import dev.firth.cluster.Member;
 import dev.firth.cluster.ingest.Ingest;
+import dev.firth.cluster.membership.Health;
 import dev.firth.cluster.membership.NodeRecord;
 import dev.firth.cluster.membership.Roster;
-import dev.firth.cluster.membership.Watcher;
 import dev.firth.cluster.ownership.BucketRecords.Read;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.SharedReads;
@@ -37,7 +37,7 @@ public final class Directory {
   private final KnownTables tables;
   private final Ingest ingest;
   private final Roster roster;
-  private final Watcher watcher;
+  private final Health health;
   private final BucketRecords records;
   private final News news;
   private final Map<Key, CompletableFuture<Read>> locating = new HashMap<>();
@@ -49,12 +49,12 @@ public final class Directory {
   private final SharedReads<String, NodeRecord.State> states;
 
   public Directory(
-      Context context, KnownTables tables, Ingest ingest, Roster roster, Watcher watcher) {
+      Context context, KnownTables tables, Ingest ingest, Roster roster, Health health) {
     this.context = context;
     this.tables = tables;
     this.ingest = ingest;
     this.roster = roster;
-    this.watcher = watcher;
+    this.health = health;
     this.records = new BucketRecords(context);
     this.states =
         new SharedReads<>(
@@ -64,7 +64,7 @@ public final class Directory {
     this.news =
         new News(
             context,
-            watcher,
+            health,
             read -> tables.find(read.table()).thenCompose(table -> adopt(table, read)));
   }
 
@@ -107,9 +107,7 @@ public final class Directory {
   Member place(Read read, int buckets) {
     Member last = read.record().owner();
     List<Member> healthy =
-        watcher.healthy().stream()
-            .filter(m -> last == null || !m.url().equals(last.url()))
-            .toList();
+        health.healthy().stream().filter(m -> last == null || !m.url().equals(last.url())).toList();
     return healthy.isEmpty()
         ? context.self()
         : Placement.choose(read.table(), buckets, read.bucket(), healthy);
@@ -157,7 +155,7 @@ public final class Directory {
     if (neverWrote(owner, read)) {
       return assign(table, read);
     }
-    if (roster.contains(owner) && !watcher.retired(owner)) {
+    if (roster.contains(owner) && !health.retired(owner)) {
       return completedFuture(read);
     }
     return retired(owner).thenCompose(is -> is ? assign(table, read) : completedFuture(read));

@@ -10,7 +10,7 @@ import dev.firth.cluster.NodeStatus;
 import dev.firth.cluster.ingest.Ingest;
 import dev.firth.cluster.ingest.OwnedBucket;
 import dev.firth.cluster.ingest.OwnedTable;
-import dev.firth.cluster.membership.Watcher;
+import dev.firth.cluster.membership.Health;
 import dev.firth.ids.IdSnapshot;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
@@ -47,15 +47,15 @@ public final class Mover {
 
   private final Context context;
   private final Ingest ingest;
-  private final Watcher watcher;
+  private final Health health;
   private final Directory directory;
   private CompletableFuture<Void> allMoves = Futures.done();
   private long promised;
 
-  public Mover(Context context, Ingest ingest, Watcher watcher, Directory directory) {
+  public Mover(Context context, Ingest ingest, Health health, Directory directory) {
     this.context = context;
     this.ingest = ingest;
-    this.watcher = watcher;
+    this.health = health;
     this.directory = directory;
     context.peers().serve(OFFER, request -> completedFuture(Json.write(consider(request))));
   }
@@ -63,7 +63,7 @@ public final class Mover {
   /** Hands every bucket to nodes that answer, or leaves it without an owner if none does. */
   public CompletableFuture<Void> drain() {
     ingest.startDraining();
-    List<Member> others = new ArrayList<>(watcher.healthy());
+    List<Member> others = new ArrayList<>(health.healthy());
     others.remove(context.self());
     // A few dozen nodes are enough to share one node's load, in a cluster of any size.
     Collections.shuffle(others, context.loop().random());

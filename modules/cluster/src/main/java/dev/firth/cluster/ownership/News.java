@@ -5,7 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.cluster.Context;
 import dev.firth.cluster.Member;
-import dev.firth.cluster.membership.Watcher;
+import dev.firth.cluster.membership.Health;
 import dev.firth.cluster.ownership.BucketRecords.Read;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
@@ -45,13 +45,13 @@ public final class News {
   record Bulletin(List<Change> changes, List<Read> yours) {}
 
   private final Context context;
-  private final Watcher watcher;
+  private final Health health;
   private final Function<Read, CompletableFuture<Void>> adopt;
   private final List<Consumer<Change>> listeners = new ArrayList<>();
 
-  News(Context context, Watcher watcher, Function<Read, CompletableFuture<Void>> adopt) {
+  News(Context context, Health health, Function<Read, CompletableFuture<Void>> adopt) {
     this.context = context;
-    this.watcher = watcher;
+    this.health = health;
     this.adopt = adopt;
     context
         .peers()
@@ -77,7 +77,7 @@ public final class News {
     // Nobody is waiting on the last owner of a bucket that has had none.
     if (changes.stream().anyMatch(change -> change.epoch() > 1)) {
       hearers.add(context.self());
-      List<Member> healthy = watcher.healthy();
+      List<Member> healthy = health.healthy();
       hearers.addAll(healthy.size() <= MOST_HEARERS ? healthy : List.of());
     }
     for (Member hearer : hearers) {

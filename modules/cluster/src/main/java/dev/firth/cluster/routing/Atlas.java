@@ -7,7 +7,7 @@ import dev.firth.cluster.BucketMap;
 import dev.firth.cluster.Context;
 import dev.firth.cluster.Member;
 import dev.firth.cluster.ingest.Ingest;
-import dev.firth.cluster.membership.Watcher;
+import dev.firth.cluster.membership.Health;
 import dev.firth.cluster.ownership.BucketRecords;
 import dev.firth.cluster.ownership.Directory;
 import dev.firth.cluster.ownership.News;
@@ -41,18 +41,18 @@ public final class Atlas {
   private final Context context;
   private final Ingest ingest;
   private final Directory directory;
-  private final Watcher watcher;
+  private final Health health;
   private final Map<TableRef, Cached> maps = new HashMap<>();
   private final Map<TableRef, Cached> candidates = new HashMap<>();
 
   /** What has been heard lately, which may be newer than what was read. */
   private final Map<Key, News.Change> heard = new HashMap<>();
 
-  public Atlas(Context context, Ingest ingest, Directory directory, Watcher watcher) {
+  public Atlas(Context context, Ingest ingest, Directory directory, Health health) {
     this.context = context;
     this.ingest = ingest;
     this.directory = directory;
-    this.watcher = watcher;
+    this.health = health;
     directory.news().listen(change -> heard.put(new Key(change.table(), change.bucket()), change));
     context.life().every(60_000, this::evict);
   }
@@ -118,8 +118,8 @@ public final class Atlas {
    * otherwise commit for itself, and all would race for the head.
    */
   private boolean answersAtItsAddress(Member owner) {
-    return watcher.seemsWell(owner)
-        || watcher.healthy().stream().anyMatch(member -> member.url().equals(owner.url()));
+    return health.seemsWell(owner)
+        || health.healthy().stream().anyMatch(member -> member.url().equals(owner.url()));
   }
 
   private @Nullable Member latestOwner(BucketRecords.Read read) {

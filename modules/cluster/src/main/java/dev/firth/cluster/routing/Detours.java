@@ -4,7 +4,7 @@ import dev.firth.cluster.Context;
 import dev.firth.cluster.Counters;
 import dev.firth.cluster.KnownTables;
 import dev.firth.cluster.Member;
-import dev.firth.cluster.membership.Reachability;
+import dev.firth.cluster.membership.Health;
 import dev.firth.runtime.Futures;
 import dev.firth.tables.Owners;
 import dev.firth.wire.Answer;
@@ -30,7 +30,7 @@ final class Detours {
 
   private final Context context;
   private final KnownTables tables;
-  private final Reachability reachability;
+  private final Health health;
   private final BiConsumer<Share, Consumer<Answer>> intake;
   private final Letterbox letterbox;
   private final Map<Integer, Sent> unanswered = new LinkedHashMap<>();
@@ -42,11 +42,11 @@ final class Detours {
       Context context,
       KnownTables tables,
       Owners owners,
-      Reachability reachability,
+      Health health,
       BiConsumer<Share, Consumer<Answer>> intake) {
     this.context = context;
     this.tables = tables;
-    this.reachability = reachability;
+    this.health = health;
     this.intake = intake;
     this.letterbox = new Letterbox(context, owners, this::received);
     context.life().every(CHECK_MS, this::giveUp);
@@ -55,7 +55,7 @@ final class Detours {
   /** As {@link dev.firth.runtime.Peers#forward}. */
   void forward(Member owner, Share share, Consumer<Answer> callback) {
     context.counters().add(Counters.Name.FORWARDED, 1);
-    if (!reachability.outOfReach(owner)) {
+    if (!health.outOfReach(owner)) {
       context.peers().forward(owner.url(), share, callback);
       return;
     }
@@ -63,7 +63,7 @@ final class Detours {
     lastTag = Frames.nextTag(lastTag);
     unanswered.put(lastTag, new Sent(owner, callback, context.loop().nowMs()));
     letterbox.send(owner.id(), Letter.Frame.of(lastTag, share, scratch));
-    reachability.doubt(owner);
+    health.doubt(owner);
   }
 
   private void received(String from, ByteBuffer frame) {
@@ -92,7 +92,7 @@ final class Detours {
   /** Shares are also called back when their owner is in reach again, or later ones would pass. */
   private void giveUp() {
     long lateMs = context.loop().nowMs() - Letterbox.PATIENCE_MS;
-    refuse(sent -> !reachability.outOfReach(sent.to()), ErrorCode.NOT_OWNER, "its way has changed");
+    refuse(sent -> !health.outOfReach(sent.to()), ErrorCode.NOT_OWNER, "its way has changed");
     refuse(sent -> sent.atMs() < lateMs, ErrorCode.UNAVAILABLE, "no answer came through the store");
   }
 

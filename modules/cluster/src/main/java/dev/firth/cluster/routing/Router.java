@@ -8,7 +8,7 @@ import dev.firth.cluster.Member;
 import dev.firth.cluster.ingest.Ingest;
 import dev.firth.cluster.ingest.OwnedBucket;
 import dev.firth.cluster.ingest.Tickets;
-import dev.firth.cluster.membership.Reachability;
+import dev.firth.cluster.membership.Health;
 import dev.firth.cluster.ownership.BucketRecords;
 import dev.firth.cluster.ownership.Directory;
 import dev.firth.cluster.ownership.News;
@@ -41,7 +41,7 @@ public final class Router {
   private final Context context;
   private final Ingest ingest;
   private final Directory directory;
-  private final Reachability reachability;
+  private final Health health;
   private final Detours detours;
   private final Map<TableRef, Map<Integer, Route>> routes = new LinkedHashMap<>();
 
@@ -56,15 +56,15 @@ public final class Router {
       Owners owners,
       Ingest ingest,
       Directory directory,
-      Reachability reachability) {
-    this.reachability = reachability;
+      Health health) {
+    this.health = health;
     this.context = context;
     this.ingest = ingest;
     this.settled = new Tickets(context);
     this.directory = directory;
     this.detours =
         new Detours(
-            context, tables, owners, reachability, (share, answer) -> submit(share, false, answer));
+            context, tables, owners, health, (share, answer) -> submit(share, false, answer));
     context.peers().serve(WRITTEN, this::writtenAsked);
     directory.news().listen(this::heard);
     context
@@ -149,7 +149,7 @@ public final class Router {
   }
 
   void doubt(Member owner) {
-    reachability.doubt(owner);
+    health.doubt(owner);
   }
 
   /**

@@ -1,6 +1,7 @@
 package dev.firth.sim.world;
 
 import dev.firth.runtime.Futures;
+import dev.firth.runtime.Peers;
 import dev.firth.wire.Answer;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
@@ -88,7 +89,7 @@ public final class Network {
                   }
                   reply(host, from, timer::cancel, () -> result.completeExceptionally(error));
                 });
-    send(from, to, serve, () -> result.completeExceptionally(unavailable(to)));
+    send(from, to, serve, () -> result.completeExceptionally(refused(to)));
     return result;
   }
 
@@ -170,6 +171,10 @@ public final class Network {
       long atMs = lastArrivalMs.merge(path, world.nowMs() + world.between(0, 3), Math::max);
       world.after(atMs - world.nowMs(), arrive);
     }
+  }
+
+  private static FirthException refused(String node) {
+    return new FirthException(ErrorCode.UNAVAILABLE, node + " is not running", new Peers.Refused());
   }
 
   private static FirthException unavailable(String node) {
