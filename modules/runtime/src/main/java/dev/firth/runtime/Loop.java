@@ -36,6 +36,15 @@ public interface Loop extends Executor {
 
   RandomGenerator random();
 
+  /**
+   * How many writes each one stands for. It is 1 but in the simulation with costs, which carries a
+   * sample of the writes at their true size. Divide a constant by it if it limits a total of rows,
+   * such as a segment's size.
+   */
+  default int scale() {
+    return 1;
+  }
+
   /** Runs CPU-heavy work that the 10 s depend on, off the loop. It shares no mutable state. */
   <T> CompletableFuture<T> compute(Callable<T> work);
 

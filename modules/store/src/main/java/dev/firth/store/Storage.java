@@ -181,7 +181,8 @@ public final class Storage {
   /** A request that is known to move this many bytes. */
   private <T> Attempts<T> transfer(
       String what, long bytes, Supplier<CompletableFuture<T>> request) {
-    Hedges hedges = bytes > LARGE_BYTES ? largeHedges : smallHedges;
-    return new Attempts<>(loop, what, bytes, hedges, request);
+    long scaled = bytes * loop.scale();
+    Hedges hedges = scaled > LARGE_BYTES ? largeHedges : smallHedges;
+    return new Attempts<>(loop, what, scaled, hedges, request);
   }
 }

@@ -64,9 +64,10 @@ public final class Backlog {
     }
     boolean nearlyFull = bytes >= limit / 4 * 3 || replayBytes >= replayLimit() / 4 * 3;
     boolean pressed = behind || log.window().full(strained) || nearlyFull;
-    long share = Math.max(bytes / 2, SPARE_BYTES) / Math.max(4, active.size());
+    long spare = SPARE_BYTES / context.loop().scale();
+    long share = Math.max(bytes / 2, spare) / Math.max(4, active.size());
     // On a full link, whatever one table puts in the log delays every table's acknowledgements.
-    if (pressed && table.bytes() > (linkBehind ? Math.min(share, SPARE_BYTES / 2) : share)) {
+    if (pressed && table.bytes() > (linkBehind ? Math.min(share, spare / 2) : share)) {
       return (nearlyFull ? "the node's memory is filling" : "the node is behind")
           + ", and this table is among the causes";
     }
@@ -108,7 +109,7 @@ public final class Backlog {
    * fill the buffer.
    */
   public long replayLimit() {
-    return Math.max(SPARE_BYTES, context.bufferBytes());
+    return Math.max(SPARE_BYTES / context.loop().scale(), context.bufferBytes());
   }
 
   /** Whether the node has lately been short of CPU or bandwidth. */
@@ -139,7 +140,9 @@ public final class Backlog {
    */
   long flushBytes() {
     long limit = context.bufferBytes();
-    return Math.min(FlushWriter.FLUSH_BYTES, bytes > limit / 2 ? limit / 128 : limit / 8);
+    return Math.min(
+        FlushWriter.FLUSH_BYTES / context.loop().scale(),
+        bytes > limit / 2 ? limit / 128 : limit / 8);
   }
 
   boolean inDoubt() {

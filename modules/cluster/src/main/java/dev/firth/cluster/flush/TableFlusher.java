@@ -173,7 +173,7 @@ public final class TableFlusher {
 
   private void tick() {
     long nowMs = context.loop().nowMs();
-    busy = bytesSinceTick > BUSY_BYTES_PER_MS * (nowMs - lastTickMs);
+    busy = bytesSinceTick * context.loop().scale() > BUSY_BYTES_PER_MS * (nowMs - lastTickMs);
     bytesSinceTick = 0;
     lastTickMs = nowMs;
     tickSet = false;

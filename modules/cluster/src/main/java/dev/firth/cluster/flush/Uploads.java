@@ -40,7 +40,7 @@ final class Uploads {
 
   /** Starts an upload in its turn. Its oldest row has been durable since {@code sinceMs}. */
   <T> CompletableFuture<T> start(long bytes, long sinceMs, Supplier<CompletableFuture<T>> upload) {
-    if (bytes <= SMALL_BYTES) {
+    if (bytes <= SMALL_BYTES / loop.scale()) {
       return Futures.done().thenCompose(_ -> stage.during(upload.get()));
     }
     CompletableFuture<Void> turn = new CompletableFuture<>();

@@ -150,12 +150,12 @@ public final class DeadLog {
     if (position + part.length() <= read.front().length) {
       return completedFuture(ByteBuffer.wrap(read.front(), position, part.length()));
     }
-    if (part.length() >= SMALL_PART_BYTES) {
+    if (!isSmall(part.length())) {
       return range(part.slot(), position, part.length()).thenApply(ByteBuffer::wrap);
     }
     List<Part> parts = read.segment().parts();
     int start = Math.toIntExact(parts.getFirst().position());
-    int length = parts.stream().mapToInt(Part::length).filter(n -> n < SMALL_PART_BYTES).sum();
+    int length = parts.stream().mapToInt(Part::length).filter(this::isSmall).sum();
     return smallParts
         .computeIfAbsent(part.slot(), slot -> range(slot, start, length))
         .thenApply(bytes -> ByteBuffer.wrap(bytes, position - start, part.length()));
@@ -176,11 +176,11 @@ public final class DeadLog {
   private CompletableFuture<Void> readSlot(long slot) {
     String key = Segment.key(incarnation, slot);
     return storage
-        .getRange(key, 0, FIRST_READ_BYTES)
+        .getRange(key, 0, FIRST_READ_BYTES / loop.scale())
         .thenCompose(
             first -> {
               int needed = first.map(blob -> Segment.frontBytes(key, blob.bytes())).orElse(0);
-              return needed > FIRST_READ_BYTES
+              return needed > FIRST_READ_BYTES / loop.scale()
                   ? storage.getRange(key, 0, needed)
                   : completedFuture(first);
             })
@@ -206,5 +206,9 @@ public final class DeadLog {
         .mapToObj(slot -> requireNonNull(slots.get(slot)))
         .flatMap(read -> read.segment().parts().stream())
         .toList();
+  }
+
+  private boolean isSmall(int partBytes) {
+    return partBytes < SMALL_PART_BYTES / loop.scale();
   }
 }

@@ -93,7 +93,7 @@ public final class LogWriter {
 
   /** Logs a share, and returns the memory that it takes. Follow it with {@link #answer}. */
   public int append(TableRef table, Entry entry, ByteBuffer rows) {
-    if (open.bytes >= SEGMENT_BYTES) {
+    if (isFull(open)) {
       closeIfAllowed(open);
     }
     if (open.sections.isEmpty()) {
@@ -106,7 +106,7 @@ public final class LogWriter {
     }
     open.bytes += entry.length();
     replayBytes += entry.replayBytes();
-    window.appended(entry.length());
+    window.appended((long) entry.length() * context.loop().scale());
     return section.append(entry, rows, context.allocator());
   }
 
@@ -220,7 +220,7 @@ public final class LogWriter {
         ours -> {
           if (ours) {
             batch.stored = true;
-            window.stored(batch.bytes, context.loop().nowMs());
+            window.stored(batch.bytes * context.loop().scale(), context.loop().nowMs());
             acknowledgePrefix();
           } else {
             context.life().end("its log was sealed");
@@ -229,8 +229,12 @@ public final class LogWriter {
         error -> context.life().end("its log could not be written: " + error.getMessage()));
   }
 
+  private boolean isFull(Batch batch) {
+    return batch.bytes >= SEGMENT_BYTES / context.loop().scale();
+  }
+
   private boolean hasRoomFor(Batch batch) {
-    int most = yielding ? YIELDING_PUTS : batch.bytes < SEGMENT_BYTES ? MAX_PUTS : MAX_IN_FLIGHT;
+    int most = yielding ? YIELDING_PUTS : isFull(batch) ? MAX_IN_FLIGHT : MAX_PUTS;
     return inFlight.size() < MAX_IN_FLIGHT && putting.count() < most;
   }
 

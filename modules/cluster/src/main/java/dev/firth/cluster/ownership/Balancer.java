@@ -86,7 +86,7 @@ public final class Balancer {
     }
     // The others' figures are a second older than ours, so while load climbs each seems the
     // busiest.
-    if (ingest.load() < MIN_LOAD
+    if (ingest.load() < MIN_LOAD / context.loop().scale()
         || !steady
         || ingest.draining()
         || recovering

@@ -130,14 +130,14 @@ final class Rescue {
   }
 
   /** Groups the parts that hold uncommitted rows into flushes of a bounded size. */
-  private static List<List<Part>> pieces(StreamTable head, List<Part> parts) {
+  private List<List<Part>> pieces(StreamTable head, List<Part> parts) {
     List<List<Part>> pieces = new ArrayList<>();
     long room = 0;
     for (Part part : parts) {
       if (part.entries().stream().anyMatch(e -> e.offset() >= head.committed().get(e.bucket()))) {
         if (room <= 0) {
           pieces.add(new ArrayList<>());
-          room = FlushWriter.FLUSH_BYTES / 2;
+          room = FlushWriter.FLUSH_BYTES / 2 / context.loop().scale();
         }
         pieces.getLast().add(part);
         room -= part.length();

@@ -103,7 +103,8 @@ final class Letterbox {
       return;
     }
     List<Letter.Frame> frames = new ArrayList<>();
-    for (long bytes = 0; bytes < LETTER_BYTES && !outbox.queue.isEmpty(); ) {
+    for (long bytes = 0;
+        bytes < LETTER_BYTES / context.loop().scale() && !outbox.queue.isEmpty(); ) {
       frames.add(outbox.queue.remove().frame());
       bytes += frames.getLast().bytes();
     }
