@@ -135,7 +135,7 @@ final class Incarnation {
 
   private void report() {
     Backlog backlog = ingest.backlog();
-    backlog.review();
+
     checkpointer.review();
     pulse.report(checkpointer.progress());
     long stuckMs = Math.min(backlog.oldestInvisibleMs(), backlog.sinceLastCommitMs());

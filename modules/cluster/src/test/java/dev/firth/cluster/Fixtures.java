@@ -38,10 +38,10 @@ public final class Fixtures {
         1 << 30);
   }
 
-  /** A table of one bucket, whose rows can be logged but not flushed. */
+  /** A table of two buckets, whose rows can be logged but not flushed. */
   public static KnownTable table(TableRef ref) {
-    StreamLayout layout = new StreamLayout(Map.of(), 0, null, 1, 1);
-    return new KnownTable(new StreamTable(ref, layout, "", List.of(0L)), _ -> {});
+    StreamLayout layout = new StreamLayout(Map.of(), 0, null, 1, 2);
+    return new KnownTable(new StreamTable(ref, layout, "", List.of(0L, 0L)), _ -> {});
   }
 
   /** A store that counts requests, and can delay them or hold those for one key. */

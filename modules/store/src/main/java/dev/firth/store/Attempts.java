@@ -25,7 +25,7 @@ final class Attempts<T> {
   private Runnable slow = () -> {};
   private int sent;
   private int inFlight;
-  private boolean hedging;
+
   private String lastProblem = "no answer";
 
   Attempts(
@@ -79,11 +79,7 @@ final class Attempts<T> {
   }
 
   private boolean mayHedge() {
-    if (!hedging && hedges.tryAcquire(bytes)) {
-      hedging = true;
-      var _ = result.whenComplete((_, _) -> hedges.release());
-    }
-    return (hedging && !hedges.crowded(bytes)) || pastDeadline();
+    return inFlight == MAX_IN_FLIGHT || hedges.trySpend(bytes) || pastDeadline();
   }
 
   private boolean pastDeadline() {

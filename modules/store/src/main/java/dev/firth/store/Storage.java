@@ -38,8 +38,8 @@ public final class Storage {
   public Storage(Loop loop, Store store) {
     this.loop = loop;
     this.store = store;
-    this.smallHedges = new Hedges(loop, 64);
-    this.largeHedges = new Hedges(loop, 3);
+    this.smallHedges = new Hedges(64);
+    this.largeHedges = new Hedges(3);
   }
 
   /** Sets who is told the keys of whole reads and of puts that are slow or have failed. */

@@ -1,97 +1,138 @@
 package dev.firth.cluster.flush;
 
+import static dev.firth.cluster.FlowLimits.DEBT_MS;
+import static dev.firth.cluster.FlowLimits.FLUSH_MS;
+import static dev.firth.cluster.FlowLimits.LATE_MS;
+import static dev.firth.cluster.FlowLimits.LOG_MS;
+import static dev.firth.cluster.FlowLimits.WINDOW_PARTS;
+
 import dev.firth.cluster.Context;
-import dev.firth.cluster.Stage;
 import dev.firth.cluster.log.LogWriter;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
-/** The rows that a node has taken on and not yet made visible, and whether it can take more. */
+/**
+ * What a node owes, and how much room it has for more. A share is a debt from when it is logged
+ * until it is in an uploaded file. Debts must fit both the {@link Window} and the node's memory.
+ */
 public final class Backlog {
-  /** A table whose oldest invisible write is older than this takes no more until it catches up. */
-  private static final long MAX_TABLE_AGE_MS = 6_500;
+  /** One table's part of the backlog. */
+  public final class Account {
+    private long debt;
+    private boolean late;
 
-  /** Encoding that takes longer than this means that the CPU is behind. */
-  private static final long MAX_ENCODE_MS = 800;
+    /** Counts memory that is held for the table, or with a negative number, freed. */
+    public void hold(long memoryBytes) {
+      bytes += memoryBytes;
+    }
 
-  /** What the quiet tables may hold between them, however far behind the node is. */
-  private static final long SPARE_BYTES = 4 << 20;
+    /** Adds to the debt or, with a negative cost, takes off what will never need paying. */
+    public void owe(long cost) {
+      debt += cost;
+      totalDebt += cost;
+    }
 
-  /** For how long after it was behind a node takes no large burst and no more buckets. */
-  private static final long STRAINED_MS = 10_000;
+    /** Counts room that has been promised to a sender, or with a negative cost, given back. */
+    public void reserve(long cost) {
+      debt += cost;
+      reserved += cost;
+    }
+
+    /**
+     * Pays a debt by a flush, in its turn. Its oldest row has been durable since the time given.
+     */
+    <T> CompletableFuture<T> pay(long cost, long sinceMs, Supplier<CompletableFuture<T>> flush) {
+      return flushes
+          .run(cost, sinceMs, flush)
+          .thenApply(
+              result -> {
+                owe(-cost);
+                window.pay(cost);
+                roomMade.run();
+                return result;
+              });
+    }
+
+    /** Why the table can take nothing at all for now, or null. */
+    public @Nullable String stopReason() {
+      if (late) {
+        return "its earlier writes are still being committed";
+      }
+      return memoryUsed() >= context.bufferBytes() ? "the node's write buffer is full" : null;
+    }
+
+    /**
+     * Whether the table owes so little that it need not wait for room. All such tables together owe
+     * at most half of what the node has lately paid, and hold a quarter of its memory.
+     */
+    public boolean withinShare() {
+      long shared = Math.max(window.paid() / 2, window.burst() / WINDOW_PARTS);
+      return debt <= Math.min(shared, context.bufferBytes() / 4) / (active.size() + 1);
+    }
+  }
 
   /** With more active tables than this, the quiet ones flush less often, to save requests. */
   private static final int FEW_TABLES = 16;
 
-  private final Context context;
-  private final Set<TableFlusher> active = new LinkedHashSet<>();
-  private final LogWriter log;
-  private final Stage encoding;
-  private final Uploads uploads;
-  private long bytes;
-  private long replayBytes;
-  private long lastCommitMs;
-  private long strainedUntilMs = Long.MIN_VALUE;
-  private boolean linkBehind;
-  private boolean behind;
-  private boolean strained;
+  /** The least heap that replaying a log is allowed, however small the buffer. */
+  private static final long LEAST_REPLAY_BYTES = 4 << 20;
 
-  public Backlog(Context context, LogWriter log) {
-    this.log = log;
-    this.encoding = new Stage(context.loop(), MAX_ENCODE_MS);
-    this.uploads = new Uploads(context.loop());
+  private final Context context;
+  private final LogWriter log;
+  private final Runnable roomMade;
+  private final Window window;
+  private final FlushQueue flushes;
+  private final Set<TableFlusher> active = new LinkedHashSet<>();
+  private long totalDebt;
+  private long reserved;
+  private long bytes;
+  private long replayUse;
+  private long lastCommitMs;
+
+  /** {@code roomMade} is run after each payment. */
+  public Backlog(Context context, LogWriter log, Runnable roomMade) {
     this.context = context;
+    this.log = log;
+    this.roomMade = roomMade;
+    this.window = new Window(context.loop());
+    this.flushes = new FlushQueue(context.loop(), () -> Math.max(totalDebt, window.burst()) / 2);
     this.lastCommitMs = context.loop().nowMs();
   }
 
+  Account openAccount() {
+    return new Account();
+  }
+
+  /** The cost that the node can take on now. A quarter of the memory is kept for quiet tables. */
+  public long room() {
+    long memory = context.bufferBytes() / 4 * 3 - memoryUsed();
+    return Math.min(window.size() - totalDebt, memory) - reserved;
+  }
+
   /**
-   * Why the table must take no more rows for now, or null. When the node is short of memory, CPU or
-   * bandwidth, the tables that hold the most are refused first, so a flood does not starve a quiet
-   * table.
+   * Looks at the ages that admission goes by, so that a write need not.
+   *
+   * @param readDelayMs how long shares now wait before this node looks at them
    */
-  public @Nullable String objection(TableFlusher table) {
-    long limit = context.bufferBytes();
-    if (table.late()) {
-      return "its earlier writes are still being committed";
-    }
-    if (bytes >= limit) {
-      return "the node's write buffer is full";
-    }
-    if (replayBytes >= replayLimit()) {
-      return "too many of the node's writes are only in its log";
-    }
-    boolean nearlyFull = bytes >= limit / 4 * 3 || replayBytes >= replayLimit() / 4 * 3;
-    boolean pressed = behind || log.window().full(strained) || nearlyFull;
-    long spare = SPARE_BYTES / context.loop().scale();
-    long share = Math.max(bytes / 2, spare) / Math.max(4, active.size());
-    // On a full link, whatever one table puts in the log delays every table's acknowledgements.
-    if (pressed && table.bytes() > (linkBehind ? Math.min(share, spare / 2) : share)) {
-      return (nearlyFull ? "the node's memory is filling" : "the node is behind")
-          + ", and this table is among the causes";
-    }
-    return null;
+  public void review(long readDelayMs) {
+    double logging = (double) Math.max(readDelayMs, log.delayMs()) / LOG_MS;
+    window.review(Math.max(logging, (double) flushes.delayMs() / FLUSH_MS));
+    flushes.startNext();
+    active.forEach(table -> table.account().late = table.oldestInvisibleMs() > LATE_MS);
   }
 
-  /** Looks at the ages that {@link #objection} goes by, so that a write need not. */
-  public void review() {
-    long nowMs = context.loop().nowMs();
-    log.window().age(nowMs);
-    uploads.review();
-    linkBehind = uploads.behind() || log.behind();
-    log.setYielding(linkBehind);
-    behind = linkBehind || encoding.behind();
-    // While the narrow window still holds writes back, they would fill a wide one at once.
-    boolean stillShort = behind || (strained && log.window().full(true));
-    strainedUntilMs = stillShort ? nowMs + STRAINED_MS : strainedUntilMs;
-    strained = nowMs < strainedUntilMs;
-    active.forEach(table -> table.setLate(table.oldestInvisibleMs() > MAX_TABLE_AGE_MS));
-  }
-
-  /** Whether work is queueing now, so that handing a bucket on would stop it for long. */
+  /** Whether work is queueing, so that the window is closing. */
   public boolean behind() {
-    return behind;
+    return window.lateness() > 1;
+  }
+
+  /** The cost that the node has lately paid each second. */
+  public long paidPerSecond() {
+    return window.paid() * 1_000 / DEBT_MS;
   }
 
   /**
@@ -100,8 +141,9 @@ public final class Backlog {
    */
   public void measureReplay(long idsSafeBelowSlot) {
     LongStream needed =
-        active.stream().filter(t -> !t.late()).mapToLong(TableFlusher::firstNeededSlot);
-    replayBytes = log.replayBytesFrom(needed.reduce(idsSafeBelowSlot, Math::min));
+        active.stream().filter(t -> !t.account().late).mapToLong(TableFlusher::firstNeededSlot);
+    long replayBytes = log.replayBytesFrom(needed.reduce(idsSafeBelowSlot, Math::min));
+    replayUse = (long) ((double) replayBytes / replayLimit() * context.bufferBytes());
   }
 
   /**
@@ -109,12 +151,7 @@ public final class Backlog {
    * fill the buffer.
    */
   public long replayLimit() {
-    return Math.max(SPARE_BYTES / context.loop().scale(), context.bufferBytes());
-  }
-
-  /** Whether the node has lately been short of CPU or bandwidth. */
-  public boolean strained() {
-    return strained;
+    return Math.max(LEAST_REPLAY_BYTES / context.loop().scale(), context.bufferBytes());
   }
 
   public long bytes() {
@@ -135,14 +172,17 @@ public final class Backlog {
   }
 
   /**
-   * The size at which a flush is cut without waiting for its tick. Rows that wait take memory, so a
-   * node whose buffer is filling writes smaller files before it refuses anything.
+   * Whether rows should be flushed without waiting for their tick. Rows that wait use up the window
+   * and the memory, so a node that is short of either writes smaller files before it holds back
+   * anything.
    */
-  long flushBytes() {
-    long limit = context.bufferBytes();
-    return Math.min(
-        FlushWriter.FLUSH_BYTES / context.loop().scale(),
-        bytes > limit / 2 ? limit / 128 : limit / 8);
+  boolean flushEarly(long memoryBytes, long cost) {
+    long buffer = context.bufferBytes();
+    long size = window.size();
+    boolean tight = totalDebt + reserved > size / 4 * 3 || bytes > buffer / 2;
+    long part = Math.min(window.paid() + window.burst(), buffer) / WINDOW_PARTS;
+    return memoryBytes >= Math.min(FlushWriter.FLUSH_BYTES / context.loop().scale(), buffer / 8)
+        || (tight && cost >= part);
   }
 
   boolean inDoubt() {
@@ -153,28 +193,21 @@ public final class Backlog {
     return active.size() > FEW_TABLES;
   }
 
-  void addBytes(long delta) {
-    bytes += delta;
-  }
-
   void setActive(TableFlusher table, boolean isActive) {
     if (isActive) {
       active.add(table);
     } else {
       active.remove(table);
-      table.setLate(false);
+      table.account().late = false;
     }
-  }
-
-  Stage encoding() {
-    return encoding;
-  }
-
-  Uploads uploads() {
-    return uploads;
   }
 
   void committed() {
     lastCommitMs = context.loop().nowMs();
+  }
+
+  /** The fuller of the buffer and of what an heir may replay, in bytes of the buffer. */
+  private long memoryUsed() {
+    return Math.max(bytes, replayUse);
   }
 }

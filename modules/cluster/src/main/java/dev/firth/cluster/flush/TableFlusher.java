@@ -14,7 +14,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,6 +50,7 @@ public final class TableFlusher {
     final long sinceMs;
     final long oldestAckWallMs;
     long bytes;
+    long cost;
     long cutMs;
     long encodedMs;
     long uploadedMs;
@@ -68,14 +68,15 @@ public final class TableFlusher {
   private final Context context;
   private final KnownTable table;
   private final Backlog backlog;
+  private final Backlog.Account account;
   private final FlushWriter writer;
   private final ArrayDeque<Job> jobs = new ArrayDeque<>();
   private @Nullable Job filling;
-  private long bytes;
+
   private long bytesSinceTick;
   private long lastTickMs;
   private boolean busy;
-  private boolean late;
+
   private boolean tickSet;
   private boolean committing;
   private boolean closed;
@@ -84,21 +85,21 @@ public final class TableFlusher {
     this.context = context;
     this.table = table;
     this.backlog = backlog;
+    this.account = backlog.openAccount();
     this.writer = new FlushWriter(context);
     this.lastTickMs = context.loop().nowMs();
   }
 
-  /** Counts memory that the log took for this table, until its flush is uploaded. */
-  public void charge(long memoryBytes) {
-    bytes += memoryBytes;
-    backlog.addBytes(memoryBytes);
+  public Backlog.Account account() {
+    return account;
   }
 
   /** Takes over a section that has become durable. */
   public void add(Section section) {
     if (closed) {
       section.release();
-      charge(-section.memoryBytes());
+      account.hold(-section.memoryBytes());
+      account.owe(-section.cost());
       return;
     }
     Job job = filling;
@@ -110,8 +111,9 @@ public final class TableFlusher {
     }
     job.sections.add(section);
     job.bytes += section.memoryBytes();
+    job.cost += section.cost();
     bytesSinceTick += section.memoryBytes();
-    if (job.bytes >= backlog.flushBytes()) {
+    if (backlog.flushEarly(job.bytes, job.cost)) {
       cut();
     }
     if (!tickSet) {
@@ -150,18 +152,6 @@ public final class TableFlusher {
     return jobs.isEmpty() ? Long.MAX_VALUE : jobs.getFirst().firstSlot;
   }
 
-  long bytes() {
-    return bytes;
-  }
-
-  boolean late() {
-    return late;
-  }
-
-  void setLate(boolean late) {
-    this.late = late;
-  }
-
   private long untilTickMs() {
     // A spread table's rows may also have to wait out the death of a committer on another node.
     boolean brisk = busy || table.buckets() >= KnownTable.SPREAD_FROM_BUCKETS;
@@ -196,48 +186,47 @@ public final class TableFlusher {
   }
 
   private void write(Job job, long throughMs) {
-    StreamTable current = table.current();
-    List<Section> sections = List.copyOf(job.sections);
-    CompletableFuture<FlushWriter.Encoded> encoding =
-        writer.encode(
-            current.layout(), () -> sections.stream().flatMap(s -> s.rows().stream()).toList());
     Futures.on(
-        backlog.encoding().during(encoding),
-        encoded -> {
-          job.encodedMs = context.loop().nowMs();
-          job.sections.forEach(Section::release);
-          upload(
-              job,
-              () ->
-                  writer.upload(
-                      current, context.self().id(), encoded, job.oldestAckWallMs, throughMs));
-        },
-        error -> {
-          LOG.error("Could not encode rows of {}; they stay in the log", table, error);
-          context
-              .loop()
-              .schedule(RETRY_MS, closed ? () -> discard(job) : () -> write(job, throughMs));
-        });
-  }
-
-  private void upload(Job job, Supplier<CompletableFuture<Flush>> upload) {
-    Futures.on(
-        backlog
-            .uploads()
-            .start(job.bytes, job.sinceMs, upload)
-            .whenComplete((_, _) -> charge(-job.bytes)),
+        account.pay(job.cost, job.sinceMs, () -> encodeAndUpload(job, throughMs)),
         flush -> {
+          account.hold(-job.bytes);
           job.uploaded = flush;
           job.uploadedMs = context.loop().nowMs();
           maybeCommit();
         },
-        // The rows are now only in the log, which an heir will read.
-        error -> context.life().end("a flush of " + table + " failed: " + error.getMessage()));
+        error -> {
+          if (job.sections.isEmpty()) {
+            discard(job);
+            // The rows are now only in the log, which an heir will read.
+            context.life().end("a flush of " + table + " failed: " + error.getMessage());
+          } else {
+            LOG.error("Could not encode rows of {}; they stay in the log", table, error);
+            context
+                .loop()
+                .schedule(RETRY_MS, closed ? () -> discard(job) : () -> write(job, throughMs));
+          }
+        });
+  }
+
+  private CompletableFuture<Flush> encodeAndUpload(Job job, long throughMs) {
+    StreamTable current = table.current();
+    List<Section> sections = List.copyOf(job.sections);
+    return writer
+        .encode(current.layout(), () -> sections.stream().flatMap(s -> s.rows().stream()).toList())
+        .thenCompose(
+            encoded -> {
+              job.encodedMs = context.loop().nowMs();
+              job.sections.forEach(Section::release);
+              job.sections.clear();
+              return writer.upload(
+                  current, context.self().id(), encoded, job.oldestAckWallMs, throughMs);
+            });
   }
 
   private void discard(Job job) {
     job.sections.forEach(Section::release);
-    charge(-job.bytes);
+    account.hold(-job.bytes);
+    account.owe(-job.cost);
   }
 
   private void maybeCommit() {

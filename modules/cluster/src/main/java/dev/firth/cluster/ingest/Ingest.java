@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.firth.cluster.Context;
 import dev.firth.cluster.KnownTable;
+import dev.firth.cluster.Writes;
 import dev.firth.cluster.flush.Backlog;
 import dev.firth.cluster.log.LogWriter;
 import dev.firth.cluster.log.Section;
@@ -27,8 +28,7 @@ public final class Ingest {
   private final Context context;
   private final WriteIds ids;
   private final LogWriter log;
-  private final Backlog backlog;
-  private final WaitingRoom room;
+  private final Admission admission;
 
   /**
    * The tickets of the shares taken in order. They need not be durable: whatever they let in lies
@@ -46,11 +46,11 @@ public final class Ingest {
     this.context = context;
     this.ids = ids;
     this.log = new LogWriter(context, heartbeatsLand, this::durable);
-    this.backlog = new Backlog(context, log);
-    this.room = new WaitingRoom(context);
+    this.admission = new Admission(context, log);
     this.taken = new Tickets(context);
     this.lastSampleMs = context.loop().nowMs();
     context.life().every(SAMPLE_MS, this::sample);
+    context.life().every(Writes.SEGMENT_MS, admission::review);
     context.life().onEnd(_ -> tables().forEach(OwnedTable::close));
   }
 
@@ -76,7 +76,7 @@ public final class Ingest {
               if (mayAdopt(known, number, epoch)) {
                 OwnedTable table =
                     tables.computeIfAbsent(
-                        known.ref(), _ -> new OwnedTable(context, known, log, backlog, room));
+                        known.ref(), _ -> new OwnedTable(context, known, log, admission));
                 table.add(
                     new OwnedBucket(
                         table, number, epoch, recordEtag, opened, taken, snapshot.through()));
@@ -138,11 +138,16 @@ public final class Ingest {
 
   /** For how long shares have waited their turn, if waiting on is of any use. */
   public long waitedMs() {
-    return log.inDoubt() ? 0 : room.longestWaitMs();
+    return log.inDoubt() ? 0 : admission.longestWaitMs();
+  }
+
+  /** Notes that shares now wait this long before they are read from their connections. */
+  public void readLate(long delayMs) {
+    admission.readLate(delayMs);
   }
 
   public Backlog backlog() {
-    return backlog;
+    return admission.backlog();
   }
 
   public WriteIds ids() {

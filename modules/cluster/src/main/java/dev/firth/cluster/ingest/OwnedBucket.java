@@ -1,14 +1,15 @@
 package dev.firth.cluster.ingest;
 
-import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.cluster.Counters;
+import dev.firth.cluster.FlowLimits;
 import dev.firth.cluster.log.Entry;
 import dev.firth.ids.BucketIds;
 import dev.firth.ids.Sighting;
 import dev.firth.runtime.Futures;
 import dev.firth.wire.Answer;
+import dev.firth.wire.Ask;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.Place;
@@ -24,9 +25,6 @@ import org.jspecify.annotations.Nullable;
  * It accepts from its creation until {@link #stopAccepting}, and never again.
  */
 public final class OwnedBucket {
-  /** What a write costs a node beyond its bytes, as bytes that would cost the same. */
-  private static final int WRITE_COST_BYTES = 8_000;
-
   private static final int MAX_HELD = 10_000;
 
   private final OwnedTable table;
@@ -42,6 +40,9 @@ public final class OwnedBucket {
 
   private final Rate bytes = new Rate();
   private final Rate load = new Rate();
+  final Line shares = new Line(this);
+  final Line asks = new Line(this);
+
   private long nextOffset;
   private int heldCount;
   private boolean accepting = true;
@@ -61,26 +62,41 @@ public final class OwnedBucket {
     this.ids = ids;
     this.taken = taken;
     this.nextOffset = nextOffset;
+
     this.adoptedMs = table.context().loop().nowMs();
   }
 
   /** Logs a share unless its ID is known. Every acknowledgement waits its turn in the log. */
   public void accept(Share share, Consumer<Answer> callback) {
-    accept(share, callback, false);
+    if (accepting) {
+      table.admission().submit(this, share, callback);
+    } else {
+      callback.accept(notOwner());
+    }
   }
 
-  /** The same for a share that has waited its turn, and so waits no more. */
-  void acceptInTurn(Share share, Consumer<Answer> callback) {
-    accept(share, callback, true);
+  /** Answers with an {@link Answer.Grant} when it is the sender's turn, or has waited long. */
+  public void ask(Ask ask, Consumer<Answer> callback) {
+    if (accepting) {
+      table.admission().ask(this, ask, callback);
+    } else {
+      callback.accept(notOwner());
+    }
   }
 
-  private void accept(Share share, Consumer<Answer> callback, boolean inTurn) {
+  /** Whether the share is known, without a lookup, to wait for no other. */
+  boolean tookPrevious(Share share) {
+    return share.place().after() == null || taken.contains(share.place().afterTicket());
+  }
+
+  /** Takes a share that has been given room. */
+  void take(Share share, Consumer<Answer> callback) {
     CompletableFuture<Void> ahead = held.isEmpty() || !accepting ? null : heldAhead(share);
     if (ahead != null) {
       // Its lookup starts now, or a stream of cold IDs would move at one write for each trip.
       ids.find(share.id());
     }
-    CompletableFuture<Void> wait = ahead != null ? ahead : decide(share, callback, inTurn);
+    CompletableFuture<Void> wait = ahead != null ? ahead : decide(share, callback);
     if (wait != null) {
       hold(share.detached(), callback, wait);
     }
@@ -98,10 +114,9 @@ public final class OwnedBucket {
   }
 
   /** Answers the share, or returns what to wait for before asking again. */
-  private @Nullable CompletableFuture<Void> decide(
-      Share share, Consumer<Answer> callback, boolean inTurn) {
+  private @Nullable CompletableFuture<Void> decide(Share share, Consumer<Answer> callback) {
     if (!accepting) {
-      callback.accept(new Answer.Refusal(ErrorCode.NOT_OWNER, moved()));
+      callback.accept(notOwner());
       return null;
     }
     Sighting seen = ids.find(share.id());
@@ -116,13 +131,9 @@ public final class OwnedBucket {
       return pending.ready();
     }
     if (previous instanceof Sighting.Never) {
-      if (!inTurn && table.room().holdsPrevious(share)) {
-        table.room().add(this, share, callback);
-      } else {
-        callback.accept(outOfOrder(share));
-      }
+      callback.accept(outOfOrder(share));
     } else if (seen instanceof Sighting.Never) {
-      admit(share, callback, inTurn);
+      append(share, callback);
     } else {
       answerRepeat(share, seen, callback);
     }
@@ -135,20 +146,6 @@ public final class OwnedBucket {
       return taken.contains(place.afterTicket()) ? Sighting.LONG_AGO : Sighting.NEVER;
     }
     return place.after() == null ? Sighting.LONG_AGO : ids.find(place.after());
-  }
-
-  private void admit(Share share, Consumer<Answer> callback, boolean inTurn) {
-    if (inTurn || (table.objection() == null && !table.room().hasLine(table))) {
-      append(share, callback);
-    } else {
-      table.room().add(this, share, callback);
-    }
-  }
-
-  void turnAway(Share share, Consumer<Answer> callback) {
-    // Or a node that turns writes away would seem to have room for more.
-    load.add(share.rows().remaining() + WRITE_COST_BYTES);
-    callback.accept(overloaded(requireNonNullElse(table.objection(), "others have waited longer")));
   }
 
   private void answerRepeat(Share share, Sighting seen, Consumer<Answer> callback) {
@@ -186,7 +183,7 @@ public final class OwnedBucket {
     taken.add(share.place().ticket());
     nextOffset += rowCount;
     bytes.add(length);
-    load.add(length + WRITE_COST_BYTES);
+    load.add(length + FlowLimits.SHARE_COST);
     table.log().answer(ack(offset, rowCount, false), callback);
   }
 
@@ -211,10 +208,16 @@ public final class OwnedBucket {
   }
 
   private Answer ack(long offset, int rowCount, boolean duplicate) {
-    return new Answer.Ack(number, epoch, offset, rowCount, duplicate, table.context().self().url());
+    boolean crowded = !(asks.isEmpty() && shares.isEmpty());
+    return new Answer.Ack(
+        number, epoch, offset, rowCount, duplicate, table.context().self().url(), crowded);
   }
 
-  private Answer overloaded(String reason) {
+  Answer notOwner() {
+    return new Answer.Refusal(ErrorCode.NOT_OWNER, moved());
+  }
+
+  Answer overloaded(String reason) {
     table.context().overload().note(reason);
     return new Answer.Refusal(ErrorCode.OVERLOADED, this + " takes no writes for now: " + reason);
   }
@@ -238,12 +241,12 @@ public final class OwnedBucket {
     held.put(share.id(), answered);
     heldCount++;
     int length = share.rows().remaining();
-    table.flusher().charge(length);
+    table.account().hold(length);
     Runnable release =
         () -> {
           held.remove(share.id(), answered);
           heldCount--;
-          table.flusher().charge(-length);
+          table.account().hold(-length);
           // Through the loop, as a long chain of successors would otherwise overflow the stack.
           table.context().loop().execute(() -> answered.complete(null));
         };
@@ -261,7 +264,7 @@ public final class OwnedBucket {
       CompletableFuture<Void> wait, Share share, Consumer<Answer> callback) {
     return wait.thenCompose(
         _ -> {
-          CompletableFuture<Void> again = decide(share, callback, false);
+          CompletableFuture<Void> again = decide(share, callback);
           return again == null ? Futures.done() : decideAfter(again, share, callback);
         });
   }
@@ -272,6 +275,8 @@ public final class OwnedBucket {
 
   public void stopAccepting() {
     accepting = false;
+    // Through the loop, as the answers may come back to whoever is stopping this bucket.
+    table.context().loop().execute(() -> table.admission().close(this));
   }
 
   public boolean accepting() {

@@ -2,6 +2,7 @@ package dev.firth.cluster.ingest;
 
 import dev.firth.cluster.Context;
 import dev.firth.cluster.Counters;
+import dev.firth.cluster.FlowLimits;
 import dev.firth.cluster.KnownTable;
 import dev.firth.cluster.flush.Backlog;
 import dev.firth.cluster.flush.TableFlusher;
@@ -26,23 +27,24 @@ public final class OwnedTable {
   private final Context context;
   private final KnownTable known;
   private final LogWriter log;
-  private final Backlog backlog;
-  private final WaitingRoom room;
+  private final Admission admission;
   private final TableFlusher flusher;
   private final @Nullable OwnedBucket[] buckets;
 
   /** For each bucket, the last epoch adopted. An epoch is adopted once, whatever a read says. */
   private final long[] spentEpochs;
 
+  final Grants grants;
+
   private boolean closed;
 
-  OwnedTable(Context context, KnownTable known, LogWriter log, Backlog backlog, WaitingRoom room) {
-    this.room = room;
+  OwnedTable(Context context, KnownTable known, LogWriter log, Admission admission) {
     this.context = context;
     this.known = known;
     this.log = log;
-    this.backlog = backlog;
-    this.flusher = new TableFlusher(context, known, backlog);
+    this.admission = admission;
+    this.flusher = new TableFlusher(context, known, admission.backlog());
+    this.grants = new Grants(flusher.account());
     this.buckets = new OwnedBucket[known.buckets()];
     this.spentEpochs = new long[known.buckets()];
   }
@@ -95,13 +97,15 @@ public final class OwnedTable {
   }
 
   void append(Entry entry, ByteBuffer rows) {
-    flusher.charge(log.append(known.ref(), entry, rows));
+    long cost = (long) entry.length() + FlowLimits.SHARE_COST;
+    account().hold(log.append(known.ref(), entry, rows, cost));
+    account().owe(cost);
     context.counters().add(Counters.Name.WRITES, 1);
     context.counters().add(Counters.Name.WRITE_BYTES, entry.length());
   }
 
-  @Nullable String objection() {
-    return backlog.objection(flusher);
+  Backlog.Account account() {
+    return flusher.account();
   }
 
   /** Whether an earlier owner has used a schema that is newer than any that this node knows. */
@@ -134,8 +138,8 @@ public final class OwnedTable {
     return context;
   }
 
-  WaitingRoom room() {
-    return room;
+  Admission admission() {
+    return admission;
   }
 
   LogWriter log() {

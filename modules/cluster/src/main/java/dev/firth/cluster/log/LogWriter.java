@@ -6,7 +6,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.cluster.Context;
 import dev.firth.cluster.Counters;
-import dev.firth.cluster.Stage;
 import dev.firth.runtime.Futures;
 import dev.firth.wire.Answer;
 import dev.firth.wire.ErrorCode;
@@ -43,20 +42,13 @@ public final class LogWriter {
    */
   private static final int MAX_PUTS = 8;
 
-  /**
-   * The limit while the link is full. The rows of flushes have been promised, and these have not.
-   */
-  private static final int YIELDING_PUTS = 2;
-
-  /** Puts that take longer than this mean that the link to the store is full. */
-  private static final long MAX_PUT_MS = 1_000;
-
   private static final class Batch {
     final long slot;
     final Map<TableRef, Section> sections = new LinkedHashMap<>();
     final List<Answer> answers = new ArrayList<>();
     final List<Consumer<Answer>> callbacks = new ArrayList<>();
     long bytes;
+    long firstShareMs;
     boolean stored;
 
     Batch(long slot) {
@@ -68,14 +60,12 @@ public final class LogWriter {
   private final BooleanSupplier heartbeatsLand;
   private final Consumer<Section> durable;
   private final ArrayDeque<Batch> inFlight = new ArrayDeque<>();
-  private final LogWindow window = new LogWindow();
-  private final Stage putting;
 
   /** For each slot that has not been trimmed, {@link #replayBytes} as it was when that opened. */
   private final NavigableMap<Long, Long> replayBytesBefore = new TreeMap<>(Map.of(0L, 0L));
 
   private long replayBytes;
-  private boolean yielding;
+  private int putting;
   private Batch open = new Batch(0);
   private long lastCloseMs;
   private long position;
@@ -86,17 +76,18 @@ public final class LogWriter {
     this.context = context;
     this.heartbeatsLand = heartbeatsLand;
     this.durable = durable;
-    this.putting = new Stage(context.loop(), MAX_PUT_MS);
+
     this.lastCloseMs = context.loop().nowMs() - SEGMENT_MS;
     context.life().onEnd(this::abandon);
   }
 
   /** Logs a share, and returns the memory that it takes. Follow it with {@link #answer}. */
-  public int append(TableRef table, Entry entry, ByteBuffer rows) {
+  public int append(TableRef table, Entry entry, ByteBuffer rows, long cost) {
     if (isFull(open)) {
       closeIfAllowed(open);
     }
     if (open.sections.isEmpty()) {
+      open.firstShareMs = context.loop().nowMs();
       scheduleClose(open, Math.max(LINGER_MS, nextCloseMs() - context.loop().nowMs()));
     }
     Section section = open.sections.get(table);
@@ -106,7 +97,7 @@ public final class LogWriter {
     }
     open.bytes += entry.length();
     replayBytes += entry.replayBytes();
-    window.appended((long) entry.length() * context.loop().scale());
+    section.addCost(cost);
     return section.append(entry, rows, context.allocator());
   }
 
@@ -151,17 +142,10 @@ public final class LogWriter {
     return !heartbeatsLand.getAsBoolean();
   }
 
-  public LogWindow window() {
-    return window;
-  }
-
-  public boolean behind() {
-    return putting.behind();
-  }
-
-  /** Whether to leave most of the link to the store to flushes. */
-  public void setYielding(boolean yielding) {
-    this.yielding = yielding;
+  /** The age of the oldest share that is not yet durable. */
+  public long delayMs() {
+    Batch oldest = inFlight.isEmpty() ? open : inFlight.getFirst();
+    return oldest.sections.isEmpty() ? 0 : context.loop().nowMs() - oldest.firstShareMs;
   }
 
   /** The end of the durable prefix. */
@@ -212,15 +196,21 @@ public final class LogWriter {
     lastCloseMs = context.loop().nowMs();
     context.counters().add(Counters.Name.SEGMENTS, 1);
     String key = key(batch.slot);
+    putting++;
     Futures.on(
-        putting
-            .during(context.storage().createLarge(key, body))
-            .whenComplete((_, _) -> body.release())
+        context
+            .storage()
+            .createLarge(key, body)
+            .whenComplete(
+                (_, _) -> {
+                  putting--;
+                  body.release();
+                })
             .thenCompose(won -> won ? completedFuture(true) : holdsOurSegment(key)),
         ours -> {
           if (ours) {
             batch.stored = true;
-            window.stored(batch.bytes * context.loop().scale(), context.loop().nowMs());
+
             acknowledgePrefix();
           } else {
             context.life().end("its log was sealed");
@@ -234,8 +224,7 @@ public final class LogWriter {
   }
 
   private boolean hasRoomFor(Batch batch) {
-    int most = yielding ? YIELDING_PUTS : isFull(batch) ? MAX_IN_FLIGHT : MAX_PUTS;
-    return inFlight.size() < MAX_IN_FLIGHT && putting.count() < most;
+    return inFlight.size() < MAX_IN_FLIGHT && (putting < MAX_PUTS || isFull(batch));
   }
 
   /** A lost put met either a seal or an earlier attempt of its own. */

@@ -25,6 +25,7 @@ public final class Section {
   private int rowBytes;
   private int rowsCrc;
   private int memoryBytes;
+  private long cost;
 
   Section(TableRef table, long slot, long loggedWallMs) {
     this.table = table;
@@ -96,6 +97,15 @@ public final class Section {
 
   public long loggedWallMs() {
     return loggedWallMs;
+  }
+
+  void addCost(long more) {
+    cost += more;
+  }
+
+  /** What the shares add to the node's debt. */
+  public long cost() {
+    return cost;
   }
 
   public int memoryBytes() {

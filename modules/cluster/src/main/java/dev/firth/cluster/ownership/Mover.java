@@ -166,7 +166,7 @@ public final class Mover {
         offer.incarnation().equals(context.self().id())
             && !context.life().over()
             && !ingest.draining()
-            && (offer.load() == 0 || !ingest.backlog().strained())
+            && (offer.load() == 0 || !ingest.backlog().behind())
             && kept + promised + offer.load() <= offer.ceiling();
     if (willing) {
       promised += offer.load();

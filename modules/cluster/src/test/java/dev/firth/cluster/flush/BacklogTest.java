@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.firth.cluster.Context;
 import dev.firth.cluster.Fixtures;
 import dev.firth.cluster.Fixtures.HoldingStore;
+import dev.firth.cluster.FlowLimits;
 import dev.firth.cluster.log.Entry;
 import dev.firth.cluster.log.LogWriter;
 import dev.firth.cluster.log.Section;
@@ -13,208 +14,146 @@ import dev.firth.runtime.ManualLoop;
 import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
 import java.nio.ByteBuffer;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 class BacklogTest {
   private static final TableRef TABLE = new TableRef(new UUID(1, 2), new TableName("a", "t"));
-  private static final int MB = 1 << 20;
+  private static final long MB = 1 << 20;
+  private static final Entry TINY = new Entry(0, 1, 0, 1, 0, 1, 0, "robot:1");
 
   private final ManualLoop loop = new ManualLoop(1);
   private final HoldingStore store = new HoldingStore(loop);
   private final Context context = Fixtures.context(loop, store, "writer");
   private final LogWriter log = new LogWriter(context, () -> true, Section::release);
-  private final Backlog backlog = new Backlog(context, log);
-  private final TableFlusher flooded = new TableFlusher(context, null, backlog);
-  private final TableFlusher quiet = new TableFlusher(context, null, backlog);
+  private final Backlog backlog = new Backlog(context, log, () -> {});
+  private final Backlog.Account flooded = backlog.openAccount();
+  private final Backlog.Account quiet = backlog.openAccount();
 
   @Test
-  void lateUploadsRefuseTheFloodedTableAndNotTheQuietOne() {
-    flooded.charge(50 * MB);
-    quiet.charge(10_000);
-    CompletableFuture<Void> uploads = new CompletableFuture<>();
-    var _ = backlog.uploads().start(1, loop.nowMs(), () -> uploads);
-    pass(1_500);
-    assertThat(backlog.objection(flooded)).as("one slow upload is only bad luck").isNull();
+  void aNodeMayOweWhatItHasLatelyPaidAndABurst() {
+    assertThat(backlog.room()).isEqualTo(64 * MB);
+    flush(flooded, 64 * MB).complete(null);
+    assertThat(backlog.room()).isEqualTo(128 * MB);
+    flooded.owe(100 * MB);
+    assertThat(backlog.room()).isEqualTo(28 * MB);
 
-    var _ = backlog.uploads().start(1, loop.nowMs(), () -> uploads);
-    pass(1_500);
-    assertThat(backlog.objection(flooded)).contains("behind");
-    assertThat(backlog.objection(quiet)).isNull();
+    pass(FlowLimits.DEBT_MS + 100);
 
-    uploads.complete(null);
-    pass(100);
-    assertThat(backlog.objection(flooded)).isNull();
-    assertThat(backlog.strained()).isTrue();
-    pass(11_000);
-    assertThat(backlog.strained()).isFalse();
+    assertThat(backlog.room()).isEqualTo(-36 * MB);
   }
 
   @Test
-  void aBurstIsTakenOnlyAsFastAsTheLogHasBeenStoring() {
-    store.hold("logs/");
-    int first = fill();
-    store.release();
-    pass(200);
-    store.hold("logs/");
-    int second = fill();
-    store.release();
-    pass(200);
+  void lateFlushesHoldBackTheFloodedTableAndNotTheQuietOne() {
+    CompletableFuture<Void> late = flush(flooded, 50 * MB);
+    quiet.owe(10_000);
+    pass(1_200);
+    assertThat(backlog.room()).isPositive();
 
-    assertThat(first).isBetween(60, 70);
-    assertThat(second).isBetween(2 * first - 2, 2 * first + 2);
-  }
+    pass(1_300);
+    assertThat(backlog.room()).isLessThan(-50 * MB);
+    assertThat(flooded.withinShare()).isFalse();
+    assertThat(quiet.withinShare()).isTrue();
 
-  @Test
-  void aNodeStaysStrainedWhileItsWindowHoldsWritesBack() {
-    CompletableFuture<Void> late = new CompletableFuture<>();
-    var _ = backlog.uploads().start(1, loop.nowMs(), () -> late);
-    pass(3_000);
     late.complete(null);
-    pass(100);
+    pass(300);
+    assertThat(backlog.room()).as("the window opens gradually").isBetween(MB, 16 * MB);
+    pass(2_700);
+    assertThat(backlog.room()).isGreaterThan(63 * MB);
+    assertThat(backlog.behind()).isFalse();
+  }
 
-    for (int round = 0; round < 16; round++) {
-      store.hold("logs/");
-      assertThat(fill()).isLessThan(20);
-      pass(800);
+  @Test
+  void oneSmallFlushThatIsStuckHoldsNobodyBack() {
+    var _ = flush(quiet, MB);
+    for (int i = 0; i < 50; i++) {
+      flush(flooded, 5 * MB).complete(null);
+      pass(200);
       assertThat(backlog.behind()).isFalse();
-      store.release();
-      pass(150);
-      pass(1_100);
     }
   }
 
   @Test
-  void onAFullLinkALesserFloodIsRefusedToo() {
-    flooded.charge(200 * MB);
-    TableFlusher lesser = new TableFlusher(context, null, backlog);
-    lesser.charge(5 * MB);
-    quiet.charge(MB);
-    var _ = backlog.uploads().start(1, loop.nowMs(), CompletableFuture::new);
-    pass(3_000);
+  void aLateLogOrLateReadingShutsTheWindow() {
+    backlog.review(2 * FlowLimits.LOG_MS);
+    assertThat(backlog.room()).isZero();
+    pass(FlowLimits.DEBT_MS + 100);
+    assertThat(backlog.room()).isEqualTo(64 * MB);
 
-    assertThat(backlog.objection(lesser)).contains("behind");
-    assertThat(backlog.objection(quiet)).isNull();
-  }
-
-  @Test
-  void theLogYieldsTheLinkToLateUploads() {
-    var _ = backlog.uploads().start(1, loop.nowMs(), CompletableFuture::new);
-    pass(3_000);
     store.hold("logs/");
-    for (int i = 0; i < 5; i++) {
-      append();
-      pass(70);
-    }
-
-    assertThat(log.openSlot()).isEqualTo(2);
-    store.release();
-    pass(200);
-    assertThat(log.position()).isEqualTo(3);
+    log.append(TABLE, TINY, ByteBuffer.allocate(1), 0);
+    pass(2 * FlowLimits.LOG_MS);
+    assertThat(backlog.room()).isZero();
   }
 
   @Test
-  void aLargeFlushWaitsForLateUploadsUntilItsOwnRowsAreOld() {
-    CompletableFuture<Void> late = new CompletableFuture<>();
-    var _ = backlog.uploads().start(1, loop.nowMs(), () -> late);
-    pass(3_000);
-    CompletableFuture<Void> first = backlog.uploads().start(8 * MB, loop.nowMs(), Futures::done);
-    assertThat(backlog.uploads().start(1_000, loop.nowMs(), Futures::done)).isDone();
-    pass(2_000);
-    CompletableFuture<Void> second = backlog.uploads().start(8 * MB, loop.nowMs(), Futures::done);
-    pass(3_900);
-    assertThat(first).isNotDone();
-
-    pass(200);
-    assertThat(first).isDone();
-    assertThat(second).isNotDone();
-    late.complete(null);
-    pass(100);
-    assertThat(second).isDone();
-  }
-
-  /** Reviews stop with the incarnation, and only its upload releases a flush's files. */
-  @Test
-  void aDeferredFlushLeavesThoughNothingReviewsTheBacklog() {
-    var _ = backlog.uploads().start(1, loop.nowMs(), CompletableFuture::new);
-    pass(3_000);
-    CompletableFuture<Void> deferred = backlog.uploads().start(8 * MB, loop.nowMs(), Futures::done);
-    assertThat(deferred).isNotDone();
-
-    loop.advance(6_000);
-
-    assertThat(deferred).isDone();
-  }
-
-  @Test
-  void deferredFlushesLeaveOldestFirstAndTwoForEachThatEnds() {
-    CompletableFuture<Void> late = new CompletableFuture<>();
-    var _ = backlog.uploads().start(8 * MB, loop.nowMs(), () -> late);
-    pass(3_000);
-    Map<Integer, CompletableFuture<Void>> startedByAgeMs = new HashMap<>();
+  void flushesThatMustWaitStartOldestFirst() {
+    CompletableFuture<Void> first = flush(flooded, 200 * MB);
+    Map<Integer, CompletableFuture<Void>> startedByAgeMs = new LinkedHashMap<>();
     for (int ageMs : List.of(100, 400, 200, 300)) {
-      Supplier<CompletableFuture<Void>> upload =
-          () -> startedByAgeMs.computeIfAbsent(ageMs, _ -> new CompletableFuture<>());
-      var _ = backlog.uploads().start(8 * MB, loop.nowMs() - ageMs, upload);
+      flooded.owe(30 * MB);
+      var _ =
+          flooded.pay(
+              30 * MB,
+              loop.nowMs() - ageMs,
+              () -> startedByAgeMs.computeIfAbsent(ageMs, _ -> new CompletableFuture<>()));
     }
+    assertThat(startedByAgeMs).isEmpty();
 
-    late.complete(null);
-    pass(100);
-    assertThat(startedByAgeMs).containsOnlyKeys(400);
+    first.complete(null);
+    loop.advance(1);
+    assertThat(startedByAgeMs.keySet()).containsExactly(400, 300);
     startedByAgeMs.get(400).complete(null);
-    assertThat(startedByAgeMs).containsOnlyKeys(400, 300, 200);
+    loop.advance(1);
+    assertThat(startedByAgeMs.keySet()).containsExactly(400, 300, 200);
   }
 
   @Test
-  void tinyWritesAreRefusedByTheirNumberUntilTheirIdsAreStored() {
-    Entry tiny = new Entry(0, 1, 0, 1, 0, 1, 0, "robot:1");
+  void tinyWritesUseUpTheRoomByTheirNumberUntilTheirIdsAreStored() {
     long taken = 0;
-    while (backlog.objection(flooded) == null) {
+    while (backlog.room() > 0) {
       for (int i = 0; i < 20_000; i++, taken++) {
-        flooded.charge(log.append(TABLE, tiny, ByteBuffer.allocate(1)));
+        flooded.hold(log.append(TABLE, TINY, ByteBuffer.allocate(1), 0));
       }
       pass(100);
       backlog.measureReplay(0);
     }
     assertThat(taken).isBetween(1_500_000L, 2_000_000L);
     assertThat(backlog.bytes()).isLessThan(context.bufferBytes() / 10);
-    assertThat(backlog.objection(quiet)).isNull();
+    assertThat(quiet.stopReason()).isNull();
 
     backlog.measureReplay(log.openSlot());
-    assertThat(backlog.objection(flooded)).isNull();
+    assertThat(backlog.room()).isPositive();
   }
 
   @Test
-  void aFillingBufferCutsFlushesSmallerBeforeItRefuses() {
-    assertThat(backlog.flushBytes()).isEqualTo(32 * MB);
+  void aFillingWindowCutsFlushesSmallerBeforeItHoldsAnythingBack() {
+    assertThat(backlog.flushEarly(31 * MB, 31 * MB)).isFalse();
+    assertThat(backlog.flushEarly(32 * MB, 32 * MB)).isTrue();
 
-    flooded.charge(context.bufferBytes() * 5 / 8);
+    flooded.owe(50 * MB);
 
-    assertThat(backlog.flushBytes()).isEqualTo(8 * MB);
-    assertThat(backlog.objection(flooded)).isNull();
+    assertThat(backlog.flushEarly(2 * MB, 2 * MB)).isTrue();
+    assertThat(backlog.flushEarly(MB, MB)).isFalse();
+    assertThat(backlog.room()).isPositive();
   }
 
-  /** Appends megabytes until they are refused, and counts them. */
-  private int fill() {
-    int taken = 0;
-    for (; backlog.objection(flooded) == null; taken++) {
-      append();
-    }
-    return taken;
-  }
-
-  private void append() {
-    Entry entry = new Entry(0, 1, 0, 1, 0, MB, 0, "id");
-    flooded.charge(log.append(TABLE, entry, ByteBuffer.allocate(MB)));
+  /** Starts a flush, which ends when the result is completed. */
+  private CompletableFuture<Void> flush(Backlog.Account account, long cost) {
+    CompletableFuture<Void> end = new CompletableFuture<>();
+    account.owe(cost);
+    Futures.logFailure(account.pay(cost, loop.nowMs(), () -> end), "A flush");
+    return end;
   }
 
   private void pass(long ms) {
-    loop.advance(ms);
-    backlog.review();
+    for (long left = ms; left > 0; left -= 100) {
+      loop.advance(Math.min(left, 100));
+      backlog.review(0);
+    }
   }
 }

@@ -123,7 +123,7 @@ class LogTest {
     loop.random().nextBytes(bytes);
     ByteBuffer rows = ByteBuffer.wrap(bytes);
     log.append(
-        table, new Entry(0, 1, offset, 1, 0, size, Entry.digestOf(rows), "é:" + offset), rows);
+        table, new Entry(0, 1, offset, 1, 0, size, Entry.digestOf(rows), "é:" + offset), rows, 0);
     log.answer(new Answer.Ack(0, 1, offset++, 1, false, ""), answers::add);
     return bytes;
   }

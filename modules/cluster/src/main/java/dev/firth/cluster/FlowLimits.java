@@ -1,0 +1,44 @@
+package dev.firth.cluster;
+
+/**
+ * Every figure by which an owner decides how much to take on.
+ *
+ * <p>The unit is <i>cost</i>: bytes of rows, plus as many bytes as would cost a node the same as
+ * its other work for them.
+ */
+public final class FlowLimits {
+  private FlowLimits() {}
+
+  /** What a share costs beyond its rows, for its frame, its ID and its answer. Measured. */
+  public static final int SHARE_COST = 8_000;
+
+  /**
+   * A node may owe as much as it has paid in this time. It covers a tick and a flush, and leaves
+   * most of the 10 s for an heir to pay instead.
+   */
+  public static final long DEBT_MS = 3_000;
+
+  /** What a node may owe on top of that, so that an idle one takes a burst and a busy one grows. */
+  public static final long BURST_COST = 64 << 20;
+
+  /** Writes that take longer than this to be read and logged are queueing: three slow puts. */
+  public static final long LOG_MS = 600;
+
+  /** A flush that takes longer than this is queueing. The largest needs 1 s on a slow core. */
+  public static final long FLUSH_MS = 1_250;
+
+  /** A table takes no writes while a row of it has been invisible for this much of the 10 s. */
+  public static final long LATE_MS = 6_500;
+
+  /** The longest that a share or an ask waits for room before it is answered. */
+  public static final long WAIT_MS = 2_000;
+
+  /** For how long room is kept for a sender that has been granted it. */
+  public static final long GRANT_MS = 1_000;
+
+  /** A grant covers a sender's writes up to this much younger than the next sender's oldest. */
+  public static final long TURN_MS = 500;
+
+  /** A flush is cut into this many parts of the window while the window is nearly used up. */
+  public static final int WINDOW_PARTS = 32;
+}

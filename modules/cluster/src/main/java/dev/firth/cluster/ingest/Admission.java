@@ -1,0 +1,236 @@
+package dev.firth.cluster.ingest;
+
+import static dev.firth.cluster.FlowLimits.SHARE_COST;
+import static dev.firth.cluster.FlowLimits.TURN_MS;
+import static dev.firth.cluster.FlowLimits.WAIT_MS;
+import static java.util.Comparator.comparingLong;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.firth.cluster.Context;
+import dev.firth.cluster.flush.Backlog;
+import dev.firth.cluster.ingest.Line.Waiter;
+import dev.firth.cluster.log.LogWriter;
+import dev.firth.wire.Answer;
+import dev.firth.wire.Ask;
+import dev.firth.wire.Share;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Shares out the room that the {@link Backlog} has: fairly among tables, then fairly among a
+ * table's buckets, and oldest first within a bucket.
+ *
+ * <p>Mostly what waits here is asks, whose rows are still with their senders. A share that was sent
+ * without asking waits too, since receiving it was half of its cost. Nothing is decided here: to
+ * the order of a stream, this wait is like any delay in the network.
+ */
+final class Admission {
+  /** How many waiters are served before the loop's other work gets a turn. */
+  private static final int SERVED_PER_TASK = 128;
+
+  private final Context context;
+  private final Backlog backlog;
+  private final FairQueue<OwnedTable> tables = new FairQueue<>();
+  private final Map<OwnedTable, FairQueue<Line>> linesByTable = new HashMap<>();
+  private final Set<Line> lines = new LinkedHashSet<>();
+  private final SequencedSet<Waiter> byArrival = new LinkedHashSet<>();
+  private final Set<Grants> granted = new LinkedHashSet<>();
+  private long arrivals;
+  private long waitingBytes;
+  private boolean serving;
+  private boolean probing;
+private long probedMs;
+  private long readDelayMs;
+
+  Admission(Context context, LogWriter log) {
+    this.context = context;
+    this.backlog = new Backlog(context, log, this::serveSoon);
+  }
+
+  Backlog backlog() {
+    return backlog;
+  }
+
+  /** Has the bucket take the share now or in its turn, or else turns it away. */
+  void submit(OwnedBucket bucket, Share share, Consumer<Answer> callback) {
+    Backlog.Account account = bucket.table().account();
+    boolean hasGrant = share.granted() && bucket.table().grants.redeem(cost(share));
+    boolean inTurn =
+        hasGrant
+            ? bucket.shares.isEmpty() || bucket.tookPrevious(share)
+            : bucket.shares.isEmpty() && mayPass(bucket.table());
+    if (inTurn && account.stopReason() == null) {
+      bucket.take(share, callback);
+      return;
+    }
+    Waiter waiter = enqueue(bucket.shares, share, null, callback);
+    // The rows are copied only if they stay.
+    if (byArrival.contains(waiter)) {
+      waiter.share = share.detached();
+    }
+  }
+
+  void ask(OwnedBucket bucket, Ask ask, Consumer<Answer> callback) {
+    enqueue(bucket.asks, null, ask, callback);
+  }
+
+  /** Answers all that wait for a bucket that has stopped accepting. */
+  void close(OwnedBucket bucket) {
+    for (Line line : List.of(bucket.shares, bucket.asks)) {
+      while (!line.isEmpty()) {
+        Waiter waiter = line.waiters.first();
+        remove(waiter);
+        waiter.callback.accept(bucket.notOwner());
+      }
+    }
+  }
+
+  /** Notes that shares have waited this long to be read from their connections. */
+  void readLate(long delayMs) {
+    readDelayMs = Math.max(readDelayMs, delayMs);
+  }
+
+  void review() {
+    long nowMs = context.loop().nowMs();
+    backlog.review(readDelayMs + (probing ? nowMs - probedMs : 0));
+    readDelayMs = 0;
+    if (!probing) {
+      // This task waits as long as the shares that have been read do.
+      probing = true;
+probedMs = nowMs;
+      context.loop().admit(() -> probing = false);
+    }
+    granted.removeIf(grants -> grants.expire(nowMs));
+    while (longestWaitMs() >= WAIT_MS) {
+      turnAway(byArrival.getFirst());
+    }
+    serveSoon();
+  }
+
+  long longestWaitMs() {
+    return byArrival.isEmpty() ? 0 : context.loop().nowMs() - byArrival.getFirst().arrivedMs;
+  }
+
+  /** While there is room, those that wait are being served, and a newcomer goes behind them. */
+  private boolean mayPass(OwnedTable table) {
+    return (!serving && backlog.room() > 0) || table.account().withinShare();
+  }
+
+  private Waiter enqueue(
+      Line line, @Nullable Share share, @Nullable Ask ask, Consumer<Answer> callback) {
+    Waiter waiter = new Waiter(line, arrivals++, context.loop().nowMs(), share, ask, callback);
+    OwnedTable table = line.bucket.table();
+    tables.add(table);
+    linesByTable.computeIfAbsent(table, _ -> new FairQueue<>()).add(line);
+    lines.add(line);
+    line.waiters.add(waiter);
+    line.memoryBytes += waiter.memoryBytes;
+    waitingBytes += waiter.memoryBytes;
+    byArrival.add(waiter);
+    while (waitingBytes > context.bufferBytes() / 4) {
+      turnAway(Collections.max(lines, comparingLong(l -> l.memoryBytes)).waiters.last());
+    }
+    if (eligible(table)) {
+      serveSoon();
+    }
+    return waiter;
+  }
+
+  private boolean eligible(OwnedTable table) {
+    Backlog.Account account = table.account();
+    return account.stopReason() == null && (backlog.room() > 0 || account.withinShare());
+  }
+
+  private void serveSoon() {
+    if (!serving && !tables.isEmpty()) {
+      serving = true;
+      context.loop().execute(this::serve);
+    }
+  }
+
+  private void serve() {
+    for (int left = SERVED_PER_TASK; left > 0; left--) {
+      OwnedTable table = tables.first(this::eligible);
+      if (table == null) {
+        serving = false;
+        return;
+      }
+      FairQueue<Line> ofTable = requireNonNull(linesByTable.get(table));
+      Line line = requireNonNull(ofTable.first(_ -> true));
+      Waiter waiter = line.waiters.first();
+      remove(waiter);
+      long cost = waiter.ask == null ? admit(waiter) : grant(waiter, waiter.ask);
+      tables.charge(table, cost);
+      ofTable.charge(line, cost);
+    }
+    context.loop().schedule(0, this::serve);
+  }
+
+  private static long admit(Waiter waiter) {
+    Share share = requireNonNull(waiter.share);
+    waiter.line.bucket.take(share, waiter.callback);
+    return cost(share);
+  }
+
+  /**
+   * A sender's writes were made at about even times since its oldest. It gets room for those that
+   * are older than the next sender's, and a few more, so all backlogs are taken about in order. It
+   * gets at most half of the room, which is lost for a while if it then sends nothing.
+   */
+  private long grant(Waiter waiter, Ask ask) {
+    Line line = waiter.line;
+    double part = 1;
+    if (!line.isEmpty()) {
+      part = (line.waiters.first().madeMs - waiter.madeMs + TURN_MS) / (ask.waitedMs() + 1.0);
+    }
+    double askedCost = ask.bytes() + (double) ask.shares() * SHARE_COST;
+    part = Math.min(Math.min(part, 1), Math.max(0, backlog.room()) / 2.0 / askedCost);
+    long bytes = Math.max(ask.firstBytes(), (long) (ask.bytes() * part));
+    long cost = bytes + Math.max(1, (long) (ask.shares() * part)) * SHARE_COST;
+    Grants grants = line.bucket.table().grants;
+    grants.add(cost, context.loop().nowMs());
+    granted.add(grants);
+    waiter.callback.accept(new Answer.Grant(bytes, context.self().url()));
+    return cost;
+  }
+
+  private void turnAway(Waiter waiter) {
+    remove(waiter);
+    OwnedBucket bucket = waiter.line.bucket;
+    String reason = bucket.table().account().stopReason();
+    waiter.callback.accept(
+        waiter.ask == null
+            ? bucket.overloaded(requireNonNullElse(reason, "the node has all that it can commit"))
+            : new Answer.Grant(0, context.self().url()));
+  }
+
+  private void remove(Waiter waiter) {
+    Line line = waiter.line;
+    byArrival.remove(waiter);
+    line.waiters.remove(waiter);
+    line.memoryBytes -= waiter.memoryBytes;
+    waitingBytes -= waiter.memoryBytes;
+    if (line.isEmpty()) {
+      OwnedTable table = line.bucket.table();
+      FairQueue<Line> ofTable = requireNonNull(linesByTable.get(table));
+      lines.remove(line);
+      ofTable.remove(line);
+      if (ofTable.isEmpty()) {
+        linesByTable.remove(table);
+        tables.remove(table);
+      }
+    }
+  }
+
+  private static long cost(Share share) {
+    return (long) share.rows().remaining() + SHARE_COST;
+  }
+}

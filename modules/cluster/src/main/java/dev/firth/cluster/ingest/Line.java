@@ -1,0 +1,58 @@
+package dev.firth.cluster.ingest;
+
+import static java.util.Comparator.comparingLong;
+
+import dev.firth.wire.Answer;
+import dev.firth.wire.Ask;
+import dev.firth.wire.Share;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The shares, or the asks, that wait for room in one bucket, oldest first. */
+final class Line {
+  /** What waits, and has been waiting here since {@code arrivedMs}. */
+  static final class Waiter {
+    /** What any waiter takes of the heap, apart from rows. */
+    private static final int OVERHEAD_BYTES = 1 << 10;
+
+    final Line line;
+    final long number;
+    final long arrivedMs;
+    final long madeMs;
+    final long memoryBytes;
+    final Consumer<Answer> callback;
+    final @Nullable Ask ask;
+    @Nullable Share share;
+
+    Waiter(
+        Line line,
+        long number,
+        long nowMs,
+        @Nullable Share share,
+        @Nullable Ask ask,
+        Consumer<Answer> callback) {
+      this.line = line;
+      this.number = number;
+      this.arrivedMs = nowMs;
+      this.madeMs = ask == null ? nowMs : nowMs - ask.waitedMs();
+      this.memoryBytes = OVERHEAD_BYTES + (share == null ? 0L : share.rows().remaining());
+      this.share = share;
+      this.ask = ask;
+      this.callback = callback;
+    }
+  }
+
+  final OwnedBucket bucket;
+  final TreeSet<Waiter> waiters =
+      new TreeSet<>(comparingLong((Waiter w) -> w.madeMs).thenComparingLong(w -> w.number));
+  long memoryBytes;
+
+  Line(OwnedBucket bucket) {
+    this.bucket = bucket;
+  }
+
+  boolean isEmpty() {
+    return waiters.isEmpty();
+  }
+}

@@ -1,0 +1,218 @@
+package dev.firth.cluster.ingest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.firth.cluster.Context;
+import dev.firth.cluster.Fixtures;
+import dev.firth.cluster.Fixtures.HoldingStore;
+import dev.firth.cluster.FlowLimits;
+import dev.firth.cluster.flush.Backlog;
+import dev.firth.ids.IdSnapshot;
+import dev.firth.ids.StoredWriteIds;
+import dev.firth.runtime.ManualLoop;
+import dev.firth.wire.Answer;
+import dev.firth.wire.Ask;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.Place;
+import dev.firth.wire.Share;
+import dev.firth.wire.TableName;
+import dev.firth.wire.TableRef;
+import java.nio.ByteBuffer;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Each test begins with no room. The log is held, so no share is acknowledged. */
+class AdmissionTest {
+  private static final int MB = 1 << 20;
+  private static final ByteBuffer SMALL = ByteBuffer.allocate(100);
+  private static final ByteBuffer LARGE = ByteBuffer.allocate(30 * MB);
+
+  private final ManualLoop loop = new ManualLoop(1);
+  private final HoldingStore store = new HoldingStore(loop);
+  private final Context context = Fixtures.context(loop, store, "owner");
+  private final Ingest ingest =
+      new Ingest(
+          context, new StoredWriteIds(loop, context.storage(), "owner", 1 << 20), () -> true);
+  private final OwnedBucket bucket = adopt(1, 0);
+  private final Backlog.Account ballast = adopt(9, 0).table().account();
+  private final Map<String, ErrorCode> refused = new LinkedHashMap<>();
+  private final Map<String, Long> granted = new LinkedHashMap<>();
+
+  AdmissionTest() {
+    store.hold("logs/");
+    flood(bucket);
+    setRoom(0);
+  }
+
+  @Test
+  void aPipelineWaitsOutAShortSpellAndNothingIsSentTwice() {
+    send("a", null);
+    send("b", "a");
+    loop.advance(800);
+    assertThat(bucket.nextOffset()).isZero();
+    assertThat(ingest.waitedMs()).isEqualTo(800);
+
+    setRoom(MB);
+    send("c", "b");
+    loop.advance(500);
+
+    assertThat(bucket.nextOffset()).isEqualTo(3);
+    assertThat(refused).isEmpty();
+  }
+
+  @Test
+  void aQuietTableDoesNotWaitBehindAFlood() {
+    OwnedBucket quiet = adopt(2, 0);
+    send("flood", null);
+
+    submit(quiet, share(quiet, "quiet", null, SMALL));
+
+    assertThat(quiet.nextOffset()).isOne();
+    assertThat(bucket.nextOffset()).isZero();
+  }
+
+  @Test
+  void aBucketsSendersGetRoomOldestFirstAndOnlyForTheirOldestWrites() {
+    ask(bucket, "young", 1_000);
+    ask(bucket, "old", 9_999);
+    ask(bucket, "middle", 9_499);
+    loop.advance(500);
+    assertThat(granted).isEmpty();
+
+    setRoom(32 * MB);
+    loop.advance(100);
+
+    assertThat(granted.keySet()).containsExactly("old", "middle", "young");
+    assertThat(granted).containsEntry("old", 100_000L).containsEntry("young", 1_000_000L);
+  }
+
+  @Test
+  void roomIsSharedEvenlyAmongTablesAndThenAmongTheirBuckets() {
+    OwnedBucket sibling = adopt(1, 1);
+    OwnedBucket other = adopt(2, 0);
+    flood(other);
+    ByteBuffer rows = ByteBuffer.allocate(100_000 - FlowLimits.SHARE_COST);
+    setRoom(0);
+    for (OwnedBucket to : List.of(bucket, sibling, other)) {
+      IntStream.range(0, to == bucket ? 300 : 60)
+          .forEach(n -> submit(to, share(to, "w:" + n, null, rows)));
+    }
+
+    setRoom(80 * 100_000);
+    loop.advance(100);
+
+    assertThat(List.of(bucket.nextOffset(), sibling.nextOffset(), other.nextOffset()))
+        .containsExactly(20L, 20L, 40L);
+  }
+
+  @Test
+  void roomIsKeptForAGrantUntilItIsUsedOrLapses() {
+    setRoom(1);
+    ask(bucket, "first", 0);
+    ask(bucket, "second", 0);
+    loop.advance(100);
+    assertThat(granted).isEqualTo(Map.of("first", 100L));
+    loop.advance(FlowLimits.GRANT_MS);
+    assertThat(granted).containsOnlyKeys("first", "second");
+
+    send("unasked", null);
+    submit(bucket, share(bucket, "asked", null, SMALL).asGranted());
+    submit(bucket, share(bucket, "false claim", null, SMALL).asGranted());
+
+    assertThat(bucket.knows("asked")).isCompletedWithValue(true);
+    assertThat(bucket.nextOffset()).isOne();
+  }
+
+  @Test
+  void aGrantedShareDoesNotOvertakeTheOneBeforeIt() {
+    setRoom(1);
+    ask(bucket, "sender", 0);
+    loop.advance(100);
+    send("a", null);
+    submit(bucket, share(bucket, "b", "a", SMALL).asGranted());
+    setRoom(MB);
+    loop.advance(100);
+
+    assertThat(bucket.nextOffset()).isEqualTo(2);
+    assertThat(refused).isEmpty();
+  }
+
+  @Test
+  void everyWaiterIsAnsweredInTime() {
+    send("a", "b");
+    send("b", "a");
+    ask(bucket, "sender", 0);
+    loop.advance(FlowLimits.WAIT_MS + 100);
+
+    assertThat(refused).isEqualTo(Map.of("a", ErrorCode.OVERLOADED, "b", ErrorCode.OVERLOADED));
+    assertThat(granted).isEqualTo(Map.of("sender", 0L));
+    assertThat(ingest.waitedMs()).isZero();
+  }
+
+  @Test
+  void tooManyWaitingRowsTurnAwayTheNewestOfTheBucketThatHasMost() {
+    OwnedBucket flooded = adopt(1, 1);
+    IntStream.range(0, 8).forEach(n -> submit(flooded, share(flooded, "flood:" + n, null, LARGE)));
+    assertThat(refused).isEmpty();
+
+    submit(bucket, share(bucket, "other", null, LARGE));
+
+    assertThat(refused).isEqualTo(Map.of("flood:7", ErrorCode.OVERLOADED));
+  }
+
+  @Test
+  void nothingWaitsForABucketThatIsLeaving() {
+    send("a", null);
+    ask(bucket, "sender", 0);
+    bucket.stopAccepting();
+    loop.advance(1);
+
+    assertThat(refused).isEqualTo(Map.of("a", ErrorCode.NOT_OWNER, "sender", ErrorCode.NOT_OWNER));
+  }
+
+  /** Puts the bucket's table over its fair share. */
+  private static void flood(OwnedBucket of) {
+    of.table().account().owe(10 * MB);
+  }
+
+  private void setRoom(long cost) {
+    ballast.owe(ingest.backlog().room() - cost);
+  }
+
+  private void send(String id, String after) {
+    submit(bucket, share(bucket, id, after, SMALL));
+  }
+
+  private void submit(OwnedBucket to, Share share) {
+    to.accept(share, answer -> note(share.id(), answer));
+  }
+
+  private void ask(OwnedBucket to, String sender, long waitedMs) {
+    Ask ask = new Ask(to.table().known().ref(), to.number(), 10, 1_000_000, 100, waitedMs);
+    to.ask(ask, answer -> note(sender, answer));
+  }
+
+  private void note(String name, Answer answer) {
+    if (answer instanceof Answer.Grant grant) {
+      granted.put(name, grant.bytes());
+    } else {
+      refused.put(name, ((Answer.Refusal) answer).code());
+    }
+  }
+
+  private static Share share(OwnedBucket to, String id, String after, ByteBuffer rows) {
+    Place place = new Place(id.hashCode(), after, after == null ? 0 : after.hashCode());
+    return new Share(to.table().known().ref(), to.number(), id, place, 0, 1, rows);
+  }
+
+  private OwnedBucket adopt(int table, int number) {
+    TableRef ref = new TableRef(new UUID(1, table), new TableName("a", "t" + table));
+    var _ = ingest.adopt(Fixtures.table(ref), number, 1, IdSnapshot.EMPTY, "");
+    loop.advance(10);
+    return ingest.accepting(ref, number);
+  }
+}
