@@ -59,6 +59,14 @@ public interface Loop extends Executor {
   /** Like {@link #compute}, for work that can wait and gets a bounded share of the CPU. */
   <T> CompletableFuture<T> background(Callable<T> work);
 
+  /**
+   * The part of the CPU within this node's reach that it has needed since the last call, from 0 to
+   * 1. Background work does not count.
+   */
+  default double busy() {
+    return 0;
+  }
+
   default CompletableFuture<Void> sleep(long delayMs) {
     CompletableFuture<Void> done = new CompletableFuture<>();
     schedule(delayMs, () -> done.complete(null));

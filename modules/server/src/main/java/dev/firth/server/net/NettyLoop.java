@@ -32,11 +32,13 @@ public final class NettyLoop implements Loop {
   private final Executor compute;
   private final Executor bulk;
   private final Executor background;
+  private final CpuMeter cpu;
   private final RandomGenerator random;
   private final Queue<Runnable> admitted = new ConcurrentLinkedQueue<>();
   private final AtomicInteger admittedCount = new AtomicInteger();
 
-  NettyLoop(EventLoop events, Executor compute, Executor bulk, Executor background) {
+  NettyLoop(EventLoop events, Executor compute, Executor bulk, Executor background, CpuMeter cpu) {
+    this.cpu = cpu;
     this.bulk = bulk;
     this.events = events;
     this.compute = compute;
@@ -109,6 +111,11 @@ public final class NettyLoop implements Loop {
   @Override
   public <T> CompletableFuture<T> background(Callable<T> work) {
     return runOn(background, work);
+  }
+
+  @Override
+  public double busy() {
+    return cpu.busy();
   }
 
   private <T> CompletableFuture<T> runOn(Executor executor, Callable<T> work) {

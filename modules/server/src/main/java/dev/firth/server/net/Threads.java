@@ -14,20 +14,28 @@ import java.util.concurrent.locks.LockSupport;
 /**
  * All of a node's threads. None of the pools is shared between work that clients can cause at will
  * and work that the promises depend on.
+ *
+ * <p>On a full machine, debts are paid first. Heartbeats, commits and takeovers have the usual
+ * priority, flushes a lower one, and new writes and upkeep the lowest.
  */
 public final class Threads implements AutoCloseable {
   private static final int CORES = Runtime.getRuntime().availableProcessors();
+  private static final int FLUSHES = Thread.MIN_PRIORITY + 1;
+  private static final int NEW_WORK = Thread.MIN_PRIORITY;
 
   private final EventLoopGroup protocolGroup = Transport.newGroup("protocol", 1);
   private final EventLoopGroup pulseGroup = Transport.newGroup("pulse", 1);
-  private final EventLoopGroup io = Transport.newGroup("io", Math.clamp(CORES / 2, 1, 4));
-  private final EventLoopGroup streams = Transport.newGroup("stream", Math.clamp(CORES / 2, 1, 2));
-  private final EventLoopGroup forwarded = Transport.newGroup("forwarded", 1);
+  private final EventLoopGroup io = Transport.newGroup("io", Math.clamp(CORES / 2, 1, 4), NEW_WORK);
+  private final EventLoopGroup streams =
+      Transport.newGroup("stream", Math.clamp(CORES / 2, 1, 2), NEW_WORK);
+  private final EventLoopGroup forwarded = Transport.newGroup("forwarded", 1, NEW_WORK);
   private final EventLoopGroup store = Transport.newGroup("store", Math.clamp(CORES / 4, 1, 2));
-  private final ExecutorService compute = pool("compute", Math.clamp(CORES / 2, 2, 4));
-  private final ExecutorService bulk = pool("bulk", Math.clamp(CORES, 2, 8));
-  private final ExecutorService parsers = pool("parse", Math.clamp(CORES / 2, 1, 4));
-  private final ExecutorService background = pool("background", 1);
+  private final ExecutorService compute =
+      pool("compute", Math.clamp(CORES / 2, 2, 4), Thread.NORM_PRIORITY);
+  private final ExecutorService bulk = pool("bulk", Math.clamp(CORES, 2, 8), FLUSHES);
+  private final ExecutorService parsers = pool("parse", Math.clamp(CORES / 2, 1, 4), NEW_WORK);
+  private final ExecutorService background = pool("background", 1, NEW_WORK);
+  private final CpuMeter cpu = new CpuMeter();
   private final NettyLoop protocol = loopOn(protocolGroup);
   private final NettyLoop pulse = loopOn(pulseGroup);
 
@@ -99,17 +107,17 @@ public final class Threads implements AutoCloseable {
 
   private NettyLoop loopOn(EventLoopGroup group) {
     return new NettyLoop(
-        group.next(), compute, bulk, task -> background.execute(() -> runThenRest(task)));
+        group.next(), compute, bulk, task -> background.execute(() -> runThenRest(task)), cpu);
   }
 
   /** Resting as long as the task ran holds background work to half a core. */
-  private static void runThenRest(Runnable task) {
+  private void runThenRest(Runnable task) {
     long startNs = System.nanoTime();
-    task.run();
+    cpu.runInBackground(task);
     LockSupport.parkNanos(System.nanoTime() - startNs);
   }
 
-  private static ExecutorService pool(String name, int threads) {
-    return Executors.newFixedThreadPool(threads, new DefaultThreadFactory(name, true));
+  private static ExecutorService pool(String name, int threads, int priority) {
+    return Executors.newFixedThreadPool(threads, new DefaultThreadFactory(name, true, priority));
   }
 }

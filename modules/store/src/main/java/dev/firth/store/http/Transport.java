@@ -19,9 +19,13 @@ public final class Transport {
   private Transport() {}
 
   public static EventLoopGroup newGroup(String name, int threads) {
+    return newGroup(name, threads, Thread.NORM_PRIORITY);
+  }
+
+  public static EventLoopGroup newGroup(String name, int threads, int priority) {
     return new MultiThreadIoEventLoopGroup(
         threads,
-        new DefaultThreadFactory(name, true),
+        new DefaultThreadFactory(name, true, priority),
         Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
   }
 
