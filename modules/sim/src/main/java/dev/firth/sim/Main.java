@@ -1,7 +1,13 @@
 package dev.firth.sim;
 
+import dev.firth.sim.scenario.CostedSeed;
+import dev.firth.sim.scenario.Scenario;
+import java.io.PrintStream;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -29,18 +35,58 @@ public final class Main implements Callable<Integer> {
   @Option(names = "--trace", description = "Run the first seed alone, and print every event.")
   boolean trace;
 
+  @Option(
+      names = "--costs",
+      description = "Run the seeds in which CPU, bytes and connections cost.")
+  boolean costs;
+
+  @Option(
+      names = "--scenario",
+      split = ",",
+      paramLabel = "NAME",
+      description = "Run these with costs, and print their figures: ${COMPLETION-CANDIDATES}.")
+  List<Scenario> scenarios = new ArrayList<>();
+
+  @Option(
+      names = "--timeline",
+      description = "Print a line for each second of a scenario, or of the first seed with costs.")
+  boolean timeline;
+
   public static void main(String[] args) {
     System.exit(new CommandLine(new Main()).execute(args));
   }
 
   @Override
   public Integer call() {
-    if (trace) {
+    PrintStream seconds = timeline ? System.out : null;
+    PrintStream events = trace ? System.out : null;
+    if (!scenarios.isEmpty()) {
+      return runScenarios(seconds, events) ? 0 : 1;
+    } else if (timeline || (trace && costs)) {
+      System.out.println(CostedSeed.run(seed, seconds, events));
+      return 0;
+    } else if (trace) {
       System.out.println(Simulation.run(seed, System.out));
       return 0;
     }
-    Seeds seeds = Seeds.run(seed, count, threads, Duration.ofDays(365), maxFailures);
+    Duration limit = Duration.ofDays(365);
+    Seeds seeds =
+        costs
+            ? Seeds.run(
+                n -> CostedSeed.run(n, null, null), seed, count, threads, limit, maxFailures)
+            : Seeds.run(seed, count, threads, limit, maxFailures);
     seeds.print(System.out);
     return seeds.failures().isEmpty() ? 0 : 1;
+  }
+
+  private boolean runScenarios(@Nullable PrintStream seconds, @Nullable PrintStream events) {
+    boolean held = true;
+    for (Scenario scenario : scenarios) {
+      Scenario.Report report = scenario.run(seed, seconds, events);
+      System.out.printf("%s, seed %d%n%s", scenario, seed, report.figures());
+      report.broken().forEach(limit -> System.out.println("seed " + seed + " FAILED " + limit));
+      held &= report.broken().isEmpty();
+    }
+    return held;
   }
 }

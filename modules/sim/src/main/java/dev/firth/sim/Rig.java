@@ -6,6 +6,7 @@ import dev.firth.sim.check.Ledger;
 import dev.firth.sim.faults.Faults;
 import dev.firth.sim.load.Api;
 import dev.firth.sim.load.Clients;
+import dev.firth.sim.world.Costs;
 import dev.firth.sim.world.Host;
 import dev.firth.sim.world.Network;
 import dev.firth.sim.world.SimStore;
@@ -20,6 +21,8 @@ public final class Rig {
 
   private final World world;
   private final Budgets budgets;
+  private final long tableBytes;
+  private final Costs costs;
   private final SimStore store;
   private final Network network;
   private final Checks checks;
@@ -27,11 +30,21 @@ public final class Rig {
   private final Faults faults;
 
   public Rig(World world, Budgets budgets) {
+    this(world, budgets, budgets.bufferBytes() / 2, Costs.NONE);
+  }
+
+  /**
+   * With costs, the rows are others than the checks know, so those watch a store that stays empty.
+   */
+  public Rig(World world, Budgets budgets, long tableBytes, Costs costs) {
+    this.tableBytes = tableBytes;
+    this.costs = costs;
     this.world = world;
     this.budgets = budgets;
     this.store = new SimStore(world);
     this.network = new Network(world);
-    this.checks = new Checks(world, store, budgets.graceMs());
+    this.checks =
+        new Checks(world, costs == Costs.NONE ? store : new SimStore(world), budgets.graceMs());
     this.clients = new Clients(world, network, store, checks.ledger(), new Api(world, network));
     this.faults = new Faults(this);
   }
@@ -48,9 +61,10 @@ public final class Rig {
             name,
             budgets.bufferBytes(),
             budgets.idBytes(),
-            budgets.bufferBytes() / 2,
+            tableBytes,
             Map.of(),
-            budgets.graceMs()));
+            budgets.graceMs()),
+        costs);
   }
 
   public void restartIfDead(String name) {

@@ -1,19 +1,23 @@
 package dev.firth.sim;
 
 import dev.firth.sim.Simulation.Result;
-import dev.firth.sim.Simulation.Weather;
 import dev.firth.sim.world.Violation;
 import java.io.PrintStream;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongFunction;
 
 /** Runs a range of seeds on several threads, and sums up what they reached and found. */
 public final class Seeds {
+  /** A run that passed. The slowest are reported for each kind. */
+  public record Passed(String kind, long visibleMs, long acknowledgedMs, Set<String> marks) {}
+
   private record Worst(long ms, long seed) {
     Worst max(Worst other) {
       return other.ms > ms ? other : this;
@@ -22,15 +26,29 @@ public final class Seeds {
 
   private final SortedMap<Long, Throwable> failures = new TreeMap<>();
   private final Map<String, Long> seedsByMark = new TreeMap<>();
-  private final Map<Weather, Worst> visible = new TreeMap<>();
-  private final Map<Weather, Worst> acknowledged = new TreeMap<>();
+  private final Map<String, Worst> visible = new TreeMap<>();
+  private final Map<String, Worst> acknowledged = new TreeMap<>();
+  private final LongFunction<Passed> family;
   private long passed;
 
-  private Seeds() {}
+  private Seeds(LongFunction<Passed> family) {
+    this.family = family;
+  }
 
   /** Stops early when the time is up, or after {@code maxFailures}. */
   public static Seeds run(long first, long count, int threads, Duration limit, int maxFailures) {
-    Seeds seeds = new Seeds();
+    return run(Seeds::forSafety, first, count, threads, limit, maxFailures);
+  }
+
+  /** The same for any family of seeds, which throws when a seed fails. */
+  public static Seeds run(
+      LongFunction<Passed> family,
+      long first,
+      long count,
+      int threads,
+      Duration limit,
+      int maxFailures) {
+    Seeds seeds = new Seeds(family);
     AtomicLong taken = new AtomicLong();
     long startNs = System.nanoTime();
     try (ExecutorService pool = Executors.newFixedThreadPool(threads)) {
@@ -61,10 +79,9 @@ public final class Seeds {
 
   public synchronized void print(PrintStream out) {
     seedsByMark.forEach((mark, seeds) -> out.printf("%8d  %s%n", seeds, mark));
-    visible.forEach(
-        (weather, worst) -> out.println("slowest to be visible, " + weather + ": " + worst));
+    visible.forEach((kind, worst) -> out.println("slowest to be visible, " + kind + ": " + worst));
     acknowledged.forEach(
-        (weather, worst) -> out.println("slowest to be acknowledged, " + weather + ": " + worst));
+        (kind, worst) -> out.println("slowest to be acknowledged, " + kind + ": " + worst));
     failures.forEach(
         (seed, failure) -> {
           String text =
@@ -74,20 +91,28 @@ public final class Seeds {
     out.println(passed + " seeds passed, " + failures.size() + " failed");
   }
 
+  private static Passed forSafety(long seed) {
+    Result result = Simulation.run(seed, null);
+    return new Passed(
+        result.weather().name(),
+        result.slowestVisibleMs(),
+        result.slowestAcknowledgedMs(),
+        result.marks().keySet());
+  }
+
   private void runOne(long seed) {
     try {
-      passed(seed, Simulation.run(seed, null));
+      passed(seed, family.apply(seed));
     } catch (RuntimeException | AssertionError | StackOverflowError e) {
       failed(seed, e);
     }
   }
 
-  private synchronized void passed(long seed, Result result) {
+  private synchronized void passed(long seed, Passed result) {
     passed++;
-    result.marks().keySet().forEach(mark -> seedsByMark.merge(mark, 1L, Long::sum));
-    visible.merge(result.weather(), new Worst(result.slowestVisibleMs(), seed), Worst::max);
-    acknowledged.merge(
-        result.weather(), new Worst(result.slowestAcknowledgedMs(), seed), Worst::max);
+    result.marks().forEach(mark -> seedsByMark.merge(mark, 1L, Long::sum));
+    visible.merge(result.kind(), new Worst(result.visibleMs(), seed), Worst::max);
+    acknowledged.merge(result.kind(), new Worst(result.acknowledgedMs(), seed), Worst::max);
   }
 
   private synchronized void failed(long seed, Throwable failure) {

@@ -5,6 +5,7 @@ import dev.firth.node.Node;
 import dev.firth.node.NodeSettings;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Loop;
+import java.util.ArrayList;
 import java.util.List;
 
 /** One process that runs a production {@link Node}. A restart is a new host with the same name. */
@@ -22,6 +23,7 @@ public final class Host {
   private final Loop loop;
   private final SimPeers peers;
   private final CountingAllocator allocator = new CountingAllocator();
+  private final List<Runnable> onCrash = new ArrayList<>();
   private final Node node;
   private final long monotonicOriginMs;
   private long wallErrorMs;
@@ -30,21 +32,23 @@ public final class Host {
   private boolean started;
   private boolean draining;
 
-  public Host(World world, SimStore store, Network network, NodeSettings settings) {
+  public Host(World world, SimStore store, Network network, NodeSettings settings, Costs costs) {
     this.world = world;
     this.name = settings.name();
     this.main = new Gate(world, name);
     this.pulse = new Gate(world, name);
     this.outbox = new Gate(world, name);
     this.monotonicOriginMs = world.between(-1L << 40, 1L << 40) - world.wallMs();
-    this.loop = new SimLoop(world, this, main);
+    Loop free = new SimLoop(world, this, main);
     this.peers = new SimPeers(world, network, this);
     StoreClient client = new StoreClient(store, this);
-    this.node =
-        new Node(
+    Environment environment =
+        costs.charge(
+            this,
             new Environment(
-                loop, client, new SimLoop(world, this, pulse), client, peers, allocator),
-            settings);
+                free, client, new SimLoop(world, this, pulse), client, peers, allocator));
+    this.loop = environment.loop();
+    this.node = new Node(environment, settings);
     network.attach(this);
     loop.execute(
         () ->
@@ -58,6 +62,12 @@ public final class Host {
     world.trace(() -> name + " ends");
     alive = false;
     gates().forEach(Gate::close);
+    onCrash.forEach(Runnable::run);
+  }
+
+  /** Registers what the kernel does when the process ends. */
+  public void onCrash(Runnable action) {
+    onCrash.add(action);
   }
 
   /** Drains the node, and then ends the process. */

@@ -1,0 +1,118 @@
+package dev.firth.sim.cost;
+
+import dev.firth.runtime.Futures;
+import dev.firth.runtime.Loop;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+
+/** A loop whose tasks wait for its thread, and whose other work waits for the machine's pools. */
+final class CostedLoop implements Loop {
+  /** As on the real loop, admitted tasks run for this long before the others get a turn. */
+  private static final double ADMIT_SLICE_US = 2_000;
+
+  private final Machine machine;
+  private final SimThread thread;
+  private final Loop free;
+  private final Queue<Runnable> admitted = new ArrayDeque<>();
+
+  CostedLoop(Machine machine, SimThread thread, Loop free) {
+    this.machine = machine;
+    this.thread = thread;
+    this.free = free;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    thread.execute(task);
+  }
+
+  @Override
+  public void admit(Runnable task) {
+    admitted.add(task);
+    if (admitted.size() == 1) {
+      thread.execute(this::runAdmitted);
+    }
+  }
+
+  private void runAdmitted() {
+    while (!admitted.isEmpty() && thread.debtUs() < ADMIT_SLICE_US) {
+      admitted.element().run();
+      admitted.remove();
+    }
+    if (!admitted.isEmpty()) {
+      thread.execute(this::runAdmitted);
+    }
+  }
+
+  @Override
+  public Timer schedule(long delayMs, Runnable task) {
+    boolean[] cancelled = {false};
+    Runnable unlessCancelled =
+        () -> {
+          if (!cancelled[0]) {
+            task.run();
+          }
+        };
+    Timer event = machine.world.after(delayMs, () -> thread.execute(unlessCancelled));
+    return () -> {
+      cancelled[0] = true;
+      event.cancel();
+    };
+  }
+
+  @Override
+  public long nowMs() {
+    return free.nowMs();
+  }
+
+  @Override
+  public long wallMs() {
+    return free.wallMs();
+  }
+
+  @Override
+  public RandomGenerator random() {
+    return free.random();
+  }
+
+  @Override
+  public int scale() {
+    return machine.scale;
+  }
+
+  @Override
+  public <T> CompletableFuture<T> compute(Callable<T> work) {
+    return runOn(machine.compute, Prices.FILE_BYTE, work);
+  }
+
+  @Override
+  public <T> CompletableFuture<T> bulk(Callable<T> work) {
+    return runOn(machine.bulk, Prices.FILE_BYTE, work);
+  }
+
+  @Override
+  public <T> CompletableFuture<T> background(Callable<T> work) {
+    return runOn(machine.background, Prices.MERGE_BYTE, work);
+  }
+
+  private <T> CompletableFuture<T> runOn(Pool pool, double bytePriceUs, Callable<T> work) {
+    CompletableFuture<Void> paid = new CompletableFuture<>();
+    CompletableFuture<T> done =
+        Futures.callOn(
+            job ->
+                pool.submit(
+                    () -> price(machine.allocator.measure(job), bytePriceUs),
+                    () -> execute(() -> paid.complete(null))),
+            work);
+    return paid.thenCompose(_ -> done);
+  }
+
+  private double price(FileMeter.Output output, double bytePriceUs) {
+    return output.files() == 0
+        ? Prices.COMPUTE
+        : output.files() * Prices.FILE + output.rowBytes() * machine.scale * bytePriceUs;
+  }
+}

@@ -1,0 +1,57 @@
+package dev.firth.sim.cost;
+
+import dev.firth.runtime.Peers;
+import dev.firth.wire.Answer;
+import dev.firth.wire.Share;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** A node's calls, paid for on the protocol loop at both ends, and its links for shares. */
+final class CostedPeers implements Peers {
+  private final Machine machine;
+  private final Datacenter datacenter;
+  private final Peers free;
+  private final Map<String, ForwardLink> links = new TreeMap<>();
+
+  CostedPeers(Machine machine, Datacenter datacenter, Peers free) {
+    this.machine = machine;
+    this.datacenter = datacenter;
+    this.free = free;
+    machine.host.onCrash(() -> links.values().forEach(ForwardLink::close));
+  }
+
+  @Override
+  public CompletableFuture<byte[]> call(
+      String url, String operation, byte[] request, long timeoutMs) {
+    return free.call(url, operation, charge(request), timeoutMs).thenApply(this::charge);
+  }
+
+  @Override
+  public void serve(String operation, Function<byte[], CompletableFuture<byte[]>> handler) {
+    free.serve(operation, request -> handler.apply(charge(request)).thenApply(this::charge));
+  }
+
+  @Override
+  public void forward(String url, Share share, Consumer<Answer> callback) {
+    linkTo(url).send(share, callback);
+  }
+
+  @Override
+  public CompletableFuture<Boolean> canForward(String url) {
+    return linkTo(url).opened;
+  }
+
+  private ForwardLink linkTo(String url) {
+    return links.computeIfAbsent(
+        url, _ -> new ForwardLink(machine, datacenter, url, () -> links.remove(url)));
+  }
+
+  private byte[] charge(byte[] message) {
+    machine.protocol.charge(Prices.CALL + message.length * Prices.METADATA_BYTE);
+    machine.outbound.pass(message.length, 1);
+    return message;
+  }
+}

@@ -1,0 +1,83 @@
+package dev.firth.sim.cost;
+
+import dev.firth.node.Environment;
+import dev.firth.sim.world.Host;
+import dev.firth.sim.world.World;
+import java.util.Map;
+
+/** One node's process on its machine, with the threads that the real server gives it. */
+public final class Machine {
+  /** The scheduler's weight for a thread of normal priority. */
+  static final double NORMAL = 1;
+
+  /** The same for the threads that write Parquet. It must follow the server's {@code Threads}. */
+  static final double FLUSHING = 1;
+
+  /** The same for the threads that take in new writes, and for upkeep. */
+  static final double RECEIVING = 1;
+
+  final World world;
+  final Host host;
+  final int scale;
+  final Processor processor;
+  final Link inbound;
+  final Link outbound;
+  final OpenFiles files = new OpenFiles();
+  final FileMeter allocator;
+  final SimThread protocol;
+  final Pool compute;
+  final Pool bulk;
+  final Pool background;
+  final StreamPort clients;
+  final StreamPort peers;
+  final Environment environment;
+
+  private final Hardware hardware;
+
+  Machine(Datacenter datacenter, Host host, Hardware hardware, Environment free) {
+    this.world = datacenter.world;
+    this.host = host;
+    this.hardware = hardware;
+    this.scale = datacenter.scale;
+    processor = new Processor(world, host, hardware, free.loop());
+    inbound = new Link(world, processor, hardware, Prices.NETWORK_RECEIVE_BYTE);
+    outbound = new Link(world, processor, hardware, Prices.NETWORK_SEND_BYTE);
+    allocator = new FileMeter(free.allocator());
+    int cores = (int) Math.ceil(hardware.cores());
+    protocol = processor.newThread("protocol", NORMAL);
+    compute = new Pool(processor, "compute", Math.clamp(cores / 2, 2, 4), NORMAL);
+    bulk = new Pool(processor, "bulk", Math.clamp(cores, 2, 8), FLUSHING);
+    background = new Pool(processor, "background", 1, RECEIVING);
+    SimThread pulse = processor.newThread("pulse", NORMAL);
+    SimThread store = processor.newThread("store", NORMAL);
+    clients =
+        new StreamPort(this, processor.newThread("stream", RECEIVING), datacenter.meters, false);
+    peers =
+        new StreamPort(this, processor.newThread("forwarded", RECEIVING), datacenter.meters, true);
+    environment =
+        new Environment(
+            new CostedLoop(this, protocol, free.loop()),
+            new CostedStore(this, store, protocol, datacenter, free.store()),
+            new CostedLoop(this, pulse, free.pulseLoop()),
+            new CostedStore(this, pulse, pulse, datacenter, free.pulseStore()),
+            new CostedPeers(this, datacenter, free.peers()),
+            allocator);
+  }
+
+  public Host host() {
+    return host;
+  }
+
+  public Hardware hardware() {
+    return hardware;
+  }
+
+  /** The microseconds on a core that each kind of thread has had. */
+  public Map<String, Double> usedUs() {
+    return processor.usedUs();
+  }
+
+  public int mostConnections() {
+    return files.most();
+  }
+}

@@ -1,0 +1,103 @@
+package dev.firth.sim.cost;
+
+import dev.firth.sim.world.World;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Queue;
+import java.util.function.Consumer;
+
+/**
+ * One thread's connections to one process of the store, with the limits of the real HTTP client.
+ */
+final class StoreConnections {
+  private static final int MOST = 1_024;
+  private static final long WAIT_MS = 10_000;
+  private static final long CONNECT_MS = 3_000;
+  private static final long IDLE_MS = 15_000;
+
+  /** How long the store keeps a connection whose close it may not have heard of. */
+  private static final long FORGOTTEN_MS = 20_000;
+
+  private record Waiter(long sinceMs, Consumer<Boolean> then) {}
+
+  private final World world;
+  private final Machine machine;
+  private final SimThread thread;
+  private final OpenFiles server;
+  private final Deque<Long> idleSinceMs = new ArrayDeque<>();
+  private final Queue<Waiter> waiters = new ArrayDeque<>();
+  private int busy;
+
+  StoreConnections(Machine machine, SimThread thread, OpenFiles server) {
+    this.world = machine.world;
+    this.machine = machine;
+    this.thread = thread;
+    this.server = server;
+    review();
+  }
+
+  /** Tells {@code then}, on the thread, whether it has a connection. */
+  void acquire(Consumer<Boolean> then) {
+    if (busy == MOST) {
+      waiters.add(new Waiter(world.nowMs(), then));
+      return;
+    }
+    busy++;
+    if (idleSinceMs.pollLast() != null || connect()) {
+      then.accept(true);
+    } else {
+      world.after(CONNECT_MS, () -> thread.execute(() -> failToConnect(then)));
+    }
+  }
+
+  /** Ends a request. One that has had no answer takes its connection with it. */
+  void release(boolean answered) {
+    if (answered) {
+      idleSinceMs.addLast(world.nowMs());
+    } else {
+      machine.files.close(1);
+      world.after(FORGOTTEN_MS, () -> server.close(1));
+    }
+    passOn();
+  }
+
+  private boolean connect() {
+    thread.charge(Prices.CONNECT);
+    if (!machine.files.open(1)) {
+      return false;
+    } else if (!server.open(1)) {
+      machine.files.close(1);
+      return false;
+    }
+    return true;
+  }
+
+  private void failToConnect(Consumer<Boolean> then) {
+    then.accept(false);
+    passOn();
+  }
+
+  private void passOn() {
+    busy--;
+    if (!waiters.isEmpty()) {
+      acquire(waiters.remove().then());
+    }
+  }
+
+  private void review() {
+    if (!machine.host.alive()) {
+      server.close(busy + idleSinceMs.size());
+      return;
+    }
+    while (!idleSinceMs.isEmpty() && world.nowMs() - idleSinceMs.getFirst() > IDLE_MS) {
+      idleSinceMs.removeFirst();
+      machine.files.close(1);
+      server.close(1);
+    }
+    while (!waiters.isEmpty() && world.nowMs() - waiters.element().sinceMs() > WAIT_MS) {
+      Waiter late = waiters.remove();
+      thread.execute(() -> late.then().accept(false));
+    }
+    world.after(1_000, this::review);
+  }
+}

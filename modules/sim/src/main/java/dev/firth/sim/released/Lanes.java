@@ -1,0 +1,85 @@
+package dev.firth.sim.released;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CountDownLatch;
+
+/** A client's lanes. A write ends once it is answered and is first in each of its lanes. */
+final class Lanes {
+  private record Waiter(List<Write> writes, CountDownLatch ended) {}
+
+  private final Map<Route, Lane> lanes = new LinkedHashMap<>(4);
+  private final List<Waiter> waiters = new ArrayList<>(0);
+
+  Collection<Lane> all() {
+    return lanes.values();
+  }
+
+  Lane add(Part part) {
+    Lane lane = lanes.computeIfAbsent(part.route, Lane::new);
+    lane.add(part);
+    part.lane = lane;
+    return lane;
+  }
+
+  Lane of(Part part) {
+    return requireNonNull(part.lane);
+  }
+
+  /** Opens the latch once every write that is here now has ended. */
+  void whenEnded(CountDownLatch latch) {
+    List<Write> last = new ArrayList<>();
+    lanes.values().forEach(lane -> last.add(lane.unfinished.getLast().write));
+    if (last.isEmpty()) {
+      latch.countDown();
+    } else {
+      waiters.add(new Waiter(last, latch));
+    }
+  }
+
+  /** Ends the writes that can end now that this lane has answers, in this lane and in others. */
+  void endWrites(Lane answered) {
+    Queue<Lane> changed = new ArrayDeque<>(2);
+    for (Lane lane = answered; lane != null; lane = changed.poll()) {
+      Part first = lane.unfinished.peekFirst();
+      if (first != null && canEnd(first.write)) {
+        end(first.write, changed);
+      }
+    }
+  }
+
+  private boolean canEnd(Write write) {
+    for (Part part : write.parts) {
+      if (part.outcome == null || of(part).unfinished.getFirst() != part) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void end(Write write, Queue<Lane> changed) {
+    for (Part part : write.parts) {
+      Lane lane = of(part);
+      lane.unfinished.removeFirst();
+      if (lane.unfinished.isEmpty()) {
+        lanes.remove(part.route);
+      } else {
+        changed.add(lane);
+      }
+    }
+    write.end();
+    for (int i = waiters.size() - 1; i >= 0; i--) {
+      List<Write> awaited = waiters.get(i).writes();
+      if (awaited.removeAll(List.of(write)) && awaited.isEmpty()) {
+        waiters.remove(i).ended().countDown();
+      }
+    }
+  }
+}

@@ -1,0 +1,91 @@
+package dev.firth.sim.released;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How much one client has lately written to each owner, and so which connections are worth having.
+ * A robot's one connection follows most of its bytes. A busy client adds one for each owner that
+ * gets enough, so a cluster's extra connections are bounded by its load and not by its clients.
+ */
+public final class Traffic {
+  private static final double MEMORY_S = 5;
+
+  /** Forwarding a write costs the nodes about as much as forwarding this many more bytes. */
+  private static final int BYTES_PER_WRITE = 32 << 10;
+
+  private static final double OPEN_WEIGHT = 4 * BYTES_PER_WRITE * MEMORY_S;
+  private static final double KEEP_WEIGHT = OPEN_WEIGHT / 3;
+  private static final double MOVE_MARGIN = 2 * BYTES_PER_WRITE;
+  private static final double MOVE_FACTOR = 1.5;
+
+  private static final class Flow {
+    final Node owner;
+    double weight;
+
+    Flow(Node owner) {
+      this.owner = owner;
+    }
+  }
+
+  private final List<Flow> flows = new ArrayList<>(2);
+
+  public void add(Node owner, int bytes) {
+    Flow flow = flowTo(owner);
+    if (flow == null) {
+      flow = new Flow(owner);
+      flows.add(flow);
+    }
+    flow.weight += BYTES_PER_WRITE + bytes;
+  }
+
+  /** Lets the past fade. */
+  public void age(long elapsedMs) {
+    double kept = Math.exp(-elapsedMs / (1000 * MEMORY_S));
+    flows.forEach(flow -> flow.weight *= kept);
+    flows.removeIf(flow -> flow.weight < BYTES_PER_WRITE / 8.0);
+  }
+
+  /** Where the client's first connection belongs. It stays unless another is clearly better. */
+  public Node bestHome(Node current) {
+    Node best = current;
+    double toBeat = MOVE_FACTOR * weightOf(current) + MOVE_MARGIN;
+    for (Flow flow : flows) {
+      if (flow.weight > toBeat && !flow.owner.isShunned()) {
+        best = flow.owner;
+        toBeat = flow.weight;
+      }
+    }
+    return best;
+  }
+
+  /** The owners that get enough to deserve a connection of their own. */
+  public List<Node> busyOwners() {
+    List<Node> busy = new ArrayList<>(0);
+    for (Flow flow : flows) {
+      if (flow.weight >= OPEN_WEIGHT && !flow.owner.isShunned()) {
+        busy.add(flow.owner);
+      }
+    }
+    return busy;
+  }
+
+  public boolean worthKeeping(Node owner) {
+    return weightOf(owner) >= KEEP_WEIGHT;
+  }
+
+  private double weightOf(Node owner) {
+    Flow flow = flowTo(owner);
+    return flow == null ? 0 : flow.weight;
+  }
+
+  private @Nullable Flow flowTo(Node owner) {
+    for (Flow flow : flows) {
+      if (flow.owner == owner) {
+        return flow;
+      }
+    }
+    return null;
+  }
+}

@@ -1,0 +1,62 @@
+package dev.firth.sim.released;
+
+import dev.firth.wire.Answer;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A write on its way. Once submitted, it belongs to the session's I/O thread. */
+public final class Write {
+  /** What a part takes in memory besides its rows. */
+  private static final int PART_BYTES = 256;
+
+  /** Hears, once, how the write ended. */
+  public interface Listener {
+    void acknowledged(Write write, List<Answer.Ack> acks);
+
+    void refused(Write write, Answer.Refusal refusal);
+  }
+
+  final int schemaId;
+  final boolean repeat;
+  final List<Part> parts = new ArrayList<>(1);
+  long submittedAtMs;
+
+  private final String id;
+  private final Listener listener;
+  private long bytes;
+
+  /** A {@code repeat} is a write that the owner may have accepted long before those around it. */
+  public Write(String id, int schemaId, boolean repeat, Listener listener) {
+    this.id = id;
+    this.schemaId = schemaId;
+    this.repeat = repeat;
+    this.listener = listener;
+  }
+
+  public void add(Route route, int rowCount, ByteBuffer rows) {
+    parts.add(new Part(this, route, rowCount, rows.slice()));
+    bytes += PART_BYTES + rows.remaining();
+  }
+
+  public String id() {
+    return id;
+  }
+
+  public long bytes() {
+    return bytes;
+  }
+
+  /** Tells the listener, now that every part has its last answer. */
+  void end() {
+    List<Answer.Ack> acks = new ArrayList<>(parts.size());
+    for (Part part : parts) {
+      if (part.outcome instanceof Answer.Refusal refusal) {
+        listener.refused(this, refusal);
+        return;
+      }
+      acks.add((Answer.Ack) part.outcome);
+    }
+    listener.acknowledged(this, acks);
+  }
+}

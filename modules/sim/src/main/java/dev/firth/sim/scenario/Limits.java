@@ -1,0 +1,48 @@
+package dev.firth.sim.scenario;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * What a run's figures must keep to. In every run, too, no write is given up, no healthy node is
+ * deposed, and no process runs out of files.
+ *
+ * @param bystandersMs the 99th percentile of waits, in buckets that were neither struck nor flooded
+ * @param lostSwaps the part of all swaps of heads
+ * @param goodput the worst ten seconds of a flood, as a part of the best
+ */
+record Limits(long waitMs, long visibleMs, long bystandersMs, double lostSwaps, double goodput) {
+  static final long ANY_MS = Long.MAX_VALUE;
+
+  /** The 15 s and the 10 s. */
+  static final Limits PROMISES = new Limits(15_000, 10_000, ANY_MS, 0.05, 0);
+
+  /** Writes wait for as long as the cluster is full, but those that it has taken must not. */
+  static final Limits FULL = new Limits(ANY_MS, 10_000, ANY_MS, 0.05, 0);
+
+  /** The broken ones, each as a rule's name, a colon and the figure. */
+  List<String> brokenBy(Figures run) {
+    List<String> broken = new ArrayList<>();
+    check(broken, run.waitMs() <= waitMs, "P6 wait: " + run.waitMs() + " ms");
+    check(broken, run.visibleMs() <= visibleMs, "P1 visible: " + run.visibleMs() + " ms");
+    check(broken, run.givenUp() == 0, "given up: " + run.givenUp() + " writes");
+    check(broken, run.deposed().isEmpty(), "healthy nodes deposed: " + run.deposed().size());
+    check(broken, run.bystandersMs() <= bystandersMs, "bystanders: " + run.bystandersMs() + " ms");
+    check(
+        broken,
+        run.lostSwaps() <= lostSwaps * run.swaps(),
+        "lost swaps: " + run.lostSwaps() + " of " + run.swaps());
+    check(
+        broken,
+        run.flood().worstMbPerS() >= goodput * run.flood().bestMbPerS(),
+        "goodput: " + run.flood());
+    check(broken, !run.connections().ranOut(), "open files: " + run.connections());
+    return broken;
+  }
+
+  private static void check(List<String> broken, boolean holds, String otherwise) {
+    if (!holds) {
+      broken.add(otherwise);
+    }
+  }
+}

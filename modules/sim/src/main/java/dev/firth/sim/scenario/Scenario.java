@@ -1,0 +1,161 @@
+package dev.firth.sim.scenario;
+
+import dev.firth.sim.cost.Hardware;
+import dev.firth.sim.cost.StoreServers.Size;
+import dev.firth.sim.scenario.Plan.Site;
+import dev.firth.sim.world.World;
+import java.io.PrintStream;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Named runs with costs. Each prints its figures, and the limits that they break. */
+public enum Scenario {
+  /** The whole fleet on 70 small machines: a pause, a dead committer, then a tenth killed. */
+  PEAK(
+      new Plan(
+          new Site(70, Scenario::anySmallMachine, 8, Size.spread(64), 100, 60_000),
+          Workload.fleet(1, 4),
+          new Limits(6_000, 8_000, 1_000, 0.01, 0),
+          trial -> threeFaults(trial, 7))),
+
+  /** The same with a sixth of the machines and the load, but the same hot bucket. */
+  SMALL_PEAK(
+      new Plan(
+          new Site(12, Scenario::anySmallMachine, 8, Size.spread(12), 64, 45_000),
+          Workload.mixed(250, 32, 10, 48),
+          new Limits(6_000, 8_000, 1_000, 0.01, 0),
+          trial -> threeFaults(trial, 1))),
+
+  /** Sixteen nodes with half a core each are nearly full, and two are killed. */
+  STARVED(
+      new Plan(
+          new Site(
+              16, _ -> new Hardware(0.5, 0.75, 1_000, false, true), 2, oneMachine(), 32, 45_000),
+          Workload.fleet(0.2, 1),
+          Limits.FULL,
+          trial -> {
+            trial.run(15_000);
+            Troubles.kill(trial, trial.healthyNode());
+            Troubles.kill(trial, trial.healthyNode());
+            trial.run(35_000);
+          })),
+
+  /** The large tables offer three times what the cluster can take. */
+  OVERLOAD(
+      flood(
+          Workload.mixed(150, 32, 1, 24),
+          trial -> trial.flood(bucket -> bucket.table.buckets() > 4, 10, 30_000))),
+
+  /** One bucket is offered twice what its owner can take. */
+  HOT_BUCKET(
+      flood(
+          Workload.mixed(100, 32, 10, 24),
+          trial -> trial.flood(trial.hottest()::equals, 9, 30_000))),
+
+  /** A committer stops for 1.3 s and runs for 0.2 s, over and over. */
+  STUTTER(
+      ordinary(
+          trial ->
+              Troubles.stutter(
+                  trial, trial.committerOf(trial.hottest().table), 1_300, 200, 27_000))),
+
+  /** Three nodes are paused, 2.8 s apart. */
+  THREE_PAUSES(
+      ordinary(
+          trial -> {
+            for (int i = 0; i < 3; i++) {
+              Troubles.pause(trial, trial.ownerOf(trial.hottest()), 30_000);
+              trial.run(2_800);
+            }
+          })),
+
+  /** A node is killed, its heir is paused in the takeover, and the next heir is killed. */
+  HEIRS_FAIL(
+      ordinary(
+          trial -> {
+            Troubles.kill(trial, trial.ownerOf(trial.hottest()));
+            Troubles.pause(trial, trial.nextHeir(), 30_000);
+            trial.run(500);
+            Troubles.kill(trial, trial.nextHeir());
+          })),
+
+  /** A node's puts of data files fail, and nothing else does. */
+  DATA_PUTS(
+      ordinary(trial -> Troubles.failDataPuts(trial, trial.ownerOf(trial.hottest()), 30_000))),
+
+  /** With 3,000 tables and one store process, six of 18 nodes are cut from the store. */
+  STORE_CUT(
+      new Plan(
+          new Site(18, _ -> new Hardware(1.2, 1, 1_000, false, true), 2, oneMachine(), 16, 15_000),
+          new Workload(
+              8_000, 1, Workload.skewed(new Workload.Table("t", 4, 30, 4_000, 1), 3_000, 0)),
+          Limits.PROMISES,
+          trial -> {
+            trial.run(5_000);
+            for (int i = 0; i < 6; i++) {
+              Troubles.cutFromStore(trial, trial.healthyNode(), 20_000);
+            }
+            trial.run(30_000);
+          }));
+
+  @SuppressWarnings("ImmutableEnumChecker") // A plan holds only records and stateless functions.
+  private final Plan plan;
+
+  Scenario(Plan plan) {
+    this.plan = plan;
+  }
+
+  /** What a run measured, and the limits that it broke. */
+  public record Report(String figures, List<String> broken) {}
+
+  public Report run(long seed, @Nullable PrintStream timeline, @Nullable PrintStream trace) {
+    Figures figures = new Trial(new World(seed, trace), plan, timeline).run();
+    return new Report(figures.toString(), plan.limits().brokenBy(figures));
+  }
+
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+
+  /** Machines of one kind differ in speed by a factor of two. */
+  static Hardware anySmallMachine(World world) {
+    return Hardware.small(world.random().nextDouble(0.5, 1));
+  }
+
+  private static Size oneMachine() {
+    return new Size(1, 40_000, 4_000);
+  }
+
+  private static void threeFaults(Trial trial, int lastKilled) {
+    trial.run(20_000);
+    Troubles.pause(trial, trial.ownerOf(trial.hottest()), 30_000);
+    trial.run(40_000);
+    Troubles.kill(trial, trial.committerOf(trial.hottest().table));
+    trial.run(20_000);
+    for (int i = 0; i < lastKilled; i++) {
+      Troubles.kill(trial, trial.healthyNode());
+    }
+    trial.run(30_000);
+  }
+
+  /** Six equal machines, which take about 500 MB/s together and 85 each. */
+  private static Plan flood(Workload workload, Consumer<Trial> flood) {
+    return new Plan(
+        new Site(6, _ -> Hardware.small(0.75), 8, Size.spread(12), 100, 30_000),
+        workload,
+        new Limits(Limits.ANY_MS, 10_000, 1_000, 0.05, 0.9),
+        flood);
+  }
+
+  /** Eight machines with room to spare, and the half minute after a fault. */
+  private static Plan ordinary(Consumer<Trial> fault) {
+    return new Plan(
+        new Site(8, Scenario::anySmallMachine, 8, Size.spread(8), 32, 15_000),
+        Workload.mixed(100, 16, 3, 24),
+        Limits.PROMISES,
+        fault.andThen(trial -> trial.run(30_000)));
+  }
+}

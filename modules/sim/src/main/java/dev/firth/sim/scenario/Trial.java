@@ -1,0 +1,279 @@
+package dev.firth.sim.scenario;
+
+import dev.firth.cluster.BucketMap;
+import dev.firth.node.Node;
+import dev.firth.runtime.Futures;
+import dev.firth.runtime.api.Access;
+import dev.firth.runtime.api.ApiRequest;
+import dev.firth.sim.Rig;
+import dev.firth.sim.check.Commits;
+import dev.firth.sim.cost.Datacenter;
+import dev.firth.sim.faults.Faults;
+import dev.firth.sim.faults.Step;
+import dev.firth.sim.load.Admin;
+import dev.firth.sim.load.Api;
+import dev.firth.sim.world.Host;
+import dev.firth.sim.world.World;
+import dev.firth.wire.TableName;
+import dev.firth.wire.TableRef;
+import java.io.PrintStream;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** One run of a {@link Plan}, and what its script can do to the cluster. */
+final class Trial {
+  private static final long PATIENCE_MS = 120_000;
+
+  /** How often a reader loads each table, as {@code firth bench} does. */
+  private static final long POLL_MS = 500;
+
+  /** A cluster is back to normal once no write has been waiting for longer than this. */
+  private static final long NORMAL_WAIT_MS = 1_000;
+
+  private static final Set<Step> TAKEOVER = Set.of(Step.FREEZE, Step.SEAL, Step.CLAIM, Step.RETIRE);
+
+  final World world;
+
+  private final Plan plan;
+  private final Datacenter datacenter;
+  private final Rig rig;
+  private final Api api;
+  private final Depositions depositions;
+  private final Robots robots;
+  private final List<Bucket> buckets = new ArrayList<>();
+  private final Map<TableName, List<Bucket>> tables = new HashMap<>();
+  private final @Nullable PrintStream timeline;
+  private long floodFromMs;
+  private long floodToMs;
+
+  Trial(World world, Plan plan, @Nullable PrintStream timeline) {
+    this.world = world;
+    this.plan = plan;
+    this.timeline = timeline;
+    Plan.Site site = plan.site();
+    datacenter =
+        new Datacenter(world, site.scale(), site.store(), () -> site.hardware().apply(world));
+    // These are the parts of its memory that `firth serve` gives to rows, write IDs and tables.
+    long heap = site.memoryGb() * (1L << 30) * 40 / 100;
+    Rig.Budgets budgets =
+        new Rig.Budgets(heap * 45 / 100 / site.scale(), heap * 15 / 100 / site.scale(), 600_000);
+    rig = new Rig(world, budgets, heap / 4, datacenter);
+    api = rig.clients().api();
+    depositions = new Depositions(world);
+    rig.store().observe(depositions);
+    Commits.watch(rig.store(), this::committed);
+    List<String> urls = IntStream.range(0, site.nodes()).mapToObj(n -> "http://n" + n).toList();
+    urls.forEach(url -> world.after(world.between(0, 2_000), () -> rig.start(url)));
+    robots = new Robots(world, datacenter, plan.workload(), urls);
+  }
+
+  Figures run() {
+    warmUp();
+    Recorder recorder = new Recorder(world, datacenter, robots, buckets, timeline);
+    floodFromMs = world.nowMs();
+    plan.script().accept(this);
+    long endMs = world.nowMs();
+    Figures.Cpu cpu = recorder.cpu();
+    rig.faults().heal();
+    runUntil(bucket -> bucket.oldestUnansweredMs(world.nowMs()) <= NORMAL_WAIT_MS, 60_000);
+    long normalMs = world.nowMs();
+    robots.stop();
+    if (runUntil(Bucket::settled, PATIENCE_MS)) {
+      buckets.forEach(this::requireEachRowOnce);
+    }
+    Figures.Goodput goodput = recorder.goodput(floodFromMs, floodToMs > 0 ? floodToMs : endMs);
+    return recorder.figures(goodput, cpu, normalMs - endMs, endMs, depositions.healthy());
+  }
+
+  void run(long ms) {
+    world.run(ms);
+  }
+
+  /** The faults to inflict on a node, which is no longer healthy, nor its buckets bystanders. */
+  Faults strike(Host host, String what) {
+    say(host + " " + what);
+    depositions.struck(host);
+    buckets.forEach(bucket -> bucket.hit |= bucket.owner.equals(host.name()));
+    return rig.faults();
+  }
+
+  /** Offers some buckets a multiple of their usual rate, and waits until that is over. */
+  void flood(Predicate<Bucket> which, double surge, long ms) {
+    say("a flood of " + surge + " times the rate");
+    List<Bucket> flooded = buckets.stream().filter(which).toList();
+    flooded.forEach(bucket -> bucket.hit = true);
+    flooded.forEach(bucket -> bucket.surge = surge);
+    floodFromMs = world.nowMs();
+    world.run(ms);
+    floodToMs = world.nowMs();
+    flooded.forEach(bucket -> bucket.surge = 1);
+  }
+
+  Bucket hottest() {
+    return buckets.stream().max(Comparator.comparingDouble(bucket -> bucket.mbPerS)).orElseThrow();
+  }
+
+  /** The node that last served a bucket, or another if that one has been struck. */
+  Host ownerOf(Bucket bucket) {
+    return healthyOrOther(bucket.owner);
+  }
+
+  Host committerOf(Workload.Table table) {
+    CompletableFuture<BucketMap> map = new CompletableFuture<>();
+    ask(node -> node.buckets(Admin.name(table.name())), map::complete);
+    world.require(world.runUntil(map::isDone, PATIENCE_MS), "progress", () -> "no bucket map");
+    return healthyOrOther(String.valueOf(map.join().committer()));
+  }
+
+  /** Any running node that no fault has struck. */
+  Host healthyNode() {
+    return world.pick(healthyNodes());
+  }
+
+  /** Waits for a healthy node to take a step of a takeover, and gives that node. */
+  Host nextHeir() {
+    Host[] heir = {null};
+    Runnable stop =
+        rig.store()
+            .intercept(
+                exchange -> {
+                  if (exchange.request().writes()
+                      && TAKEOVER.contains(Step.of(exchange.request()))
+                      && exchange.request().from() instanceof Host from
+                      && !depositions.wasStruck(from)) {
+                    heir[0] = from;
+                  }
+                  return false;
+                });
+    world.runUntil(() -> heir[0] != null, 10_000);
+    stop.run();
+    return heir[0] != null ? heir[0] : healthyNode();
+  }
+
+  private List<Host> healthyNodes() {
+    return rig.running().stream().filter(host -> !depositions.wasStruck(host)).toList();
+  }
+
+  private Host healthyOrOther(String name) {
+    return healthyNodes().stream()
+        .filter(host -> host.name().equals(name))
+        .findAny()
+        .orElseGet(this::healthyNode);
+  }
+
+  private void warmUp() {
+    int nodes = plan.site().nodes();
+    world.run(2_001);
+    for (long endMs = world.nowMs() + PATIENCE_MS; !formed(nodes); world.run(500)) {
+      world.require(world.nowMs() < endMs, "progress", () -> "the cluster never formed");
+    }
+    String namespace = "{\"namespace\": [\"" + Admin.name("any").namespace() + "\"]}";
+    List<Workload.Table> all = plan.workload().tables();
+    // The tables come at 100 a second, and not all in one instant.
+    api.catalog(
+        "POST",
+        "namespaces",
+        namespace,
+        _ -> all.forEach(t -> world.after(world.between(0, 10L * all.size()), () -> create(t))));
+    world.require(
+        world.runUntil(() -> tables.size() == all.size(), PATIENCE_MS),
+        "progress",
+        () -> "only " + tables.size() + " tables were made");
+    for (int step = 1; step <= 30; step++) {
+      robots.setLevel(Math.min(1, step / 10.0));
+      world.run(plan.site().warmUpMs() / 30);
+    }
+  }
+
+  private boolean formed(int nodes) {
+    return rig.running().stream()
+        .allMatch(host -> host.started() && host.node().status().members().size() == nodes);
+  }
+
+  /** Compaction is off, since it would take a sample's files for small ones. */
+  private void create(Workload.Table table) {
+    TableName name = Admin.name(table.name());
+    String body =
+        """
+        {"name": "%s", "schema": %s, "properties": {"firth.bucket-key": "key",
+         "firth.buckets": "%d", "firth.compaction.enabled": "false"}}"""
+            .formatted(name.name(), Robots.SCHEMA, table.buckets());
+    api.catalog(
+        "POST",
+        "namespaces/" + name.namespace() + "/tables",
+        body,
+        _ -> ask(node -> node.buckets(name), map -> start(table, name, map)));
+  }
+
+  private void start(Workload.Table table, TableName name, BucketMap map) {
+    int hot = world.random().nextInt(table.buckets());
+    double usual = table.mbPerS() / (table.buckets() - 1 + table.hotFactor());
+    List<Bucket> own = new ArrayList<>();
+    for (BucketMap.Entry entry : map.buckets()) {
+      Bucket bucket =
+          new Bucket(
+              table, entry.bucket(), usual * (entry.bucket() == hot ? table.hotFactor() : 1));
+      bucket.owner = entry.url();
+      own.add(bucket);
+      robots.start(bucket, new TableRef(map.uuid(), name), entry);
+    }
+    buckets.addAll(own);
+    tables.put(name, own);
+    poll(name);
+  }
+
+  private void poll(TableName name) {
+    List<String> path = List.of("v1", "namespaces", name.namespace(), "tables", name.name());
+    ApiRequest load =
+        new ApiRequest(
+            "GET", path, Map.of("snapshots", "refs"), Map.of(), new byte[0], Access.OPEN);
+    var _ =
+        api.once(node -> node.catalog().handle(load))
+            .whenComplete((_, _) -> world.after(POLL_MS, () -> poll(name)));
+  }
+
+  private <T> void ask(Function<Node, CompletableFuture<T>> question, Consumer<T> then) {
+    Futures.on(api.once(question), then, _ -> world.after(200, () -> ask(question, then)));
+  }
+
+  private void committed(TableName name, List<Long> offsets) {
+    List<Bucket> own = tables.getOrDefault(name, List.of());
+    for (int i = 0; i < Math.min(own.size(), offsets.size()); i++) {
+      own.get(i).committed(offsets.get(i), world.nowMs());
+    }
+  }
+
+  private boolean runUntil(Predicate<Bucket> forAll, long limitMs) {
+    for (long endMs = world.nowMs() + limitMs; world.nowMs() < endMs; world.run(200)) {
+      if (buckets.stream().allMatch(forAll)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** A write that was given up may or may not be in the table. */
+  private void requireEachRowOnce(Bucket bucket) {
+    world.require(
+        bucket.committed >= bucket.acknowledged
+            && bucket.committed <= bucket.acknowledged + bucket.givenUp,
+        "P2 once",
+        () -> bucket + " has " + bucket.committed + " rows of " + bucket.acknowledged + " writes");
+  }
+
+  private void say(String event) {
+    if (timeline != null) {
+      timeline.printf("%7d # %s%n", world.nowMs(), event);
+    }
+  }
+}

@@ -1,0 +1,46 @@
+package dev.firth.sim.scenario;
+
+import dev.firth.sim.faults.Faults;
+import dev.firth.sim.world.Host;
+
+/** The faults that scenarios and seeds with costs share. Each returns at once. */
+final class Troubles {
+  private Troubles() {}
+
+  static void kill(Trial trial, Host host) {
+    kill(trial, host, Faults.UNTIL_HEALED);
+  }
+
+  /** The node comes back cold. */
+  static void kill(Trial trial, Host host, long downMs) {
+    trial.strike(host, "is killed").crash(host, downMs);
+  }
+
+  static void pause(Trial trial, Host host, long ms) {
+    trial.strike(host, "is paused for " + ms + " ms").pause(host, ms);
+  }
+
+  static void stutter(Trial trial, Host host, long stoppedMs, long runningMs, long ms) {
+    Faults faults = trial.strike(host, "stops for " + stoppedMs + " ms and runs for " + runningMs);
+    for (long atMs = 0; atMs + stoppedMs <= ms; atMs += stoppedMs + runningMs) {
+      trial.world.after(atMs, () -> faults.pause(host, stoppedMs));
+    }
+  }
+
+  static void cutFromStore(Trial trial, Host host, long ms) {
+    trial
+        .strike(host, "is cut from the store")
+        .cutFromStore(request -> request.from() == host, false, ms);
+  }
+
+  /** Its heartbeats, its log and its reads go on working. */
+  static void failDataPuts(Trial trial, Host host, long ms) {
+    trial
+        .strike(host, "cannot put data files")
+        .cutFromStore(
+            request ->
+                request.from() == host && request.writes() && request.key().contains("/rows/"),
+            false,
+            ms);
+  }
+}
