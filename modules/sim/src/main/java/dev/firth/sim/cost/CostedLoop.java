@@ -3,7 +3,9 @@ package dev.firth.sim.cost;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Loop;
 import java.util.ArrayDeque;
+import java.util.Map;
 import java.util.Queue;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
@@ -17,11 +19,14 @@ final class CostedLoop implements Loop {
   private final SimThread thread;
   private final Loop free;
   private final Queue<Runnable> admitted = new ArrayDeque<>();
+  private Map<String, Double> measured = Map.of();
+  private long measuredAtMs;
 
   CostedLoop(Machine machine, SimThread thread, Loop free) {
     this.machine = machine;
     this.thread = thread;
     this.free = free;
+    this.measuredAtMs = machine.world.nowMs();
   }
 
   @Override
@@ -76,6 +81,24 @@ final class CostedLoop implements Loop {
   @Override
   public RandomGenerator random() {
     return free.random();
+  }
+
+  /** As the server measures it: the kernel's work is no room, and background work is. */
+  @Override
+  public double busy() {
+    Map<String, Double> used = machine.usedUs();
+    long nowMs = machine.world.nowMs();
+    double elapsedUs = 1e3 * Math.max(1, nowMs - measuredAtMs);
+    Map<String, Double> cores = new TreeMap<>();
+    used.forEach(
+        (name, us) -> cores.put(name, (us - measured.getOrDefault(name, 0.0)) / elapsedUs));
+    measured = used;
+    measuredAtMs = nowMs;
+    double kernel = cores.getOrDefault("network", 0.0);
+    double all = cores.values().stream().mapToDouble(Double::doubleValue).sum();
+    double needed = all - kernel - cores.getOrDefault("background", 0.0);
+    double available = Math.max(0.01, machine.hardware().cores() - kernel);
+    return Math.min(1, Math.max(needed / available, cores.getOrDefault(thread.name, 0.0)));
   }
 
   @Override

@@ -10,11 +10,13 @@ public final class Machine {
   /** The scheduler's weight for a thread of normal priority. */
   static final double NORMAL = 1;
 
-  /** The same for the threads that write Parquet. It must follow the server's {@code Threads}. */
-  static final double FLUSHING = 1;
+  /**
+   * The same for the threads that write Parquet. The server's {@code Threads} gives them nice 3.
+   */
+  static final double FLUSHING = 0.51;
 
-  /** The same for the threads that take in new writes, and for upkeep. */
-  static final double RECEIVING = 1;
+  /** The same for the threads that take in new writes, and for upkeep: nice 4. */
+  static final double RECEIVING = 0.41;
 
   final World world;
   final Host host;

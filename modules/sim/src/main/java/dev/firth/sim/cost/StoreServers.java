@@ -62,7 +62,7 @@ public final class StoreServers {
 
   Server holderOf(String key) {
     // The multiplier spreads keys that differ only in their last character.
-    return servers.get(Math.floorMod(key.hashCode() * 0x9E3779B1 >> 8, servers.size()));
+    return servers.get(Math.floorMod((key.hashCode() * 0x9E3779B1) >> 8, servers.size()));
   }
 
   /** Counts a request, and tells whether it is within the rates. */
