@@ -16,8 +16,8 @@ final class Capacity {
   }
 
   /** Queues some units, and tells how long it is until they have been served. */
-  long take(double units) {
-    freeAtMs = Math.max(freeAtMs, world.nowMs()) + units / perMs;
+  long take(long units) {
+    freeAtMs = Math.max(freeAtMs, (double) world.nowMs()) + units / perMs;
     return (long) (freeAtMs - world.nowMs());
   }
 }

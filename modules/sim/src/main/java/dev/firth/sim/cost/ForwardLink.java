@@ -85,7 +85,7 @@ final class ForwardLink implements StreamSocket.Sender {
   }
 
   private void transmit(int tag, Sent sent) {
-    double bytes = (double) sent.share().rows().remaining() * machine.scale;
+    long bytes = (long) sent.share().rows().remaining() * machine.scale;
     machine.protocol.charge(Prices.CHECK * machine.scale + bytes * Prices.SEND_BYTE);
     machine.outbound.carry(bytes, machine.scale, () -> socket.send(tag, sent.share()));
   }

@@ -22,7 +22,7 @@ final class Link {
   }
 
   /** Carries bytes after all that came before them. */
-  void carry(double bytes, int messages, Runnable arrived) {
+  void carry(long bytes, int messages, Runnable arrived) {
     if (hardware.separate()) {
       kernel.execute(() -> world.after(pass(bytes, messages), arrived));
     } else {
@@ -31,7 +31,7 @@ final class Link {
   }
 
   /** Pays for small messages, which pass the queue. Tells how long the wire is now busy for. */
-  long pass(double bytes, int messages) {
+  long pass(long bytes, int messages) {
     if (hardware.separate()) {
       kernel.owe((bytes * bytePriceUs + messages * Prices.NETWORK_MESSAGE) / hardware.speed());
     }

@@ -79,7 +79,7 @@ public final class StreamSocket {
       bufferedBytes += share.rows().remaining();
       int scale = to.machine.scale;
       to.machine.inbound.carry(
-          (double) share.rows().remaining() * scale, scale, () -> arrive(to, tag, share));
+          (long) share.rows().remaining() * scale, scale, () -> arrive(to, tag, share));
     }
   }
 

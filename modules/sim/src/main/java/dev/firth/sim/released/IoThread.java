@@ -20,6 +20,6 @@ final class IoThread {
   }
 
   void stopTicks(Runnable ticker) {
-    throw new UnsupportedOperationException("Simulated clients never close");
+    world().trace(() -> "a client closes");
   }
 }

@@ -39,14 +39,13 @@ final class Robots {
    */
   private static final double LEAST_WRITES_PER_S = 1;
 
-  private record Process(
-      Network network, OpenFiles files, Nodes nodes, Map<Bucket, Route> routes) {}
+  private record Group(Network network, OpenFiles files, Nodes nodes, Map<Bucket, Route> routes) {}
 
-  private record Robot(int key, Process process, Session session, Map<String, Long> numbers) {}
+  private record Robot(int key, Group process, Session session, Map<String, Long> numbers) {}
 
   private final World world;
   private final int scale;
-  private final List<Process> processes = new ArrayList<>();
+  private final List<Group> processes = new ArrayList<>();
   private final List<Robot> robots = new ArrayList<>();
   private final byte[] noise = new byte[1 << 18];
   private double level;
@@ -60,12 +59,12 @@ final class Robots {
     for (int i = 0; i < workload.processes(); i++) {
       OpenFiles files = new OpenFiles();
       processes.add(
-          new Process(
+          new Group(
               new Network(world, datacenter, files), files, new Nodes(urls), new HashMap<>()));
     }
     int mostBuckets = workload.tables().stream().mapToInt(Workload.Table::buckets).max().orElse(1);
     for (int key = 0; key < Math.max(mostBuckets, workload.clients() / scale); key++) {
-      Process process = world.pick(processes);
+      Group process = world.pick(processes);
       Session session = new Session(process.network(), process.nodes(), () -> null, GIVE_UP_MS);
       robots.add(new Robot(key, process, session, new HashMap<>()));
     }
@@ -73,7 +72,7 @@ final class Robots {
 
   /** Starts a bucket's writes, given what the clients' lookup of its table found. */
   void start(Bucket bucket, TableRef table, BucketMap.Entry found) {
-    for (Process process : processes) {
+    for (Group process : processes) {
       Route route = new Route(table, bucket.number);
       route.learn(process.nodes().named(found.url()));
       process.routes().put(bucket, route);
