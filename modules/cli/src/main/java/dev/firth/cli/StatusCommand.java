@@ -1,5 +1,7 @@
 package dev.firth.cli;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.firth.client.Api;
 import dev.firth.client.FirthClient;
 import dev.firth.runtime.Json;
@@ -16,7 +18,7 @@ import picocli.CommandLine.Option;
 /** {@code firth status}. */
 @Command(
     name = "status",
-    description = "Shows the nodes, the tables that lag or are busiest, and recent handoffs.",
+    description = "Shows damage, the nodes, the tables that lag or are busiest, and handoffs.",
     footer = {"", "Example:", "  firth status --filter fleet. --json"})
 final class StatusCommand implements Callable<Integer> {
   @Option(
@@ -37,9 +39,19 @@ final class StatusCommand implements Callable<Integer> {
       var answer = client.api().get("/api/cluster?from=" + from + "&filter=" + Api.segment(filter));
       ClusterStatus status = Json.MAPPER.treeToValue(answer, ClusterStatus.class);
       output.print(
-          status, () -> (nodes(status) + tables(status) + handoffs(status)).stripTrailing());
+          status,
+          () ->
+              (damage(status) + nodes(status) + tables(status) + handoffs(status)).stripTrailing());
     }
     return 0;
+  }
+
+  private static String damage(ClusterStatus status) {
+    return columns(
+        List.of("DAMAGED OBJECT", "TABLE", "SEEN BY", "PROBLEM"),
+        status.damage(),
+        status.damage().size(),
+        d -> List.of(d.object(), requireNonNullElse(d.table(), "-"), d.node(), d.problem()));
   }
 
   private static String nodes(ClusterStatus status) {

@@ -6,6 +6,7 @@ import dev.firth.cluster.membership.Pulse;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Loop;
 import dev.firth.runtime.Peers;
+import dev.firth.store.DamagedException;
 import dev.firth.store.Storage;
 import dev.firth.store.Store;
 import dev.firth.tables.Owners;
@@ -51,6 +52,7 @@ public final class Cluster implements Writes, Owners {
   private final StreamTables streams;
   private final Tables tables;
   private final KnownTables known;
+  private final LastHeartbeat lastHeartbeat;
   private final Counters counters = new Counters();
   private final CompletableFuture<Void> started = new CompletableFuture<>();
   private Incarnation current;
@@ -63,6 +65,7 @@ public final class Cluster implements Writes, Owners {
     this.tables = buildTables.apply(this);
     this.streams = tables.streams();
     this.known = new KnownTables(streams, this::dropped);
+    this.lastHeartbeat = new LastHeartbeat(world.loop(), world.storage());
     this.current = incarnate();
   }
 
@@ -198,13 +201,15 @@ public final class Cluster implements Writes, Owners {
   @Override
   public CompletableFuture<Boolean> frozen(String incarnation) {
     return NodeRecord.read(world.storage(), incarnation)
-        .thenApply(
-            found -> found.filter(r -> r.value().state() != NodeRecord.State.LIVE).isPresent());
+        .thenApply(found -> found.value().state() != NodeRecord.State.LIVE);
   }
 
   private void route(Share share, boolean mayForward, Consumer<Answer> callback) {
     if (!current.serving()) {
       callback.accept(new Answer.Refusal(ErrorCode.UNAVAILABLE, notServing()));
+    } else if (world.storage().damage().stopping(share.table().name())
+        instanceof DamagedException found) {
+      callback.accept(new Answer.Refusal(found.code(), found.getMessage()));
     } else if (!current.reachesStore()) {
       // Its buckets may have heirs already. Were it to answer "overloaded" as its rows aged,
       // senders would take it for a live owner and wait for it until the cut healed.
@@ -263,7 +268,11 @@ public final class Cluster implements Writes, Owners {
         current
             .blindSpots
             .cleared()
-            .thenCompose(_ -> world.loop().sleep(REJOIN_MS))
+            .thenCompose(
+                _ ->
+                    CompletableFuture.allOf(
+                        world.loop().sleep(REJOIN_MS),
+                        lastHeartbeat.awaitOnStore(current.context.self(), current.beats())))
             .thenRun(
                 () -> {
                   if (drained == null) {

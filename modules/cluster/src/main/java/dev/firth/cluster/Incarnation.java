@@ -99,6 +99,10 @@ final class Incarnation {
     return joined && !context.life().over();
   }
 
+  long beats() {
+    return pulse.beats();
+  }
+
   boolean reachesStore() {
     return pulse.landing();
   }
@@ -117,7 +121,8 @@ final class Incarnation {
         ingest.backlog().bytes(),
         context.counters().totals(),
         tables,
-        context.counters().handoffs());
+        context.counters().handoffs(),
+        context.storage().damage().findings().stream().map(NodeStatus.Damage::of).toList());
   }
 
   private static NodeStatus.Table describe(OwnedTable table) {
@@ -138,7 +143,14 @@ final class Incarnation {
 
     checkpointer.review();
     pulse.report(checkpointer.progress());
-    long stuckMs = Math.min(backlog.oldestInvisibleMs(), backlog.sinceLastCommitMs());
+    // No other node would do better with a damaged table.
+    long oldestMs =
+        ingest.tables().stream()
+            .filter(table -> !context.storage().damage().stops(table.known().ref().name()))
+            .mapToLong(table -> table.flusher().oldestInvisibleMs())
+            .max()
+            .orElse(0);
+    long stuckMs = Math.min(oldestMs, backlog.sinceLastCommitMs());
     // While the store is down for everyone, giving way would only add a takeover to the recovery.
     if (Math.min(stuckMs, context.loop().nowMs() - pulse.landingSinceMs()) > STUCK_MS) {
       context.life().end("it could not flush or commit");

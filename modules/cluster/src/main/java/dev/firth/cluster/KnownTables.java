@@ -53,7 +53,7 @@ public final class KnownTables {
     KnownTable known = byRef.get(ref);
     return known != null
         ? completedFuture(known)
-        : streams.load(ref).thenApply(head -> learn(head.orElseThrow(() -> gone(ref))));
+        : streams.find(ref).thenApply(head -> learn(head.orElseThrow(() -> gone(ref))));
   }
 
   public static FirthException gone(TableRef ref) {

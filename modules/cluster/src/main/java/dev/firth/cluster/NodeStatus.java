@@ -1,8 +1,11 @@
 package dev.firth.cluster;
 
+import dev.firth.store.Damage.Finding;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one node is doing now.
@@ -20,18 +23,30 @@ public record NodeStatus(
     long bufferedBytes,
     Map<String, Long> counters,
     List<Table> tables,
-    List<Handoff> handoffs) {
+    List<Handoff> handoffs,
+    List<Damage> damage) {
 
   /** This status with more counters. */
   public NodeStatus withCounters(Map<String, Long> more) {
     Map<String, Long> all = new TreeMap<>(counters);
     all.putAll(more);
     return new NodeStatus(
-        self, ready, members, oldestInvisibleMs, bufferedBytes, all, tables, handoffs);
+        self, ready, members, oldestInvisibleMs, bufferedBytes, all, tables, handoffs, damage);
   }
 
   /** A table of which this node owns some buckets. */
   public record Table(String name, int buckets, long oldestInvisibleMs, List<Bucket> owned) {}
+
+  /**
+   * An object on the store that is not what it must be.
+   *
+   * @param table null if it belongs to no one table, or it is not known to which
+   */
+  public record Damage(String object, String problem, @Nullable String table) {
+    static Damage of(Finding finding) {
+      return new Damage(finding.key(), finding.problem(), Objects.toString(finding.table(), null));
+    }
+  }
 
   /** One owned bucket. */
   public record Bucket(int bucket, long epoch, long nextOffset, long bytesPerSecond) {}

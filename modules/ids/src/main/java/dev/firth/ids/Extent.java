@@ -1,6 +1,6 @@
 package dev.firth.ids;
 
-import dev.firth.wire.ErrorCode;
+import dev.firth.store.DamagedException;
 import dev.firth.wire.FirthException;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
@@ -16,7 +16,7 @@ record Extent(int position, int length, int checksum) {
   }
 
   static FirthException corrupt(String key, String problem) {
-    return new FirthException(ErrorCode.INTERNAL, "The write IDs in " + key + " " + problem);
+    return DamagedException.corrupt(key, "its write IDs " + problem);
   }
 
   static Extent read(ByteBuffer in) {

@@ -2,6 +2,7 @@ package dev.firth.ids;
 
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Loop;
+import dev.firth.store.DamagedException;
 import dev.firth.store.Storage;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -99,6 +100,6 @@ final class PackReader {
   private CompletableFuture<byte[]> range(String key, long position, int length) {
     return storage
         .getRange(key, position, length)
-        .thenApply(blob -> blob.orElseThrow(() -> Extent.corrupt(key, "are missing")).bytes());
+        .thenApply(blob -> blob.orElseThrow(() -> DamagedException.missing(key)).bytes());
   }
 }

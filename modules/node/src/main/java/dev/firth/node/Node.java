@@ -6,8 +6,10 @@ import dev.firth.cluster.NodeStatus;
 import dev.firth.cluster.Writes;
 import dev.firth.cluster.membership.NodeRecord;
 import dev.firth.imports.Imports;
+import dev.firth.runtime.Futures;
 import dev.firth.runtime.Loop;
 import dev.firth.runtime.api.ApiHandler;
+import dev.firth.store.DamagedException;
 import dev.firth.store.Storage;
 import dev.firth.tables.Tables;
 import dev.firth.upkeep.Upkeep;
@@ -114,10 +116,16 @@ public final class Node {
     return NodeRecord.read(storage, incarnation)
         .thenApply(
             found ->
-                switch (found.map(record -> record.value().state()).orElse(NodeRecord.State.LIVE)) {
+                switch (found.value().state()) {
                   case LIVE -> Standing.LIVE;
                   case FROZEN -> Standing.FROZEN;
                   case RETIRED -> Standing.RETIRED;
-                });
+                })
+        // A file whose writer cannot be looked up is left alone.
+        .exceptionallyCompose(
+            error ->
+                Futures.cause(error) instanceof DamagedException
+                    ? CompletableFuture.completedFuture(Standing.LIVE)
+                    : CompletableFuture.failedFuture(error));
   }
 }

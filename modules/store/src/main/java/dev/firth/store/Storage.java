@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * The store as protocol code uses it: on one loop, with retries and hedging.
  *
  * <p>A request that gets no answer in 30 s fails with {@link ErrorCode#UNAVAILABLE}. A put that
- * fails so may still land, at any later time.
+ * fails so may still land, at any later time. Records get {@link Checksums} as they are written,
+ * and a whole read that fails its checksum fails with a {@link DamagedException}.
  */
 public final class Storage {
 
@@ -33,6 +34,7 @@ public final class Storage {
   private final Store store;
   private final Hedges smallHedges;
   private final Hedges largeHedges;
+  private final Damage damage;
   private Consumer<String> slow = _ -> {};
 
   public Storage(Loop loop, Store store) {
@@ -40,6 +42,11 @@ public final class Storage {
     this.store = store;
     this.smallHedges = new Hedges(64);
     this.largeHedges = new Hedges(3);
+    this.damage = new Damage(loop);
+  }
+
+  public Damage damage() {
+    return damage;
   }
 
   /** Sets who is told the keys of whole reads and of puts that are slow or have failed. */
@@ -51,7 +58,8 @@ public final class Storage {
   public CompletableFuture<Optional<Blob>> get(String key) {
     return attempts("read " + key, RECORD_BYTES, () -> store.get(key))
         .whenSlow(() -> slow.accept(key))
-        .run();
+        .run()
+        .thenApply(found -> verified(key, found));
   }
 
   /** See {@link Store#getRange}. */
@@ -63,7 +71,8 @@ public final class Storage {
   public CompletableFuture<Optional<Blob>> refresh(String key, Blob known) {
     return attempts("read " + key, known.objectSize(), () -> store.refresh(key, known))
         .whenSlow(() -> slow.accept(key))
-        .run();
+        .run()
+        .thenApply(found -> verified(key, found));
   }
 
   /**
@@ -71,7 +80,7 @@ public final class Storage {
    * replaces nothing: on MinIO, a replacement that fails halfway can destroy the object.
    */
   public CompletableFuture<Void> put(String key, byte[] bytes) {
-    return put(key, Unpooled.wrappedBuffer(bytes));
+    return put(key, Unpooled.wrappedBuffer(Checksums.add(bytes)));
   }
 
   /** As {@link #put(String, byte[])}. The caller keeps the body alive until the future ends. */
@@ -97,7 +106,8 @@ public final class Storage {
    * Replaces the object that has this ETag or, when it is null, creates it. The bytes must hold a
    * nonce, which is how we know our own put after a lost reply.
    */
-  public CompletableFuture<Swap> swap(String key, @Nullable String etag, byte[] bytes) {
+  public CompletableFuture<Swap> swap(String key, @Nullable String etag, byte[] record) {
+    byte[] bytes = Checksums.add(record);
     Attempts<PutResult> attempts = putIf(key, etag, Unpooled.wrappedBuffer(bytes));
     return attempts
         .run()
@@ -136,6 +146,16 @@ public final class Storage {
     return uri.startsWith(store.root())
         ? Optional.of(uri.substring(store.root().length()))
         : Optional.empty();
+  }
+
+  private Optional<Blob> verified(String key, Optional<Blob> found) {
+    try {
+      found.ifPresent(blob -> Checksums.verify(key, blob.bytes()));
+      return found;
+    } catch (DamagedException e) {
+      damage.report(null, e);
+      throw e;
+    }
   }
 
   private static Swap judge(byte[] ours, Optional<Blob> current, boolean repeated) {

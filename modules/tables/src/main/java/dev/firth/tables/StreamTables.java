@@ -4,6 +4,7 @@ import dev.firth.wire.ErrorCode;
 import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -15,8 +16,16 @@ public interface StreamTables {
    */
   CompletableFuture<StreamTable> load(TableName name);
 
-  /** As {@link #load(TableName)}; empty once this very table has been dropped. */
+  /**
+   * As {@link #load(TableName)}, for a table that is known to have existed. It is empty only when
+   * the head proves that this very table has been dropped.
+   */
   CompletableFuture<Optional<StreamTable>> load(TableRef table);
+
+  /**
+   * As {@link #load(TableRef)}, for a table that a client named and that may never have existed.
+   */
+  CompletableFuture<Optional<StreamTable>> find(TableRef table);
 
   /**
    * Offers flushes, in order, and answers with a head that is on the store and in which each of
@@ -33,6 +42,9 @@ public interface StreamTables {
 
   /** As {@link #commit}, but at once and on this node, for rows that are already late. */
   CompletableFuture<Optional<StreamTable>> commitHere(TableRef table, List<Flush> flushes);
+
+  /** The committed offsets of every table. This reads every head. */
+  CompletableFuture<Map<TableRef, List<Long>>> offsets();
 
   /** Fetches what {@link #commitHere} would need, because it is likely to be called soon. */
   CompletableFuture<Void> warm(TableRef table);

@@ -3,7 +3,7 @@ package dev.firth.wire;
 import org.jspecify.annotations.Nullable;
 
 /** A refusal whose message is fit to show to the user. */
-public final class FirthException extends RuntimeException {
+public class FirthException extends RuntimeException {
   private static final long serialVersionUID = 1L;
 
   private final ErrorCode code;

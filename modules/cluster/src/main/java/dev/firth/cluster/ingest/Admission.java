@@ -47,7 +47,7 @@ final class Admission {
   private long waitingBytes;
   private boolean serving;
   private boolean probing;
-private long probedMs;
+  private long probedMs;
   private long readDelayMs;
 
   Admission(Context context, LogWriter log) {
@@ -105,7 +105,7 @@ private long probedMs;
     if (!probing) {
       // This task waits as long as the shares that have been read do.
       probing = true;
-probedMs = nowMs;
+      probedMs = nowMs;
       context.loop().admit(() -> probing = false);
     }
     granted.removeIf(grants -> grants.expire(nowMs));

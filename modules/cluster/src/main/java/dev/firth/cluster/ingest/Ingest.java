@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The buckets that this incarnation owns, and the log and flushes that they share. */
@@ -64,13 +65,31 @@ public final class Ingest {
   /**
    * Starts to own a bucket whose record names this incarnation. Its write IDs always come from that
    * record, even if this node has held the bucket before.
+   *
+   * @param check runs beside the reading of the IDs, and prevents the adoption by failing
    */
   public CompletableFuture<Void> adopt(
-      KnownTable known, int number, long epoch, IdSnapshot snapshot, String recordEtag) {
+      KnownTable known,
+      int number,
+      long epoch,
+      IdSnapshot snapshot,
+      String recordEtag,
+      Supplier<CompletableFuture<Void>> check) {
     if (!mayAdopt(known, number, epoch)) {
       return Futures.done();
     }
+    CompletableFuture<Void> checked = check.get();
     return ids.open(known.ref(), number, snapshot)
+        .thenCompose(
+            opened ->
+                checked
+                    .whenComplete(
+                        (_, error) -> {
+                          if (error != null) {
+                            opened.close();
+                          }
+                        })
+                    .thenApply(_ -> opened))
         .thenAccept(
             opened -> {
               if (mayAdopt(known, number, epoch)) {

@@ -8,6 +8,8 @@ import dev.firth.cluster.log.Entry;
 import dev.firth.ids.BucketIds;
 import dev.firth.ids.Sighting;
 import dev.firth.runtime.Futures;
+import dev.firth.store.Damage;
+import dev.firth.store.DamagedException;
 import dev.firth.wire.Answer;
 import dev.firth.wire.Ask;
 import dev.firth.wire.ErrorCode;
@@ -117,6 +119,10 @@ public final class OwnedBucket {
   private @Nullable CompletableFuture<Void> decide(Share share, Consumer<Answer> callback) {
     if (!accepting) {
       callback.accept(notOwner());
+      return null;
+    }
+    if (damage().stopping(share.table().name()) instanceof DamagedException found) {
+      callback.accept(new Answer.Refusal(found.code(), found.getMessage()));
       return null;
     }
     Sighting seen = ids.find(share.id());
@@ -254,6 +260,7 @@ public final class OwnedBucket {
         decideAfter(wait, share, callback),
         _ -> release.run(),
         error -> {
+          damage().found(share.table().name(), error, () -> knows(share.id()));
           callback.accept(
               new Answer.Refusal(ErrorCode.UNAVAILABLE, String.valueOf(error.getMessage())));
           release.run();
@@ -267,6 +274,10 @@ public final class OwnedBucket {
           CompletableFuture<Void> again = decide(share, callback);
           return again == null ? Futures.done() : decideAfter(again, share, callback);
         });
+  }
+
+  private Damage damage() {
+    return table.context().storage().damage();
   }
 
   private String moved() {

@@ -7,6 +7,7 @@ import dev.firth.rows.LoggedRows;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Loop;
 import dev.firth.store.Blob;
+import dev.firth.store.DamagedException;
 import dev.firth.store.Listed;
 import dev.firth.store.Storage;
 import java.nio.ByteBuffer;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 
@@ -90,14 +92,15 @@ public final class DeadLog {
                       : readSlot(end).thenCompose(_ -> seal(replayStart, position)));
     }
     return peek(replayStart, position)
-        .thenCompose(
-            _ -> {
+        .thenRun(
+            () -> {
               long reached = firstUnread(replayStart);
               if (reached < position) {
-                throw Segment.corrupt(Segment.key(incarnation, reached), "it is missing");
+                throw DamagedException.missing(Segment.key(incarnation, reached));
               }
-              return seal(replayStart, position);
-            });
+            })
+        .whenComplete((_, error) -> storage.damage().report(null, error))
+        .thenCompose(_ -> seal(replayStart, position));
   }
 
   /** Takes another heir's word for where {@link #seal} has found or put the seal. */
@@ -107,7 +110,9 @@ public final class DeadLog {
 
   /** Reads a part's shares, and checks each against its digest. */
   public CompletableFuture<List<LoggedRows>> rows(Part part) {
-    return bytes(part).thenCompose(bytes -> loop.compute(() -> shares(part, bytes)));
+    return bytes(part)
+        .thenCompose(bytes -> loop.compute(() -> shares(part, bytes)))
+        .whenComplete((_, error) -> storage.damage().report(part.table().name(), error));
   }
 
   /** The segments of all logs, without the seals. */
@@ -167,10 +172,9 @@ public final class DeadLog {
         .getRange(key, position, length)
         .thenApply(
             found ->
-                found
-                    .map(Blob::bytes)
+                Optional.of(found.orElseThrow(() -> DamagedException.missing(key)).bytes())
                     .filter(bytes -> bytes.length == length)
-                    .orElseThrow(() -> Segment.corrupt(key, "it is missing or cut short")));
+                    .orElseThrow(() -> Segment.corrupt(key, "it is cut short")));
   }
 
   private CompletableFuture<Void> readSlot(long slot) {

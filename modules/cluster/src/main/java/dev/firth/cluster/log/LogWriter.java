@@ -236,6 +236,11 @@ public final class LogWriter {
   }
 
   private void acknowledgePrefix() {
+    if (inDoubt()) {
+      // A store that has been away may be back with another disk, which only a heartbeat shows.
+      context.life().after(SEGMENT_MS, this::acknowledgePrefix);
+      return;
+    }
     while (!context.life().over() && !inFlight.isEmpty() && inFlight.peekFirst().stored) {
       Batch batch = inFlight.peekFirst();
       position = batch.slot + 1;

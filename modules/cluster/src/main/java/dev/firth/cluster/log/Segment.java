@@ -3,7 +3,7 @@ package dev.firth.cluster.log;
 import dev.firth.runtime.Crc;
 import dev.firth.runtime.SummedBody;
 import dev.firth.store.Blob;
-import dev.firth.wire.ErrorCode;
+import dev.firth.store.DamagedException;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
@@ -113,10 +113,7 @@ record Segment(boolean seal, List<Part> parts) {
   }
 
   static FirthException corrupt(String key, String problem) {
-    return new FirthException(
-        ErrorCode.INTERNAL,
-        "The log segment %s is corrupt: %s. Its buckets stay stopped until it is restored."
-            .formatted(key, problem));
+    return DamagedException.corrupt(key, problem);
   }
 
   static void putText(ByteBuffer out, String text) {

@@ -5,7 +5,6 @@ import dev.firth.cluster.Member;
 import dev.firth.runtime.Futures;
 import dev.firth.store.Stored;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -68,7 +67,6 @@ public final class Health {
         .thenApply(
             records ->
                 records.stream()
-                    .flatMap(Optional::stream)
                     .map(Stored::value)
                     .filter(r -> r.state() == NodeRecord.State.LIVE && !r.progress().draining())
                     .map(r -> new Peer(r.member(), r.progress()))

@@ -6,9 +6,9 @@ import dev.firth.cluster.Member;
 import dev.firth.cluster.Records;
 import dev.firth.runtime.Json;
 import dev.firth.runtime.Loop;
+import dev.firth.store.DamagedException;
 import dev.firth.store.Storage;
 import dev.firth.store.Stored;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -42,9 +42,19 @@ public record NodeRecord(
     return "nodes/" + incarnation;
   }
 
-  public static CompletableFuture<Optional<Stored<NodeRecord>>> read(
-      Storage storage, String incarnation) {
-    return storage.get(key(incarnation)).thenApply(found -> Stored.parse(found, NodeRecord.class));
+  /** Whatever names an incarnation was written after its record, so a missing one is damage. */
+  public static CompletableFuture<Stored<NodeRecord>> read(Storage storage, String incarnation) {
+    String key = key(incarnation);
+    return storage
+        .get(key)
+        .thenApply(found -> Stored.require(key, found, NodeRecord.class))
+        .whenComplete((_, error) -> storage.damage().report(null, error));
+  }
+
+  /** Fails unless the store holds the record at this counter or a later one. */
+  public static CompletableFuture<Stored<NodeRecord>> read(
+      Storage storage, String incarnation, long leastCounter) {
+    return read(storage, incarnation).thenApply(found -> atLeast(found, leastCounter));
   }
 
   /** Tries to move a record on, and answers with whatever it then is. */
@@ -55,6 +65,15 @@ public record NodeRecord(
         new NodeRecord(Records.FORMAT, old.counter + 1, loop.nonce(), old.member, state, progress);
     return storage
         .swap(key(old.member.id()), from.etag(), Json.write(next))
-        .thenApply(swap -> Stored.parse(swap.current(), NodeRecord.class).orElseThrow());
+        .thenApply(swap -> Stored.require(key(old.member.id()), swap.current(), NodeRecord.class))
+        .thenApply(found -> atLeast(found, next.counter));
+  }
+
+  private static Stored<NodeRecord> atLeast(Stored<NodeRecord> found, long counter) {
+    NodeRecord record = found.value();
+    if (record.counter < counter) {
+      throw DamagedException.wentBack(key(record.member.id()), counter, record.counter);
+    }
+    return found;
   }
 }

@@ -97,7 +97,7 @@ public final class Pulse {
   }
 
   /** How many heartbeats have landed. */
-  long beats() {
+  public long beats() {
     Landed last = landed;
     return last == null ? 0 : last.record().counter();
   }

@@ -119,7 +119,7 @@ public final class Reachability {
 
   private CompletableFuture<Void> freeze(Member member) {
     return NodeRecord.read(context.storage(), member.id())
-        .thenCompose(found -> freeze(found.orElseThrow(), FREEZE_TRIES));
+        .thenCompose(found -> freeze(found, FREEZE_TRIES));
   }
 
   private CompletableFuture<Void> freeze(Stored<NodeRecord> record, int triesLeft) {

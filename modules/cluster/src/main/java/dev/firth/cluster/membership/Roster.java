@@ -7,8 +7,10 @@ import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
 import dev.firth.runtime.Loop;
 import dev.firth.store.Blob;
+import dev.firth.store.DamagedException;
 import dev.firth.store.Listed;
 import dev.firth.store.Storage;
+import dev.firth.store.Stored;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Collections;
@@ -155,21 +157,32 @@ public final class Roster {
     return context
         .storage()
         .swap(KEY, blob.map(Blob::etag).orElse(null), Json.write(next))
-        .thenAccept(swap -> learn(swap.current()));
+        .thenAccept(swap -> learn(swap.current(), next.counter()));
   }
 
   public CompletableFuture<Void> refresh() {
     Storage storage = context.storage();
+    long floor = body.counter();
     return blob.map(known -> storage.refresh(KEY, known))
         .orElseGet(() -> storage.get(KEY))
-        .thenAccept(this::learn);
+        .thenAccept(found -> learn(found, floor))
+        .whenComplete((_, error) -> storage.damage().report(null, error));
   }
 
-  private void learn(Optional<Blob> found) {
-    if (found.isEmpty() || found.map(Blob::etag).equals(blob.map(Blob::etag))) {
+  /**
+   * The roster is never deleted, so one older than the floor, which was seen earlier, is damage.
+   */
+  private void learn(Optional<Blob> found, long floor) {
+    if (found.map(Blob::etag).equals(blob.map(Blob::etag))) {
       return;
     }
-    Body read = Json.read(found.get().bytes(), Body.class);
+    if (found.isEmpty() && floor == 0) {
+      return;
+    }
+    Body read = Stored.require(KEY, found, Body.class).value();
+    if (read.counter() < floor) {
+      throw DamagedException.wentBack(KEY, floor, read.counter());
+    }
     if (read.counter() > body.counter()) {
       blob = found;
       body = read;

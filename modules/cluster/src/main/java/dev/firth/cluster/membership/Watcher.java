@@ -154,7 +154,7 @@ public final class Watcher {
         NodeRecord.read(context.storage(), watch.member().id()),
         found -> {
           watch.reading = false;
-          found.ifPresent(record -> watch.saw(record, sentMs, context.loop().nowMs()));
+          watch.saw(found, sentMs, context.loop().nowMs());
           if (suspect(watch.member()) && !context.life().over()) {
             changed.run();
           }

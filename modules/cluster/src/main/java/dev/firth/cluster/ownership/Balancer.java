@@ -103,7 +103,6 @@ public final class Balancer {
             records ->
                 shed(
                     records.stream()
-                        .flatMap(Optional::stream)
                         .map(Stored::value)
                         .filter(r -> r.state() == NodeRecord.State.LIVE && !r.progress().draining())
                         .map(r -> new Peer(r.member(), r.progress().load()))

@@ -7,8 +7,11 @@ import dev.firth.cluster.ingest.OwnedBucket;
 import dev.firth.ids.IdSnapshot;
 import dev.firth.runtime.Json;
 import dev.firth.store.Blob;
+import dev.firth.store.DamagedException;
 import dev.firth.store.Stored;
 import dev.firth.wire.TableRef;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -29,12 +32,33 @@ public final class BucketRecords {
 
   private final Context context;
 
+  /** The highest epoch seen under each key. A record is never deleted, and its epoch only rises. */
+  private final Map<String, Long> epochs = new HashMap<>();
+
   public BucketRecords(Context context) {
     this.context = context;
   }
 
+  /** The record of a bucket that is known to have had an owner. */
   public CompletableFuture<Read> read(TableRef table, int bucket) {
-    return context.storage().get(key(table, bucket)).thenApply(f -> parse(table, bucket, f));
+    return read(table, bucket, 1);
+  }
+
+  /** The record of a bucket that may never have had an owner. */
+  public CompletableFuture<Read> find(TableRef table, int bucket) {
+    return read(table, bucket, 0);
+  }
+
+  /** Fails, and stops the table, if the record is older than this epoch or than one seen before. */
+  CompletableFuture<Read> read(TableRef table, int bucket, long leastEpoch) {
+    String key = key(table, bucket);
+    long floor = Math.max(leastEpoch, epochs.getOrDefault(key, 0L));
+    return context
+        .storage()
+        .damage()
+        .guard(
+            table.name(),
+            () -> context.storage().get(key).thenApply(f -> parse(table, bucket, f, floor)));
   }
 
   CompletableFuture<Read> handOver(Read from, @Nullable Member to, IdSnapshot ids) {
@@ -69,16 +93,23 @@ public final class BucketRecords {
     return context
         .storage()
         .swap(key(from.table(), from.bucket()), from.etag(), Json.write(next))
-        .thenApply(swap -> parse(from.table(), from.bucket(), swap.current()));
+        .thenApply(swap -> parse(from.table(), from.bucket(), swap.current(), epoch));
   }
 
-  private static Read parse(TableRef table, int bucket, Optional<Blob> found) {
-    return Stored.parse(found, BucketRecord.class)
-        .map(stored -> new Read(table, bucket, stored.value(), stored.etag()))
-        .orElse(new Read(table, bucket, UNBORN, null));
+  private Read parse(TableRef table, int bucket, Optional<Blob> found, long floor) {
+    if (found.isEmpty() && floor == 0) {
+      return new Read(table, bucket, UNBORN, null);
+    }
+    String key = key(table, bucket);
+    Stored<BucketRecord> stored = Stored.require(key, found, BucketRecord.class);
+    if (stored.value().epoch() < floor) {
+      throw DamagedException.wentBack(key, floor, stored.value().epoch());
+    }
+    epochs.merge(key, stored.value().epoch(), Math::max);
+    return new Read(table, bucket, stored.value(), stored.etag());
   }
 
-  private static String key(TableRef table, int bucket) {
+  static String key(TableRef table, int bucket) {
     return PREFIX + table.uuid() + "/" + bucket;
   }
 }

@@ -48,7 +48,7 @@ public final class Closer {
     Map<Member, CompletableFuture<Void>> stopped = new HashMap<>();
     return Futures.each(
         IntStream.range(0, buckets).boxed().toList(),
-        bucket -> directory.records().read(table, bucket).thenCompose(r -> close(r, stopped)));
+        bucket -> directory.records().find(table, bucket).thenCompose(r -> close(r, stopped)));
   }
 
   private CompletableFuture<Void> close(Read read, Map<Member, CompletableFuture<Void>> stopped) {

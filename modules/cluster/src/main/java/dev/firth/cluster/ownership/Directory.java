@@ -1,6 +1,5 @@
 package dev.firth.cluster.ownership;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.cluster.Context;
@@ -39,6 +38,7 @@ public final class Directory {
   private final Roster roster;
   private final Health health;
   private final BucketRecords records;
+  private final Adoption adoption;
   private final News news;
   private final Map<Key, CompletableFuture<Read>> locating = new HashMap<>();
   private final Map<News.Change, CompletableFuture<Void>> adopting = new HashMap<>();
@@ -56,11 +56,10 @@ public final class Directory {
     this.roster = roster;
     this.health = health;
     this.records = new BucketRecords(context);
+    this.adoption = new Adoption(context, ingest, records);
     this.states =
         new SharedReads<>(
-            id ->
-                NodeRecord.read(context.storage(), id)
-                    .thenApply(r -> r.orElseThrow().value().state()));
+            id -> NodeRecord.read(context.storage(), id).thenApply(r -> r.value().state()));
     this.news =
         new News(
             context,
@@ -76,7 +75,12 @@ public final class Directory {
     return shared(
         locating,
         new Key(table, bucket),
-        () -> Futures.both(tables.find(table), records.read(table, bucket), this::settle));
+        () ->
+            Futures.both(
+                tables.find(table),
+                records.find(table, bucket),
+                (known, read) ->
+                    adoption.confirm(known, read).thenCompose(sure -> settle(known, sure))));
   }
 
   /** How many buckets are being located now. */
@@ -90,7 +94,7 @@ public final class Directory {
 
   /** The bucket's record as it is, with or without an owner. */
   public CompletableFuture<Read> peek(TableRef table, int bucket) {
-    return records.read(table, bucket);
+    return records.find(table, bucket);
   }
 
   /** The table's other buckets, if it is of the kind that is placed and moved whole. */
@@ -189,15 +193,10 @@ public final class Directory {
   }
 
   private CompletableFuture<Void> adopt(KnownTable table, Read read) {
-    BucketRecord record = read.record();
-    String etag = requireNonNull(read.etag());
     return shared(
         adopting,
         News.Change.of(read),
-        () ->
-            ingest
-                .adopt(table, read.bucket(), record.epoch(), record.ids(), etag)
-                .thenCompose(_ -> passOnIfDraining(table, read)));
+        () -> adoption.adopt(table, read).thenCompose(_ -> passOnIfDraining(table, read)));
   }
 
   /** A bucket that arrives during a drain would otherwise wait until this node has retired. */

@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 
 /**
  * What a sealed incarnation left of one table.
@@ -49,6 +50,15 @@ record Estate(
 
   boolean has(TableRef ref, int bucket) {
     return table.equals(ref) && entries.containsKey(bucket);
+  }
+
+  /** The latest epoch in which the dead owner held a bucket. Its record is no older. */
+  long lastEpoch(int bucket) {
+    return LongStream.concat(
+            held.stream().filter(b -> b.bucket() == bucket).mapToLong(Holdings.Bucket::epoch),
+            requireNonNull(entries.get(bucket)).stream().mapToLong(Entry::epoch))
+        .max()
+        .orElseThrow();
   }
 
   int anyBucket() {

@@ -6,8 +6,6 @@ import dev.firth.cluster.Records;
 import dev.firth.ids.IdSnapshot;
 import dev.firth.store.Storage;
 import dev.firth.store.Stored;
-import dev.firth.wire.ErrorCode;
-import dev.firth.wire.FirthException;
 import dev.firth.wire.TableRef;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -43,10 +41,7 @@ public record Holdings(int format, List<Table> tables, long settledPacks) {
     }
     return storage
         .get(key)
-        .thenApply(
-            found ->
-                Stored.parse(found, Holdings.class)
-                    .orElseThrow(() -> new FirthException(ErrorCode.INTERNAL, key + " is missing"))
-                    .value());
+        .thenApply(found -> Stored.require(key, found, Holdings.class).value())
+        .whenComplete((_, error) -> storage.damage().report(null, error));
   }
 }

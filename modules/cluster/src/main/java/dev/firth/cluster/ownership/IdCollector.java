@@ -12,7 +12,10 @@ import dev.firth.store.Listed;
 import dev.firth.store.Storage;
 import dev.firth.store.Stored;
 import dev.firth.tables.Owners;
+import dev.firth.tables.StreamTables;
 import dev.firth.tables.head.Waves;
+import dev.firth.wire.TableRef;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -36,7 +39,9 @@ public final class IdCollector {
   private static final int LOOKS_PER_PERIOD = 10;
 
   private final Storage storage;
+  private final StreamTables streams;
   private final BucketRecords records;
+  private final Map<String, Long> committed = new HashMap<>();
   private final Map<String, CompletableFuture<NodeRecord>> nodes = new HashMap<>();
   private final Map<String, Long> settledBelow = new HashMap<>();
   private final Set<String> named = new HashSet<>();
@@ -46,6 +51,7 @@ public final class IdCollector {
 
   private IdCollector(Context context) {
     this.storage = context.storage();
+    this.streams = context.streams();
     this.records = new BucketRecords(context);
   }
 
@@ -112,8 +118,33 @@ public final class IdCollector {
   }
 
   private CompletableFuture<Void> readBuckets() {
-    return keys(BucketRecords.PREFIX)
-        .thenCompose(keys -> Waves.each(keys, Waves.RECORDS, this::readBucket));
+    return streams
+        .offsets()
+        .thenCompose(
+            offsets ->
+                keys(BucketRecords.PREFIX)
+                    .thenCompose(
+                        keys ->
+                            expect(offsets, Set.copyOf(keys))
+                                .thenCompose(
+                                    _ -> Waves.each(keys, Waves.RECORDS, this::readBucket))));
+  }
+
+  /** A bucket that has rows has a record. Were that missing, its packs would look like garbage. */
+  private CompletableFuture<Void> expect(Map<TableRef, List<Long>> offsets, Set<String> listed) {
+    List<CompletableFuture<BucketRecords.Read>> missing = new ArrayList<>();
+    offsets.forEach(
+        (table, ends) -> {
+          for (int bucket = 0; bucket < ends.size(); bucket++) {
+            String key = BucketRecords.key(table, bucket);
+            committed.put(key, ends.get(bucket));
+            if (ends.get(bucket) > 0 && !listed.contains(key)) {
+              unsure = true;
+              missing.add(records.read(table, bucket));
+            }
+          }
+        });
+    return Futures.each(missing, read -> read);
   }
 
   /**
@@ -125,13 +156,18 @@ public final class IdCollector {
         .get(key)
         .thenCompose(
             found -> {
-              Stored<BucketRecord> record = Stored.parse(found, BucketRecord.class).orElseThrow();
+              Stored<BucketRecord> record = Stored.require(key, found, BucketRecord.class);
               name(record.value().ids());
               return state(record.value().owner())
                   .thenCompose(
                       state -> {
-                        unsure |= state != NodeRecord.State.LIVE;
-                        return state == NodeRecord.State.RETIRED
+                        // Without an owner to add rows, a record behind its head has gone back.
+                        boolean behind =
+                            record.value().ids().through() < committed.getOrDefault(key, 0L);
+                        unsure |=
+                            state != NodeRecord.State.LIVE
+                                || (behind && record.value().owner() == null);
+                        return state == NodeRecord.State.RETIRED && !behind
                             ? records.vacate(key, record)
                             : Futures.done();
                       });
@@ -145,8 +181,7 @@ public final class IdCollector {
   }
 
   private CompletableFuture<NodeRecord> node(String id) {
-    return nodes.computeIfAbsent(
-        id, _ -> NodeRecord.read(storage, id).thenApply(found -> found.orElseThrow().value()));
+    return nodes.computeIfAbsent(id, _ -> NodeRecord.read(storage, id).thenApply(Stored::value));
   }
 
   private void name(IdSnapshot ids) {

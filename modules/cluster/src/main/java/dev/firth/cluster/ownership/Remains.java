@@ -40,10 +40,9 @@ final class Remains {
     return NodeRecord.read(storage, id)
         .thenCompose(
             found ->
-                found
-                    .filter(record -> record.value().state() == NodeRecord.State.RETIRED)
-                    .map(record -> erase(storage, record.value()))
-                    .orElseGet(Futures::done));
+                found.value().state() == NodeRecord.State.RETIRED
+                    ? erase(storage, found.value())
+                    : Futures.done());
   }
 
   private static String writer(Listed object) {

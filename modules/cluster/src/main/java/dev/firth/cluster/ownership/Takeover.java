@@ -293,7 +293,9 @@ final class Takeover {
   private CompletableFuture<Void> recover(DeadLog source, Estate estate) {
     BucketRecords records = tools.directory().records();
     CompletableFuture<Optional<StreamTable>> rescued = rescue(source, estate);
-    return Futures.map(estate.entries().keySet(), bucket -> records.read(estate.table(), bucket))
+    return Futures.map(
+            estate.entries().keySet(),
+            bucket -> records.read(estate.table(), bucket, estate.lastEpoch(bucket)))
         .thenCompose(
             all -> {
               List<Read> left = all.stream().filter(r -> r.record().ownedBy(dead)).toList();

@@ -9,6 +9,7 @@ import dev.firth.cluster.FlowLimits;
 import dev.firth.cluster.flush.Backlog;
 import dev.firth.ids.IdSnapshot;
 import dev.firth.ids.StoredWriteIds;
+import dev.firth.runtime.Futures;
 import dev.firth.runtime.ManualLoop;
 import dev.firth.wire.Answer;
 import dev.firth.wire.Ask;
@@ -211,7 +212,7 @@ class AdmissionTest {
 
   private OwnedBucket adopt(int table, int number) {
     TableRef ref = new TableRef(new UUID(1, table), new TableName("a", "t" + table));
-    var _ = ingest.adopt(Fixtures.table(ref), number, 1, IdSnapshot.EMPTY, "");
+    var _ = ingest.adopt(Fixtures.table(ref), number, 1, IdSnapshot.EMPTY, "", Futures::done);
     loop.advance(10);
     return ingest.accepting(ref, number);
   }

@@ -1,6 +1,7 @@
 package dev.firth.server.status;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the status page and {@code firth status} show. Its figures cover the nodes listed, which on
@@ -19,7 +20,8 @@ public record ClusterStatus(
     int tableCount,
     List<Table> tables,
     long stepMs,
-    List<Handoff> handoffs) {
+    List<Handoff> handoffs,
+    List<Damage> damage) {
 
   /**
    * One node.
@@ -46,6 +48,14 @@ public record ClusterStatus(
       List<Long> rateHistory,
       List<Long> lagHistory,
       List<Bucket> buckets) {}
+
+  /**
+   * An object on the store that is not what it must be.
+   *
+   * @param table null if it belongs to no one table, or it is not known to which
+   * @param node one of the nodes that found it
+   */
+  public record Damage(String object, String problem, @Nullable String table, String node) {}
 
   /** One owned bucket. */
   public record Bucket(int bucket, String node, long epoch, long bytesPerSecond) {}

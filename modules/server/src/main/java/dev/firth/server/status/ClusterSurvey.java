@@ -7,6 +7,7 @@ import dev.firth.cluster.NodeStatus;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
 import dev.firth.runtime.Peers;
+import dev.firth.server.status.ClusterStatus.Damage;
 import dev.firth.server.status.ClusterStatus.Handoff;
 import dev.firth.server.status.ClusterStatus.Node;
 import dev.firth.server.status.ClusterStatus.Table;
@@ -17,6 +18,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongBinaryOperator;
 import java.util.stream.Stream;
@@ -60,7 +62,23 @@ public final class ClusterSurvey {
         .thenApply(
             full ->
                 new ClusterStatus(
-                    self, nodeCount, from, nodes, tables.size(), full, History.STEP_MS, handoffs));
+                    self,
+                    nodeCount,
+                    from,
+                    nodes,
+                    tables.size(),
+                    full,
+                    History.STEP_MS,
+                    handoffs,
+                    damage(summaries)));
+  }
+
+  private static List<Damage> damage(List<Summary> summaries) {
+    Map<String, Damage> distinct = new TreeMap<>();
+    for (Summary summary : summaries) {
+      summary.damage().forEach(d -> distinct.putIfAbsent(d.object() + " " + d.table(), d));
+    }
+    return List.copyOf(distinct.values());
   }
 
   /** Two incarnations may share an address for a moment, and only one of them can answer. */
@@ -76,7 +94,7 @@ public final class ClusterSurvey {
   private CompletableFuture<Summary> summary(Member node, String filter) {
     Node silent = new Node(node.name(), node.url(), UNREACHABLE, 0, 0, 0, 0, 0);
     return ask(node.url(), NodeReports.SUMMARY, new Question(filter, List.of()), Summary.class)
-        .exceptionally(_ -> new Summary(silent, List.of(), List.of()));
+        .exceptionally(_ -> new Summary(silent, List.of(), List.of(), List.of()));
   }
 
   private CompletableFuture<Stream<Table>> details(List<Table> shown, List<Node> nodes) {

@@ -1,5 +1,7 @@
 package dev.firth.server.status;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.firth.cluster.NodeStatus;
 import dev.firth.runtime.api.ApiResponse;
 import dev.firth.server.net.BodyBudget;
@@ -27,6 +29,9 @@ import java.util.function.ToDoubleFunction;
 /** A node's status in Prometheus's format. Any thread may call. */
 public final class Metrics {
   private static final String PREFIX = "firth_";
+
+  /** Each label value is a series, and a store that has been emptied has thousands of findings. */
+  private static final int NAMED_DAMAGE = 100;
 
   private final BodyBudget bodies;
   private final Connections connections;
@@ -62,6 +67,11 @@ public final class Metrics {
             "connections_fullness",
             "How near they are to their limit, from 0 to 1.",
             connections.fullness()),
+        gauge(
+            "damaged_objects",
+            "Objects on the store that are not what this node knows them to be.",
+            status.damage().size()),
+        damage(status),
         perTable(
             "table_oldest_invisible_write_seconds",
             "Age of a table's oldest such write on this node.",
@@ -96,6 +106,18 @@ public final class Metrics {
         .forEach(table -> values.merge(table.name(), measure.applyAsDouble(table), Math::max));
     GaugeSnapshot.Builder gauge = GaugeSnapshot.builder().name(PREFIX + name).help(help);
     values.forEach((table, value) -> gauge.dataPoint(point(value, Labels.of("table", table))));
+    return gauge.build();
+  }
+
+  private static MetricSnapshot damage(NodeStatus status) {
+    GaugeSnapshot.Builder gauge =
+        GaugeSnapshot.builder()
+            .name(PREFIX + "damage")
+            .help("1 for each damaged object, with the table that it stops, if known.");
+    status.damage().stream()
+        .limit(NAMED_DAMAGE)
+        .map(d -> Labels.of("object", d.object(), "table", requireNonNullElse(d.table(), "")))
+        .forEach(labels -> gauge.dataPoint(point(1, labels)));
     return gauge.build();
   }
 

@@ -9,6 +9,7 @@ import dev.firth.runtime.Json;
 import dev.firth.runtime.Loop;
 import dev.firth.runtime.Peers;
 import dev.firth.server.status.ClusterStatus.Bucket;
+import dev.firth.server.status.ClusterStatus.Damage;
 import dev.firth.server.status.ClusterStatus.Handoff;
 import dev.firth.server.status.ClusterStatus.Table;
 import java.lang.management.ManagementFactory;
@@ -38,7 +39,8 @@ public final class NodeReports {
   record Question(String filter, List<String> tables) {}
 
   /** Its tables have no histories and no buckets. */
-  record Summary(ClusterStatus.Node node, List<Table> tables, List<Handoff> handoffs) {}
+  record Summary(
+      ClusterStatus.Node node, List<Table> tables, List<Handoff> handoffs, List<Damage> damage) {}
 
   /** Its tables have only histories and buckets. */
   record Detail(List<Table> tables) {}
@@ -109,6 +111,9 @@ public final class NodeReports {
             .toList(),
         status.handoffs().stream()
             .map(h -> new Handoff(h.atMs(), h.from(), name, h.cause(), h.buckets(), h.durationMs()))
+            .toList(),
+        status.damage().stream()
+            .map(d -> new Damage(d.object(), d.problem(), d.table(), name))
             .toList());
   }
 

@@ -162,6 +162,17 @@ function showTables({ tables, table_count: count }) {
     count > tables.length ? `${tables.length} of ${count}: any that lag, then the busiest` : "";
 }
 
+function showDamage({ damage }) {
+  const damageRow = ({ object, problem, table, node }) =>
+    row(
+      cell("name bad", table ?? "-"),
+      cell("", element("code", "", object), ` ${problem}`),
+      cell("name", node),
+    );
+  fill("damage", damage.map(damageRow), "None");
+  byId("damage-card").hidden = damage.length === 0;
+}
+
 function showHandoffs({ handoffs }) {
   const handoffRow = (handoff) =>
     row(
@@ -208,7 +219,7 @@ async function get(path) {
 async function loadCluster() {
   const query = new URLSearchParams({ from: firstNode, filter: byId("filter").value });
   const cluster = await get(`api/cluster?${query}`);
-  [showHeadline, showNodes, showTables, showHandoffs].forEach((show) => show(cluster));
+  [showHeadline, showDamage, showNodes, showTables, showHandoffs].forEach((show) => show(cluster));
   byId("source").textContent = `as seen by ${cluster.served_by} at ${new Date().toLocaleTimeString()}`;
   byId("problem").textContent = "";
   byId("main").hidden = false;

@@ -147,6 +147,11 @@ public final class Faults {
     }
   }
 
+  /** Has reads answer that these keys are missing, as S3 may after versioning is switched on. */
+  public void hide(Predicate<String> keys, long ms) {
+    repairAfter(ms, store.hide(keys));
+  }
+
   /** Lies in wait for a node's next matching request. The mishap then lasts for {@code ms}. */
   public void trap(Predicate<Request> which, Mishap mishap, long ms) {
     boolean[] sprung = {false};

@@ -47,7 +47,8 @@ public final class Nemesis {
     STEP_FAILS,
     STALL_PEERS,
     SLOW_COMPUTE,
-    CORRUPT_SEGMENT
+    CORRUPT_SEGMENT,
+    PASSING_404
   }
 
   /** The troubles through which the time bounds must hold, when they come one at a time. */
@@ -143,6 +144,7 @@ public final class Nemesis {
       case STALL_PEERS -> others.forEach(o -> rig.network().stall(host.name(), o.name(), ms / 2));
       case SLOW_COMPUTE -> faults.slowCompute(host, 3_000, ms);
       case CORRUPT_SEGMENT -> corruptSegment(host, ms);
+      case PASSING_404 -> hideDuringTakeover(host, ms);
     }
   }
 
@@ -279,5 +281,23 @@ public final class Nemesis {
     if (!segments.isEmpty()) {
       faults.corrupt(world.chance(0.5) ? segments.getLast() : world.pick(segments), ms);
     }
+  }
+
+  /** Some or all reads of one kind of object find nothing, just when heirs decide by them. */
+  private void hideDuringTakeover(Host host, long ms) {
+    String prefix =
+        world.oneOf(
+            Keys.HEADS,
+            Keys.HEADS,
+            "buckets/",
+            "nodes/",
+            "roster",
+            "logs/",
+            "holdings/",
+            "ids/",
+            "tables/");
+    double share = world.oneOf(0.3, 1.0);
+    faults.hide(key -> key.startsWith(prefix) && world.chance(share), ms);
+    stop(host, ms);
   }
 }

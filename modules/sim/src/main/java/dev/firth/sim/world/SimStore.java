@@ -35,6 +35,7 @@ public final class SimStore {
   private final NavigableSet<String> keys = new TreeSet<>();
   private final List<Observer> observers = new ArrayList<>();
   private List<Predicate<Exchange>> interceptors = List.of();
+  private final List<Predicate<String>> hidden = new ArrayList<>();
   private long leastMs = 50;
   private long mostMs = 200;
 
@@ -80,6 +81,35 @@ public final class SimStore {
   /** Changes an object behind everyone's back. */
   public void tamper(String key, byte[] bytes) {
     items.computeIfPresent(key, (_, item) -> new Item(blobOf(bytes), item.modifiedMs()));
+  }
+
+  /** Has reads find nothing under these keys, until the returned action is run. */
+  public Runnable hide(Predicate<String> which) {
+    hidden.add(which);
+    return () -> hidden.remove(which);
+  }
+
+  /** Copies the objects under a prefix. The returned action puts them back. */
+  public Runnable backUp(String prefix) {
+    Map<String, Item> copy = new HashMap<>(items);
+    copy.keySet().removeIf(key -> !key.startsWith(prefix));
+    return () -> {
+      items.putAll(copy);
+      keys.addAll(copy.keySet());
+    };
+  }
+
+  /** Removes the objects under a prefix behind everyone's back. */
+  public void lose(String prefix) {
+    for (String key : keysUnder(prefix)) {
+      items.remove(key);
+      keys.remove(key);
+    }
+  }
+
+  /** What a read finds. Conditional puts and lists go by the truth. */
+  @Nullable Blob find(String key) {
+    return hidden.stream().anyMatch(which -> which.test(key)) ? null : read(key);
   }
 
   @Nullable Blob read(String key) {

@@ -111,7 +111,7 @@ final class StoreClient implements Store {
   private CompletableFuture<Optional<Blob>> read(String key, UnaryOperator<Blob> view) {
     return store.submit(
         new Request(host, Verb.GET, key, NO_BODY),
-        () -> Optional.ofNullable(store.read(key)).map(view),
+        () -> Optional.ofNullable(store.find(key)).map(view),
         found -> found.isPresent() ? "" : "absent");
   }
 

@@ -4,6 +4,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Loop;
+import dev.firth.store.Damage;
+import dev.firth.store.DamagedException;
 import dev.firth.tables.Definition;
 import dev.firth.tables.Flush;
 import dev.firth.tables.StreamTable;
@@ -14,8 +16,12 @@ import dev.firth.tables.head.StoredHead;
 import dev.firth.tables.rules.StreamRules;
 import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -25,17 +31,19 @@ public final class Streams implements StreamTables {
   private final Loop loop;
   private final Heads heads;
   private final Commits commits;
+  private final Damage damage;
+  private final Set<UUID> met = new HashSet<>();
 
   public Streams(Context context, Commits commits) {
     this.loop = context.loop();
     this.heads = context.heads();
     this.commits = commits;
+    this.damage = context.storage().damage();
   }
 
   @Override
   public CompletableFuture<StreamTable> load(TableName name) {
-    return heads
-        .read(name)
+    return read(name)
         .thenCompose(
             stored ->
                 view(name, stored.head().visible().orElseThrow(() -> Refusals.noSuchTable(name))));
@@ -43,7 +51,17 @@ public final class Streams implements StreamTables {
 
   @Override
   public CompletableFuture<Optional<StreamTable>> load(TableRef table) {
-    return heads.read(table.name()).thenCompose(stored -> view(table, stored.head()));
+    return read(table.name()).thenCompose(stored -> view(table, stored.head()));
+  }
+
+  @Override
+  public CompletableFuture<Optional<StreamTable>> find(TableRef table) {
+    return read(table.name())
+        .thenCompose(
+            stored ->
+                Drops.onceHeld(table, stored.head())
+                    ? view(table, stored.head())
+                    : completedFuture(Optional.empty()));
   }
 
   @Override
@@ -63,6 +81,11 @@ public final class Streams implements StreamTables {
   }
 
   @Override
+  public CompletableFuture<Map<TableRef, List<Long>>> offsets() {
+    return heads.offsets();
+  }
+
+  @Override
   public CompletableFuture<Void> warm(TableRef table) {
     return heads
         .read(table.name())
@@ -73,11 +96,31 @@ public final class Streams implements StreamTables {
                     found -> heads.contents(table.name(), found)));
   }
 
+  /**
+   * The first time, this also reads what a commit would, so that a table that was damaged before
+   * this node met it is stopped before it takes a write.
+   */
+  private CompletableFuture<StoredHead> read(TableName name) {
+
+    return heads
+        .read(name)
+        .thenCompose(
+            stored ->
+                stored.head().table() instanceof Head.Table table && !met.contains(table.uuid())
+                    ? heads
+                        .contents(name, table)
+                        .thenRun(() -> met.add(table.uuid()))
+                        .handle((_, _) -> stored)
+                    : completedFuture(stored));
+  }
+
   private CompletableFuture<Optional<StreamTable>> offer(
       TableRef table,
       List<Flush> flushes,
       BiFunction<TableName, Change, CompletableFuture<Head>> submit) {
-    return definition(table)
+    return Futures.done()
+        .thenRun(() -> heads.requireSound(table.name()))
+        .thenCompose(_ -> definition(table))
         .thenCompose(
             found ->
                 found.isEmpty()
@@ -102,7 +145,26 @@ public final class Streams implements StreamTables {
             cached ->
                 cached.isPresent()
                     ? completedFuture(cached)
-                    : heads.read(table.name()).thenCompose(of));
+                    : heads
+                        .read(table.name())
+                        .thenApply(stored -> checked(table, stored))
+                        .thenCompose(of));
+  }
+
+  private StoredHead checked(TableRef table, StoredHead stored) {
+    check(table, stored.head());
+    return stored;
+  }
+
+  /** Fails, and stops the table, if a head that should know the table does not. */
+  private void check(TableRef table, Head head) {
+    heads.check(table.name(), head);
+    try {
+      Drops.requireOnceHeld(table, head);
+    } catch (DamagedException e) {
+      damage.found(table.name(), e, () -> load(table));
+      throw e;
+    }
   }
 
   private static Change pack(List<Flush> flushes, Definition table) {
@@ -111,6 +173,7 @@ public final class Streams implements StreamTables {
   }
 
   private CompletableFuture<Optional<StreamTable>> view(TableRef table, Head head) {
+    check(table, head);
     return head.visible(table.uuid())
         .map(found -> view(table.name(), found).thenApply(Optional::of))
         .orElseGet(() -> completedFuture(Optional.empty()));

@@ -92,7 +92,6 @@ final class Reach {
   private <T> CompletableFuture<T> read(String uri, Function<byte[], T> parser) {
     return context
         .heads()
-        .bytes(uri)
-        .thenCompose(bytes -> context.loop().background(() -> parser.apply(bytes)));
+        .parse(uri, bytes -> context.loop().background(() -> parser.apply(bytes)));
   }
 }

@@ -2,9 +2,10 @@ package dev.firth.tables.head;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.firth.runtime.Json;
+import dev.firth.runtime.Futures;
 import dev.firth.runtime.Loop;
 import dev.firth.store.Blob;
+import dev.firth.store.DamagedException;
 import dev.firth.store.Storage;
 import dev.firth.tables.Definition;
 import dev.firth.tables.manifest.Manifest;
@@ -12,7 +13,10 @@ import dev.firth.tables.manifest.ManifestList;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.TableName;
+import dev.firth.wire.TableRef;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -40,6 +44,9 @@ public final class Heads {
   private final Recent<Known> known;
   private final Recent<Latest<Metadata>> checkpoints;
 
+  private final ReachedFiles files;
+  private final HeadChecks checks = new HeadChecks();
+
   private static final class Known {
     StoredHead stored = StoredHead.ABSENT;
     final Latest<Metadata> outline = new Latest<>();
@@ -61,11 +68,15 @@ public final class Heads {
   public Heads(Loop loop, Storage storage, long memoryBytes) {
     this.loop = loop;
     this.storage = storage;
+    files = new ReachedFiles(storage, this);
     known = new Recent<>(loop, memoryBytes / 4 * 3, IDLE_MS, Known::new);
     checkpoints = new Recent<>(loop, memoryBytes / 4, CHECKPOINT_IDLE_MS, Latest::new);
   }
 
-  /** A head that was on the store at some moment after this call. */
+  /**
+   * A head that was on the store at some moment after this call. If it is older than one seen
+   * before, or missing, this fails and the table stops.
+   */
   public CompletableFuture<StoredHead> read(TableName name) {
     if (!Keys.isTable(name)) {
       return completedFuture(StoredHead.ABSENT);
@@ -91,11 +102,26 @@ public final class Heads {
 
   /** Takes in what the store held for a head, and answers with that head or a later one. */
   public StoredHead seen(TableName name, Optional<Blob> blob) {
-    StoredHead before = cached(name);
-    if (blob.isEmpty() || blob.get().etag().equals(before.etag())) {
-      return before;
+    StoredHead found = HeadChecks.parse(name, blob, cached(name));
+    check(name, found.head());
+    return keep(name, found);
+  }
+
+  /**
+   * Checks a head that came by another way than {@link #read}. One that is older than the latest
+   * may merely have been overtaken on its way, so it sets off a read that decides.
+   */
+  public void check(TableName name, Head head) {
+    if (head.counter() < checks.floor(name)) {
+      var _ = read(name);
+      requireSound(name);
     }
-    return keep(name, new StoredHead(Json.read(blob.get().bytes(), Head.class), blob.get()));
+    checks.saw(name, head);
+  }
+
+  /** Fails while the head is known to be damaged. */
+  public void requireSound(TableName name) {
+    storage.damage().requireSound(name, Keys.head(name));
   }
 
   /**
@@ -130,7 +156,7 @@ public final class Heads {
         .get(
             key,
             () ->
-                readObject(key, Metadata::parse)
+                readObject(name, key, file -> metadata(key, file))
                     .thenApply(
                         read -> {
                           checkpoints.weigh(name, read.memoryBytes());
@@ -143,7 +169,7 @@ public final class Heads {
     String key = table.history().checkpoint();
     return known(name)
         .outline
-        .get(key, () -> readObject(key, file -> Metadata.parse(file).outline()));
+        .get(key, () -> readObject(name, key, file -> metadata(key, file).outline()));
   }
 
   public CompletableFuture<Definition> definition(TableName name, Head.Table table) {
@@ -161,7 +187,7 @@ public final class Heads {
     String uri = table.history().manifestList();
     return uri == null
         ? completedFuture(List.of())
-        : known(name).manifests.get(uri, () -> readObject(key(uri), ManifestList::read));
+        : known(name).manifests.get(uri, () -> readList(name, table, uri));
   }
 
   public CompletableFuture<Contents> contents(TableName name, Head.Table table) {
@@ -180,6 +206,25 @@ public final class Heads {
         .thenApply(listed -> listed.stream().map(head -> Keys.tableOf(head.key())).toList());
   }
 
+  /** The committed offsets of every table that has some. This reads every head. */
+  public CompletableFuture<Map<TableRef, List<Long>>> offsets() {
+    Map<TableRef, List<Long>> all = new LinkedHashMap<>();
+    Function<TableName, CompletableFuture<Void>> note =
+        name ->
+            read(name)
+                .thenAccept(
+                    stored ->
+                        stored
+                            .head()
+                            .visible()
+                            .ifPresent(
+                                t ->
+                                    all.put(new TableRef(t.uuid(), name), t.progress().offsets())));
+    return names(Keys.HEADS)
+        .thenCompose(names -> Waves.each(names, Waves.RECORDS, note))
+        .thenApply(_ -> all);
+  }
+
   /** The names under a prefix whose heads pass a test. */
   public CompletableFuture<List<TableName>> names(String prefix, Predicate<Head> test) {
     return names(prefix)
@@ -195,7 +240,13 @@ public final class Heads {
 
   /** The bytes of a file that a retained version reaches. */
   public CompletableFuture<byte[]> bytes(String uri) {
-    return bytesAt(key(uri));
+    return parse(uri, CompletableFuture::completedFuture);
+  }
+
+  /** Parses a file that a retained version reaches. A failure of the parser counts as damage. */
+  public <T> CompletableFuture<T> parse(String uri, Function<byte[], CompletableFuture<T>> parser) {
+    String key = key(uri);
+    return files.read(checks.tableOf(key), key, parser);
   }
 
   public void forgetIdle() {
@@ -210,35 +261,75 @@ public final class Heads {
             () -> new FirthException(ErrorCode.INVALID, uri + " lies outside the cluster's store"));
   }
 
-  private CompletableFuture<byte[]> bytesAt(String key) {
-    return storage.get(key).thenApply(blob -> blob.orElseThrow(() -> gone(key)).bytes());
+  /**
+   * Iceberg names files by their whole URIs, so a table that was copied still reads the original.
+   */
+  private Metadata metadata(String key, byte[] file) {
+    Metadata metadata = Metadata.parse(file);
+    String location = metadata.rest().path("location").asText();
+    if (storage.key(location).isEmpty()) {
+      throw new DamagedException(
+          key, "is a copy: its table lies at %s, outside %s".formatted(location, storage.uri("")));
+    }
+    return metadata;
   }
 
-  /** Whoever was paused for longer than the grace period meets this, and starts again. */
-  private static FirthException gone(String key) {
-    return new FirthException(ErrorCode.UNAVAILABLE, key + " is no longer on the store");
+  /** If the list lies outside the store, the checkpoint shows whether the whole table does. */
+  private CompletableFuture<List<Manifest>> readList(TableName name, Head.Table table, String uri) {
+    return (storage.key(uri).isPresent() ? Futures.done() : outline(name, table))
+        .thenCompose(_ -> readObject(name, key(uri), ManifestList::read));
   }
 
-  private <T> CompletableFuture<T> readObject(String key, Function<byte[], T> parser) {
-    return bytesAt(key).thenCompose(bytes -> loop.compute(() -> parser.apply(bytes)));
+  private <T> CompletableFuture<T> readObject(
+      TableName name, String key, Function<byte[], T> parser) {
+    return files.read(name, key, bytes -> loop.compute(() -> parser.apply(bytes)));
   }
 
   private CompletableFuture<StoredHead> fetch(TableName name, Known table) {
     table.nextRead = null;
     table.nextReadMs = loop.nowMs() + READ_GAP_MS;
-    Blob blob = table.stored.blob();
+    return storage.damage().guard(name, () -> fetch(name));
+  }
+
+  private CompletableFuture<StoredHead> fetch(TableName name) {
+    storage.damage().requireStoreSound();
+    Blob blob = cached(name).blob();
     String key = Keys.head(name);
+    long floor = checks.floor(name);
     return (blob == null ? storage.get(key) : storage.refresh(key, blob))
-        .thenApply(
+        .thenCompose(
             found -> {
-              if (found.isEmpty() && cached(name).blob() == null) {
-                known.forget(name);
-              }
-              return seen(name, found);
+              StoredHead stored = HeadChecks.parse(name, found, cached(name));
+              HeadChecks.requireAtLeast(name, stored.head(), floor);
+              return found.isEmpty() ? confirmAbsent(name) : completedFuture(keep(name, stored));
             });
   }
 
+  /** A store may answer 404 for a while for a key that it lists, so one read proves no absence. */
+  private CompletableFuture<StoredHead> confirmAbsent(TableName name) {
+    String key = Keys.head(name);
+    return storage
+        .listPage(key, "")
+        .thenCompose(
+            listed -> {
+              if (!listed.isEmpty() && listed.getFirst().key().equals(key)) {
+                checks.exists(name);
+                return fetch(name);
+              }
+              if (cached(name).blob() == null) {
+                known.forget(name);
+              }
+              return completedFuture(cached(name));
+            });
+  }
+
+  /** Takes note of names that are known to have a head. */
+  void exist(List<TableName> names) {
+    names.forEach(checks::exists);
+  }
+
   private StoredHead keep(TableName name, StoredHead stored) {
+    checks.saw(name, stored.head());
     Known table = known(name);
     if (stored.head().counter() > table.stored.head().counter()) {
       table.stored = stored;

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.firth.runtime.Json;
+import dev.firth.store.Checksums;
 import dev.firth.tables.Definition;
 import dev.firth.wire.TableName;
 import java.io.ByteArrayOutputStream;
@@ -54,6 +55,7 @@ public record Metadata(
   public static Metadata parse(byte[] file) {
     ObjectNode rest = Json.read(file, ObjectNode.class);
     rest.remove("current-snapshot-id");
+    rest.remove(Checksums.JSON_FIELD);
     return new Metadata(
         rest,
         rest.remove("last-sequence-number").asLong(),

@@ -5,6 +5,7 @@ import dev.firth.runtime.Json;
 import dev.firth.runtime.Loop;
 import dev.firth.store.Blob;
 import dev.firth.store.Storage;
+import dev.firth.store.Stored;
 import dev.firth.tables.Owners;
 import dev.firth.wire.TableName;
 import java.util.List;
@@ -66,7 +67,8 @@ public final class NameList {
 
   private void learn(Optional<Blob> found) {
     if (found.isPresent() && !found.map(Blob::etag).equals(blob.map(Blob::etag))) {
-      body = Json.read(found.get().bytes(), Body.class);
+      body = Stored.require(KEY, found, Body.class).value();
+      heads.exist(body.names());
       blob = found;
     }
   }

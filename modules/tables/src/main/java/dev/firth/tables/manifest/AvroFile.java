@@ -2,6 +2,7 @@ package dev.firth.tables.manifest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.firth.store.Checksums;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -9,7 +10,9 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.lang.invoke.MethodHandles;
 import java.nio.ByteBuffer;
+import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -65,7 +68,8 @@ final class AvroFile {
   static byte[] write(
       String uri, String schema, Map<String, String> properties, int count, byte[] records) {
     boolean compress = records.length >= COMPRESS_FROM_BYTES;
-    Map<String, String> header = new TreeMap<>(properties);
+    SequencedMap<String, String> header = new LinkedHashMap<>(new TreeMap<>(properties));
+    header.putFirst(Checksums.AVRO_PROPERTY, Checksums.BLANK);
     header.put(DataFileConstants.SCHEMA, schema);
     header.put(
         DataFileConstants.CODEC,
@@ -76,24 +80,26 @@ final class AvroFile {
             .putLong(hash.getMostSignificantBits())
             .putLong(hash.getLeastSignificantBits())
             .array();
-    return encode(
-        out -> {
-          out.writeFixed(DataFileConstants.MAGIC);
-          out.writeMapStart();
-          out.setItemCount(header.size());
-          for (Map.Entry<String, String> property : header.entrySet()) {
-            out.startItem();
-            out.writeString(property.getKey());
-            out.writeString(property.getValue());
-          }
-          out.writeMapEnd();
-          out.writeFixed(sync);
-          if (count > 0) {
-            out.writeLong(count);
-            out.writeBytes(compress ? deflate(records) : records);
-            out.writeFixed(sync);
-          }
-        });
+    byte[] file =
+        encode(
+            out -> {
+              out.writeFixed(DataFileConstants.MAGIC);
+              out.writeMapStart();
+              out.setItemCount(header.size());
+              for (Map.Entry<String, String> property : header.entrySet()) {
+                out.startItem();
+                out.writeString(property.getKey());
+                out.writeString(property.getValue());
+              }
+              out.writeMapEnd();
+              out.writeFixed(sync);
+              if (count > 0) {
+                out.writeLong(count);
+                out.writeBytes(compress ? deflate(records) : records);
+                out.writeFixed(sync);
+              }
+            });
+    return Checksums.fill(file);
   }
 
   /** Reads the fields of a projection, matched by their Iceberg IDs. */

@@ -1,0 +1,45 @@
+package dev.firth.cluster;
+
+import dev.firth.cluster.membership.NodeRecord;
+import dev.firth.runtime.Futures;
+import dev.firth.runtime.Loop;
+import dev.firth.store.Storage;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The latest heartbeat that this process knows to have landed. Nothing on the store is newer, so a
+ * store that has come back with an old or empty disk lacks it. A node that rejoined such a store
+ * would carry on from the past, and acknowledge writes on top of what was lost.
+ */
+final class LastHeartbeat {
+  private static final long RETRY_MS = 500;
+
+  private final Loop loop;
+  private final Storage storage;
+  private String incarnation = "";
+  private long counter;
+
+  LastHeartbeat(Loop loop, Storage storage) {
+    this.loop = loop;
+    this.storage = storage;
+  }
+
+  /**
+   * Completes once the store holds the last heartbeat of this incarnation, or of an earlier one.
+   */
+  CompletableFuture<Void> awaitOnStore(Member ended, long beats) {
+    if (beats > 0) {
+      incarnation = ended.id();
+      counter = beats;
+    }
+    return counter == 0 ? Futures.done() : await(incarnation, counter);
+  }
+
+  private CompletableFuture<Void> await(String id, long least) {
+    return storage
+        .damage()
+        .guard(null, () -> NodeRecord.read(storage, id, least))
+        .thenAccept(_ -> {})
+        .exceptionallyCompose(_ -> loop.sleep(RETRY_MS).thenCompose(_ -> await(id, least)));
+  }
+}

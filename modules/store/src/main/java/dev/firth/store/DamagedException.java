@@ -1,0 +1,52 @@
+package dev.firth.store;
+
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+
+/** An object on the store is not what this node knows that it must be. */
+public final class DamagedException extends FirthException {
+  private static final long serialVersionUID = 1L;
+  private static final String MISSING = "is missing";
+
+  private final String key;
+  private final String problem;
+
+  /** The problem continues a sentence that starts with the key. */
+  public DamagedException(String key, String problem) {
+    super(ErrorCode.INTERNAL, "The store is damaged: " + key + " " + problem);
+    this.key = key;
+    this.problem = problem;
+  }
+
+  public static DamagedException missing(String key) {
+    return new DamagedException(key, MISSING);
+  }
+
+  public static DamagedException corrupt(String key, String how) {
+    return new DamagedException(key, "is corrupt: " + how);
+  }
+
+  /** For a record whose counter is lower than one that was seen before the read began. */
+  public static DamagedException wentBack(String key, long from, long to) {
+    return new DamagedException(key, "has gone back from revision %d to %d".formatted(from, to));
+  }
+
+  /** For an object that its parser has failed on. */
+  public static DamagedException from(String key, Throwable error) {
+    return error instanceof DamagedException damage
+        ? damage
+        : corrupt(key, String.valueOf(error.getMessage()).lines().findFirst().orElse(""));
+  }
+
+  public String key() {
+    return key;
+  }
+
+  public String problem() {
+    return problem;
+  }
+
+  public boolean isMissing() {
+    return problem.equals(MISSING);
+  }
+}

@@ -1,0 +1,110 @@
+package dev.firth.tables.head;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.firth.runtime.Futures;
+import dev.firth.store.Blob;
+import dev.firth.store.DamagedException;
+import dev.firth.store.Storage;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import dev.firth.wire.TableName;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the metadata files, manifest lists and manifests that a head led to. One that cannot be
+ * read stops its table for as long as the current version needs it.
+ */
+final class ReachedFiles {
+  private final Storage storage;
+  private final Heads heads;
+
+  ReachedFiles(Storage storage, Heads heads) {
+    this.storage = storage;
+    this.heads = heads;
+  }
+
+  <T> CompletableFuture<T> read(
+      @Nullable TableName table, String key, Function<byte[], CompletableFuture<T>> parser) {
+    return parse(key, parser)
+        .exceptionallyCompose(
+            error -> {
+              if (!(Futures.cause(error) instanceof DamagedException damage) || table == null) {
+                return CompletableFuture.failedFuture(error);
+              }
+              return failIfNeeded(table, damage)
+                  .whenComplete(
+                      (_, e) -> storage.damage().found(table, e, () -> recheck(table, key, parser)))
+                  .thenApply(
+                      _ -> {
+                        throw damage.isMissing() ? collected(key) : damage;
+                      });
+            });
+  }
+
+  private <T> CompletableFuture<Void> recheck(
+      TableName table, String key, Function<byte[], CompletableFuture<T>> parser) {
+    return parse(key, parser)
+        .thenAccept(_ -> {})
+        .exceptionallyCompose(
+            error ->
+                Futures.cause(error) instanceof DamagedException damage
+                    ? failIfNeeded(table, damage)
+                    : CompletableFuture.failedFuture(error));
+  }
+
+  private <T> CompletableFuture<T> parse(
+      String key, Function<byte[], CompletableFuture<T>> parser) {
+    return storage
+        .get(key)
+        .thenApply(found -> found.map(Blob::bytes).orElseThrow(() -> DamagedException.missing(key)))
+        .thenCompose(
+            bytes ->
+                parser
+                    .apply(bytes)
+                    .exceptionally(
+                        error -> {
+                          // Running out of memory, say, is no fault of the file.
+                          if (Futures.cause(error) instanceof Error fatal) {
+                            throw fatal;
+                          }
+                          throw DamagedException.from(key, Futures.cause(error));
+                        }));
+  }
+
+  /** The head is read after the file, so one that it still needs cannot have been collected. */
+  private CompletableFuture<Void> failIfNeeded(TableName name, DamagedException damage) {
+    return heads
+        .read(name)
+        .thenCompose(stored -> needs(name, stored.head().table(), damage.key()))
+        .thenAccept(
+            needed -> {
+              if (needed) {
+                throw damage;
+              }
+            });
+  }
+
+  private CompletableFuture<Boolean> needs(TableName name, Head.@Nullable Table table, String key) {
+    if (table == null) {
+      return completedFuture(false);
+    }
+    String uri = storage.uri(key);
+    if (key.equals(table.history().checkpoint()) || uri.equals(table.history().manifestList())) {
+      return completedFuture(true);
+    }
+    // The current list is not asked about these: its own read could be waiting for this answer.
+    return key.endsWith(Keys.METADATA) || key.endsWith(Keys.MANIFEST_LIST)
+        ? completedFuture(false)
+        : heads
+            .manifests(name, table)
+            .thenApply(all -> all.stream().anyMatch(manifest -> manifest.uri().equals(uri)));
+  }
+
+  /** Whoever was paused for longer than the grace period meets this, and starts again. */
+  private static FirthException collected(String key) {
+    return new FirthException(ErrorCode.UNAVAILABLE, key + " is no longer on the store");
+  }
+}
