@@ -1,5 +1,7 @@
 package dev.firth.cluster;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.firth.cluster.membership.Health;
 import dev.firth.cluster.membership.NodeRecord;
 import dev.firth.cluster.membership.Pulse;
@@ -10,6 +12,7 @@ import dev.firth.store.DamagedException;
 import dev.firth.store.Storage;
 import dev.firth.store.Store;
 import dev.firth.tables.Owners;
+import dev.firth.tables.Peer;
 import dev.firth.tables.StreamTable;
 import dev.firth.tables.StreamTables;
 import dev.firth.tables.Tables;
@@ -20,7 +23,9 @@ import dev.firth.wire.Share;
 import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
 import io.netty.buffer.ByteBufAllocator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -55,6 +60,8 @@ public final class Cluster implements Writes, Owners {
   private final LastHeartbeat lastHeartbeat;
   private final Counters counters = new Counters();
   private final CompletableFuture<Void> started = new CompletableFuture<>();
+  private final Map<String, Function<byte[], CompletableFuture<byte[]>>> letterHandlers =
+      new HashMap<>();
   private Incarnation current;
   private @Nullable CompletableFuture<Void> drained;
 
@@ -106,7 +113,10 @@ public final class Cluster implements Writes, Owners {
   }
 
   public CompletableFuture<BucketMap> buckets(TableName name) {
-    return known.reload(name).thenCompose(table -> serving().atlas.map(table));
+    return known
+        .reload(name)
+        .thenCompose(
+            table -> serving().atlas.map(table, tables.committer(name).orElse(self()).name()));
   }
 
   @Override
@@ -145,8 +155,37 @@ public final class Cluster implements Writes, Owners {
   }
 
   @Override
-  public CompletableFuture<List<String>> committers(TableRef table, int buckets) {
-    return current.atlas.committers(table, buckets);
+  public Peer self() {
+    return current.context.self().peer();
+  }
+
+  @Override
+  public List<Peer> members() {
+    return current.health.healthy().stream().map(Member::peer).toList();
+  }
+
+  @Override
+  public CompletableFuture<Peer> locate(TableRef table, int bucket) {
+    return current
+        .directory
+        .locate(table, bucket)
+        .thenApply(read -> requireNonNull(read.record().owner()).peer());
+  }
+
+  @Override
+  public boolean full() {
+    return current.ingest.draining() || current.ingest.backlog().behind();
+  }
+
+  @Override
+  public CompletableFuture<byte[]> callByLetter(
+      String incarnation, String operation, byte[] request) {
+    return current.router.letterCalls().call(incarnation, operation, request);
+  }
+
+  @Override
+  public void serveLetters(String operation, Function<byte[], CompletableFuture<byte[]>> handler) {
+    letterHandlers.put(operation, handler);
   }
 
   @Override
@@ -191,11 +230,6 @@ public final class Cluster implements Writes, Owners {
     return current.serving()
         && !members.isEmpty()
         && current.context.isSelf(members.get(Math.floorMod(name.hashCode(), members.size())));
-  }
-
-  @Override
-  public String incarnation() {
-    return current.context.self().id();
   }
 
   @Override
@@ -253,6 +287,7 @@ public final class Cluster implements Writes, Owners {
   private void join() {
     Lifetime life = current.context.life();
     life.onEnd(this::rejoin);
+    current.router.letterCalls().serve(letterHandlers);
     Futures.on(
         current.join(),
         _ -> started.complete(null),

@@ -37,6 +37,7 @@ final class Incarnation {
   final Context context;
   final Roster roster;
   final Ingest ingest;
+  final Directory directory;
   final Router router;
   final Atlas atlas;
   final StreamEnds ends;
@@ -64,16 +65,16 @@ final class Incarnation {
     reachability = new Reachability(context, watcher);
     health = new Health(context, watcher, reachability);
     ingest = new Ingest(context, ids, pulse::landing);
-    Directory directory = new Directory(context, tables, ingest, roster, health);
+    directory = new Directory(context, tables, ingest, roster, health);
     checkpointer = new Checkpointer(context, ingest, pulse);
-    heir = new Heir(context, roster, watcher, directory, ids, owners);
+    heir = new Heir(context, roster, watcher, directory, ids);
     mover = new Mover(context, ingest, health, directory);
     balancer = new Balancer(context, ingest, watcher, mover);
     closer = new Closer(context, tables, ingest, directory);
     blindSpots = new BlindSpots(context, watcher, pulse);
     router = new Router(context, tables, owners, ingest, directory, health);
     ends = new StreamEnds(context, ingest, directory);
-    atlas = new Atlas(context, ingest, directory, health);
+    atlas = new Atlas(context, directory);
     IdCollector.start(context, owners, settings.graceMs());
     context.life().onEnd(_ -> ids.close());
   }

@@ -8,7 +8,7 @@ import java.util.function.Consumer;
 /** The newest description that this node has of one streaming table. */
 public final class KnownTable {
   /** A table with fewer buckets is taken to be quiet, and starts on one node. */
-  public static final int SPREAD_FROM_BUCKETS = 16;
+  public static final int SPREAD_FROM_BUCKETS = StreamTable.SPREAD_FROM_BUCKETS;
 
   private final Consumer<KnownTable> onDrop;
   private StreamTable current;

@@ -6,7 +6,6 @@ import static dev.firth.sim.Story.TABLE;
 import static dev.firth.sim.Story.at;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.firth.cluster.ownership.Placement;
 import dev.firth.sim.check.Write;
 import dev.firth.sim.faults.Mishap;
 import dev.firth.sim.faults.Step;
@@ -130,14 +129,15 @@ class CommitStoriesTest {
   }
 
   @Stories
-  void anOwnerSoonPassesOverACommitterAndADeputyThatHaveLostTheStore(long seed) {
+  void anOwnerSoonPassesOverACommitterAndACandidateThatHaveLostTheStore(long seed) {
     Story story = new Story(seed, 16);
     story.keepTime();
-    int first = Placement.committerBucket(story.table.ref(), 16);
-    List<Integer> buckets = IntStream.range(0, 4).mapToObj(i -> (first + i) % 16).toList();
+    List<Integer> buckets = List.of(0, 1, 2, 3);
     buckets.forEach(bucket -> story.write(story.stream(bucket)));
-    Host last = buckets.stream().map(story::owner).distinct().toList().getLast();
-    int bucket = buckets.stream().filter(b -> story.owner(b) == last).findAny().orElseThrow();
+    story.world.run(4_000);
+    int bucket =
+        buckets.stream().filter(b -> story.owner(b) != story.committer()).findAny().orElseThrow();
+    Host last = story.owner(bucket);
     Stream stream = story.stream(bucket).via(last.name());
     story.writeFor(stream, 6_000);
     Write previous = story.write(stream);

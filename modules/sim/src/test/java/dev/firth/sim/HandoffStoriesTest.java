@@ -108,7 +108,7 @@ class HandoffStoriesTest {
     Host joining = story.rig.start("joining");
     story.world.run(100);
     Owners owners = (Owners) joining.node().writes();
-    var asked = Futures.enter(joining.loop(), () -> owners.committers(story.table.ref(), 1));
+    var asked = Futures.enter(joining.loop(), () -> owners.locate(story.table.ref(), 0));
     story.until(asked::isDone);
     assertThat(asked).isCompletedExceptionally();
     assertThat(story.rig.store().keysUnder("buckets/")).isEmpty();

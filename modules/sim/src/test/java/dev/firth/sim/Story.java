@@ -15,6 +15,8 @@ import dev.firth.sim.world.Host;
 import dev.firth.sim.world.Request;
 import dev.firth.sim.world.World;
 import dev.firth.tables.StreamTable;
+import dev.firth.tables.head.Head;
+import dev.firth.tables.head.Keys;
 import dev.firth.wire.TableName;
 import java.util.ArrayList;
 import java.util.List;
@@ -102,7 +104,14 @@ final class Story {
 
   Host owner(int bucket) {
     byte[] record = rig.store().peek("buckets/" + table.ref().uuid() + "/" + bucket);
-    String name = Json.read(record, BucketRecord.class).owner().name();
+    return host(Json.read(record, BucketRecord.class).owner().name());
+  }
+
+  Host committer() {
+    return host(Json.read(rig.store().peek(Keys.head(TABLE)), Head.class).committer().name());
+  }
+
+  private Host host(String name) {
     return rig.network().hosts().stream()
         .filter(h -> h.name().equals(name))
         .findAny()

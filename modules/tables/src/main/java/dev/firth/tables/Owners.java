@@ -3,14 +3,26 @@ package dev.firth.tables;
 import dev.firth.wire.TableRef;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** What tables need to know of bucket ownership. Used on the loop. */
 public interface Owners {
-  /**
-   * The URLs of the other nodes to offer a change to, best first: one fixed bucket's owner, then a
-   * deputy. The list stops short of this node, so it is empty on the committer. It is only advice.
-   */
-  CompletableFuture<List<String>> committers(TableRef table, int buckets);
+  /** This node's present incarnation. */
+  Peer self();
+
+  /** The nodes that seem well. It is only advice, and may lack this one. */
+  List<Peer> members();
+
+  /** Whether this node is short of room, or is leaving, so that another had better commit. */
+  boolean full();
+
+  /** Calls a handler that an incarnation registered with {@link #serveLetters}, by the store. */
+  CompletableFuture<byte[]> callByLetter(String incarnation, String operation, byte[] request);
+
+  void serveLetters(String operation, Function<byte[], CompletableFuture<byte[]>> handler);
+
+  /** A bucket's owner, by its record. A bucket that has none is given one. */
+  CompletableFuture<Peer> locate(TableRef table, int bucket);
 
   /** Where the buckets' streams end. A bucket whose owner does not answer is left out. */
   CompletableFuture<List<End>> ends(TableRef table, List<Integer> buckets);
@@ -31,7 +43,9 @@ public interface Owners {
   boolean tends(String name);
 
   /** The ID of this node's present incarnation, for naming the files that it writes. */
-  String incarnation();
+  default String incarnation() {
+    return self().id();
+  }
 
   /** Whether an incarnation's record, read after this call, is frozen. That never reverts. */
   CompletableFuture<Boolean> frozen(String incarnation);

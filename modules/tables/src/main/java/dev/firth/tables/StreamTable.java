@@ -11,4 +11,7 @@ import java.util.List;
  * @param committed for each bucket, the first offset that the head does not hold
  */
 public record StreamTable(
-    TableRef ref, StreamLayout layout, String dataPrefix, List<Long> committed) {}
+    TableRef ref, StreamLayout layout, String dataPrefix, List<Long> committed) {
+  /** A table with fewer buckets is taken to be quiet, and starts on one node. */
+  public static final int SPREAD_FROM_BUCKETS = 16;
+}

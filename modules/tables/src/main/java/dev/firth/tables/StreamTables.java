@@ -32,20 +32,21 @@ public interface StreamTables {
    * them is either taken or can never be; empty if the table has been dropped. The caller judges by
    * the offsets. Offering a flush twice is harmless.
    *
-   * <p>The flushes go to the table's committer, then to its deputy, and if neither answers this
-   * node swaps the head itself. Fails only when the store does.
+   * <p>The flushes go to the table's committer, which is replaced if it fails. So this fails only
+   * when the store does.
    */
   CompletableFuture<Optional<StreamTable>> commit(TableRef table, List<Flush> flushes);
 
   /** As {@link #commit}, but the committer does not wait for other flushes: writers are waiting. */
   CompletableFuture<Optional<StreamTable>> commitUrgently(TableRef table, List<Flush> flushes);
 
-  /** As {@link #commit}, but at once and on this node, for rows that are already late. */
-  CompletableFuture<Optional<StreamTable>> commitHere(TableRef table, List<Flush> flushes);
+  /** As {@link #commitUrgently}, for the last rows of an incarnation whose log is sealed. */
+  CompletableFuture<Optional<StreamTable>> rescue(
+      TableRef table, List<Flush> flushes, String incarnation);
 
   /** The committed offsets of every table. This reads every head. */
   CompletableFuture<Map<TableRef, List<Long>>> offsets();
 
-  /** Fetches what {@link #commitHere} would need, because it is likely to be called soon. */
+  /** Fetches what {@link #rescue} would need, because it is likely to be called soon. */
   CompletableFuture<Void> warm(TableRef table);
 }

@@ -18,6 +18,7 @@ import dev.firth.tables.head.NameList;
 import dev.firth.wire.TableName;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** A node's tables. It lives as long as the process, and is used on the loop. */
@@ -86,6 +87,11 @@ public final class Tables {
   /** Every name that a table has or once had. The newest may be missing. */
   public CompletableFuture<List<TableName>> names() {
     return names.read();
+  }
+
+  /** Who commits for a table whose head has just been read. */
+  public Optional<Peer> committer(TableName name) {
+    return commits.committer(name);
   }
 
   public Map<String, Long> counters() {

@@ -81,7 +81,8 @@ public final class CommitCosts {
       for (int i = 0; i < 32; i++, commits++) {
         StreamTables cold = new TestNode(cluster, 1).tables.streams();
         cluster.loop.await(
-            cold.commitHere(table.ref(), List.of(cluster.flush(table, 0, commits, commits + 1))));
+            cold.commitUrgently(
+                table.ref(), List.of(cluster.flush(table, 0, commits, commits + 1))));
       }
       coldMs = (cluster.loop.nowMs() - coldMs) / 32;
       System.out.printf(

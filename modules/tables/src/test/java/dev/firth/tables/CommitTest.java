@@ -64,13 +64,13 @@ final class CommitTest {
             .node(1)
             .tables
             .streams()
-            .commitHere(table.ref(), List.of(cluster.flush(table, 0, 1, 2))));
+            .rescue(table.ref(), List.of(cluster.flush(table, 0, 1, 2)), "node-0"));
 
     assertThat(cluster.commit(0, table, cluster.flush(table, 0, 2, 3))).containsExactly(3L);
   }
 
   @Test
-  void aWarmedCommitIsThreePutsAndNoRead() {
+  void aWarmedRescueIsThreePutsAndNoRead() {
     TestCluster cluster = new TestCluster(1, 2);
     StreamTable table = cluster.create(1);
     cluster.trickle(table, 3);
@@ -80,7 +80,7 @@ final class CommitTest {
     long gets = cluster.store.gets;
     long startMs = cluster.loop.nowMs();
 
-    cluster.loop.await(heir.commitHere(table.ref(), List.of(cluster.flush(table, 0, 3, 4))));
+    cluster.loop.await(heir.rescue(table.ref(), List.of(cluster.flush(table, 0, 3, 4)), "node-0"));
 
     assertThat(cluster.store.puts - puts).isEqualTo(3);
     assertThat(cluster.store.gets).isEqualTo(gets);
@@ -113,34 +113,6 @@ final class CommitTest {
   }
 
   @Test
-  void theDeputyStandsInForAPausedCommitter() {
-    TestCluster cluster = new TestCluster(1, 3);
-    StreamTable table = cluster.create(4);
-    cluster.node(0).paused = true;
-    long startMs = cluster.loop.nowMs();
-
-    cluster.commit(2, table, cluster.flush(table, 2, 0, 1));
-    assertThat(cluster.loop.nowMs() - startMs).isLessThan(3_000);
-    cluster.commit(2, table, cluster.flush(table, 2, 1, 2));
-
-    assertThat(cluster.node(1).tables.counters()).containsEntry("commits", 2L);
-    assertThat(cluster.count("commit_failovers")).as("the silent node is asked once").isEqualTo(1);
-  }
-
-  @Test
-  void ownersThatCannotReachEachOtherDoNotStarve() {
-    for (long seed = 0; seed < 3; seed++) {
-      TestCluster cluster = new TestCluster(seed, 64);
-      cluster.linksCut = true;
-      Fleet fleet = new Fleet(cluster).run(10);
-
-      assertThat(fleet.worstWaitMs()).isLessThan(7_000);
-      fleet.checkTable();
-      assertThat(cluster.store.keys("tables/")).noneMatch(key -> key.contains("/mail/"));
-    }
-  }
-
-  @Test
   void lostRepliesNeitherLoseNorDoubleRows() {
     for (long seed = 0; seed < 10; seed++) {
       TestCluster cluster = new TestCluster(seed, 4);
@@ -161,7 +133,8 @@ final class CommitTest {
     StreamTable successor = cluster.create(1);
 
     assertThat(
-            cluster.loop.await(owner.commitHere(old.ref(), List.of(cluster.flush(old, 0, 0, 1)))))
+            cluster.loop.await(
+                owner.commitUrgently(old.ref(), List.of(cluster.flush(old, 0, 0, 1)))))
         .isEmpty();
     assertThat(cluster.loop.await(owner.load(old.ref()))).isEmpty();
     assertThat(cluster.commit(1, successor)).containsExactly(0L);

@@ -24,6 +24,7 @@ import java.util.function.Supplier;
 final class SlowStore implements Store {
   final MemoryStore memory;
   boolean latency = true;
+  int slowdown = 1;
 
   /** The share of requests that take effect and then lose their reply. */
   double lostReplies;
@@ -113,7 +114,7 @@ final class SlowStore implements Store {
   }
 
   private <T> CompletableFuture<T> slowly(Supplier<CompletableFuture<T>> request) {
-    long halfMs = latency ? loop.random().nextLong(25, 101) : 0;
+    long halfMs = latency ? loop.random().nextLong(25, 101) * slowdown : 0;
     boolean lost = loop.random().nextDouble() < lostReplies;
     return loop.sleep(halfMs)
         .thenCompose(_ -> request.get())

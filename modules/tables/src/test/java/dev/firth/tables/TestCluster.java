@@ -82,6 +82,16 @@ final class TestCluster {
     return nodes.get(index);
   }
 
+  TestNode node(String incarnation) {
+    return node(Integer.parseInt(incarnation.substring("node-".length())));
+  }
+
+  /** The node that the head on the store names. */
+  TestNode committer() {
+    loop.await(node(0).tables.streams().load(EVENTS));
+    return node(node(0).tables.committer(EVENTS).orElseThrow().id());
+  }
+
   StreamTable create(int buckets, String... properties) {
     Map<String, String> all = new TreeMap<>();
     all.put("firth.bucket-key", "robot");

@@ -22,16 +22,16 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
-/**
- * One node's tables. Node 0 is every table's committer and tends everything; node 1 is the deputy.
- */
+/** One node's tables. Node 0 tends everything. */
 final class TestNode implements Peers, Owners {
   final Tables tables;
   boolean paused;
+  boolean full;
 
   /** Whether a node is frozen is read at once, but answered only when this completes. */
   CompletableFuture<Void> awake = Futures.done();
 
+  private final Map<String, Function<byte[], CompletableFuture<byte[]>>> byLetter = new HashMap<>();
   private final TestCluster cluster;
   private final int index;
   private final Map<String, Function<byte[], CompletableFuture<byte[]>>> handlers = new HashMap<>();
@@ -92,8 +92,43 @@ final class TestNode implements Peers, Owners {
   }
 
   @Override
-  public CompletableFuture<List<String>> committers(TableRef table, int buckets) {
-    return completedFuture(List.of("0", "1").subList(0, Math.min(index, 2)));
+  public Peer self() {
+    return new Peer("node-" + index, "node-" + index, Integer.toString(index));
+  }
+
+  @Override
+  public List<Peer> members() {
+    return cluster.nodes.stream().map(TestNode::self).toList();
+  }
+
+  @Override
+  public CompletableFuture<Peer> locate(TableRef table, int bucket) {
+    return completedFuture(cluster.node(bucket % cluster.nodes.size()).self());
+  }
+
+  @Override
+  public boolean full() {
+    return full;
+  }
+
+  /** A letter takes up to a second each way. */
+  @Override
+  public CompletableFuture<byte[]> callByLetter(String to, String operation, byte[] request) {
+    TestNode peer = cluster.node(to);
+    return peer.paused
+        ? new CompletableFuture<>()
+        : post()
+            .thenCompose(_ -> peer.byLetter.get(operation).apply(request))
+            .thenCompose(reply -> post().thenApply(_ -> reply));
+  }
+
+  private CompletableFuture<Void> post() {
+    return cluster.loop.sleep(cluster.loop.random().nextLong(300, 1_000));
+  }
+
+  @Override
+  public void serveLetters(String operation, Function<byte[], CompletableFuture<byte[]>> handler) {
+    byLetter.put(operation, handler);
   }
 
   @Override
@@ -127,11 +162,6 @@ final class TestNode implements Peers, Owners {
   @Override
   public boolean tends(String name) {
     return index == 0;
-  }
-
-  @Override
-  public String incarnation() {
-    return "node-" + index;
   }
 
   @Override

@@ -119,7 +119,7 @@ final class UpkeepTest {
     cluster.trickle(table, 1);
     Flush flush = cluster.flush(table, 1, 0, 1);
     cluster.store.refuse = key -> key.startsWith("catalog/");
-    assertThatThrownBy(() -> cluster.loop.await(late.commitHere(table.ref(), List.of(flush))))
+    assertThatThrownBy(() -> cluster.loop.await(late.rescue(table.ref(), List.of(flush), "node-0")))
         .isInstanceOf(FirthException.class);
     cluster.store.refuse = _ -> false;
     cluster.trickle(table, 100);

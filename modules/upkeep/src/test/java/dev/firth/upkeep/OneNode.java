@@ -19,6 +19,7 @@ import dev.firth.store.Storage;
 import dev.firth.tables.DataKey;
 import dev.firth.tables.Flush;
 import dev.firth.tables.Owners;
+import dev.firth.tables.Peer;
 import dev.firth.tables.StreamTable;
 import dev.firth.tables.Tables;
 import dev.firth.upkeep.Upkeep.Standing;
@@ -132,9 +133,32 @@ final class OneNode implements Owners, Peers {
   }
 
   @Override
-  public CompletableFuture<List<String>> committers(TableRef table, int buckets) {
-    return completedFuture(List.of());
+  public Peer self() {
+    return new Peer(incarnation(), "node", "");
   }
+
+  @Override
+  public List<Peer> members() {
+    return List.of();
+  }
+
+  @Override
+  public CompletableFuture<Peer> locate(TableRef table, int bucket) {
+    return completedFuture(self());
+  }
+
+  @Override
+  public boolean full() {
+    return false;
+  }
+
+  @Override
+  public CompletableFuture<byte[]> callByLetter(String to, String operation, byte[] request) {
+    return new CompletableFuture<>();
+  }
+
+  @Override
+  public void serveLetters(String operation, Function<byte[], CompletableFuture<byte[]>> handler) {}
 
   @Override
   public CompletableFuture<List<End>> ends(TableRef table, List<Integer> buckets) {

@@ -192,20 +192,14 @@ public final class Balancer {
         .toList();
   }
 
-  /**
-   * What may move, heaviest first. A unit too heavy for any one node is split into its buckets. A
-   * spread table keeps its committer, since a change makes commits collide until every owner has
-   * heard.
-   */
+  /** What may move, heaviest first. A unit too heavy for any one node is split into its buckets. */
   private List<Unit> units(long mean) {
     Map<Object, List<OwnedBucket>> groups = new LinkedHashMap<>();
     for (OwnedBucket bucket : movable()) {
       KnownTable table = bucket.table().known();
       boolean spread = Placement.spreads(table.buckets());
-      if (!spread || bucket.number() != Placement.committerBucket(table.ref(), table.buckets())) {
-        Object group = spread ? bucket.number() : table.ref();
-        groups.computeIfAbsent(group, _ -> new ArrayList<>()).add(bucket);
-      }
+      Object group = spread ? bucket.number() : table.ref();
+      groups.computeIfAbsent(group, _ -> new ArrayList<>()).add(bucket);
     }
     return groups.values().stream()
         .map(Unit::new)

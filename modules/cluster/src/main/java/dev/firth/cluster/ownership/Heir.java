@@ -12,7 +12,6 @@ import dev.firth.ids.WriteIds;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
 import dev.firth.store.Stored;
-import dev.firth.tables.Owners;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,17 +27,11 @@ public final class Heir {
   private final Takeover.Tools tools;
   private Map<Watch, Takeover> takeovers = new LinkedHashMap<>();
 
-  public Heir(
-      Context context,
-      Roster roster,
-      Watcher watcher,
-      Directory directory,
-      WriteIds ids,
-      Owners owners) {
+  public Heir(Context context, Roster roster, Watcher watcher, Directory directory, WriteIds ids) {
     this.context = context;
     this.roster = roster;
     this.watcher = watcher;
-    this.tools = new Takeover.Tools(context, watcher, directory, new Rescue(context, owners), ids);
+    this.tools = new Takeover.Tools(context, watcher, directory, new Rescue(context), ids);
   }
 
   public void start() {

@@ -30,14 +30,6 @@ public final class Placement {
     return members.get(bucket + buckets * Math.floorMod(table.hashCode(), choices));
   }
 
-  /**
-   * The bucket whose owner is the table's committer. It differs among spread tables, or the node
-   * that holds that number would commit for them all.
-   */
-  public static int committerBucket(TableRef table, int buckets) {
-    return spreads(buckets) ? Math.floorMod(table.uuid().hashCode(), buckets) : 0;
-  }
-
   static boolean spreads(int buckets) {
     return buckets >= KnownTable.SPREAD_FROM_BUCKETS;
   }

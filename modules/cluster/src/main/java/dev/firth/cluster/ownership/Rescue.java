@@ -11,7 +11,6 @@ import dev.firth.rows.LoggedRows;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Gate;
 import dev.firth.tables.Flush;
-import dev.firth.tables.Owners;
 import dev.firth.tables.StreamTable;
 import dev.firth.wire.TableRef;
 import java.util.ArrayList;
@@ -36,7 +35,6 @@ final class Rescue {
   record Begun(Optional<StreamTable> head, int parts, List<Flush> flushes) {}
 
   private final Context context;
-  private final Owners owners;
   private final FlushWriter writer;
 
   /** Bounds the rows in memory, over all the logs that this node is rescuing. */
@@ -45,9 +43,8 @@ final class Rescue {
   private final Stage running;
   private long slowUntilMs = Long.MIN_VALUE;
 
-  Rescue(Context context, Owners owners) {
+  Rescue(Context context) {
     this.context = context;
-    this.owners = owners;
     this.running = new Stage(context.loop(), SLOW_MS);
     this.writer = new FlushWriter(context);
     this.memory = new Gate(context.bufferBytes() / 3);
@@ -94,18 +91,16 @@ final class Rescue {
             flushes ->
                 flushes.isEmpty()
                     ? completedFuture(begun.head())
-                    : offer(head, flushes)
+                    : offer(head, log, flushes)
                         .thenCompose(next -> begin(log, next, parts))
                         .thenCompose(again -> commit(log, parts, again)));
   }
 
-  private CompletableFuture<Optional<StreamTable>> offer(StreamTable head, List<Flush> flushes) {
-    return committers(head)
-        .thenCompose(
-            committers ->
-                committers.isEmpty()
-                    ? context.streams().commitHere(head.ref(), flushes)
-                    : context.streams().commitUrgently(head.ref(), flushes))
+  private CompletableFuture<Optional<StreamTable>> offer(
+      StreamTable head, DeadLog log, List<Flush> flushes) {
+    return context
+        .streams()
+        .rescue(head.ref(), flushes, log.incarnation())
         .thenApply(
             next -> {
               if (next.isPresent() && next.get().committed().equals(head.committed())) {
@@ -116,17 +111,8 @@ final class Rescue {
             });
   }
 
-  private CompletableFuture<List<String>> committers(StreamTable head) {
-    return owners.committers(head.ref(), head.layout().buckets());
-  }
-
   private CompletableFuture<List<Flush>> flushes(StreamTable head, DeadLog log, List<Part> parts) {
-    List<List<Part>> pieces = pieces(head, parts);
-    if (!pieces.isEmpty()) {
-      // The answer is kept, so the commit need not wait for it.
-      var _ = committers(head);
-    }
-    return Futures.map(pieces, piece -> flush(head, log, piece));
+    return Futures.map(pieces(head, parts), piece -> flush(head, log, piece));
   }
 
   /** Groups the parts that hold uncommitted rows into flushes of a bounded size. */

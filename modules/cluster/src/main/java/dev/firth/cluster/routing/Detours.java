@@ -33,6 +33,7 @@ final class Detours {
   private final Health health;
   private final BiConsumer<Share, Consumer<Answer>> intake;
   private final Letterbox letterbox;
+  private final LetterCalls calls;
   private final Map<Integer, Sent> unanswered = new LinkedHashMap<>();
   private final ByteBuffer scratch = ByteBuffer.allocate(Frames.HEAD_BYTES);
   private int lastTag;
@@ -49,6 +50,7 @@ final class Detours {
     this.health = health;
     this.intake = intake;
     this.letterbox = new Letterbox(context, owners, this::received);
+    this.calls = new LetterCalls(context, letterbox);
     context.life().every(CHECK_MS, this::giveUp);
   }
 
@@ -66,7 +68,15 @@ final class Detours {
     health.doubt(owner);
   }
 
+  LetterCalls calls() {
+    return calls;
+  }
+
   private void received(String from, ByteBuffer frame) {
+    if (LetterCalls.carries(frame)) {
+      calls.received(from, frame);
+      return;
+    }
     int tag = Frames.tag(frame);
     if (Frames.type(frame) != Frames.TICKETED_SHARE) {
       answer(tag, Frames.getAnswer(frame, ""));

@@ -77,6 +77,10 @@ public final class Router {
             });
   }
 
+  public LetterCalls letterCalls() {
+    return detours.calls();
+  }
+
   /** See {@link Writes#submit}. */
   public void submit(Share share, boolean mayForward, Consumer<Answer> sender) {
     Consumer<Answer> callback =

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 public final class Checks {
   private static final long PATIENCE_MS = 90_000;
   private static final Pattern WRITTEN_ONCE =
-      Pattern.compile("(ids|holdings|tables/[^/]+/(meta|rows|mail))/.*");
+      Pattern.compile("(ids|holdings|tables/[^/]+/(meta|rows))/.*");
 
   private final World world;
   private final Ledger ledger;

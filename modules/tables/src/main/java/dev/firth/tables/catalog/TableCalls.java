@@ -147,7 +147,7 @@ final class TableCalls {
 
   private CompletableFuture<ApiResponse> create(TableName name, Change.Create change) {
     return commits
-        .submitHere(name, change)
+        .submit(name, change)
         .thenCompose(
             head -> namespaces.ensure(name.namespace()).thenCompose(_ -> respond(name, head)));
   }

@@ -30,8 +30,13 @@ public sealed interface Change {
    */
   record Once(String id, long since) {}
 
-  /** Adds each flush that continues the head's offsets. */
-  record Flushes(UUID table, List<PackedFlush> flushes) implements Change {}
+  /**
+   * Adds each flush that continues the head's offsets.
+   *
+   * @param sealed for a rescue, the incarnation whose sealed log ends with these flushes
+   */
+  record Flushes(UUID table, List<PackedFlush> flushes, @Nullable String sealed)
+      implements Change {}
 
   /** Creates a table, if the name is free and has had so many tables. */
   record Create(String metadata, long generation) implements Change {}

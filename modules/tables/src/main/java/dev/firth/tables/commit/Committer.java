@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Loop;
+import dev.firth.tables.Peer;
 import dev.firth.tables.head.Head;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
@@ -14,6 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One table's queue on one node. It decides when to swap, and gives each swap all that waits.
@@ -32,14 +34,8 @@ final class Committer {
 
   private static final long HOLD_MS = 4_000;
 
-  /** Rows this old are not held back, which leaves time for this node to fail. */
-  private static final long HOLD_AGE_MS = 5_000;
-
   /** The longest that one change is held, whatever the owners' clocks say. */
-  static final long MAX_HELD_MS = 3_500;
-
-  /** The most that a healthy store puts between two swaps, even with the mailbox in use. */
-  private static final long SWAP_GAP_MS = 2_000;
+  private static final long MAX_HELD_MS = 3_500;
 
   private static final long WATCH_MS = 2 * Commits.WATCH_EVERY_MS;
 
@@ -58,6 +54,14 @@ final class Committer {
   private List<Waiting> others = new ArrayList<>();
   private Loop.Timer timer = () -> {};
   private boolean swapping;
+  private long swappingSinceMs;
+
+  /** The committer whose role the next swap takes over. */
+  private @Nullable String replacing;
+
+  /** The node that the next swap hands the role to. */
+  private @Nullable Peer successor;
+
   private boolean outsideWentLast;
   private long pacedUntilMs = Long.MIN_VALUE;
   private long heldUntilMs = Long.MIN_VALUE;
@@ -81,7 +85,7 @@ final class Committer {
         new Waiting(change, usedMs, usedMs + holdableMs(change), urgent, new CompletableFuture<>());
     boolean alone = change instanceof Change.Outside || change instanceof Change.Create;
     (alone ? outside : others).add(waiting);
-    next();
+    review();
     return waiting.outcome();
   }
 
@@ -91,12 +95,19 @@ final class Committer {
     swapper.watchUntil(usedMs + WATCH_MS);
   }
 
-  /**
-   * Whether a delay here is no reason to go elsewhere: it is deliberate, or the swaps are getting
-   * answers. Passing over a committer that others already contend with only slows it further.
-   */
-  boolean worthWaitingFor() {
-    return loop.nowMs() < Math.max(heldUntilMs, swapper.answeredMs() + SWAP_GAP_MS);
+  /** Queues a change, and names this node in the head at once, so that all others come here. */
+  CompletableFuture<Outcome> takeOver(String last, Change change, boolean urgent) {
+    replacing = last;
+    return submit(change, urgent);
+  }
+
+  void handTo(Peer next) {
+    successor = next;
+  }
+
+  /** For how long the swap that is under way has been. */
+  long swappingMs() {
+    return swapping ? loop.nowMs() - swappingSinceMs : 0;
   }
 
   boolean idleFor(long ms) {
@@ -107,18 +118,25 @@ final class Committer {
     return switch (change) {
       case Change.Flushes offer ->
           offer.flushes().stream()
-              .mapToLong(flush -> flush.oldestAckMs() + HOLD_AGE_MS - loop.wallMs())
+              .mapToLong(flush -> flush.oldestAckMs() + Timing.HOLD_MS - loop.wallMs())
               .reduce(MAX_HELD_MS, Math::min);
       case Change.Rewrite _ -> MAX_HELD_MS;
       default -> 0;
     };
   }
 
-  private void next() {
+  /** Starts a swap if one is due, or sends everything on if another node has the role by now. */
+  void review() {
     if (swapping) {
       return;
     }
     timer.cancel();
+    Head head = context.heads().cached(name).head();
+    replacing = Offer.idOf(head.committer()).equals(replacing) ? replacing : null;
+    if (replacing == null && !head.openTo(context.owners().self())) {
+      redirect(head);
+      return;
+    }
     long dueMs = dueMs();
     boolean due = dueMs <= loop.nowMs();
     if (!outside.isEmpty() && !(due && outsideWentLast)) {
@@ -129,9 +147,20 @@ final class Committer {
       List<Waiting> batch = others;
       others = new ArrayList<>();
       run(batch, false);
+    } else if (replacing != null) {
+      run(List.of(), false);
     } else if (!others.isEmpty()) {
-      timer = loop.schedule(dueMs - loop.nowMs(), this::next);
+      timer = loop.schedule(dueMs - loop.nowMs(), this::review);
     }
+  }
+
+  private void redirect(Head head) {
+    List<Waiting> all = new ArrayList<>(outside);
+    all.addAll(others);
+    outside = new ArrayList<>();
+    others = new ArrayList<>();
+    successor = null;
+    all.forEach(waiting -> waiting.outcome().complete(Outcome.redirect(head)));
   }
 
   /** When the first of the changes that are not outside commits should go. */
@@ -166,14 +195,18 @@ final class Committer {
 
   private void run(List<Waiting> batch, boolean ofOutside) {
     swapping = true;
+    swappingSinceMs = loop.nowMs();
+    String last = replacing;
+    Peer next = successor != null ? successor : context.owners().self();
+    replacing = null;
+    successor = null;
     outsideWentLast = ofOutside;
     List<Change> changes = batch.stream().map(Waiting::change).toList();
     if (changes.stream().anyMatch(Change.Flushes.class::isInstance)) {
       pacedUntilMs = loop.nowMs() + PACE_MS;
     }
     Futures.on(
-        Futures.done()
-            .thenCompose(_ -> swapper.swap(changes, batch.stream().anyMatch(Waiting::urgent))),
+        Futures.done().thenCompose(_ -> swapper.swap(changes, last, next)),
         outcomes -> {
           if (ofOutside) {
             holdFor(outcomes);
@@ -200,6 +233,6 @@ final class Committer {
 
   private void finished() {
     swapping = false;
-    next();
+    review();
   }
 }

@@ -8,6 +8,7 @@ import dev.firth.tables.Definition;
 import dev.firth.tables.ImportTables;
 import dev.firth.tables.ImportTables.Mark;
 import dev.firth.tables.ImportTables.State;
+import dev.firth.tables.Peer;
 import dev.firth.tables.head.Contents;
 import dev.firth.tables.head.Head;
 import dev.firth.tables.head.Keys;
@@ -22,6 +23,7 @@ import dev.firth.wire.TableName;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -38,6 +40,7 @@ final class Draft {
   private final long nowMs;
   private final Map<String, Mark> imports;
   private final List<PackedFlush> flushes = new ArrayList<>();
+  private final @Nullable Peer named;
   private @Nullable TableDraft table;
   private Head.@Nullable Dropped dropped;
   private Head.Applied applied;
@@ -64,6 +67,7 @@ final class Draft {
     table =
         stored == null ? null : new TableDraft(uploads, nowMs, stored, requireNonNull(contents));
     imports = new TreeMap<>(head.imports());
+    named = head.committer();
     dropped = head.dropped();
     applied = head.applied();
     generation = head.generation();
@@ -93,11 +97,11 @@ final class Draft {
   }
 
   /** Adds the flushes, as one version, and gives the next head if anything has changed. */
-  Optional<Next> finish(Merger.Merges merges, boolean publish) {
+  Optional<Next> finish(Merger.Merges merges, boolean publish, @Nullable Peer committer) {
     if (table != null && !flushes.isEmpty()) {
       changed |= table.addFlushes(flushes, merges);
     }
-    if (!changed) {
+    if (!changed && Objects.equals(committer, named)) {
       return Optional.empty();
     }
     Head head =
@@ -106,7 +110,7 @@ final class Draft {
             uploads.counter() + (fenced ? Keys.LEASE : 0),
             uploads.nonce(),
             generation,
-            table == null ? null : table.finish(publish),
+            table == null ? null : table.finish(publish, committer),
             dropped,
             imports,
             cleared,

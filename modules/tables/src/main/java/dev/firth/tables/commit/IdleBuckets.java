@@ -61,6 +61,6 @@ final class IdleBuckets {
             .map(end -> List.of(new Flush.Range(end.bucket(), end.offset(), end.offset())))
             .map(range -> new PackedFlush(range, List.of(), askedMs, askedMs))
             .toList();
-    return List.of(new Change.Flushes(table.uuid(), empty));
+    return List.of(new Change.Flushes(table.uuid(), empty, null));
   }
 }

@@ -24,4 +24,8 @@ public record PackedFlush(
   boolean continues(List<Long> offsets) {
     return ranges.stream().allMatch(range -> offsets.get(range.bucket()) == range.from());
   }
+
+  boolean isBelow(List<Long> offsets) {
+    return ranges.stream().allMatch(range -> offsets.get(range.bucket()) >= range.to());
+  }
 }

@@ -24,4 +24,8 @@ public final class Refusals {
         "'%s' cannot be a name: no part may be empty or hold a dot or a control character, and 255 characters are the most (any but ASCII letters, digits, _ and - count as 3 a byte)"
             .formatted(name));
   }
+
+  static FirthException outOfTouch() {
+    return new FirthException(ErrorCode.UNAVAILABLE, "The node cannot reach the store");
+  }
 }

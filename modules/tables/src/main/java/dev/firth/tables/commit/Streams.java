@@ -23,8 +23,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Tables as ingest sees them. */
 public final class Streams implements StreamTables {
@@ -66,18 +66,19 @@ public final class Streams implements StreamTables {
 
   @Override
   public CompletableFuture<Optional<StreamTable>> commit(TableRef table, List<Flush> flushes) {
-    return offer(table, flushes, commits::submit);
+    return offer(table, flushes, false, null);
   }
 
   @Override
   public CompletableFuture<Optional<StreamTable>> commitUrgently(
       TableRef table, List<Flush> flushes) {
-    return offer(table, flushes, (name, change) -> commits.submit(name, change, true));
+    return offer(table, flushes, true, null);
   }
 
   @Override
-  public CompletableFuture<Optional<StreamTable>> commitHere(TableRef table, List<Flush> flushes) {
-    return offer(table, flushes, commits::submitHere);
+  public CompletableFuture<Optional<StreamTable>> rescue(
+      TableRef table, List<Flush> flushes, String incarnation) {
+    return offer(table, flushes, true, incarnation);
   }
 
   @Override
@@ -115,9 +116,7 @@ public final class Streams implements StreamTables {
   }
 
   private CompletableFuture<Optional<StreamTable>> offer(
-      TableRef table,
-      List<Flush> flushes,
-      BiFunction<TableName, Change, CompletableFuture<Head>> submit) {
+      TableRef table, List<Flush> flushes, boolean urgent, @Nullable String sealed) {
     return Futures.done()
         .thenRun(() -> heads.requireSound(table.name()))
         .thenCompose(_ -> definition(table))
@@ -125,8 +124,8 @@ public final class Streams implements StreamTables {
             found ->
                 found.isEmpty()
                     ? completedFuture(Optional.empty())
-                    : loop.compute(() -> pack(flushes, found.get()))
-                        .thenCompose(change -> submit.apply(table.name(), change))
+                    : loop.compute(() -> pack(flushes, found.get(), sealed))
+                        .thenCompose(change -> commits.submit(table.name(), change, urgent))
                         .thenCompose(head -> view(table, head)));
   }
 
@@ -167,9 +166,11 @@ public final class Streams implements StreamTables {
     }
   }
 
-  private static Change pack(List<Flush> flushes, Definition table) {
+  private static Change pack(List<Flush> flushes, Definition table, @Nullable String sealed) {
     return new Change.Flushes(
-        table.ref().uuid(), flushes.stream().map(flush -> PackedFlush.of(flush, table)).toList());
+        table.ref().uuid(),
+        flushes.stream().map(flush -> PackedFlush.of(flush, table)).toList(),
+        sealed);
   }
 
   private CompletableFuture<Optional<StreamTable>> view(TableRef table, Head head) {

@@ -9,6 +9,7 @@ import dev.firth.runtime.Loop;
 import dev.firth.store.Blob;
 import dev.firth.store.Storage;
 import dev.firth.store.Swap;
+import dev.firth.tables.Peer;
 import dev.firth.tables.head.Contents;
 import dev.firth.tables.head.Head;
 import dev.firth.tables.head.Heads;
@@ -21,29 +22,23 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Turns one batch of changes into one swap of a head, trying again until it wins. */
+/**
+ * Turns one batch of changes into one swap of a head. It tries until it wins, or until the head
+ * names another committer.
+ */
 final class Swapper {
-  private static final long BACKOFF_MS = 300;
-
-  /** How long a node goes on using the mailbox after it last lost a swap or found mail. */
-  private static final long CONTENDED_MS = 5_000;
-
   private final Context context;
   private final Loop loop;
   private final TableName name;
   private final Merger merger;
   private final IdleBuckets idleBuckets;
-  private long contendedUntilMs = Long.MIN_VALUE;
-  private long wonCounter;
-  private long answeredMs = Long.MIN_VALUE;
   private long watchedUntilMs = Long.MIN_VALUE;
 
   private record Drafted(Optional<Draft.Next> next, List<Answer.@Nullable Refusal> refusals) {
     List<Outcome> outcomes(Head head) {
-      return refusals.stream().map(refusal -> new Outcome(head, refusal)).toList();
+      return refusals.stream().map(refusal -> new Outcome(head, refusal, false)).toList();
     }
   }
 
@@ -60,50 +55,39 @@ final class Swapper {
     watchedUntilMs = untilMs;
   }
 
-  /** When the store last answered a swap, won or lost. */
-  long answeredMs() {
-    return answeredMs;
-  }
-
   /**
    * The outcomes, in the order of the changes.
    *
-   * @param warmed whether the caller has just read the head, so that the cached one is worth a try
+   * @param replacing the committer whose role this node takes over with the swap, if any
+   * @param successor whom the new head names as committer
    */
-  CompletableFuture<List<Outcome>> swap(List<Change> changes, boolean warmed) {
-    return new Batch(changes).start(warmed);
+  CompletableFuture<List<Outcome>> swap(
+      List<Change> changes, @Nullable String replacing, Peer successor) {
+    return new Batch(changes, replacing, successor).start();
   }
 
   private final class Batch {
     private final List<Change> changes;
-    private final Mailbox mailbox;
+    private final @Nullable String replacing;
+    private final Peer successor;
+    private final Peer self = context.owners().self();
     private int losses;
 
-    Batch(List<Change> changes) {
+    Batch(List<Change> changes, @Nullable String replacing, Peer successor) {
       this.changes = changes;
-      this.mailbox = new Mailbox(context, changes);
+      this.replacing = replacing;
+      this.successor = successor;
     }
 
-    CompletableFuture<List<Outcome>> start(boolean warmed) {
-      StoredHead cached = context.heads().cached(name);
-      CompletableFuture<List<Outcome>> outcomes;
-      if (contended()) {
-        outcomes = mailbox.exchange().thenCompose(_ -> readAndAttempt());
-      } else if (cached.blob() == null || (!warmed && cached.head().counter() != wonCounter)) {
-        // Whoever wrote that head has probably written again.
-        outcomes = readAndAttempt();
-      } else {
-        outcomes = attempt(cached, false);
-      }
-      return outcomes.whenComplete((_, _) -> mailbox.withdraw());
+    CompletableFuture<List<Outcome>> start() {
+      // A node that has been paused or cut off has probably been replaced.
+      return context.owners().reachesStore()
+          ? attempt(context.heads().cached(name), false)
+          : readAndAttempt();
     }
 
-    private boolean contended() {
-      return loop.nowMs() < contendedUntilMs && mailbox.hasFlushes();
-    }
-
-    private CompletableFuture<Void> backOff() {
-      return loop.sleep(loop.random().nextLong(BACKOFF_MS));
+    private boolean hasFlushes() {
+      return changes.stream().anyMatch(Change.Flushes.class::isInstance);
     }
 
     private CompletableFuture<List<Outcome>> readAndAttempt() {
@@ -117,6 +101,10 @@ final class Swapper {
      *     that wins proves anything: every other verdict is checked against a head that is.
      */
     private CompletableFuture<List<Outcome>> attempt(StoredHead stored, boolean fresh) {
+      Head head = stored.head();
+      if (!head.openTo(self) && !Offer.idOf(head.committer()).equals(replacing)) {
+        return completedFuture(changes.stream().map(_ -> Outcome.redirect(head)).toList());
+      }
       // What a stale head points at may have been collected, so failing on one proves nothing
       // either.
       return draft(stored.head())
@@ -163,21 +151,15 @@ final class Swapper {
       Uploads uploads = new Uploads(context.root(), head.counter() + 1, loop.random().nextLong());
       long nowMs = loop.wallMs();
       Merger.Merges merges = merger.merges();
-      // Others' flushes are worth a swap only while one of this node's own still needs it.
-      List<Change.Flushes> riders =
-          mailbox.pending(head)
-              ? Stream.concat(idleBuckets.ready().stream(), mailbox.collected().stream()).toList()
-              : List.of();
-      if (mailbox.collected().stream().anyMatch(letter -> Mailbox.pending(letter, head))) {
-        contendedUntilMs = loop.nowMs() + CONTENDED_MS;
-      }
+      List<Change.Flushes> riders = hasFlushes() ? idleBuckets.ready() : List.of();
+      Peer committer = head.visible().isPresent() ? successor : null;
       return loop.compute(
           () -> {
             Draft draft = new Draft(name, head, contents, uploads, nowMs);
             List<Answer.@Nullable Refusal> refusals = new ArrayList<>();
             changes.forEach(change -> refusals.add(apply(draft, change)));
             riders.forEach(draft::apply);
-            return new Drafted(draft.finish(merges, publish), refusals);
+            return new Drafted(draft.finish(merges, publish, committer), refusals);
           });
     }
 
@@ -186,25 +168,26 @@ final class Swapper {
       Storage storage = context.storage();
       return Futures.each(next.uploads().entrySet(), o -> storage.put(o.getKey(), o.getValue()))
           .thenCompose(_ -> storage.swap(Keys.head(name), stored.etag(), next.bytes()))
-          .whenComplete((swap, _) -> answeredMs = swap == null ? answeredMs : loop.nowMs())
           .thenCompose(
               swap -> {
                 if (swap instanceof Swap.Won(Blob written)) {
-                  won(next, written);
+                  won(stored.head(), next, written);
                   return completedFuture(drafted.outcomes(next.head()));
                 }
                 return lost(swap.current());
               });
     }
 
-    private void won(Draft.Next next, Blob written) {
+    private void won(Head before, Draft.Next next, Blob written) {
       context.counters().add(Counters.Event.COMMITS, 1);
-      wonCounter = next.head().counter();
+      if (before.committer() instanceof Peer last && !last.equals(successor)) {
+        context.counters().add(Counters.Event.COMMITTER_CHANGES, 1);
+      }
       StoredHead stored = new StoredHead(next.head(), written);
       context
           .heads()
           .wrote(name, stored, next.definition(), next.newCheckpoint(), next.manifests());
-      if (mailbox.hasFlushes() && next.definition() != null && next.manifests() != null) {
+      if (hasFlushes() && next.definition() != null && next.manifests() != null) {
         Head.Table table = requireNonNull(next.head().table());
         merger.remember(next.appended(), next.manifests());
         merger.consider(next.definition(), next.manifests(), next.head().counter());
@@ -218,19 +201,15 @@ final class Swapper {
 
     /**
      * Every change can be applied twice, so a swap that may have won is repeated like any other.
-     * Flushes try again at once, as the quiet after a rival's swap is their best chance. Mail that
-     * is exchanged meanwhile lets whoever wins the next round win for all.
+     * Only a head that shows no table can be lost again and again, as any node may swap it.
      */
     private CompletableFuture<List<Outcome>> lost(Optional<Blob> current) {
       context.counters().add(Counters.Event.COMMIT_CONFLICTS, 1);
       StoredHead stored = context.heads().seen(name, current);
-      losses++;
-      if (mailbox.pending(stored.head())) {
-        contendedUntilMs = loop.nowMs() + CONTENDED_MS;
-        var _ = mailbox.exchange();
-        return attempt(stored, true);
-      }
-      return losses == 1 ? attempt(stored, true) : backOff().thenCompose(_ -> readAndAttempt());
+      return losses++ == 0
+          ? attempt(stored, true)
+          : loop.sleep(loop.random().nextLong(2 * Timing.TRIP_MS))
+              .thenCompose(_ -> readAndAttempt());
     }
   }
 

@@ -7,6 +7,7 @@ import dev.firth.runtime.Json;
 import dev.firth.tables.Definition;
 import dev.firth.tables.Flush;
 import dev.firth.tables.ImportTables;
+import dev.firth.tables.Peer;
 import dev.firth.tables.head.Contents;
 import dev.firth.tables.head.Head;
 import dev.firth.tables.head.Keys;
@@ -233,7 +234,7 @@ final class TableDraft {
    *
    * @param publish whether to write a new version's metadata file now, not when it is first loaded
    */
-  Head.Table finish(boolean publish) {
+  Head.Table finish(boolean publish, @Nullable Peer committer) {
     mustCheckpoint |=
         whole
             && stored != null
@@ -252,7 +253,8 @@ final class TableDraft {
       String list = tail.getLast().manifestList();
       history = new Head.History(stored.checkpoint(), List.copyOf(tail), list, key, publish);
     }
-    return new Head.Table(uuid(), reserved, byName, definitionCounter, progress, history);
+    return new Head.Table(
+        uuid(), reserved, byName, definitionCounter, progress, history, committer);
   }
 
   private Metadata history() {

@@ -2,13 +2,10 @@ package dev.firth.tables.garbage;
 
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Loop;
-import dev.firth.store.Listed;
-import dev.firth.store.Storage;
 import dev.firth.tables.commit.Change;
 import dev.firth.tables.commit.Commits;
 import dev.firth.tables.commit.Context;
 import dev.firth.tables.head.Head;
-import dev.firth.tables.head.Keys;
 import dev.firth.tables.head.Metadata;
 import dev.firth.tables.head.NameList;
 import dev.firth.tables.head.Waves;
@@ -126,11 +123,8 @@ public final class Collector {
 
   private CompletableFuture<Void> sweep(
       TableName name, Head head, Head.Table table, Metadata metadata) {
-    Storage storage = context.storage();
     return Reach.of(context, table.history(), metadata)
         .thenCompose(reach -> new Sweep(context, table, head.counter(), reach, graceMs).run())
-        .thenAccept(left -> swept.put(name, new Swept(head.counter(), left)))
-        .thenCompose(_ -> storage.list(Keys.mail(table.uuid())))
-        .thenCompose(mail -> storage.delete(mail.stream().map(Listed::key).toList()));
+        .thenAccept(left -> swept.put(name, new Swept(head.counter(), left)));
   }
 }

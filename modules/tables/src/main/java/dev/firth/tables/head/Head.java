@@ -1,6 +1,7 @@
 package dev.firth.tables.head;
 
 import dev.firth.tables.ImportTables.Mark;
+import dev.firth.tables.Peer;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -46,6 +47,7 @@ public record Head(
    * @param reserved whether it waits for its import, unseen by readers
    * @param byName whether it has taken an import of files without field IDs
    * @param definition the counter of the last head that may have changed schemas or properties
+   * @param committer the node that swaps this head; null until the table's first change
    */
   public record Table(
       UUID uuid,
@@ -53,7 +55,12 @@ public record Head(
       boolean byName,
       long definition,
       Progress progress,
-      History history) {}
+      History history,
+      @Nullable Peer committer) {
+    public Table with(History newHistory, @Nullable Peer newCommitter) {
+      return new Table(uuid, reserved, byName, definition, progress, newHistory, newCommitter);
+    }
+  }
 
   /**
    * A table's versions: those of a metadata file, and Firth's own snapshots since.
@@ -96,5 +103,28 @@ public record Head(
   /** The visible table, if it is this very one. */
   public Optional<Table> visible(UUID uuid) {
     return visible().filter(t -> t.uuid().equals(uuid));
+  }
+
+  /** The committer of the table that readers see. */
+  public @Nullable Peer committer() {
+    return visible().map(Table::committer).orElse(null);
+  }
+
+  /** Whether a node may swap this head without taking the committer's role over. */
+  public boolean openTo(Peer node) {
+    return visible().isEmpty() || node.equals(committer());
+  }
+
+  /** A much smaller head, which still tells the table's offsets, definition and committer. */
+  public Head withoutSnapshots() {
+    if (table == null) {
+      return this;
+    }
+    History all = table.history();
+    History none =
+        new History(
+            all.checkpoint(), List.of(), all.manifestList(), all.metadata(), all.published());
+    Table bare = table.with(none, table.committer());
+    return new Head(format, counter, nonce, generation, bare, dropped, imports, cleared, applied);
   }
 }

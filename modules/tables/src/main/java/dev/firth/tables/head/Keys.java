@@ -59,10 +59,6 @@ public final class Keys {
     return "tables/" + table + "/";
   }
 
-  public static String mail(UUID table) {
-    return table(table) + "mail/";
-  }
-
   /** The prefix of the metadata that Firth itself writes. */
   public static String meta(UUID table) {
     return table(table) + "meta/";

@@ -1,0 +1,105 @@
+package dev.firth.tables.commit;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.firth.runtime.Json;
+import dev.firth.runtime.Loop;
+import dev.firth.runtime.Peers;
+import dev.firth.tables.Owners;
+import dev.firth.tables.Peer;
+import dev.firth.wire.TableName;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+
+/**
+ * Who should be a table's next committer. Nodes are ranked by a hash of table and node, so nodes
+ * whose rosters differ a little still agree on the first, and each table has an order of its own.
+ */
+final class Candidates {
+  private static final String PROBE = "tables.probe";
+
+  /** With a tenth of the nodes dead, this many are all dead for one table in ten thousand. */
+  private static final int PROBED = 4;
+
+  private record Answer(boolean full) {}
+
+  private final Loop loop;
+  private final Owners owners;
+  private final Peers peers;
+
+  Candidates(Context context, Peers peers) {
+    this.loop = context.loop();
+    this.owners = context.owners();
+    this.peers = peers;
+    peers.serve(
+        PROBE,
+        _ ->
+            owners.reachesStore()
+                ? completedFuture(Json.write(new Answer(owners.full())))
+                : failedFuture(Refusals.outOfTouch()));
+  }
+
+  /** The nodes that seem well, best first. */
+  List<Peer> order(TableName table) {
+    return owners.members().stream()
+        .map(peer -> Map.entry(UUID.nameUUIDFromBytes((table + peer.id()).getBytes(UTF_8)), peer))
+        .sorted(Comparator.comparing(Map.Entry::getKey))
+        .map(Map.Entry::getValue)
+        .toList();
+  }
+
+  /**
+   * The first node in order that answers. If none of the first few does, this node is cut off, and
+   * others may be. It then chooses itself, after a wait in which any that rank well above it can
+   * name themselves in the head.
+   */
+  CompletableFuture<Peer> successor(TableName table, Set<String> passedOver) {
+    Peer self = owners.self();
+    List<Peer> order = order(table).stream().filter(p -> !passedOver.contains(p.id())).toList();
+    int rank = Math.max(0, order.indexOf(self));
+    if (order.isEmpty() || order.getFirst().equals(self)) {
+      return completedFuture(self);
+    }
+    int doublings = Integer.SIZE - Integer.numberOfLeadingZeros(rank / PROBED);
+    return first(order, _ -> true)
+        .thenCompose(
+            found ->
+                found.isPresent()
+                    ? completedFuture(found.get())
+                    : loop.sleep(doublings * 2L * Timing.TRIP_MS).thenApply(_ -> self));
+  }
+
+  /** One of the first few nodes in order that is not full. */
+  CompletableFuture<Optional<Peer>> withRoom(TableName table) {
+    return first(order(table), answer -> !answer.full());
+  }
+
+  /** Asks the first few all at once, so that several dead ones cost no more time than one. */
+  private CompletableFuture<Optional<Peer>> first(List<Peer> order, Predicate<Answer> fit) {
+    CompletableFuture<Optional<Peer>> first = completedFuture(Optional.empty());
+    for (Peer peer : order.stream().limit(PROBED).toList()) {
+      CompletableFuture<Optional<Peer>> answered =
+          probe(peer)
+              .handle((answer, error) -> error == null && fit.test(answer))
+              .thenApply(fits -> fits ? Optional.of(peer) : Optional.empty());
+      first = first.thenCompose(found -> found.isPresent() ? completedFuture(found) : answered);
+    }
+    return first;
+  }
+
+  private CompletableFuture<Answer> probe(Peer peer) {
+    return peer.equals(owners.self())
+        ? completedFuture(new Answer(owners.full()))
+        : peers
+            .call(peer.url(), PROBE, new byte[0], Timing.CALL_MS)
+            .thenApply(reply -> Json.read(reply, Answer.class));
+  }
+}

@@ -1,0 +1,42 @@
+package dev.firth.tables.commit;
+
+import dev.firth.tables.Peer;
+import dev.firth.wire.TableName;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A change, as it is sent to a committer or to a candidate for that role.
+ *
+ * @param ticket an offer that repeats one asks after the first
+ * @param urgent whether writers wait for the change
+ * @param counter that of the latest head that the sender knows of
+ * @param replacing null for an offer to the committer. For one to a candidate, the incarnation that
+ *     it should replace, or {@link #NOBODY}.
+ * @param soleOwner the sender, if it owns every bucket and so had better commit for itself
+ */
+record Offer(
+    String ticket,
+    TableName table,
+    Change change,
+    boolean urgent,
+    long counter,
+    @Nullable String replacing,
+    @Nullable Peer soleOwner) {
+  static final String OPERATION = "tables.offer";
+
+  /** Stands for the committer of a table that has yet to have one. */
+  static final String NOBODY = "";
+
+  /**
+   * The answer.
+   *
+   * @param outcome null while the work goes on
+   * @param swappingMs for how long the node has been trying to swap the head. It is 0 while the
+   *     node holds changes back on purpose.
+   */
+  record Reply(@Nullable Outcome outcome, long swappingMs) {}
+
+  static String idOf(@Nullable Peer committer) {
+    return committer == null ? NOBODY : committer.id();
+  }
+}

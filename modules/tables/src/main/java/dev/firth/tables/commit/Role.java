@@ -1,0 +1,194 @@
+package dev.firth.tables.commit;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.firth.runtime.Futures;
+import dev.firth.runtime.Loop;
+import dev.firth.tables.Owners;
+import dev.firth.tables.head.Head;
+import dev.firth.wire.TableName;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Who commits for one table, as this node knows it, and this node's own part in that: taking the
+ * role over, and handing it on. The head names the committer, so each change of it is a swap.
+ */
+final class Role {
+  /** A committer that is full looks for another this often. All may be full, for long. */
+  private static final long RESIGN_EVERY_MS = 10_000;
+
+  private final Context context;
+  private final Loop loop;
+  private final Owners owners;
+  private final Candidates candidates;
+  private final TableName table;
+  private final Committer committer;
+
+  /** The latest head that came in an answer. It may lack its snapshots. */
+  private Head heard = Head.ABSENT;
+
+  private long heardMs;
+  private long readMs;
+  private long tripMs;
+  private long refreshMs = Long.MIN_VALUE;
+  private long resignMs = Long.MIN_VALUE;
+  private @Nullable Rehearsal rehearsal;
+
+  private record Rehearsal(long counter, long sinceMs, CompletableFuture<Head> headAfter) {}
+
+  Role(Context context, Candidates candidates, TableName table) {
+    this.context = context;
+    this.loop = context.loop();
+    this.owners = context.owners();
+    this.candidates = candidates;
+    this.table = table;
+    this.committer = new Committer(context, table);
+    this.heardMs = loop.nowMs() - Timing.HOLD_MS;
+  }
+
+  TableName table() {
+    return table;
+  }
+
+  Committer committer() {
+    return committer;
+  }
+
+  /** The latest head that this node has read, written or been told of. */
+  Head head() {
+    Head cached = cached();
+    return heard.counter() > cached.counter() ? heard : cached;
+  }
+
+  /** As {@link #head}, but read anew if it may name a committer of long ago. */
+  CompletableFuture<Head> recentHead() {
+    Head known = head();
+    boolean recent =
+        owners.self().equals(known.committer())
+            || (known.committer() != null && loop.nowMs() < heardMs + Timing.HOLD_MS);
+    return recent ? completedFuture(known) : read();
+  }
+
+  void learn(Head head) {
+    heardMs = loop.nowMs();
+    heard = head.counter() > heard.counter() ? head.withoutSnapshots() : heard;
+  }
+
+  CompletableFuture<Head> read() {
+    long startMs = loop.nowMs();
+    return context
+        .heads()
+        .read(table)
+        .thenApply(
+            stored -> {
+              readMs = loop.nowMs();
+              tripMs = readMs - startMs;
+              return stored.head();
+            });
+  }
+
+  /**
+   * How long this node might take to commit, by its last read of the head: three trips, each up to
+   * twice as slow. It is 0 without a recent read. Only a slower committer is worth a complaint.
+   */
+  long ownCommitMs() {
+    return loop.nowMs() - readMs < 2 * Timing.HOLD_MS ? 6 * tripMs : 0;
+  }
+
+  /** Looks whether the role has changed hands, unless it has just looked. */
+  void refresh() {
+    if (loop.nowMs() >= refreshMs) {
+      refreshMs = loop.nowMs() + 2 * Timing.TRIP_MS;
+      // If the read fails, so will the commit, which reports it.
+      Futures.on(read(), _ -> committer.review(), _ -> {});
+    }
+  }
+
+  /** Whether this node may swap the head. One that shows no table has no committer. */
+  boolean heldIn(Head head) {
+    return head.openTo(owners.self());
+  }
+
+  /** For how long this node has been trying to swap the head, or to take the role over. */
+  long swappingMs() {
+    return rehearsal != null && !rehearsal.headAfter().isDone()
+        ? loop.nowMs() - rehearsal.sinceMs()
+        : committer.swappingMs();
+  }
+
+  boolean idleFor(long ms) {
+    return committer.idleFor(ms) && loop.nowMs() - heardMs > ms;
+  }
+
+  /** Commits the offer's change, if this node is the committer or should become it. */
+  CompletableFuture<Outcome> accept(Offer offer) {
+    Head cached = cached();
+    // An heir has just read the head, and writers are waiting.
+    boolean warm = offer.urgent() && offer.replacing() != null;
+    boolean known = cached.counter() >= offer.counter() && (heldIn(cached) || warm);
+    return (known ? completedFuture(cached) : read()).thenCompose(head -> accept(offer, head));
+  }
+
+  private CompletableFuture<Outcome> accept(Offer offer, Head head) {
+    if (heldIn(head)) {
+      considerResigning(offer);
+      return committer.submit(offer.change(), offer.urgent());
+    }
+    String named = Offer.idOf(head.committer());
+    if (!named.equals(offer.replacing())) {
+      return completedFuture(Outcome.redirect(head));
+    }
+    if (named.equals(Offer.NOBODY)
+        || owners.condition(named) == Owners.Condition.UNWELL
+        || (offer.change() instanceof Change.Flushes flushes && named.equals(flushes.sealed()))) {
+      return committer.takeOver(named, offer.change(), offer.urgent());
+    }
+    return (head.counter() > offer.counter() ? completedFuture(head) : rehearse(head))
+        .thenCompose(
+            after ->
+                after.counter() == offer.counter()
+                    ? committer.takeOver(named, offer.change(), offer.urgent())
+                    : heldIn(after)
+                        ? accept(offer, after)
+                        : completedFuture(Outcome.redirect(after)));
+  }
+
+  /**
+   * Reads all that a commit needs, and then the head again. With the first read of the head, that
+   * takes this node longer than a commit would. So when the store or every node is slow, the
+   * committer moves the head meanwhile and keeps its role.
+   */
+  private CompletableFuture<Head> rehearse(Head head) {
+    Rehearsal last = rehearsal;
+    if (last == null || last.counter() != head.counter() || last.headAfter().isDone()) {
+      CompletableFuture<Head> after =
+          context
+              .heads()
+              .contents(table, Objects.requireNonNull(head.table()))
+              .thenCompose(_ -> read());
+      last = new Rehearsal(head.counter(), loop.nowMs(), after);
+      rehearsal = last;
+    }
+    return last.headAfter();
+  }
+
+  /** A sole owner commits best for itself, and a full node leaves the role to one with room. */
+  private void considerResigning(Offer offer) {
+    if (offer.soleOwner() != null) {
+      committer.handTo(offer.soleOwner());
+    } else if (offer.change() instanceof Change.Flushes
+        && owners.full()
+        && loop.nowMs() >= resignMs) {
+      resignMs = loop.nowMs() + RESIGN_EVERY_MS;
+      Futures.logFailure(
+          candidates.withRoom(table).thenAccept(found -> found.ifPresent(committer::handTo)),
+          "Looking for another committer of " + table);
+    }
+  }
+
+  private Head cached() {
+    return context.heads().cached(table).head();
+  }
+}

@@ -1,0 +1,106 @@
+package dev.firth.tables;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.firth.runtime.Futures;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** How the committer's role changes hands. No node here is ever told that another is unwell. */
+final class SuccessionTest {
+  @Test
+  void sixtyOwnersAgreeOnOneSuccessorThoughTheFirstCandidateIsPausedToo() {
+    for (long seed = 0; seed < 3; seed++) {
+      TestCluster cluster = new TestCluster(seed, 64);
+      StreamTable table = cluster.create(64);
+      flushAll(cluster, table, 0);
+      cluster.committer().paused = true;
+      // The first candidate is found by letting it succeed once.
+      flushAll(cluster, table, 1);
+      TestNode second = cluster.committer();
+      TestCluster again = new TestCluster(seed, 64);
+      table = again.create(64);
+      flushAll(again, table, 0);
+      again.committer().paused = true;
+      again.node(second.self().id()).paused = true;
+
+      assertThat(flushAll(again, table, 1)).isLessThan(3_500);
+      assertThat(flushAll(again, table, 2)).isLessThan(1_500);
+
+      assertThat(again.count("committer_changes")).isOne();
+      assertThat(again.count("commit_conflicts")).isZero();
+    }
+  }
+
+  @Test
+  void aSlowStoreDeposesNobody() {
+    TestCluster cluster = new TestCluster(1, 16);
+    Fleet fleet = new Fleet(cluster);
+    var done = fleet.start(30);
+    cluster.loop.advance(5_000);
+    cluster.store.slowdown = 8;
+    cluster.loop.await(done);
+
+    assertThat(cluster.count("commit_failovers")).as("owners do complain").isPositive();
+    assertThat(cluster.count("committer_changes")).isZero();
+    assertThat(cluster.count("commit_conflicts")).isZero();
+    fleet.checkTable();
+  }
+
+  @Test
+  void aFullCommitterHandsItsRoleToANodeWithRoomButNotToAnotherFullOne() {
+    TestCluster cluster = new TestCluster(1, 4);
+    StreamTable table = cluster.create(16);
+    flushAll(cluster, table, 0);
+    TestNode first = cluster.committer();
+    cluster.nodes.forEach(node -> node.full = true);
+    IntStream.range(1, 30).forEach(tick -> flushAll(cluster, table, tick));
+    assertThat(cluster.count("committer_changes")).isZero();
+
+    TestNode roomy = cluster.nodes.stream().filter(node -> node != first).findAny().orElseThrow();
+    roomy.full = false;
+    IntStream.range(30, 60).forEach(tick -> flushAll(cluster, table, tick));
+
+    assertThat(cluster.committer()).isSameAs(roomy);
+    assertThat(cluster.count("committer_changes")).isOne();
+    assertThat(cluster.count("commit_conflicts")).isZero();
+  }
+
+  @Test
+  void ownersThatCannotReachEachOtherSendTheirFlushesThroughTheStore() {
+    for (long seed = 0; seed < 3; seed++) {
+      TestCluster cluster = new TestCluster(seed, 64);
+      cluster.linksCut = true;
+      Fleet fleet = new Fleet(cluster).run(10);
+
+      assertThat(fleet.worstWaitMs()).isLessThan(7_000);
+      assertThat(cluster.count("commit_conflicts")).isLessThan(10);
+      fleet.checkTable();
+    }
+  }
+
+  /** Has each node that is not paused commit a row to its bucket. Returns how long that took. */
+  private static long flushAll(TestCluster cluster, StreamTable table, long offset) {
+    long startMs = cluster.loop.nowMs();
+    List<Integer> running =
+        IntStream.range(0, cluster.nodes.size())
+            .filter(node -> !cluster.node(node).paused)
+            .boxed()
+            .toList();
+    cluster.loop.await(
+        Futures.each(
+            running,
+            node ->
+                cluster
+                    .node(node)
+                    .tables
+                    .streams()
+                    .commit(table.ref(), List.of(cluster.flush(table, node, offset, offset + 1)))
+                    .thenAccept(
+                        head ->
+                            assertThat(head.orElseThrow().committed().get(node))
+                                .isEqualTo(offset + 1))));
+    return cluster.loop.nowMs() - startMs;
+  }
+}
