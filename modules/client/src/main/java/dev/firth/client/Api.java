@@ -7,11 +7,12 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import dev.firth.client.net.Http;
-import dev.firth.client.route.Backoff;
+import dev.firth.client.net.IoThread;
 import dev.firth.client.route.Node;
 import dev.firth.client.route.Nodes;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
+import dev.firth.wire.Timeouts;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.net.URI;
@@ -28,6 +29,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
@@ -39,18 +41,17 @@ public final class Api {
   private static final System.Logger LOG = System.getLogger(Api.class.getName());
   private static final ObjectMapper JSON =
       new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
-  private static final Duration FIRST_TIMEOUT = Duration.ofSeconds(4);
-  private static final long LONGEST_PAUSE_MS = 2_000;
+  private static final Duration FIRST_TIMEOUT = Duration.ofMillis(2 * Timeouts.SILENT_MS);
   private static final int SILENT_BEFORE_SLOW = 4;
 
   /** Long enough for a whole cluster to restart. */
   private static final Duration OUTAGE = Duration.ofSeconds(30);
 
   /** How long a node may keep unattended work waiting before it is asked whether it is alive. */
-  private static final Duration QUIET = Duration.ofSeconds(1);
+  private static final Duration QUIET = Duration.ofMillis(Timeouts.OVERDUE_MS);
 
   /** How long it has to say so. This doubles with the call's timeout. */
-  private static final Duration FIRST_PULSE_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration FIRST_PULSE_TIMEOUT = Duration.ofMillis(Timeouts.SILENT_MS);
 
   private final HttpClient http;
   private final Nodes nodes;
@@ -106,7 +107,7 @@ public final class Api {
 
   /** As the other, for a request that a healthy node may take this long over. */
   public JsonNode call(String method, String path, @Nullable Object body, Duration firstTimeout) {
-    long startMs = Node.nowMs();
+    long startMs = IoThread.nowMs();
     boolean warned = false;
     Duration firstAnswerWithin = unattended ? OUTAGE : Duration.ZERO;
     Duration timeout = firstTimeout;
@@ -114,7 +115,7 @@ public final class Api {
     Set<Node> tried = new HashSet<>();
     int timeouts = 0;
     for (int tries = 1; ; tries++) {
-      Node node = nodes.pickUntried(tried);
+      Node node = nodes.pickUntried(tried, IoThread.nowMs(), ThreadLocalRandom.current());
       // One silent node says nothing of the next. It takes several to show that the call is slow.
       if (tried.contains(node) || timeouts >= SILENT_BEFORE_SLOW) {
         tried.clear();
@@ -126,19 +127,20 @@ public final class Api {
       try {
         HttpResponse<String> response =
             send(node, request(node, method, path, body, timeout), pulseTimeout);
-        nodes.reached();
+        nodes.reached(node);
         if (response.statusCode() / 100 == 2) {
           return parse(response.body());
         }
         failure = Http.failure(response.statusCode(), response.body());
       } catch (IOException e) {
-        node.shun();
+        node.shun(IoThread.nowMs());
         failure = Http.unreachable(node.url(), e);
         if (e instanceof HttpTimeoutException) {
           timeouts++;
-        } else if (nodes.neverReached()) {
+        } else if (nodes.neverReached(IoThread.nowMs())) {
           // No amount of waiting mends a wrong certificate.
-          if (e instanceof SSLException || Node.nowMs() - startMs >= firstAnswerWithin.toMillis()) {
+          if (e instanceof SSLException
+              || IoThread.nowMs() - startMs >= firstAnswerWithin.toMillis()) {
             throw failure;
           } else if (!warned) {
             warned = true;
@@ -150,10 +152,10 @@ public final class Api {
       if (timeouts > 0) {
         tried.add(node);
       }
-      if (!failure.code().retry() || Node.nowMs() - startMs >= giveUpAfter.toMillis()) {
+      if (!failure.code().retry() || IoThread.nowMs() - startMs >= giveUpAfter.toMillis()) {
         throw failure;
       }
-      Waits.sleep(Backoff.delayMs(tries, LONGEST_PAUSE_MS));
+      Waits.sleep(Timeouts.backoffMs(tries, Timeouts.SILENT_MS, ThreadLocalRandom.current()));
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.firth.client;
 
 import dev.firth.client.net.Network;
+import dev.firth.client.net.SocketTransport;
 import dev.firth.client.route.Nodes;
 import dev.firth.client.stream.Session;
 import java.net.http.HttpClient;
@@ -53,7 +54,8 @@ public final class ClientGroup implements AutoCloseable {
 
   FirthClient newClient(String writer, Supplier<@Nullable String> token, Runnable afterClose) {
     Api api = new Api(http, nodes, token, settings.giveUpAfter());
-    Session session = new Session(network, nodes, token, settings.giveUpAfter().toMillis());
+    Session session =
+        new Session(new SocketTransport(network, token), nodes, settings.giveUpAfter().toMillis());
     FirthClient client =
         new FirthClient(
             api,

@@ -1,7 +1,7 @@
 package dev.firth.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.firth.client.route.Node;
+import dev.firth.client.net.IoThread;
 import dev.firth.client.route.Nodes;
 import dev.firth.client.route.Route;
 import dev.firth.wire.ErrorCode;
@@ -20,7 +20,7 @@ final class KnownTable {
   private final List<Route> routes;
   private final AtomicBoolean refreshing = new AtomicBoolean();
   private volatile TableLayout layout;
-  private volatile long askedAtMs = Node.nowMs();
+  private volatile long askedAtMs = IoThread.nowMs();
   private volatile boolean gone;
 
   KnownTable(TableName name, Nodes nodes, Api api) {
@@ -35,7 +35,7 @@ final class KnownTable {
 
   /** The latest layout seen. An old one is refreshed in the background, and the nodes with it. */
   TableLayout layout(Api api) {
-    if (Node.nowMs() - askedAtMs > REFRESH_MS && refreshing.compareAndSet(false, true)) {
+    if (IoThread.nowMs() - askedAtMs > REFRESH_MS && refreshing.compareAndSet(false, true)) {
       CompletableFuture<?> unused =
           CompletableFuture.runAsync(() -> reload(api), TableCache.REFRESHER)
               .whenComplete((result, failure) -> refreshing.set(false));
@@ -45,7 +45,7 @@ final class KnownTable {
 
   /** The layout as it is now. */
   TableLayout reload(Api api) {
-    askedAtMs = Node.nowMs();
+    askedAtMs = IoThread.nowMs();
     TableLayout fresh = describe(layout.table().name(), api);
     requireSame(fresh.table().uuid().toString());
     layout = fresh;

@@ -1,7 +1,7 @@
 package dev.firth.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.firth.client.route.Node;
+import dev.firth.client.net.IoThread;
 import dev.firth.client.stream.Write;
 import dev.firth.wire.Answer;
 import dev.firth.wire.ErrorCode;
@@ -85,15 +85,12 @@ public final class TableWriter {
 
   /** Writes under the caller's ID. It may be a new write or a repeat. */
   public CompletableFuture<WriteResult> write(String id, Rows rows) {
-    return submit(id, rows, false);
+    return submit(id, rows);
   }
 
-  /**
-   * Repeats an old write among newer ones, and keeps their order even on nodes that take no tickets
-   * (see docs/stream-protocol.md). The next write may wait a round trip for that.
-   */
+  /** The same as {@link #write(String, Rows)}, for callers that mark their repeats. */
   public CompletableFuture<WriteResult> resend(String id, Rows rows) {
-    return submit(id, rows, true);
+    return write(id, rows);
   }
 
   /** Which of these IDs, all of writes that hold this key, are durable; in the order given. */
@@ -111,9 +108,9 @@ public final class TableWriter {
 
   /** Blocks until every reader that loads the table sees this write. */
   public void awaitVisible(WriteResult write, Duration timeout) {
-    long deadlineMs = Node.nowMs() + timeout.toMillis();
+    long deadlineMs = IoThread.nowMs() + timeout.toMillis();
     while (!isVisible(write)) {
-      if (Node.nowMs() >= deadlineMs) {
+      if (IoThread.nowMs() >= deadlineMs) {
         throw new FirthException(
             ErrorCode.UNAVAILABLE, "Write " + write.id() + " is durable but not yet visible");
       }
@@ -136,7 +133,7 @@ public final class TableWriter {
     return builder.build();
   }
 
-  private CompletableFuture<WriteResult> submit(String id, Rows rows, boolean repeat) {
+  private CompletableFuture<WriteResult> submit(String id, Rows rows) {
     Frames.checkId(id);
     if (!rows.layout().table().equals(table.route(0).table())) {
       throw new IllegalArgumentException("The rows were encoded for another table");
@@ -144,7 +141,7 @@ public final class TableWriter {
       return CompletableFuture.completedFuture(new WriteResult(id, List.of()));
     }
     Ending ending = new Ending();
-    Write write = new Write(id, rows.layout().schemaId(), repeat, ending);
+    Write write = new Write(id, rows.layout().schemaId(), ending);
     for (Rows.Part part : rows.parts()) {
       write.add(table.route(part.bucket()), part.rowCount(), part.bytes());
     }

@@ -23,8 +23,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** The client against nodes that refuse, hang up and fall silent. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -78,19 +76,19 @@ class DeliveryTest {
     }
   }
 
-  /** A node that takes no tickets needs the repeat to be marked as one. */
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void repeatOfAnOldWriteLetsNothingOvertakeARefusedOne(boolean tickets) {
-    cluster.nodes.forEach(node -> node.takesTickets = tickets);
+  @Test
+  void repeatOfAnOldWriteLetsNothingOvertakeARefusedOne() {
     try (FirthClient client = FirthClient.connect(cluster.settings())) {
       TableWriter table = client.table(TABLE);
       table.write("old", rows(table, 10, 0)).join();
-      cluster.owner(0).ignores = share -> share.id().equals("a");
+      AtomicInteger tries = new AtomicInteger();
+      cluster.refusals =
+          share ->
+              share.id().equals("a") && tries.incrementAndGet() < 3 ? ErrorCode.OVERLOADED : null;
 
       var unusedA = table.write("a", rows(table, 10, 0));
       Rows old = rows(table, 10, 0);
-      var repeat = tickets ? table.write("old", old) : table.resend("old", old);
+      var repeat = table.write("old", old);
       table.write("b", rows(table, 10, 0)).join();
 
       assertThat(repeat.join().parts().get(0).duplicate()).isTrue();
@@ -103,7 +101,7 @@ class DeliveryTest {
     try (FirthClient client = FirthClient.connect(cluster.settings())) {
       TableWriter table = client.table(TABLE);
       table.write("w:1", rows(table, 10, 1)).join();
-      cluster.owner(1).ignores = share -> true;
+      cluster.owner(1).silent = true;
       cluster.owners.set(1, 2);
 
       // The second is larger than the socket's buffers.
@@ -134,7 +132,8 @@ class DeliveryTest {
       TableWriter table = client.table(TABLE);
       var write = table.write("w:1", rows(table, 10, 0));
 
-      await(() -> cluster.nodes.stream().anyMatch(n -> n.shares.get() > n.upgradeRequests.size()));
+      await(
+          () -> cluster.nodes.stream().anyMatch(n -> n.asks.get() > 2 * n.upgradeRequests.size()));
       cluster.nodes.forEach(node -> node.unavailable = false);
 
       write.join();
@@ -143,27 +142,16 @@ class DeliveryTest {
   }
 
   @Test
-  void writeGoesStraightToAnOwnerThatItsPeersCannotReach() {
-    cluster.owner(0).ignores = share -> share.bucket() == 1;
-    try (FirthClient client = FirthClient.connect(cluster.settings())) {
-      TableWriter table = client.table(TABLE);
-      table.write(rows(table, 10, 0)).join();
-
-      var stuck = table.write("w:1", rows(table, 10, 1));
-      while (!stuck.isDone()) {
-        table.write(rows(table, 10, 0)).join();
-        Waits.sleep(100);
-      }
-
-      assertThat(cluster.log(1)).containsExactly("w:1");
-      assertThat(cluster.owner(0).streams).hasSize(1);
-      assertThat(cluster.owner(0).upgradeRequests).hasSize(1);
-    }
-  }
-
-  @Test
   void robotsFollowTheirOwnerWithOneConnectionEach() {
     try (ClientGroup group = ClientGroup.open(cluster.settings())) {
+      // Until some node that it was not given has answered, a client also dials one that it was.
+      try (FirthClient first = group.newClient()) {
+        TableWriter table = first.table(TABLE);
+        table.write(rows(table, 10, 1)).join();
+        await(() -> cluster.nodes.get(0).streams.size() + cluster.nodes.get(1).streams.size() == 2);
+        await(() -> group.connections() == 1);
+      }
+      cluster.nodes.forEach(node -> node.upgradeRequests.clear());
       List<TableWriter> robots =
           IntStream.range(0, 20).mapToObj(i -> group.newClient().table(TABLE)).toList();
       robots.forEach(robot -> robot.write(rows(robot, 10, 1)).join());

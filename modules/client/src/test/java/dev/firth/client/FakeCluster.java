@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import dev.firth.client.schema.SchemaText;
 import dev.firth.wire.Answer;
+import dev.firth.wire.Ask;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.Place;
 import dev.firth.wire.Share;
@@ -72,6 +73,10 @@ final class FakeCluster implements AutoCloseable {
     int bucket = share.bucket();
     return new Answer.Ack(
         bucket, 1, log.indexOf(share.id()), share.rowCount(), duplicate, owner(bucket).url);
+  }
+
+  Answer ask(Ask ask) {
+    return new Answer.Grant(ask.bytes(), owner(ask.bucket()).url);
   }
 
   private boolean inOrder(Place place, List<String> log) {

@@ -27,6 +27,7 @@ final class FakeNode {
   final Set<Socket> streams = ConcurrentHashMap.newKeySet();
   final List<String> upgradeRequests = new CopyOnWriteArrayList<>();
   final AtomicInteger shares = new AtomicInteger();
+  final AtomicInteger asks = new AtomicInteger();
 
   /** Shares that the node reads, and then neither logs nor answers. */
   volatile Predicate<Share> ignores = share -> false;
@@ -37,7 +38,9 @@ final class FakeNode {
   /** Whether it refuses every share, as a node does while it is joining. */
   volatile boolean unavailable;
 
-  volatile boolean takesTickets = true;
+  /** Whether it reads and answers nothing at all, as a paused node does. */
+  volatile boolean silent;
+
   volatile String upgradeStatus = "101 Switching Protocols";
 
   private final FakeCluster cluster;
@@ -80,8 +83,7 @@ final class FakeNode {
       if (path.equals(Frames.PATH)) {
         upgradeRequests.add(head.toString());
         streams.add(socket);
-        String header = takesTickets ? "\r\n" + Frames.TICKETS_HEADER + ": 1" : "";
-        out.write(("HTTP/1.1 " + upgradeStatus + header + "\r\n\r\n").getBytes(UTF_8));
+        out.write(("HTTP/1.1 " + upgradeStatus + "\r\n\r\n").getBytes(UTF_8));
         stream(in, out);
       } else {
         String response = "HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n" + cluster.answer(path);
@@ -97,16 +99,8 @@ final class FakeNode {
       byte[] bytes = new byte[in.readInt()];
       in.readFully(bytes);
       ByteBuffer frame = ByteBuffer.wrap(bytes);
-      Share share = Frames.getShare(frame, uuid -> null);
-      shares.incrementAndGet();
-      if (!ignores.test(share)) {
-        Answer answer =
-            unavailable
-                ? new Answer.Refusal(ErrorCode.UNAVAILABLE, "joining")
-                : cluster.accept(share);
-        if (hangsUpAfter.test(share)) {
-          return;
-        }
+      Answer answer = silent ? null : answer(frame);
+      if (answer != null) {
         ByteBuffer reply = ByteBuffer.allocate(256);
         Frames.putAnswer(reply, Frames.tag(frame), answer, "");
         // In two pieces, so that the client meets answers that are half read.
@@ -114,6 +108,26 @@ final class FakeNode {
         out.write(reply.array(), 3, reply.position() - 3);
       }
     }
+  }
+
+  private Answer answer(ByteBuffer frame) throws IOException {
+    Answer joining = new Answer.Refusal(ErrorCode.UNAVAILABLE, "joining");
+    if (Frames.type(frame) == Frames.PING) {
+      return unavailable ? joining : Answer.PONG;
+    } else if (Frames.type(frame) == Frames.ASK) {
+      asks.incrementAndGet();
+      return unavailable ? joining : cluster.ask(Frames.getAsk(frame, uuid -> null));
+    }
+    Share share = Frames.getShare(frame, uuid -> null);
+    shares.incrementAndGet();
+    if (ignores.test(share)) {
+      return null;
+    }
+    Answer answer = unavailable ? joining : cluster.accept(share);
+    if (hangsUpAfter.test(share)) {
+      throw new IOException("as the test asked");
+    }
+    return answer;
   }
 
   private static void untilClosed(Work work) {

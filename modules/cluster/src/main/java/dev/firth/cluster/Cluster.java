@@ -19,7 +19,7 @@ import dev.firth.tables.Tables;
 import dev.firth.wire.Answer;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
-import dev.firth.wire.Share;
+import dev.firth.wire.Request;
 import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
 import io.netty.buffer.ByteBufAllocator;
@@ -130,18 +130,23 @@ public final class Cluster implements Writes, Owners {
   }
 
   @Override
-  public void submit(Share share, Consumer<Answer> callback) {
-    route(share, true, callback);
+  public void submit(Request request, Consumer<Answer> callback) {
+    route(request, true, callback);
   }
 
   @Override
-  public void submitForwarded(Share share, Consumer<Answer> callback) {
-    route(share, false, callback);
+  public void submitForwarded(Request request, Consumer<Answer> callback) {
+    route(request, false, callback);
   }
 
   @Override
   public long waitedMs() {
     return current.ingest.waitedMs();
+  }
+
+  @Override
+  public void readLate(long delayMs) {
+    current.ingest.readLate(delayMs);
   }
 
   @Override
@@ -238,19 +243,26 @@ public final class Cluster implements Writes, Owners {
         .thenApply(found -> found.value().state() != NodeRecord.State.LIVE);
   }
 
-  private void route(Share share, boolean mayForward, Consumer<Answer> callback) {
+  @Override
+  public Answer ping() {
     if (!current.serving()) {
-      callback.accept(new Answer.Refusal(ErrorCode.UNAVAILABLE, notServing()));
-    } else if (world.storage().damage().stopping(share.table().name())
+      return new Answer.Refusal(ErrorCode.UNAVAILABLE, notServing());
+    }
+    // Its buckets may have heirs already. Were it to answer "overloaded" as its rows aged,
+    // senders would take it for a live owner and wait for it until the cut healed.
+    return current.reachesStore()
+        ? Answer.PONG
+        : new Answer.Refusal(ErrorCode.UNAVAILABLE, settings.name() + " cannot reach the store");
+  }
+
+  private void route(Request request, boolean mayForward, Consumer<Answer> callback) {
+    if (ping() instanceof Answer.Refusal refusal) {
+      callback.accept(refusal);
+    } else if (world.storage().damage().stopping(request.table().name())
         instanceof DamagedException found) {
       callback.accept(new Answer.Refusal(found.code(), found.getMessage()));
-    } else if (!current.reachesStore()) {
-      // Its buckets may have heirs already. Were it to answer "overloaded" as its rows aged,
-      // senders would take it for a live owner and wait for it until the cut healed.
-      callback.accept(
-          new Answer.Refusal(ErrorCode.UNAVAILABLE, settings.name() + " cannot reach the store"));
     } else {
-      current.router.submit(share, mayForward, callback);
+      current.router.submit(request, mayForward, callback);
     }
   }
 

@@ -2,7 +2,8 @@ package dev.firth.cluster;
 
 import dev.firth.tables.StreamTable;
 import dev.firth.wire.Answer;
-import dev.firth.wire.Share;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.Request;
 import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
 import java.util.List;
@@ -30,20 +31,26 @@ public interface Writes {
   CompletableFuture<StreamTable> reload(TableName name);
 
   /**
-   * Takes a share, already checked against its schema and bucket, to its owner: here or elsewhere.
-   * It waits out a handoff, within limits of time and memory. Direct rows need stay valid only
-   * during the call; heap rows must never change. The callback runs once, on the loop.
+   * Takes a request, already checked against its table, to its owner: here or elsewhere. It waits
+   * out a handoff, within limits of time and memory. Direct rows need stay valid only during the
+   * call; heap rows must never change. The callback runs once, on the loop.
    */
-  void submit(Share share, Consumer<Answer> callback);
+  void submit(Request request, Consumer<Answer> callback);
 
-  /** As {@link #submit}, for a share that a peer passed on. It is never forwarded again. */
-  void submitForwarded(Share share, Consumer<Answer> callback);
+  /** As {@link #submit}, for a request that a peer passed on. It is never forwarded again. */
+  void submitForwarded(Request request, Consumer<Answer> callback);
+
+  /** A pong if this node can serve writes, and otherwise a refusal that says why not. */
+  Answer ping();
 
   /** The loop's time before which the log will close a segment only if it is full. */
   long nextSegmentMs();
 
   /** The longest that a share has now been waiting for this node to have room for it. */
   long waitedMs();
+
+  /** Tells the flow controller that bytes have just waited this long to be read. */
+  void readLate(long delayMs);
 
   /** Which of these write IDs a bucket has durably accepted, in order. */
   CompletableFuture<List<Boolean>> written(TableRef table, int bucket, List<String> ids);

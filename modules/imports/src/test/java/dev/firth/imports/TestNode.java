@@ -16,7 +16,7 @@ import dev.firth.tables.Owners;
 import dev.firth.tables.Peer;
 import dev.firth.tables.Tables;
 import dev.firth.wire.Answer;
-import dev.firth.wire.Share;
+import dev.firth.wire.Request;
 import dev.firth.wire.TableRef;
 import java.util.List;
 import java.util.Map;
@@ -86,7 +86,7 @@ final class TestNode implements Peers, Owners {
   public void serve(String operation, Function<byte[], CompletableFuture<byte[]>> handler) {}
 
   @Override
-  public void forward(String url, Share share, Consumer<Answer> callback) {
+  public void forward(String url, Request request, Consumer<Answer> callback) {
     throw new UnsupportedOperationException();
   }
 

@@ -6,7 +6,7 @@ import dev.firth.runtime.Peers;
 import dev.firth.wire.Answer;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
-import dev.firth.wire.Share;
+import dev.firth.wire.Request;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -22,7 +22,7 @@ final class NoPeers implements Peers {
   public void serve(String operation, Function<byte[], CompletableFuture<byte[]>> handler) {}
 
   @Override
-  public void forward(String url, Share share, Consumer<Answer> callback) {
+  public void forward(String url, Request request, Consumer<Answer> callback) {
     callback.accept(new Answer.Refusal(ErrorCode.UNAVAILABLE, url + " is gone"));
   }
 }

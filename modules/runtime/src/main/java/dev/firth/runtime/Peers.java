@@ -1,7 +1,10 @@
 package dev.firth.runtime;
 
 import dev.firth.wire.Answer;
-import dev.firth.wire.Share;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import dev.firth.wire.Request;
+import dev.firth.wire.Timeouts;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -21,11 +24,11 @@ public interface Peers {
   void serve(String operation, Function<byte[], CompletableFuture<byte[]>> handler);
 
   /**
-   * Passes a detached share to a node that must not forward it again. Shares for one node arrive in
-   * the order sent. The callback runs once, with {@link ErrorCode#UNAVAILABLE} if the connection
-   * fails or the node stays silent for {@link #FORWARD_TIMEOUT_MS}.
+   * Passes an ask or a detached share to a node that must not forward it again. Requests for one
+   * node arrive in the order sent. The callback runs once, with {@link ErrorCode#UNAVAILABLE} if
+   * the connection fails or the node is silent or cannot serve: see {@link dev.firth.wire.Silence}.
    */
-  void forward(String url, Share share, Consumer<Answer> callback);
+  void forward(String url, Request request, Consumer<Answer> callback);
 
   /**
    * Whether a connection for shares is open, or opens within {@link #DIAL_TIMEOUT_MS}. An answered
@@ -45,6 +48,6 @@ public interface Peers {
     }
   }
 
-  long FORWARD_TIMEOUT_MS = 2_000;
+  long FORWARD_TIMEOUT_MS = Timeouts.SILENT_MS;
   long DIAL_TIMEOUT_MS = 3_000;
 }

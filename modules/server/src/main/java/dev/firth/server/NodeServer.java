@@ -20,6 +20,7 @@ import dev.firth.server.net.Threads;
 import dev.firth.server.net.Upgrade;
 import dev.firth.server.peer.NettyPeers;
 import dev.firth.server.status.Metrics;
+import dev.firth.server.stream.Sender;
 import dev.firth.server.stream.StreamServers;
 import dev.firth.store.Store;
 import dev.firth.store.StoreProbe;
@@ -135,12 +136,16 @@ public final class NodeServer implements AutoCloseable {
     StreamServers forwarded =
         new StreamServers(threads.forwarded(), loop, served.writes(), intake.targets(), bodies);
     return new Upgrades(
-        Map.of(Frames.PROTOCOL, streams.forClients()),
+        Map.of(
+            Frames.PROTOCOL,
+            streams.upgradeFor(Sender.CLIENT),
+            Frames.FIRST_PROTOCOL,
+            streams.upgradeFor(Sender.FIRST_CLIENT)),
         Map.of(
             NettyPeers.PROTOCOL,
             new Upgrade(loop.events(), peers::accept),
             Frames.PEER_PROTOCOL,
-            forwarded.forPeers()));
+            forwarded.upgradeFor(Sender.PEER)));
   }
 
   private <T> T onLoop(Callable<T> work) {

@@ -47,7 +47,7 @@ class TicketTest {
     try (Socket socket = new Socket(InetAddress.ofLiteral("127.0.0.1"), port)) {
       String request =
           "GET %s HTTP/1.1\r\nHost: localhost\r\nUpgrade: %s\r\n\r\n"
-              .formatted(Frames.PATH, Frames.PROTOCOL);
+              .formatted(Frames.PATH, Frames.FIRST_PROTOCOL);
       socket.getOutputStream().write(request.getBytes(UTF_8));
       DataInputStream in = new DataInputStream(socket.getInputStream());
       StringBuilder head = new StringBuilder();
@@ -57,7 +57,8 @@ class TicketTest {
       assertThat(head).contains(Frames.TICKETS_HEADER);
 
       ByteBuffer frame = ByteBuffer.allocate(Frames.HEAD_BYTES);
-      Frames.putShareHead(frame, 1, share, tickets);
+      Place byId = new Place(Place.NO_TICKET, share.place().after(), Place.NO_TICKET);
+      Frames.putHead(frame, 1, tickets ? share : share.at(byId));
       frame.put(share.rows().duplicate());
       socket.getOutputStream().write(frame.array(), 0, frame.position());
       return Frames.getAnswer(ByteBuffer.wrap(in.readNBytes(in.readInt())), "");

@@ -13,7 +13,7 @@ import dev.firth.store.Storage;
 import dev.firth.wire.Answer;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
-import dev.firth.wire.Share;
+import dev.firth.wire.Request;
 import dev.firth.wire.TableRef;
 import java.util.HashMap;
 import java.util.List;
@@ -87,7 +87,7 @@ final class TestNode implements Peers, Owners {
   }
 
   @Override
-  public void forward(String url, Share share, Consumer<Answer> callback) {
+  public void forward(String url, Request request, Consumer<Answer> callback) {
     throw new UnsupportedOperationException();
   }
 

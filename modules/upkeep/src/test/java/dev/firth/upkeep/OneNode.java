@@ -24,7 +24,7 @@ import dev.firth.tables.StreamTable;
 import dev.firth.tables.Tables;
 import dev.firth.upkeep.Upkeep.Standing;
 import dev.firth.wire.Answer;
-import dev.firth.wire.Share;
+import dev.firth.wire.Request;
 import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
 import io.netty.buffer.ByteBufAllocator;
@@ -199,7 +199,7 @@ final class OneNode implements Owners, Peers {
   public void serve(String operation, Function<byte[], CompletableFuture<byte[]>> handler) {}
 
   @Override
-  public void forward(String url, Share share, Consumer<Answer> callback) {
+  public void forward(String url, Request request, Consumer<Answer> callback) {
     throw new UnsupportedOperationException("There is no other node");
   }
 }

@@ -1,6 +1,6 @@
 package dev.firth.wire;
 
-/** What becomes of a {@link Share} or an {@link Ask}. */
+/** What becomes of a {@link Share} or an {@link Ask}, or the reply to a ping. */
 public sealed interface Answer {
   /**
    * The share is durable.
@@ -33,6 +33,11 @@ public sealed interface Answer {
    * @param owner the HTTP URL of the node that owns the bucket
    */
   record Grant(long bytes, String owner) implements Answer {}
+
+  /** The node is reading and can serve. One that cannot serve answers a ping with a refusal. */
+  record Pong() implements Answer {}
+
+  Answer PONG = new Pong();
 
   /** The share was not acknowledged. If the code allows a retry, it may still have been logged. */
   record Refusal(ErrorCode code, String message) implements Answer {}

@@ -1,5 +1,7 @@
 package dev.firth.wire;
 
+import java.nio.ByteBuffer;
+
 /**
  * A sender's request for room, made before it sends the shares that it has for one bucket. What
  * queues at a full node is then a few numbers, and the rows wait with their senders.
@@ -8,5 +10,27 @@ package dev.firth.wire;
  * @param firstBytes the rows of the first, which is the least that a grant can be used for
  * @param waitedMs the age of the first, by which a bucket's senders take their turns
  */
-public record Ask(
-    TableRef table, int bucket, int shares, long bytes, int firstBytes, long waitedMs) {}
+public record Ask(TableRef table, int bucket, int shares, long bytes, int firstBytes, long waitedMs)
+    implements Request {
+  private static final ByteBuffer NO_ROWS = ByteBuffer.allocate(0);
+
+  @Override
+  public ByteBuffer rows() {
+    return NO_ROWS;
+  }
+
+  /** This ask as it stands some time later. */
+  public Ask after(long elapsedMs) {
+    return new Ask(table, bucket, shares, bytes, firstBytes, waitedMs + elapsedMs);
+  }
+
+  /** This ask, cut down to about so many bytes, but never to less than its first share. */
+  public Ask within(long mostBytes) {
+    long kept = Math.max(firstBytes, mostBytes);
+    if (bytes <= kept) {
+      return this;
+    }
+    int keptShares = (int) Math.max(1, (double) shares * kept / bytes);
+    return new Ask(table, bucket, keptShares, kept, firstBytes, waitedMs);
+  }
+}

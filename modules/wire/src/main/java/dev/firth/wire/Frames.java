@@ -17,24 +17,33 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Frames {
   public static final String PATH = "/api/stream";
-  public static final String PROTOCOL = "firth/1";
+  public static final String PROTOCOL = "firth/2";
+
+  /** Its senders know nothing of asks and pings, and read only plain acks and refusals. */
+  public static final String FIRST_PROTOCOL = "firth/1";
 
   /** The same frames between nodes, whose shares must not be forwarded again. */
-  public static final String PEER_PROTOCOL = "firth-peer/1";
+  public static final String PEER_PROTOCOL = "firth-peer/2";
 
   public static final byte SHARE = 1;
   public static final byte ACK = 2;
   public static final byte REFUSAL = 3;
   public static final byte TICKETED_SHARE = 4;
+  public static final byte GRANTED_SHARE = 5;
+  public static final byte CROWDED_ACK = 6;
+  public static final byte ASK = 7;
+  public static final byte GRANT = 8;
+  public static final byte PING = 9;
+  public static final byte PONG = 10;
 
-  /** A node that takes {@link #TICKETED_SHARE} has this header in its answer to the upgrade. */
+  /** Senders of the {@link #FIRST_PROTOCOL} use tickets if the upgrade's answer has this header. */
   public static final String TICKETS_HEADER = "firth-tickets";
 
   /** The tag of a refusal that ends the connection. No share has it. */
   public static final int NO_TAG = 0;
 
-  /** The tag of a refusal that refuses nothing: the node says that it is behind, but working. */
-  public static final int BUSY_TAG = -1;
+  /** The tag of a ping, of its answer, and of a sign of life that nobody asked for. */
+  public static final int PING_TAG = -1;
 
   public static final int LENGTH_BYTES = Integer.BYTES;
 
@@ -61,7 +70,7 @@ public final class Frames {
 
   /** The tag that follows this one. */
   public static int nextTag(int tag) {
-    return tag + 1 == BUSY_TAG ? NO_TAG + 1 : tag + 1;
+    return tag + 1 == PING_TAG ? NO_TAG + 1 : tag + 1;
   }
 
   /** Refuses text that cannot be a write ID. */
@@ -72,21 +81,43 @@ public final class Frames {
     }
   }
 
-  /**
-   * Writes all of a share's frame but its rows, which the caller sends next.
-   *
-   * @param tickets whether the node takes them: see {@link #TICKETS_HEADER}
-   */
-  public static void putShareHead(ByteBuffer out, int tag, Share share, boolean tickets) {
-    int start = begin(out, tickets ? TICKETED_SHARE : SHARE, tag);
+  /** Whether a sender may send a frame of this type. */
+  public static boolean isForNode(byte type) {
+    return isShare(type) || type == ASK || type == PING;
+  }
+
+  public static boolean isShare(byte type) {
+    return type == SHARE || type == TICKETED_SHARE || type == GRANTED_SHARE;
+  }
+
+  public static void putPing(ByteBuffer out) {
+    end(out, begin(out, PING, PING_TAG), 0);
+  }
+
+  /** Writes all of a request's frame but its rows, which the caller sends next. */
+  public static void putHead(ByteBuffer out, int tag, Request request) {
+    if (request instanceof Ask ask) {
+      int start = begin(out, ASK, tag);
+      putBucket(out, ask);
+      Counts.put(out, ask.shares());
+      Counts.put(out, ask.bytes());
+      Counts.put(out, ask.firstBytes());
+      Counts.put(out, Math.min(ask.waitedMs(), Integer.MAX_VALUE));
+      end(out, start, 0);
+    } else {
+      putShareHead(out, tag, (Share) request);
+    }
+  }
+
+  private static void putShareHead(ByteBuffer out, int tag, Share share) {
     Place place = share.place();
-    if (tickets) {
+    boolean tickets = place.ticket() != Place.NO_TICKET || place.afterTicket() != Place.NO_TICKET;
+    byte type = share.granted() ? GRANTED_SHARE : tickets ? TICKETED_SHARE : SHARE;
+    int start = begin(out, type, tag);
+    if (type != SHARE) {
       out.putLong(place.ticket()).putLong(place.afterTicket());
     }
-    out.putLong(share.table().uuid().getMostSignificantBits());
-    out.putLong(share.table().uuid().getLeastSignificantBits());
-    putText(out, share.table().name().toString());
-    Counts.put(out, share.bucket());
+    putBucket(out, share);
     putText(out, share.id());
     putText(out, place.after() == null ? "" : place.after());
     Counts.put(out, share.schemaId());
@@ -100,20 +131,13 @@ public final class Frames {
    * @param known finds a table that the reader knows, which saves decoding its name
    */
   public static Share getShare(ByteBuffer frame, Function<UUID, @Nullable TableRef> known) {
-    boolean tickets = type(frame) == TICKETED_SHARE;
+    boolean tickets = type(frame) != SHARE;
     if (frame.position(MIN_BYTES).remaining() < (tickets ? 4 : 2) * Long.BYTES) {
       throw invalid("The frame is cut short");
     }
     long ticket = tickets ? frame.getLong() : Place.NO_TICKET;
     long afterTicket = tickets ? frame.getLong() : Place.NO_TICKET;
-    UUID uuid = new UUID(frame.getLong(), frame.getLong());
-    TableRef table = known.apply(uuid);
-    if (table == null) {
-      table = new TableRef(uuid, TableName.parse(getText(frame, NAME_BYTES, "table name")));
-    } else {
-      int nameBytes = textBytes(frame, NAME_BYTES, "table name");
-      frame.position(frame.position() + nameBytes);
-    }
+    TableRef table = getTable(frame, known);
     int bucket = Counts.getInt(frame);
     String id = getText(frame, Limits.WRITE_ID_BYTES, "write ID");
     String after = getText(frame, Limits.WRITE_ID_BYTES, "preceding write ID");
@@ -127,16 +151,35 @@ public final class Frames {
           ErrorCode.TOO_LARGE, "A write may hold at most " + Limits.WRITE_BYTES + " bytes");
     }
     Place place = after.isEmpty() ? Place.first(ticket) : new Place(ticket, after, afterTicket);
-    return new Share(table, bucket, id, place, schemaId, rowCount, frame.slice());
+    return new Share(
+        table, bucket, id, place, schemaId, rowCount, frame.slice(), type(frame) == GRANTED_SHARE);
+  }
+
+  /** Reads an ask. {@code known} is as for {@link #getShare}. */
+  public static Ask getAsk(ByteBuffer frame, Function<UUID, @Nullable TableRef> known) {
+    if (frame.position(MIN_BYTES).remaining() < 2 * Long.BYTES) {
+      throw invalid("The frame is cut short");
+    }
+    TableRef table = getTable(frame, known);
+    int bucket = Counts.getInt(frame);
+    int shares = Counts.getInt(frame);
+    long bytes = Counts.getLong(frame);
+    int firstBytes = Counts.getInt(frame);
+    int waitedMs = Counts.getInt(frame);
+    if (shares == 0 || firstBytes > Math.min(bytes, Limits.WRITE_BYTES)) {
+      throw invalid("An ask needs a first share, which fits both its total and a write");
+    }
+    return new Ask(table, bucket, shares, bytes, firstBytes, waitedMs);
   }
 
   /**
    * Writes an answer's frame.
    *
-   * @param lastOwner the owner in this connection's previous ack, which need not be named again
+   * @param lastOwner the owner in this connection's previous ack or grant, which need not be named
+   *     again
    */
   public static void putAnswer(ByteBuffer out, int tag, Answer answer, String lastOwner) {
-    int start = begin(out, answer instanceof Answer.Ack ? ACK : REFUSAL, tag);
+    int start = begin(out, typeOf(answer), tag);
     if (answer instanceof Answer.Ack ack) {
       Counts.put(out, ack.bucket());
       Counts.put(out, ack.epoch());
@@ -144,6 +187,9 @@ public final class Frames {
       Counts.put(out, ack.rows());
       Counts.put(out, ack.duplicate() ? 1 : 0);
       putText(out, ack.owner().equals(lastOwner) ? "" : ack.owner());
+    } else if (answer instanceof Answer.Grant grant) {
+      Counts.put(out, grant.bytes());
+      putText(out, grant.owner().equals(lastOwner) ? "" : grant.owner());
     } else if (answer instanceof Answer.Refusal refusal) {
       String message = refusal.message();
       putText(out, refusal.code().text());
@@ -158,7 +204,11 @@ public final class Frames {
     if (type(frame) == REFUSAL) {
       ErrorCode code = ErrorCode.parse(getText(frame, HEAD_BYTES, "error code"));
       return new Answer.Refusal(code, getText(frame, HEAD_BYTES, "message"));
-    } else if (type(frame) != ACK) {
+    } else if (type(frame) == GRANT) {
+      return new Answer.Grant(Counts.getLong(frame), getOwner(frame, lastOwner));
+    } else if (type(frame) == PONG) {
+      return Answer.PONG;
+    } else if (type(frame) != ACK && type(frame) != CROWDED_ACK) {
       throw invalid("A frame of type " + type(frame) + " is not an answer");
     }
     int bucket = Counts.getInt(frame);
@@ -166,9 +216,49 @@ public final class Frames {
     long offset = Counts.getLong(frame) - 1;
     int rows = Counts.getInt(frame);
     boolean duplicate = Counts.getInt(frame) != 0;
-    String owner = getText(frame, NAME_BYTES, "owner");
+    String owner = getOwner(frame, lastOwner);
     return new Answer.Ack(
-        bucket, epoch, offset, rows, duplicate, owner.isEmpty() ? lastOwner : owner);
+        bucket, epoch, offset, rows, duplicate, owner, type(frame) == CROWDED_ACK);
+  }
+
+  /** The {@code lastOwner} of the answer that follows this one. */
+  public static String ownerAfter(Answer answer, String lastOwner) {
+    if (answer instanceof Answer.Ack ack) {
+      return ack.owner();
+    }
+    return answer instanceof Answer.Grant grant ? grant.owner() : lastOwner;
+  }
+
+  private static byte typeOf(Answer answer) {
+    if (answer instanceof Answer.Ack ack) {
+      return ack.crowded() ? CROWDED_ACK : ACK;
+    } else if (answer instanceof Answer.Grant) {
+      return GRANT;
+    }
+    return answer instanceof Answer.Pong ? PONG : REFUSAL;
+  }
+
+  private static String getOwner(ByteBuffer frame, String lastOwner) {
+    String owner = getText(frame, NAME_BYTES, "owner");
+    return owner.isEmpty() ? lastOwner : owner;
+  }
+
+  private static void putBucket(ByteBuffer out, Request request) {
+    out.putLong(request.table().uuid().getMostSignificantBits());
+    out.putLong(request.table().uuid().getLeastSignificantBits());
+    putText(out, request.table().name().toString());
+    Counts.put(out, request.bucket());
+  }
+
+  private static TableRef getTable(ByteBuffer frame, Function<UUID, @Nullable TableRef> known) {
+    UUID uuid = new UUID(frame.getLong(), frame.getLong());
+    TableRef table = known.apply(uuid);
+    if (table == null) {
+      return new TableRef(uuid, TableName.parse(getText(frame, NAME_BYTES, "table name")));
+    }
+    int nameBytes = textBytes(frame, NAME_BYTES, "table name");
+    frame.position(frame.position() + nameBytes);
+    return table;
   }
 
   private static int begin(ByteBuffer out, byte type, int tag) {

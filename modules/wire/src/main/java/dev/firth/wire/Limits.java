@@ -8,6 +8,9 @@ public final class Limits {
   /** The largest write, both as sent and once encoded. */
   public static final int WRITE_BYTES = 32 << 20;
 
+  /** What a share costs a node beyond its rows, as bytes that would cost the same. Measured. */
+  public static final int SHARE_COST_BYTES = 8_000;
+
   public static final int BUCKETS = 1024;
 
   /** A node reuses direct buffers whose fixed size is a power of two from here to the next. */

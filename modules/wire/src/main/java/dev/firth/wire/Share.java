@@ -19,7 +19,8 @@ public record Share(
     int schemaId,
     int rowCount,
     ByteBuffer rows,
-    boolean granted) {
+    boolean granted)
+    implements Request {
 
   public Share(
       TableRef table,

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Random;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
@@ -33,9 +34,23 @@ class FramesTest {
   }
 
   @Test
-  void shareForAnEarlierNodeLosesOnlyItsTickets() {
+  void asksGrantsAndFlagsSurviveTheTrip() {
+    Ask ask = new Ask(TABLE, 7, 300, 1L << 33, 1 << 20, 4_000);
+    assertThat(Frames.getAsk(frameOf(ask), uuid -> null)).isEqualTo(ask);
+    assertThat(Frames.getShare(frameOf(SHARE.asGranted()), uuid -> null).granted()).isTrue();
+    for (Answer answer :
+        List.of(
+            new Answer.Grant(1L << 33, "http://node:1"),
+            new Answer.Ack(3, 1, 5, 20, false, "http://node:1", true),
+            Answer.PONG)) {
+      assertThat(Frames.getAnswer(frameOf(answer, ""), "")).isEqualTo(answer);
+    }
+  }
+
+  @Test
+  void shareWithoutTicketsTakesTheShorterFrame() {
     ByteBuffer out = ByteBuffer.allocate(Frames.HEAD_BYTES);
-    Frames.putShareHead(out, 1, SHARE, false);
+    Frames.putHead(out, 1, SHARE.at(new Place(Place.NO_TICKET, "röbot:1", Place.NO_TICKET)));
     ByteBuffer frame =
         out.put(SHARE.rows().duplicate()).flip().position(Frames.LENGTH_BYTES).slice();
 
@@ -96,9 +111,9 @@ class FramesTest {
     assertThat(refused).isBetween(10_000, 90_000);
   }
 
-  private static ByteBuffer frameOf(Share share) {
+  private static ByteBuffer frameOf(Request share) {
     ByteBuffer out = ByteBuffer.allocate(128);
-    Frames.putShareHead(out, -5, share, true);
+    Frames.putHead(out, -5, share);
     return afterLength(out.put(share.rows().duplicate()));
   }
 

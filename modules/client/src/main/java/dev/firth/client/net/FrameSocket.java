@@ -1,10 +1,10 @@
 package dev.firth.client.net;
 
 import dev.firth.client.route.Node;
+import dev.firth.client.stream.Link;
 import dev.firth.wire.Answer;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.Frames;
-import dev.firth.wire.Share;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -17,28 +17,10 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The client's end of a stream: it connects, upgrades, then sends shares and reads answers. It
+ * The client's end of a stream: it connects, upgrades, then sends requests and reads answers. It
  * holds bytes of its own only while the socket is full or an answer is half read.
  */
-public final class FrameSocket {
-  /** A share, and the tag that its answer will carry. */
-  public record Tagged(int tag, Share share) {}
-
-  /** The socket's user. Called on the I/O thread, and never after the socket has closed. */
-  public interface Listener {
-    void opened();
-
-    /** The next share to send, now that there is room for one. */
-    @Nullable Tagged nextShare();
-
-    /** The socket had been full, and the node has taken more bytes. */
-    void progressed();
-
-    void answered(int tag, Answer answer);
-
-    void failed(FirthException cause);
-  }
-
+final class FrameSocket implements Link {
   private interface Step {
     void run() throws IOException;
   }
@@ -63,10 +45,10 @@ public final class FrameSocket {
   private @Nullable ByteBuffer unsentRows;
   private @Nullable ByteBuffer partialAnswer;
   private String lastOwner = "";
-  private boolean takesTickets;
+  private boolean pingDue;
   private boolean flushDue;
 
-  public FrameSocket(
+  FrameSocket(
       Network network,
       IoThread thread,
       Node node,
@@ -81,11 +63,11 @@ public final class FrameSocket {
     network.resolve(node, thread, address -> attempt(() -> connect(address)));
   }
 
-  public boolean isOpen() {
+  private boolean isOpen() {
     return state == State.OPEN;
   }
 
-  /** Asks the listener for shares at the end of this turn. */
+  @Override
   public void flushSoon() {
     if (!flushDue && isOpen()) {
       flushDue = true;
@@ -93,11 +75,18 @@ public final class FrameSocket {
     }
   }
 
-  /** Reads what has arrived, without waiting for the selector to get round to it. */
+  @Override
+  public void ping() {
+    pingDue = true;
+    flushSoon();
+  }
+
+  @Override
   public void poll() {
     attempt(this::read);
   }
 
+  @Override
   public void close() {
     if (state == State.CLOSED) {
       return;
@@ -183,9 +172,7 @@ public final class FrameSocket {
     }
     ByteBuffer in = Pipe.join(partialAnswer, pipe.receive());
     upgradeOnceSecure(pipe);
-    Upgrade.Accepted accepted = state == State.UPGRADING ? Upgrade.accepted(in) : null;
-    if (accepted != null) {
-      takesTickets = accepted.takesTickets();
+    if (state == State.UPGRADING && Upgrade.accepted(in)) {
       state = State.OPEN;
       listener.opened();
       flushSoon();
@@ -208,12 +195,12 @@ public final class FrameSocket {
     ByteBuffer frame = in.slice(start, length);
     in.position(start + length);
     Answer answer = Frames.getAnswer(frame, lastOwner);
-    if (answer instanceof Answer.Ack ack) {
-      // The node's own copy of its name is in the CPU's cache, and a connection's seldom is.
-      lastOwner = ack.owner().equals(node.url()) ? node.url() : ack.owner();
-    } else if (Frames.tag(frame) == Frames.NO_TAG) {
-      throw new IOException(((Answer.Refusal) answer).message());
+    if (answer instanceof Answer.Refusal refusal && Frames.tag(frame) == Frames.NO_TAG) {
+      throw new IOException(refusal.message());
     }
+    String owner = Frames.ownerAfter(answer, lastOwner);
+    // The node's own copy of its name is in the CPU's cache, and a connection's seldom is.
+    lastOwner = owner.equals(node.url()) ? node.url() : owner;
     listener.answered(Frames.tag(frame), answer);
     return true;
   }
@@ -233,12 +220,17 @@ public final class FrameSocket {
   private void fill(ByteBuffer out) {
     while (out.remaining() >= Frames.HEAD_BYTES) {
       if (unsentRows == null) {
-        Tagged next = listener.nextShare();
+        if (pingDue) {
+          pingDue = false;
+          Frames.putPing(out);
+          continue;
+        }
+        Tagged next = listener.next();
         if (next == null) {
           return;
         }
-        Frames.putShareHead(out, next.tag(), next.share(), takesTickets);
-        unsentRows = next.share().rows().duplicate();
+        Frames.putHead(out, next.tag(), next.request());
+        unsentRows = next.request().rows().duplicate();
       }
       int bytes = Math.min(out.remaining(), unsentRows.remaining());
       out.put(out.position(), unsentRows, unsentRows.position(), bytes);

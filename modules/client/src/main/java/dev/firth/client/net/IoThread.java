@@ -1,6 +1,5 @@
 package dev.firth.client.net;
 
-import dev.firth.client.route.Node;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.System.Logger.Level;
@@ -20,6 +19,7 @@ import java.util.concurrent.locks.LockSupport;
  */
 public final class IoThread extends Thread {
   private static final System.Logger LOG = System.getLogger(IoThread.class.getName());
+  private static final long START_NANOS = System.nanoTime();
   private static final long TICK_MS = 100;
   private static final long SLOWEST_TICK_MS = 300;
   private static final long TICKS_PER_MS = 10;
@@ -63,6 +63,11 @@ public final class IoThread extends Thread {
     }
   }
 
+  /** The client's clock: monotonic, and above zero. */
+  public static long nowMs() {
+    return 1 + (System.nanoTime() - START_NANOS) / 1_000_000;
+  }
+
   public static boolean isCurrent() {
     return Thread.currentThread() instanceof IoThread;
   }
@@ -101,12 +106,11 @@ public final class IoThread extends Thread {
       long tickAtMs = 0;
       while (!finished) {
         napIfBusy();
-        select(tickAtMs - Node.nowMs());
+        select(tickAtMs - nowMs());
         runSome(tasks, TASKS_PER_TURN);
-        if (Node.nowMs() >= tickAtMs) {
+        if (nowMs() >= tickAtMs) {
           tickers.forEach(IoThread::runSafely);
-          tickAtMs =
-              Node.nowMs() + Math.min(TICK_MS + tickers.size() / TICKS_PER_MS, SLOWEST_TICK_MS);
+          tickAtMs = nowMs() + Math.min(TICK_MS + tickers.size() / TICKS_PER_MS, SLOWEST_TICK_MS);
         }
         runSome(endOfTurn, Integer.MAX_VALUE);
       }

@@ -15,12 +15,8 @@ import org.jspecify.annotations.Nullable;
 final class Upgrade {
   private static final Pattern STATUS = Pattern.compile("HTTP/1\\.[01] ([0-9]{3})");
   private static final Pattern LENGTH = Pattern.compile("(?im)^content-length: *([0-9]{1,9})");
-  private static final Pattern TICKETS = Pattern.compile("(?im)^" + Frames.TICKETS_HEADER + ":");
   private static final String END_OF_HEAD = "\r\n\r\n";
   private static final int LONGEST_BYTES = 64 << 10;
-
-  /** What the node that agreed to the upgrade can do. */
-  record Accepted(boolean takesTickets) {}
 
   private Upgrade() {}
 
@@ -34,17 +30,17 @@ final class Upgrade {
   }
 
   /**
-   * Consumes the response if all of it is here, and otherwise returns null.
+   * Consumes the response if all of it is here, and tells whether it was.
    *
    * @throws dev.firth.wire.FirthException if the node refused
    */
-  static @Nullable Accepted accepted(ByteBuffer in) throws IOException {
+  static boolean accepted(ByteBuffer in) throws IOException {
     String text = ISO_8859_1.decode(in.duplicate()).toString();
     int headBytes = text.indexOf(END_OF_HEAD) + END_OF_HEAD.length();
     if (text.length() > LONGEST_BYTES) {
       throw new IOException("its answer is too long");
     } else if (headBytes < END_OF_HEAD.length()) {
-      return null;
+      return false;
     }
     Matcher status = STATUS.matcher(text);
     if (!status.lookingAt()) {
@@ -52,11 +48,11 @@ final class Upgrade {
     }
     if (status.group(1).equals("101")) {
       in.position(in.position() + headBytes);
-      return new Accepted(TICKETS.matcher(text).region(0, headBytes).find());
+      return true;
     }
     Matcher length = LENGTH.matcher(text).region(0, headBytes);
     if (length.find() && text.length() < headBytes + Integer.parseInt(length.group(1))) {
-      return null;
+      return false;
     }
     String body = UTF_8.decode(in.position(in.position() + headBytes)).toString();
     throw Http.failure(Integer.parseInt(status.group(1)), body);

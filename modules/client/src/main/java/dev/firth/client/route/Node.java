@@ -1,18 +1,15 @@
 package dev.firth.client.route;
 
+import dev.firth.wire.Timeouts;
 import java.net.URI;
 
-/** A node's address, and whether the group's clients have had trouble with it lately. */
+/** A node's address, and what the group's clients have lately seen of it. Safe for any thread. */
 public final class Node {
-  private static final long FIRST_SHUN_MS = 4_000;
-  private static final long LONGEST_SHUN_MS = 8_000;
-  private static final long SERVING_MS = 1_000;
-  private static final long START_NANOS = System.nanoTime();
-
   private final String url;
   private final URI uri;
   private volatile long shunnedUntilMs;
-  private volatile long servedAtMs = -SERVING_MS;
+  private volatile boolean reached;
+  private volatile boolean lost;
   private long shunMs;
 
   Node(String url) {
@@ -21,11 +18,6 @@ public final class Node {
     if (uri.getHost() == null || !(isTls() || "http".equals(uri.getScheme()))) {
       throw new IllegalArgumentException("A node's URL is like http://host:8471, not " + url);
     }
-  }
-
-  /** The client's clock: monotonic, and above zero. */
-  public static long nowMs() {
-    return 1 + (System.nanoTime() - START_NANOS) / 1_000_000;
   }
 
   public String url() {
@@ -44,29 +36,44 @@ public final class Node {
     return uri.getPort() >= 0 ? uri.getPort() : isTls() ? 443 : 80;
   }
 
-  public boolean isShunned() {
-    return nowMs() < shunnedUntilMs;
+  public boolean isShunned(long nowMs) {
+    return nowMs < shunnedUntilMs;
   }
 
-  /** Notes that the node, as an owner, has acknowledged a write of some client of the group. */
-  public void served(long nowMs) {
+  /**
+   * Whether it has stopped answering since it last served a bucket, so its buckets may be moving.
+   */
+  public boolean isLost() {
+    return lost;
+  }
+
+  /** Notes that an answer, through whichever node, has come from this one as a bucket's owner. */
+  public void served() {
     // Every I/O thread comes here, and a write for each ack would bounce the cache line.
-    if (nowMs - servedAtMs > SERVING_MS / 4) {
-      servedAtMs = nowMs;
+    if (lost) {
+      lost = false;
     }
   }
 
-  public boolean isServing() {
-    return nowMs() - servedAtMs < SERVING_MS;
-  }
-
-  /** Keeps new connections away for a while, and for longer if the trouble has just recurred. */
-  public synchronized void shun() {
-    long nowMs = nowMs();
+  /**
+   * Keeps new connections away for as long as a takeover takes, and for longer if the trouble has
+   * just recurred. An address that has never answered is soon tried only every few minutes.
+   */
+  public synchronized void shun(long nowMs) {
+    lost = reached;
     if (nowMs >= shunnedUntilMs) {
-      boolean recurred = shunMs > 0 && nowMs - shunnedUntilMs < shunMs;
-      shunMs = recurred ? Math.min(2 * shunMs, LONGEST_SHUN_MS) : FIRST_SHUN_MS;
+      boolean recurred = shunMs > 0 && (!reached || nowMs - shunnedUntilMs < shunMs);
+      long firstMs = 2 * Timeouts.SILENT_MS;
+      shunMs = recurred ? Math.min(2 * shunMs, reached ? 2 * firstMs : 64 * firstMs) : firstMs;
       shunnedUntilMs = nowMs + shunMs;
     }
+  }
+
+  void reached() {
+    reached = true;
+  }
+
+  boolean wasReached() {
+    return reached;
   }
 }

@@ -5,17 +5,22 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The nodes that a group can turn to: those it was given, and those the cluster last named. */
+/**
+ * The nodes that a group can turn to: the <i>seeds</i> that it was given, and those that the
+ * cluster last named. A client behind a load balancer can reach only its seeds, so the others are
+ * relied on only once one of them has answered.
+ */
 public final class Nodes {
   private final Map<String, Node> byUrl = new ConcurrentHashMap<>();
   private final List<Node> seeds;
   private final boolean tls;
   private volatile List<Node> candidates;
-  private volatile boolean reached;
+  private volatile boolean reachesMembers;
 
   public Nodes(List<String> urls) {
     seeds =
@@ -40,29 +45,46 @@ public final class Nodes {
     candidates = Stream.concat(seeds.stream(), members).distinct().toList();
   }
 
-  /** Any node, and if possible one that is neither shunned nor the one to avoid. */
-  public Node pick(@Nullable Node avoid) {
-    return pick(candidates, avoid);
+  /** Whether there is reason to think that this address can be reached from here. */
+  public boolean isWithinReach(Node node) {
+    return reachesMembers || seeds.contains(node);
+  }
+
+  /** Any node, and if possible one that is within reach, not shunned and not the one to avoid. */
+  public Node pick(@Nullable Node avoid, long nowMs, RandomGenerator random) {
+    List<Node> others = preferring(candidates, node -> node != avoid);
+    return pickAmong(others, nowMs, random);
+  }
+
+  public Node pickSeed(long nowMs, RandomGenerator random) {
+    return pickAmong(seeds, nowMs, random);
   }
 
   /** Like {@link #pick}, among the nodes not yet tried, if there are any. */
-  public Node pickUntried(Set<Node> tried) {
-    List<Node> untried = candidates.stream().filter(node -> !tried.contains(node)).toList();
-    return pick(untried.isEmpty() ? candidates : untried, null);
+  public Node pickUntried(Set<Node> tried, long nowMs, RandomGenerator random) {
+    return pickAmong(preferring(candidates, node -> !tried.contains(node)), nowMs, random);
   }
 
-  private static Node pick(List<Node> all, @Nullable Node avoid) {
-    List<Node> trusted = all.stream().filter(node -> node != avoid && !node.isShunned()).toList();
-    List<Node> choice = trusted.isEmpty() ? all : trusted;
-    return choice.get(ThreadLocalRandom.current().nextInt(choice.size()));
+  private Node pickAmong(List<Node> all, long nowMs, RandomGenerator random) {
+    List<Node> best =
+        preferring(preferring(all, node -> !node.isShunned(nowMs)), this::isWithinReach);
+    return best.get(random.nextInt(best.size()));
   }
 
-  public void reached() {
-    reached = true;
+  private static List<Node> preferring(List<Node> all, Predicate<Node> better) {
+    List<Node> some = all.stream().filter(better).toList();
+    return some.isEmpty() ? all : some;
+  }
+
+  public void reached(Node node) {
+    node.reached();
+    if (!isWithinReach(node)) {
+      reachesMembers = true;
+    }
   }
 
   /** Whether every address has been tried, and none has ever answered. */
-  public boolean neverReached() {
-    return !reached && seeds.stream().allMatch(Node::isShunned);
+  public boolean neverReached(long nowMs) {
+    return seeds.stream().allMatch(seed -> !seed.wasReached() && seed.isShunned(nowMs));
   }
 }

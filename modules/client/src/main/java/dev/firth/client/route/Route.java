@@ -9,8 +9,6 @@ public final class Route {
   private final int bucket;
   private volatile @Nullable Node owner;
 
-  private volatile long learnedAtMs;
-
   public Route(TableRef table, int bucket) {
     this.table = table;
     this.bucket = bucket;
@@ -28,16 +26,10 @@ public final class Route {
     return owner;
   }
 
-  /** When the owner last changed. */
-  public long learnedAtMs() {
-    return learnedAtMs;
-  }
-
   public void learn(@Nullable Node node) {
     // Every ack comes here, from every I/O thread: a needless write would bounce the cache line.
     if (owner != node) {
       owner = node;
-      learnedAtMs = Node.nowMs();
     }
   }
 }

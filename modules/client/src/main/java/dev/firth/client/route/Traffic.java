@@ -31,7 +31,7 @@ public final class Traffic {
 
   private final List<Flow> flows = new ArrayList<>(2);
 
-  public void add(Node owner, int bytes) {
+  public void add(Node owner, long bytes) {
     Flow flow = flowTo(owner);
     if (flow == null) {
       flow = new Flow(owner);
@@ -48,11 +48,11 @@ public final class Traffic {
   }
 
   /** Where the client's first connection belongs. It stays unless another is clearly better. */
-  public Node bestHome(Node current) {
+  public Node bestHome(Node current, long nowMs) {
     Node best = current;
     double toBeat = MOVE_FACTOR * weightOf(current) + MOVE_MARGIN;
     for (Flow flow : flows) {
-      if (flow.weight > toBeat && !flow.owner.isShunned()) {
+      if (flow.weight > toBeat && !flow.owner.isShunned(nowMs)) {
         best = flow.owner;
         toBeat = flow.weight;
       }
@@ -61,10 +61,10 @@ public final class Traffic {
   }
 
   /** The owners that get enough to deserve a connection of their own. */
-  public List<Node> busyOwners() {
+  public List<Node> busyOwners(long nowMs) {
     List<Node> busy = new ArrayList<>(0);
     for (Flow flow : flows) {
-      if (flow.weight >= OPEN_WEIGHT && !flow.owner.isShunned()) {
+      if (flow.weight >= OPEN_WEIGHT && !flow.owner.isShunned(nowMs)) {
         busy.add(flow.owner);
       }
     }

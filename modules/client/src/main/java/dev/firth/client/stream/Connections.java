@@ -1,117 +1,177 @@
 package dev.firth.client.stream;
 
-import dev.firth.client.net.Network;
-import dev.firth.client.route.Backoff;
+import static java.util.Objects.requireNonNull;
+
 import dev.firth.client.route.Node;
 import dev.firth.client.route.Nodes;
 import dev.firth.client.route.Route;
 import dev.firth.client.route.Traffic;
+import dev.firth.wire.Timeouts;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A client's connections. A share goes to its owner if a connection to it is open, and otherwise to
- * the <i>home</i> connection, whose node forwards it. Better connections are opened on the side and
- * used once they are up, so a stale route never delays a write.
+ * A client's connections. A request goes to its owner if a connection to it is open, and otherwise
+ * to the <i>home</i> connection, whose node forwards it. Better connections are opened on the side
+ * and used once they are up, so a stale or unreachable address never delays a write.
  */
 final class Connections {
-  private static final long LONGEST_PAUSE_MS = 2_000;
   private static final long REVIEW_MS = 600;
-  private static final long BYPASS_MS = 5_000;
-  private static final int MANY_FAILURES = 6;
 
-  private final Network network;
+  /** No more dials are under way at once, so the slower they are, the fewer are made. */
+  private static final int DIALS = 2;
+
+  private final Transport transport;
   private final Nodes nodes;
-  private final Function<Node, Connection> dialer;
+  private final Connection.Events events;
   private final Traffic traffic = new Traffic();
   private final List<Connection> all = new ArrayList<>(1);
 
-  /** Those that take new shares. The rest close once their shares are answered. */
+  /** Those that take new requests. The rest close once theirs are answered. */
   private final List<Connection> inUse = new ArrayList<>(1);
 
   private @Nullable Connection home;
-  private @Nullable Node silent;
+
+  /** Where the home belongs, while a dial to there is under way. */
+  private @Nullable Node wanted;
+
+  private @Nullable Node left;
+
+  /** The homes and dials that have failed since a node last served this client. */
   private int failures;
+
   private long dialAtMs;
-  private long reviewedAtMs = Node.nowMs();
+  private long moveAtMs;
+  private long dialPatienceMs = Timeouts.SILENT_MS;
+  private long reviewedAtMs;
   private long reviewAtMs;
 
-  Connections(Network network, Nodes nodes, Function<Node, Connection> dialer) {
-    this.network = network;
+  Connections(Transport transport, Nodes nodes, Connection.Events events) {
+    this.transport = transport;
     this.nodes = nodes;
-    this.dialer = dialer;
+    this.events = events;
   }
 
   List<Connection> all() {
     return all;
   }
 
-  void count(Part part) {
-    Node owner = part.route.owner();
+  long dialPatienceMs() {
+    return dialPatienceMs;
+  }
+
+  void count(Route route, int bytes) {
+    Node owner = route.owner();
     if (owner != null) {
-      traffic.add(owner, part.bytes());
+      traffic.add(owner, bytes);
     }
   }
 
-  /** The connection for a bucket's shares, or null during the pause after a failure. */
+  /** An open connection for a bucket's requests. If there is none, one is sought. */
   @Nullable Connection choose(Route route, long nowMs) {
-    Node owner = route.owner();
-    Connection direct = inUseTo(owner);
-    if (direct != null && direct.isOpen()) {
+    Connection direct = inUseTo(route.owner());
+    if (direct != null && direct.hasOpened()) {
       return direct;
     }
     if (home == null && nowMs >= dialAtMs) {
-      Node best = traffic.bestHome(owner == null || owner.isShunned() ? nodes.pick(silent) : owner);
-      home = connectionTo(best == silent ? nodes.pick(silent) : best);
+      seekHome(route.owner(), nowMs);
     }
     return home;
   }
 
+  /** Whether a dial to this bucket's owner is under way, and likely to succeed. */
+  boolean isApproaching(Route route) {
+    Connection direct = inUseTo(route.owner());
+    return direct != null && !direct.hasOpened() && nodes.isWithinReach(direct.node);
+  }
+
   /**
-   * A connection straight to an owner that forwarding does not seem to reach, once it is open. It
-   * is kept only briefly, since every client of the cluster may want one at the same time.
+   * Dials the best node. If that may be out of reach, a seed is dialled beside it, and if it is
+   * slow to answer, another node. The first to answer carries the writes.
    */
-  @Nullable Connection bypassTo(Node owner, long nowMs) {
-    Connection direct = inUseTo(owner);
-    if (direct == null && owner != silent && !owner.isShunned() && network.hasRoom()) {
-      direct = connectionTo(owner);
-      direct.keepUntilMs = nowMs + BYPASS_MS;
+  private void seekHome(@Nullable Node owner, long nowMs) {
+    if (inUse.isEmpty()) {
+      boolean usable = owner != null && owner != left && !owner.isShunned(nowMs);
+      Node best = traffic.bestHome(usable ? requireNonNull(owner) : anyNode(left, nowMs), nowMs);
+      wanted = best == left ? anyNode(left, nowMs) : best;
+      dial(wanted);
     }
-    return direct != null && direct.isOpen() ? direct : null;
+    Connection first = inUse.get(0);
+    if (inUse.stream().noneMatch(connection -> nodes.isWithinReach(connection.node))) {
+      open(nodes.pickSeed(nowMs, transport.random()));
+    } else if (nowMs - first.dialledAtMs > dialPatienceMs / 2) {
+      dial(anyNode(first.node, nowMs));
+    }
+  }
+
+  private Node anyNode(@Nullable Node avoid, long nowMs) {
+    return nodes.pick(avoid, nowMs, transport.random());
+  }
+
+  void opened(Connection connection, long nowMs) {
+    nodes.reached(connection.node);
+    long tookMs = nowMs - connection.dialledAtMs;
+    dialPatienceMs = Math.max(Timeouts.SILENT_MS, Math.min(2 * tookMs, Timeouts.HANDOFF_MS));
+    if (inUse.contains(connection) && (home == null || connection.node == wanted)) {
+      home = connection;
+    }
+    dialBusyOwners(nowMs);
   }
 
   void served() {
     failures = 0;
-    silent = null;
-  }
-
-  /** Whether so many homes in a row have failed that the next would only cost a handshake. */
-  boolean keepFailing() {
-    return failures >= MANY_FAILURES;
+    moveAtMs = 0;
+    left = null;
   }
 
   /**
-   * Keeps away from a node that has not answered. The whole group does so only if the fault is
-   * surely its own: a node that forwards is also silent while it waits out a handoff elsewhere, and
-   * one that serves the others is only busy.
+   * Whether a node that says it cannot serve may be left yet. When the store is down no node can,
+   * and a fleet that went on dialling would only slow their return.
    */
-  void avoid(Connection connection) {
-    silent = connection.node;
-    if (connection.isToBlame() && !silent.isServing()) {
-      silent.shun();
+  boolean mayLeave(Connection connection, long nowMs) {
+    return connection != home || nowMs >= moveAtMs;
+  }
+
+  /** Closes a connection whose node is silent, unreachable or cannot serve, and keeps away. */
+  void leave(Connection connection, long nowMs) {
+    left = connection.node;
+    connection.node.shun(nowMs);
+    if (home == null && nowMs - connection.dialledAtMs > dialPatienceMs) {
+      dialPatienceMs = Math.min(2 * dialPatienceMs, Timeouts.HANDOFF_MS);
     }
+    drop(connection, nowMs);
   }
 
   void drop(Connection connection, long nowMs) {
     connection.close();
     all.remove(connection);
     inUse.remove(connection);
-    if (connection == home) {
-      home = inUse.stream().filter(Connection::isOpen).findFirst().orElse(null);
-      dialAtMs = nowMs + Backoff.delayMs(++failures, LONGEST_PAUSE_MS);
+    if (home != null && connection != home) {
+      return;
+    }
+    home = inUse.stream().filter(Connection::hasOpened).findFirst().orElse(null);
+    // A killed node resets one connection and refuses the next, and neither calls for a pause.
+    int excess = ++failures - DIALS;
+    if (excess > 0) {
+      dialAtMs = nowMs + Timeouts.backoffMs(excess, Timeouts.SILENT_MS, transport.random());
+      moveAtMs = nowMs + Timeouts.backoffMs(2 * excess, Timeouts.HOLD_MS, transport.random());
+    }
+  }
+
+  /**
+   * Dials a bucket's owner at once if what it has granted makes it the best home. After a handoff
+   * that is how a backlog comes to go straight to the new owner.
+   */
+  void expect(Route route, long grantedBytes, long nowMs) {
+    Node owner = route.owner();
+    if (home == null || owner == null || inUseTo(owner) != null) {
+      return;
+    }
+    traffic.add(owner, grantedBytes);
+    if (traffic.bestHome(home.node, nowMs) == owner) {
+      wanted = owner;
+      dial(owner);
     }
   }
 
@@ -120,20 +180,23 @@ final class Connections {
     if (nowMs < reviewAtMs) {
       return;
     }
-    traffic.age(nowMs - reviewedAtMs);
+    traffic.age(reviewedAtMs == 0 ? 0 : nowMs - reviewedAtMs);
     reviewedAtMs = nowMs;
-    reviewAtMs = nowMs + ThreadLocalRandom.current().nextLong(REVIEW_MS / 2, REVIEW_MS * 3 / 2);
-    if (home == null || !home.isOpen()) {
+    reviewAtMs = nowMs + transport.random().nextLong(REVIEW_MS / 2, REVIEW_MS * 3 / 2);
+    if (home == null) {
       return;
     }
-    Connection best = connectionTo(traffic.bestHome(home.node));
-    home = best.isOpen() ? best : home;
-    inUse.removeIf(other -> other != home && other != best && !isWanted(other, nowMs));
-    for (Node owner : traffic.busyOwners()) {
-      if (network.hasRoom()) {
-        connectionTo(owner);
-      }
+    Node best = traffic.bestHome(home.node, nowMs);
+    Connection atBest = inUseTo(best);
+    if (atBest == null) {
+      wanted = best;
+      dial(best);
+    } else if (atBest.hasOpened()) {
+      home = atBest;
+      wanted = null;
     }
+    inUse.removeIf(c -> c != home && c.hasOpened() && !traffic.worthKeeping(c.node));
+    dialBusyOwners(nowMs);
     if (all.size() > inUse.size()) {
       List.copyOf(all).stream()
           .filter(connection -> connection.isIdle() && !inUse.contains(connection))
@@ -141,18 +204,29 @@ final class Connections {
     }
   }
 
-  private boolean isWanted(Connection connection, long nowMs) {
-    return nowMs < connection.keepUntilMs || traffic.worthKeeping(connection.node);
+  private void dialBusyOwners(long nowMs) {
+    for (Node owner : traffic.busyOwners(nowMs)) {
+      // One dial is kept free for a home.
+      if (transport.hasRoom() && dials() < DIALS - 1) {
+        dial(owner);
+      }
+    }
   }
 
-  private Connection connectionTo(Node node) {
-    Connection connection = inUseTo(node);
-    if (connection == null) {
-      connection = dialer.apply(node);
-      all.add(connection);
-      inUse.add(connection);
+  private void dial(Node node) {
+    if (inUseTo(node) == null && dials() < DIALS) {
+      open(node);
     }
-    return connection;
+  }
+
+  private void open(Node node) {
+    Connection connection = new Connection(transport, node, events);
+    all.add(connection);
+    inUse.add(connection);
+  }
+
+  private long dials() {
+    return all.stream().filter(connection -> !connection.hasOpened()).count();
   }
 
   private @Nullable Connection inUseTo(@Nullable Node node) {

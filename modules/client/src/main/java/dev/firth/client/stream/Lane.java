@@ -1,62 +1,58 @@
 package dev.firth.client.stream;
 
-import dev.firth.client.route.Backoff;
+import static java.util.Objects.requireNonNull;
+
 import dev.firth.client.route.Node;
 import dev.firth.client.route.Route;
 import dev.firth.wire.Answer;
+import dev.firth.wire.Ask;
 import dev.firth.wire.ErrorCode;
-import dev.firth.wire.Share;
+import dev.firth.wire.Timeouts;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Iterator;
-import java.util.function.BiConsumer;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A client's unfinished writes to one bucket, in order. Each is sent naming the unanswered one
  * before it, so the owner accepts them only in that order. When one must be sent again, so are all
  * that follow it.
+ *
+ * <p>A fresh write to a calm bucket is simply sent. For anything else the lane first sends an
+ * {@link Ask}, and then only as much as the owner grants. So a backlog waits here, and not at a
+ * node.
  */
 final class Lane {
-  private static final long LONGEST_PAUSE_MS = 400;
-
-  /** A busy node may take seconds over each trip, so a window must reopen in very few. */
-  private static final int WINDOW_GROWTH = 3;
-
-  private static final int OPEN_WINDOW = Integer.MAX_VALUE - WINDOW_GROWTH;
-
-  /** The writes that are out were made within this time, plus a part of the oldest one's wait. */
-  private static final long SPAN_MS = 700;
-
-  private static final int WAIT_PER_SPAN = 5;
-
-  /** For how long after a sign of trouble that limit holds: longer than a handoff takes. */
-  private static final long PACED_MS = 8_000;
+  /**
+   * What a lane may have out unasked before any ack has come. From there the window grows with the
+   * acks, to twice what is in use, as TCP's does.
+   */
+  private static final long LEAST_WINDOW = 1 << 20;
 
   final Route route;
 
   /** Every part whose write has not ended. */
   final Deque<Part> unfinished = new ArrayDeque<>(2);
 
+  /** Whether the owner's last word was that others wait for room. */
+  boolean crowded;
+
+  @Nullable String lastRefusal;
+
   /** The parts from the first unanswered one on; first those that are out, then the others. */
   private final Deque<Part> sent = new ArrayDeque<>(2);
 
   private final Deque<Part> waiting = new ArrayDeque<>(2);
-
-  /** The line that it is in or has just left, and whether it must still wait there. */
-  Lines.@Nullable Line line;
-
-  boolean held;
-
-  private int window = OPEN_WINDOW;
-
-  /** The owner for which the window was narrowed. It says nothing about that one's heir. */
-  private @Nullable Node narrowedFor;
-
+  private long sentCost;
+  private long waitingBytes;
+  private long window = LEAST_WINDOW;
+  private @Nullable Attempt ask;
+  private long grantedBytes;
+  private long grantedAtMs;
+  private boolean rewound;
   private int refusals;
   private long resumeAtMs;
-  private boolean rewound;
-  private long pacedUntilMs;
 
   Lane(Route route) {
     this.route = route;
@@ -65,103 +61,129 @@ final class Lane {
   void add(Part part) {
     unfinished.add(part);
     waiting.add(part);
+    waitingBytes += part.bytes();
   }
 
   boolean wantsToSend(long nowMs) {
-    boolean hasRoom = sent.size() < window || route.owner() != narrowedFor;
-    return !waiting.isEmpty() && !held && nowMs >= resumeAtMs && hasRoom && nextIsInSpan(nowMs);
+    return !waiting.isEmpty() && ask == null && nowMs >= resumeAtMs;
   }
 
-  /**
-   * After a stall, every client has seconds of writes to send, and an owner can hold only part of
-   * them. If each has the same stretch of time out, the owner gets them about oldest first,
-   * whatever their rates. The stretch grows with the wait, so the last catch up, and a long trip is
-   * no limit.
-   */
-  private boolean nextIsInSpan(long nowMs) {
-    if (sent.isEmpty() || !isPaced(nowMs)) {
-      return true;
+  /** Whether it has a grant that is new enough to be held for a better connection. */
+  boolean hasFreshGrant(long nowMs) {
+    return grantedBytes > 0 && nowMs - grantedAtMs < Timeouts.REASSURE_MS / 2;
+  }
+
+  /** Sends what has been granted or needs no grant, and asks for room for the rest. */
+  void send(Connection connection, long nowMs) {
+    while (!waiting.isEmpty() && waiting.getFirst().bytes() <= grantedBytes && grantedBytes > 0) {
+      grantedBytes -= waiting.getFirst().bytes();
+      sendNext(connection, true);
     }
-    long firstMs = sent.getFirst().write.submittedAtMs;
-    return waiting.getFirst().write.submittedAtMs - firstMs
-        <= SPAN_MS + (nowMs - firstMs) / WAIT_PER_SPAN;
-  }
-
-  /** On a path that is only long, holding writes back would multiply their wait for nothing. */
-  private boolean isPaced(long nowMs) {
-    Connection connection = sent.getFirst().connection;
-    return nowMs < pacedUntilMs
-        || (connection != null && connection.wasBusySince(nowMs - PACED_MS));
-  }
-
-  void send(long nowMs, BiConsumer<Part, Share> out) {
-    pacedUntilMs = rewound ? nowMs + PACED_MS : pacedUntilMs;
-    rewound = false;
-    while (wantsToSend(nowMs)) {
-      Part after = lastUnanswered();
-      // A node that takes no tickets goes by write IDs, and that it has a repeat does not show
-      // that it has the writes sent before the repeat.
-      if (after != null && after.write.repeat && after != sent.peekFirst()) {
-        return;
-      }
-      Part part = waiting.remove();
-      sent.add(part);
-      out.accept(part, part.share(after));
+    grantedBytes = 0;
+    while (!waiting.isEmpty() && maySendUnasked(nowMs)) {
+      sendNext(connection, false);
+    }
+    if (waiting.isEmpty()) {
+      rewound = false;
+    } else {
+      askForRoom(connection, nowMs);
     }
   }
 
-  /** Gives a part that is out its last answer. */
-  void settle(Part part, Answer outcome) {
-    part.outcome = outcome;
-    while (!sent.isEmpty() && sent.getFirst().outcome != null) {
-      sent.removeFirst();
-    }
-    refusals = 0;
-    window = Math.min(window + WINDOW_GROWTH, OPEN_WINDOW);
+  private boolean maySendUnasked(long nowMs) {
+    Node owner = route.owner();
+    return !crowded
+        && !rewound
+        && (owner == null || !owner.isLost())
+        && nowMs - requireNonNull(oldest()).write.submittedAtMs < Timeouts.OVERDUE_MS
+        && sentCost + waiting.getFirst().cost() <= window;
   }
 
-  /** Takes a refusal that may be retried, and tells whether the lane should wait in line. */
-  boolean retry(Part part, ErrorCode code, long nowMs) {
-    int out = sent.size();
-    rewindTo(part);
-    refusals++;
-    if (code == ErrorCode.OVERLOADED) {
-      // Starting again from one would put this lane several trips behind those not refused.
-      window = Math.max(Math.max(1, out / 2), sent.size());
-      narrowedFor = route.owner();
-    }
-    if (code != ErrorCode.OUT_OF_ORDER || refusals > 1) {
-      resumeAtMs = nowMs + Backoff.delayMs(refusals, LONGEST_PAUSE_MS);
-    }
-    // One refusal may have hit a quiet table, which should not wait behind the flood.
-    return code == ErrorCode.OVERLOADED && refusals > 1;
+  private void sendNext(Connection connection, boolean granted) {
+    Part after = lastUnanswered();
+    Part part = waiting.remove();
+    sent.add(part);
+    waitingBytes -= part.bytes();
+    sentCost += part.cost();
+    connection.send(part, part.share(after, granted));
   }
 
-  /** Takes back everything from the first part that is out on a lost connection. */
+  private void askForRoom(Connection connection, long nowMs) {
+    Part first = waiting.getFirst();
+    // While refusals go on, a grant is no promise, so only one write is risked on each.
+    boolean probing = refusals > 1;
+    ask =
+        new Attempt() {
+          @Override
+          Lane lane() {
+            return Lane.this;
+          }
+        };
+    connection.send(
+        ask,
+        new Ask(
+            route.table(),
+            route.bucket(),
+            probing ? 1 : waiting.size(),
+            probing ? first.bytes() : waitingBytes,
+            first.bytes(),
+            nowMs - first.write.submittedAtMs));
+  }
+
+  void granted(long bytes, long nowMs) {
+    ask = null;
+    grantedBytes = bytes;
+    grantedAtMs = nowMs;
+    crowded |= bytes == 0;
+  }
+
+  void acknowledged(Part part, Answer.Ack ack) {
+    crowded = ack.crowded();
+    long grown = Math.min(window + part.cost(), 2 * sentCost);
+    window = crowded ? LEAST_WINDOW : Math.max(LEAST_WINDOW, grown);
+    settle(part, ack);
+  }
+
+  /** Takes a refusal that is not retried. That of an ask holds for all that it was made for. */
+  void refused(Attempt attempt, Answer.Refusal refusal) {
+    if (attempt instanceof Part part) {
+      settle(part, refusal);
+    } else {
+      refuseWaiting(refusal);
+    }
+  }
+
+  /** Takes a refusal that may be retried. After the first in a row, it pauses before it asks. */
+  void retry(Attempt attempt, Answer.Refusal refusal, long nowMs, RandomGenerator random) {
+    if (attempt instanceof Part part) {
+      rewindTo(part);
+    } else {
+      ask = null;
+    }
+    lastRefusal = refusal.message();
+    crowded |= refusal.code() == ErrorCode.OVERLOADED;
+    if (refusals++ > 0) {
+      resumeAtMs = nowMs + Timeouts.backoffMs(refusals - 1, Timeouts.OVERDUE_MS, random);
+    }
+  }
+
+  /** Takes back its ask, and everything from its first part, that is out on a lost connection. */
   void lost(Connection connection) {
     sent.stream()
         .filter(part -> part.outcome == null && part.connection == connection)
         .findFirst()
         .ifPresent(this::rewindTo);
-  }
-
-  /** Takes back everything, if the oldest part that is out went by another connection. */
-  void moveTo(Connection connection) {
-    if (!sent.isEmpty() && sent.getFirst().connection != connection) {
-      rewindTo(sent.getFirst());
+    if (ask != null && ask.connection == connection) {
+      withdrawAsk();
     }
   }
 
   /** Ends every unanswered part, so that none is written after a gap. */
   void refuseAll(Answer.Refusal refusal) {
-    for (Part part : unfinished) {
-      if (part.outcome == null) {
-        part.abandon();
-        part.outcome = refusal;
-      }
+    if (!sent.isEmpty()) {
+      rewindTo(sent.getFirst());
     }
-    sent.clear();
-    waiting.clear();
+    refuseWaiting(refusal);
   }
 
   /** The oldest part that has no last answer. */
@@ -169,16 +191,45 @@ final class Lane {
     return sent.isEmpty() ? waiting.peekFirst() : sent.getFirst();
   }
 
+  private void settle(Part part, Answer outcome) {
+    part.outcome = outcome;
+    sentCost -= part.cost();
+    while (!sent.isEmpty() && sent.getFirst().outcome != null) {
+      sent.removeFirst();
+    }
+    refusals = 0;
+    lastRefusal = null;
+  }
+
+  private void refuseWaiting(Answer.Refusal refusal) {
+    withdrawAsk();
+    waiting.forEach(part -> part.outcome = refusal);
+    waiting.clear();
+    waitingBytes = 0;
+  }
+
   private void rewindTo(Part first) {
     rewound = true;
+    window = LEAST_WINDOW;
+    withdrawAsk();
     Part part;
     do {
       part = sent.removeLast();
       if (part.outcome == null) {
         part.abandon();
         waiting.addFirst(part);
+        sentCost -= part.cost();
+        waitingBytes += part.bytes();
       }
     } while (part != first);
+  }
+
+  private void withdrawAsk() {
+    if (ask != null) {
+      ask.abandon();
+      ask = null;
+    }
+    grantedBytes = 0;
   }
 
   private @Nullable Part lastUnanswered() {

@@ -1,22 +1,26 @@
 package dev.firth.client.stream;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.firth.client.route.Route;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 
 /** A client's lanes. A write ends once it is answered and is first in each of its lanes. */
 final class Lanes {
   private record Waiter(List<Write> writes, CountDownLatch ended) {}
 
-  private final Map<Route, Lane> lanes = new HashMap<>(4);
+  private final Map<Route, Lane> lanes = new LinkedHashMap<>(4);
+
+  /** The crowded buckets that have no lane just now. Their next write must still ask. */
+  private final Set<Route> crowded = new HashSet<>(0);
+
   private final List<Waiter> waiters = new ArrayList<>(0);
 
   Collection<Lane> all() {
@@ -25,13 +29,10 @@ final class Lanes {
 
   Lane add(Part part) {
     Lane lane = lanes.computeIfAbsent(part.route, Lane::new);
+    lane.crowded |= !crowded.isEmpty() && crowded.remove(part.route);
     lane.add(part);
     part.lane = lane;
     return lane;
-  }
-
-  Lane of(Part part) {
-    return requireNonNull(part.lane);
   }
 
   /** Opens the latch once every write that is here now has ended. */
@@ -58,7 +59,7 @@ final class Lanes {
 
   private boolean canEnd(Write write) {
     for (Part part : write.parts) {
-      if (part.outcome == null || of(part).unfinished.getFirst() != part) {
+      if (part.outcome == null || part.lane().unfinished.getFirst() != part) {
         return false;
       }
     }
@@ -67,10 +68,13 @@ final class Lanes {
 
   private void end(Write write, Queue<Lane> changed) {
     for (Part part : write.parts) {
-      Lane lane = of(part);
+      Lane lane = part.lane();
       lane.unfinished.removeFirst();
       if (lane.unfinished.isEmpty()) {
         lanes.remove(part.route);
+        if (lane.crowded) {
+          crowded.add(part.route);
+        }
       } else {
         changed.add(lane);
       }

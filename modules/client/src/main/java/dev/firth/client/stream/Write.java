@@ -19,7 +19,6 @@ public final class Write {
   }
 
   final int schemaId;
-  final boolean repeat;
   final List<Part> parts = new ArrayList<>(1);
   long submittedAtMs;
 
@@ -27,11 +26,9 @@ public final class Write {
   private final Listener listener;
   private long bytes;
 
-  /** A {@code repeat} is a write that the owner may have accepted long before those around it. */
-  public Write(String id, int schemaId, boolean repeat, Listener listener) {
+  public Write(String id, int schemaId, Listener listener) {
     this.id = id;
     this.schemaId = schemaId;
-    this.repeat = repeat;
     this.listener = listener;
   }
 

@@ -10,6 +10,7 @@ import dev.firth.tables.Owners;
 import dev.firth.wire.Answer;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.Frames;
+import dev.firth.wire.Request;
 import dev.firth.wire.Share;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
@@ -31,7 +32,7 @@ final class Detours {
   private final Context context;
   private final KnownTables tables;
   private final Health health;
-  private final BiConsumer<Share, Consumer<Answer>> intake;
+  private final BiConsumer<Request, Consumer<Answer>> intake;
   private final Letterbox letterbox;
   private final LetterCalls calls;
   private final Map<Integer, Sent> unanswered = new LinkedHashMap<>();
@@ -44,7 +45,7 @@ final class Detours {
       KnownTables tables,
       Owners owners,
       Health health,
-      BiConsumer<Share, Consumer<Answer>> intake) {
+      BiConsumer<Request, Consumer<Answer>> intake) {
     this.context = context;
     this.tables = tables;
     this.health = health;
@@ -55,17 +56,25 @@ final class Detours {
   }
 
   /** As {@link dev.firth.runtime.Peers#forward}. */
-  void forward(Member owner, Share share, Consumer<Answer> callback) {
+  void forward(Member owner, Request request, Consumer<Answer> callback) {
     context.counters().add(Counters.Name.FORWARDED, 1);
-    if (!health.outOfReach(owner)) {
-      context.peers().forward(owner.url(), share, callback);
+    boolean outOfReach = health.outOfReach(owner);
+    // Until its letters have been answered or called back, the direct way would pass them.
+    if (!outOfReach && (unanswered.isEmpty() || !hasLettersTo(owner))) {
+      context.peers().forward(owner.url(), request, callback);
       return;
     }
     context.counters().add(Counters.Name.DETOURED, 1);
     lastTag = Frames.nextTag(lastTag);
     unanswered.put(lastTag, new Sent(owner, callback, context.loop().nowMs()));
-    letterbox.send(owner.id(), Letter.Frame.of(lastTag, share, scratch));
-    health.doubt(owner);
+    letterbox.send(owner.id(), Letter.Frame.of(lastTag, request, scratch));
+    if (outOfReach) {
+      health.doubt(owner);
+    }
+  }
+
+  private boolean hasLettersTo(Member owner) {
+    return unanswered.values().stream().anyMatch(sent -> sent.to().equals(owner));
   }
 
   LetterCalls calls() {
@@ -78,12 +87,16 @@ final class Detours {
       return;
     }
     int tag = Frames.tag(frame);
-    if (Frames.type(frame) != Frames.TICKETED_SHARE) {
+    if (!Frames.isForNode(Frames.type(frame))) {
       answer(tag, Frames.getAnswer(frame, ""));
       return;
     }
-    Share share = Frames.getShare(frame, _ -> null);
     Consumer<Answer> reply = answer -> letterbox.send(from, Letter.Frame.of(tag, answer, scratch));
+    if (Frames.type(frame) == Frames.ASK) {
+      intake.accept(Frames.getAsk(frame, _ -> null), reply);
+      return;
+    }
+    Share share = Frames.getShare(frame, _ -> null);
     if (tables.knowsSchema(share.table(), share.schemaId())) {
       intake.accept(share, reply);
     } else {

@@ -3,7 +3,7 @@ package dev.firth.cluster.routing;
 import dev.firth.cluster.Records;
 import dev.firth.wire.Answer;
 import dev.firth.wire.Frames;
-import dev.firth.wire.Share;
+import dev.firth.wire.Request;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
@@ -11,15 +11,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.CRC32C;
 
-/** Shares and answers as one object: a format, a checksum, and frames of the stream protocol. */
+/** Requests and answers as one object: a format, a checksum, and frames of the stream protocol. */
 final class Letter {
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
 
   /** One frame, with its length. A share's rows stay where they are. */
   record Frame(ByteBuffer head, ByteBuffer rows) {
-    static Frame of(int tag, Share share, ByteBuffer scratch) {
-      Frames.putShareHead(scratch.clear(), tag, share, true);
-      return new Frame(written(scratch), share.rows());
+    static Frame of(int tag, Request request, ByteBuffer scratch) {
+      Frames.putHead(scratch.clear(), tag, request);
+      return new Frame(written(scratch), request.rows());
     }
 
     static Frame of(int tag, Answer answer, ByteBuffer scratch) {

@@ -9,10 +9,13 @@ import dev.firth.cluster.ownership.BucketRecord;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Loop;
 import dev.firth.wire.Answer;
+import dev.firth.wire.Ask;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
+import dev.firth.wire.Request;
 import dev.firth.wire.Share;
 import dev.firth.wire.TableRef;
+import dev.firth.wire.Timeouts;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -20,15 +23,18 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The way from this node to one bucket's owner, and the shares that are on it, oldest first.
+ * The way from this node to one bucket's owner, and the requests that are on it, oldest first.
  *
- * <p>While the owner answers, shares are sent as they come. When it does not, the route is
- * unsettled: it holds them, polls the bucket's record, and probes with the oldest. A new owner,
- * read or heard of, or an answer to the probe, settles it, and everything is sent again in order.
- * Sending a share twice is harmless, and {@link Share#place} keeps the order.
+ * <p>While the owner answers, however slowly, requests are sent as they come. When it is silent or
+ * has lost the bucket, the route is unsettled: it holds them, polls the bucket's record, and probes
+ * with the oldest. A new owner, read or heard of, or an answer to the probe, settles it, and
+ * everything is sent again in order. Sending a share twice is harmless, and {@link Share#place}
+ * keeps the order.
  */
 final class Route {
   private static final long POLL_MS = 100;
@@ -39,30 +45,23 @@ final class Route {
    */
   private static final long CROWDED_POLL_MS = 25;
 
-  /** An answer that takes longer than this is reason to see whether its owner has been replaced. */
-  private static final long OVERDUE_MS = 1_200;
-
   /** How often the bucket's record is read while its owner is silent but not frozen. */
-  private static final long REREAD_MS = 2_000;
+  private static final long REREAD_MS = Timeouts.SILENT_MS;
 
-  /** How long a share waits out a handoff before its sender is told to retry. */
-  private static final long HOLD_MS = 6_000;
-
-  private static final class Passenger {
-    final Share share;
+  private static final class Pending {
+    final Request request;
     final Consumer<Answer> callback;
     final boolean mayForward;
-    final long deadlineMs;
+    final long arrivedMs;
     int attempt;
     boolean sent;
     boolean sentHere;
-    long sentAtMs;
 
-    Passenger(Share share, Consumer<Answer> callback, boolean mayForward, long deadlineMs) {
-      this.share = share;
+    Pending(Request request, Consumer<Answer> callback, boolean mayForward, long arrivedMs) {
+      this.request = request;
       this.callback = callback;
       this.mayForward = mayForward;
-      this.deadlineMs = deadlineMs;
+      this.arrivedMs = arrivedMs;
     }
   }
 
@@ -70,14 +69,13 @@ final class Route {
   private final Context context;
   private final TableRef table;
   private final int bucket;
-  private final Set<Passenger> passengers = new LinkedHashSet<>();
+  private final Set<Pending> unanswered = new LinkedHashSet<>();
   private @Nullable Member owner;
   private long epoch;
   private int sentHere;
   private boolean settled;
   private boolean polling;
   private Loop.@Nullable Timer nextPoll;
-  private boolean timing;
   private long rereadAtMs = Long.MIN_VALUE;
   private String problem = "its owner is being looked up";
 
@@ -89,32 +87,36 @@ final class Route {
   }
 
   boolean isEmpty() {
-    return passengers.isEmpty();
+    return unanswered.isEmpty();
   }
 
   /** Whether a new share may go straight to this node's bucket, as all on the route have. */
   boolean isClear() {
-    return isEmpty() || (settled && sentHere == passengers.size());
+    return isEmpty() || (settled && sentHere == unanswered.size());
+  }
+
+  /** The owner's URL as last known, or an empty one. */
+  String ownerUrl() {
+    return owner == null ? "" : owner.url();
   }
 
   boolean stalled() {
     return !settled;
   }
 
-  void add(Share share, Consumer<Answer> callback, boolean mayForward) {
-    Passenger passenger =
-        new Passenger(share, callback, mayForward, context.loop().nowMs() + HOLD_MS);
-    passengers.add(passenger);
+  void add(Request request, Consumer<Answer> callback, boolean mayForward) {
+    Pending pending = new Pending(request, callback, mayForward, context.loop().nowMs());
+    unanswered.add(pending);
     // A peer that forwards to us may know of an assignment that we have not read yet.
     if (settled && (mayForward || router.accepting(table, bucket) != null)) {
-      send(passenger);
+      send(pending);
     } else {
       unsettle();
     }
   }
 
   void refuseAll(Answer.Refusal refusal) {
-    List.copyOf(passengers).forEach(passenger -> finish(passenger, refusal));
+    List.copyOf(unanswered).forEach(pending -> finish(pending, refusal));
   }
 
   /** Takes in news of an owner, which is as good as a read of the record. */
@@ -129,58 +131,46 @@ final class Route {
     }
   }
 
-  private void send(Passenger passenger) {
-    int attempt = ++passenger.attempt;
-    passenger.sent = true;
-    passenger.sentAtMs = context.loop().nowMs();
-    Consumer<Answer> callback = answer -> answered(passenger, attempt, answer);
+  private void send(Pending pending) {
+    int attempt = ++pending.attempt;
+    pending.sent = true;
+    Request request =
+        switch (pending.request) {
+          case Share share -> router.vouchedFor(share);
+          case Ask ask -> ask.after(context.loop().nowMs() - pending.arrivedMs);
+        };
+    Consumer<Answer> callback = answer -> answered(pending, attempt, answer);
     OwnedBucket local = router.accepting(table, bucket);
-    noteSentHere(passenger, local != null);
+    noteSentHere(pending, local != null);
     if (local != null) {
-      local.accept(router.vouchedFor(passenger.share), callback);
+      Router.deliver(local, request, callback);
     } else if (owner == null || owner.url().equals(context.self().url())) {
       callback.accept(new Answer.Refusal(ErrorCode.NOT_OWNER, "it is changing hands"));
-    } else if (passenger.mayForward) {
-      router.forward(owner, router.vouchedFor(passenger.share), callback);
-      timeAnswers();
+    } else if (pending.mayForward) {
+      router.forward(owner, request, callback);
     } else {
-      finish(passenger, new Answer.Refusal(ErrorCode.NOT_OWNER, "it belongs to " + owner.name()));
+      finish(pending, new Answer.Refusal(ErrorCode.NOT_OWNER, "it belongs to " + owner.name()));
     }
   }
 
-  private void noteSentHere(Passenger passenger, boolean here) {
-    sentHere += (here ? 1 : 0) - (passenger.sentHere ? 1 : 0);
-    passenger.sentHere = here;
+  private void noteSentHere(Pending pending, boolean here) {
+    sentHere += (here ? 1 : 0) - (pending.sentHere ? 1 : 0);
+    pending.sentHere = here;
   }
 
-  private void timeAnswers() {
-    if (timing || passengers.isEmpty()) {
+  private void answered(Pending pending, int attempt, Answer answer) {
+    if (attempt != pending.attempt || !unanswered.contains(pending)) {
       return;
     }
-    timing = true;
-    Passenger oldest = passengers.iterator().next();
-    context
-        .life()
-        .after(
-            Math.max(POLL_MS, oldest.sentAtMs + OVERDUE_MS - context.loop().nowMs()),
-            () -> {
-              timing = false;
-              if (!passengers.contains(oldest)) {
-                timeAnswers();
-              } else if (settled) {
-                unsettleForSilence();
-              }
-            });
-  }
-
-  private void answered(Passenger passenger, int attempt, Answer answer) {
-    if (attempt != passenger.attempt || !passengers.contains(passenger)) {
-      return;
-    }
-    if (answer instanceof Answer.Refusal refusal && worthWaiting(passenger, refusal.code())) {
-      passenger.sent = false;
+    if (answer instanceof Answer.Refusal refusal && worthWaiting(pending, refusal.code())) {
+      if (!pending.sent) {
+        return; // It has been taken back already, with an earlier one that failed the same way.
+      }
+      pending.sent = false;
       problem = refusal.message();
       if (refusal.code() == ErrorCode.UNAVAILABLE && owner != null && !context.isSelf(owner)) {
+        // All went the same way, and a later one that took a new way first would pass the rest.
+        unanswered.forEach(other -> other.sent = false);
         router.doubt(owner);
         unsettleForSilence();
       } else {
@@ -189,18 +179,17 @@ final class Route {
       }
       return;
     }
-    finish(passenger, answer);
+    finish(pending, answer);
     if (!settled) {
       settle();
     }
   }
 
-  private boolean worthWaiting(Passenger passenger, ErrorCode code) {
+  private boolean worthWaiting(Pending pending, ErrorCode code) {
     return switch (code) {
       case NOT_OWNER, UNAVAILABLE, STALE_TABLE -> true;
       // What it follows may be among those that we are about to send again.
-      case OUT_OF_ORDER ->
-          (!settled || adoptedUnnoticed()) && passengers.iterator().next() != passenger;
+      case OUT_OF_ORDER -> (!settled || adoptedUnnoticed()) && oldestShare(_ -> true) != pending;
       default -> false;
     };
   }
@@ -210,20 +199,19 @@ final class Route {
     return router.accepting(table, bucket) instanceof OwnedBucket local && local.epoch() > epoch;
   }
 
-  private void finish(Passenger passenger, Answer answer) {
-    if (passengers.remove(passenger)) {
-      noteSentHere(passenger, false);
-      router.release(passenger.share);
-      passenger.callback.accept(answer);
+  private void finish(Pending pending, Answer answer) {
+    if (unanswered.remove(pending)) {
+      noteSentHere(pending, false);
+      pending.callback.accept(answer);
     }
   }
 
   private void settle() {
     settled = true;
     rereadAtMs = Long.MIN_VALUE;
-    for (Passenger passenger : List.copyOf(passengers)) {
-      if (settled && !passenger.sent && passengers.contains(passenger)) {
-        send(passenger);
+    for (Pending pending : List.copyOf(unanswered)) {
+      if (settled && !pending.sent && unanswered.contains(pending)) {
+        send(pending);
       }
     }
   }
@@ -246,11 +234,11 @@ final class Route {
   private void poll() {
     nextPoll = null;
     expire();
-    if (settled || passengers.isEmpty() || context.life().over()) {
+    if (settled || unanswered.isEmpty() || context.life().over()) {
       polling = false;
       return;
     }
-    Loop.Timer expiry = context.loop().schedule(HOLD_MS, this::expireWhilePolling);
+    Loop.Timer expiry = context.loop().schedule(Timeouts.HOLD_MS, this::expireWhilePolling);
     Futures.on(
         look()
             .whenComplete(
@@ -297,17 +285,31 @@ final class Route {
     } else if (router.accepting(table, bucket) != null) {
       settle();
     } else if (!settled) {
-      List<Passenger> waiting = List.copyOf(passengers);
+      List<Pending> waiting = List.copyOf(unanswered);
       waiting.stream().filter(p -> !p.mayForward && !p.sent).forEach(this::send);
-      waiting.stream().filter(p -> p.mayForward).limit(1).filter(p -> !p.sent).forEach(this::send);
+      // The oldest share probes if there is one, since an owner that is full is slow to answer
+      // asks.
+      Stream.concat(
+              Stream.ofNullable(oldestShare(p -> p.mayForward)),
+              unanswered.stream().filter(p -> p.mayForward))
+          .findFirst()
+          .filter(p -> !p.sent)
+          .ifPresent(this::send);
     }
+  }
+
+  private @Nullable Pending oldestShare(Predicate<Pending> among) {
+    return unanswered.stream()
+        .filter(p -> p.request instanceof Share && among.test(p))
+        .findFirst()
+        .orElse(null);
   }
 
   private void learn(long itsEpoch, @Nullable Member itsOwner) {
     if (itsEpoch > epoch) {
       epoch = itsEpoch;
       owner = itsOwner;
-      passengers.forEach(passenger -> passenger.sent = false);
+      unanswered.forEach(pending -> pending.sent = false);
     }
     settle();
   }
@@ -331,10 +333,10 @@ final class Route {
 
   private void expire() {
     long nowMs = context.loop().nowMs();
-    passengers.stream()
-        .takeWhile(passenger -> nowMs >= passenger.deadlineMs)
+    unanswered.stream()
+        .takeWhile(pending -> nowMs - pending.arrivedMs >= Timeouts.HOLD_MS)
         .toList()
-        .forEach(passenger -> finish(passenger, unavailable()));
+        .forEach(pending -> finish(pending, unavailable()));
   }
 
   private Answer.Refusal unavailable() {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.firth.cluster.Context;
 import dev.firth.cluster.KnownTables;
 import dev.firth.cluster.Member;
+import dev.firth.cluster.Writes;
 import dev.firth.cluster.ingest.Ingest;
 import dev.firth.cluster.ingest.OwnedBucket;
 import dev.firth.cluster.ingest.Tickets;
@@ -15,9 +16,11 @@ import dev.firth.cluster.ownership.News;
 import dev.firth.runtime.Json;
 import dev.firth.tables.Owners;
 import dev.firth.wire.Answer;
+import dev.firth.wire.Ask;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.Place;
+import dev.firth.wire.Request;
 import dev.firth.wire.Share;
 import dev.firth.wire.TableRef;
 import java.util.HashMap;
@@ -28,13 +31,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Takes each share to its bucket's owner: straight in when that is this node, else by a route. */
+/**
+ * Takes each request to its bucket's owner: straight in when that is this node, else by a route.
+ */
 public final class Router {
   private static final String WRITTEN = "written";
   private static final long CALL_TIMEOUT_MS = 5_000;
-
-  /** What a share costs in memory beyond its rows. */
-  private static final long SHARE_OVERHEAD_BYTES = 400;
 
   record Question(TableRef table, int bucket, List<String> ids) {}
 
@@ -48,7 +50,7 @@ public final class Router {
   /** The tickets of the shares that came in here, and whose owners have durably taken them. */
   private final Tickets settled;
 
-  private long carriedBytes;
+  private final ForwardingMemory memory;
 
   public Router(
       Context context,
@@ -61,10 +63,11 @@ public final class Router {
     this.context = context;
     this.ingest = ingest;
     this.settled = new Tickets(context);
+    this.memory = new ForwardingMemory(context.bufferBytes() / 4);
     this.directory = directory;
     this.detours =
         new Detours(
-            context, tables, owners, health, (share, answer) -> submit(share, false, answer));
+            context, tables, owners, health, (request, answer) -> submit(request, false, answer));
     context.peers().serve(WRITTEN, this::writtenAsked);
     directory.news().listen(this::heard);
     context
@@ -82,26 +85,57 @@ public final class Router {
   }
 
   /** See {@link Writes#submit}. */
-  public void submit(Share share, boolean mayForward, Consumer<Answer> sender) {
-    Consumer<Answer> callback =
-        mayForward ? new Noting(settled, share.place().ticket(), sender) : sender;
-    OwnedBucket local = ingest.accepting(share.table(), share.bucket());
-    if (local != null && (carriedBytes == 0 || route(share).isClear())) {
-      local.accept(vouchedFor(share), callback);
-      return;
+  public void submit(Request request, boolean mayForward, Consumer<Answer> sender) {
+    OwnedBucket local = ingest.accepting(request.table(), request.bucket());
+    switch (request) {
+      case Ask ask when local != null -> local.ask(ask, sender);
+      case Ask ask -> passOn(ask, mayForward, sender);
+      case Share share -> {
+        Consumer<Answer> callback =
+            mayForward ? new Noting(settled, share.place().ticket(), sender) : sender;
+        if (local != null && (memory.isEmpty() || route(share).isClear())) {
+          local.accept(vouchedFor(share), callback);
+        } else {
+          passOn(share, mayForward, callback);
+        }
+      }
     }
+  }
+
+  private void passOn(Share share, boolean mayForward, Consumer<Answer> callback) {
     Route route = route(share);
-    long limit = context.bufferBytes() / 4;
-    // Past half the limit, only routes that are keeping up take more, so one dead owner's traffic
-    // does not crowd out the rest.
-    if (carriedBytes > limit || (carriedBytes > limit / 2 && route.stalled())) {
-      context.overload().note("too many are waiting for their owners");
-      callback.accept(
-          new Answer.Refusal(ErrorCode.OVERLOADED, "Too many writes are waiting for their owners"));
-      return;
+    if (memory.room(route.ownerUrl()) <= 0) {
+      refuseForMemory(callback);
+    } else {
+      route.add(share.detached(), memory.hold(route.ownerUrl(), share, callback), mayForward);
     }
-    carriedBytes += weight(share);
-    route.add(share.detached(), callback, mayForward);
+  }
+
+  /**
+   * What is granted will pass through here, so the sender asks for no more than there is room for.
+   */
+  private void passOn(Ask ask, boolean mayForward, Consumer<Answer> callback) {
+    Route route = route(ask);
+    long room = memory.room(route.ownerUrl());
+    // During a handoff an ask waits all the same, since the new owner will have room of its own.
+    if (memory.isFull() || (room <= 0 && !route.stalled())) {
+      refuseForMemory(callback);
+    } else {
+      route.add(ask.within(room), memory.hold(route.ownerUrl(), ask, callback), mayForward);
+    }
+  }
+
+  private void refuseForMemory(Consumer<Answer> callback) {
+    context.overload().note("too many are waiting for their owners");
+    callback.accept(
+        new Answer.Refusal(ErrorCode.OVERLOADED, "Too many writes are waiting for their owners"));
+  }
+
+  static void deliver(OwnedBucket local, Request request, Consumer<Answer> callback) {
+    switch (request) {
+      case Share share -> local.accept(share, callback);
+      case Ask ask -> local.ask(ask, callback);
+    }
   }
 
   /** See {@link Writes#written}. */
@@ -148,8 +182,8 @@ public final class Router {
     return directory.live(owner);
   }
 
-  void forward(Member owner, Share share, Consumer<Answer> callback) {
-    detours.forward(owner, share, callback);
+  void forward(Member owner, Request request, Consumer<Answer> callback) {
+    detours.forward(owner, request, callback);
   }
 
   void doubt(Member owner) {
@@ -176,10 +210,6 @@ public final class Router {
       }
       sender.accept(answer);
     }
-  }
-
-  void release(Share share) {
-    carriedBytes -= weight(share);
   }
 
   /**
@@ -219,8 +249,8 @@ public final class Router {
     }
   }
 
-  private Route route(Share share) {
-    return route(share.table(), share.bucket());
+  private Route route(Request request) {
+    return route(request.table(), request.bucket());
   }
 
   private Route route(TableRef table, int bucket) {
@@ -231,9 +261,5 @@ public final class Router {
       ofTable.put(bucket, route);
     }
     return route;
-  }
-
-  private static long weight(Share share) {
-    return share.rows().remaining() + SHARE_OVERHEAD_BYTES;
   }
 }

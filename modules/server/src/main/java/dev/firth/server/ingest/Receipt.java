@@ -29,9 +29,9 @@ public record Receipt(@Nullable String id, @Nullable List<Part> parts, @Nullable
     for (Answer answer : answers) {
       switch (answer) {
         case Answer.Ack ack -> parts.add(partOf(ack));
-        case Answer.Grant grant -> throw new IllegalArgumentException("A share got " + grant);
         case Answer.Refusal refusal ->
             worst = worst == null || worst.code().retry() ? refusal : worst;
+        default -> throw new IllegalArgumentException("A share got " + answer);
       }
     }
     if (worst == null) {

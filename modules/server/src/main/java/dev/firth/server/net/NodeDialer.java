@@ -6,7 +6,6 @@ import dev.firth.server.auth.Tokens;
 import dev.firth.store.http.Transport;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
-import dev.firth.wire.Frames;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -155,10 +154,6 @@ public final class NodeDialer implements Dialer {
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
-      if (message instanceof HttpResponse response
-          && response.headers().contains(Frames.TICKETS_HEADER)) {
-        context.channel().attr(TAKES_TICKETS).set(true);
-      }
       if (message instanceof HttpResponse response
           && !response.status().equals(HttpResponseStatus.SWITCHING_PROTOCOLS)) {
         upgraded.completeExceptionally(new IOException("it answered " + response.status()));

@@ -10,7 +10,7 @@ import dev.firth.wire.Answer;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.Frames;
-import dev.firth.wire.Share;
+import dev.firth.wire.Request;
 import io.netty.channel.Channel;
 import java.util.HashMap;
 import java.util.Map;
@@ -65,8 +65,8 @@ public final class NettyPeers implements Peers {
   }
 
   @Override
-  public void forward(String url, Share share, Consumer<Answer> callback) {
-    forwarder.forward(url, share, callback);
+  public void forward(String url, Request request, Consumer<Answer> callback) {
+    forwarder.forward(url, request, callback);
   }
 
   @Override

@@ -2,9 +2,13 @@ package dev.firth.server.stream;
 
 import dev.firth.rows.RowSchema;
 import dev.firth.runtime.Futures;
+import dev.firth.runtime.api.Access;
 import dev.firth.server.auth.Caller;
 import dev.firth.server.net.BodyBudget;
 import dev.firth.server.net.Refusals;
+import dev.firth.wire.Ask;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
 import dev.firth.wire.Share;
 import dev.firth.wire.TableName;
 import java.util.ArrayDeque;
@@ -15,7 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Checks one connection's shares, and submits those that pass. While a table's schema is being
+ * Checks one connection's requests, and submits those that pass. While a table's schema is being
  * loaded, that table's shares wait in order, and those of other tables go on.
  */
 final class Admission {
@@ -48,6 +52,33 @@ final class Admission {
     } else {
       checkAndSubmit(share, schema, tag);
     }
+  }
+
+  /** Sees that the ask is answered, or throws. Asks have no order to keep. */
+  void admit(Ask ask, int tag) {
+    caller.require(Access.Scope.WRITE, ask.table().name());
+    int buckets = server.schemas.buckets(ask.table());
+    if (buckets > 0) {
+      checkAndSubmit(ask, buckets, tag);
+      return;
+    }
+    BodyBudget.Claim memory = server.budget.open();
+    memory.grow(SHARE_OVERHEAD_BYTES);
+    Futures.on(
+        server
+            .schemas
+            .loadBuckets(ask.table())
+            .whenComplete((_, _) -> memory.release())
+            .thenAccept(loaded -> checkAndSubmit(ask, loaded, tag)),
+        _ -> {},
+        error -> answers.send(tag, Refusals.answer(error)));
+  }
+
+  private void checkAndSubmit(Ask ask, int buckets, int tag) {
+    if (ask.bucket() >= buckets) {
+      throw new FirthException(ErrorCode.INVALID, ask.table() + " has no bucket " + ask.bucket());
+    }
+    server.relay.submit(ask, forwarded, answers, tag);
   }
 
   private void checkAndSubmit(Share share, RowSchema schema, int tag) {

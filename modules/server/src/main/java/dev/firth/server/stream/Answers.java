@@ -1,6 +1,7 @@
 package dev.firth.server.stream;
 
 import dev.firth.wire.Answer;
+import dev.firth.wire.ErrorCode;
 import dev.firth.wire.Frames;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
@@ -20,17 +21,19 @@ final class Answers {
 
   private final StreamServer server;
   private final Link link;
+  final boolean firstProtocol;
   private @Nullable Gathered first;
   private @Nullable Gathered last;
   private String lastOwner = "";
 
-  Answers(StreamServer server, Link link) {
+  Answers(StreamServer server, Link link, boolean firstProtocol) {
+    this.firstProtocol = firstProtocol;
     this.server = server;
     this.link = link;
   }
 
   void send(int tag, Answer answer) {
-    Gathered gathered = new Gathered(tag, answer);
+    Gathered gathered = new Gathered(tag, firstProtocol ? plain(answer) : answer);
     if (last == null) {
       first = gathered;
       server.flushSoon(this);
@@ -40,14 +43,22 @@ final class Answers {
     last = gathered;
   }
 
+  /** Senders of the first protocol take this refusal, which refuses nothing, as a sign of life. */
+  private static Answer plain(Answer answer) {
+    return switch (answer) {
+      case Answer.Pong _ -> new Answer.Refusal(ErrorCode.OVERLOADED, "The node is behind");
+      case Answer.Ack a when a.crowded() ->
+          new Answer.Ack(a.bucket(), a.epoch(), a.offset(), a.rows(), a.duplicate(), a.owner());
+      default -> answer;
+    };
+  }
+
   void flush() {
     while (first != null) {
       ByteBuffer out = server.scratch.clear();
       for (; first != null && out.remaining() >= Frames.HEAD_BYTES; first = first.next) {
         Frames.putAnswer(out, first.tag, first.answer, lastOwner);
-        if (first.answer instanceof Answer.Ack ack) {
-          lastOwner = ack.owner();
-        }
+        lastOwner = Frames.ownerAfter(first.answer, lastOwner);
       }
       last = first == null ? null : last;
       link.write(out.flip());

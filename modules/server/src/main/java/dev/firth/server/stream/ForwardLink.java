@@ -1,13 +1,13 @@
 package dev.firth.server.stream;
 
 import dev.firth.runtime.Loop;
-import dev.firth.runtime.Peers;
-import dev.firth.server.net.Dialer;
 import dev.firth.wire.Answer;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.Frames;
-import dev.firth.wire.Share;
+import dev.firth.wire.Request;
+import dev.firth.wire.Silence;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -16,7 +16,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.SequencedMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -32,10 +32,9 @@ final class ForwardLink extends SimpleChannelInboundHandler<ByteBuf> {
   private static final int BATCH_BYTES = 128 << 10;
   private static final int USUAL_HEAD_BYTES = 192;
   private static final long CHECK_MS = 100;
-  private static final long STUCK_MS = 15_000;
   private static final long IDLE_MS = 60_000;
 
-  private record Sent(int tag, Share share, Consumer<Answer> callback, long atMs) {}
+  private record Sent(int tag, Request request, Consumer<Answer> callback) {}
 
   /** Whether it came up. */
   final CompletableFuture<Boolean> opened = new CompletableFuture<>();
@@ -44,14 +43,15 @@ final class ForwardLink extends SimpleChannelInboundHandler<ByteBuf> {
   private final String url;
   private final ByteBuffer scratch;
   private final Runnable onEnd;
-  private final SequencedMap<Integer, Sent> unanswered = new LinkedHashMap<>();
+  private final Map<Integer, Sent> unanswered = new LinkedHashMap<>();
   private final List<Sent> batch = new ArrayList<>();
   private @Nullable Channel channel;
   private long batchBytes;
   private boolean lingering;
   private int lastTag;
   private String lastOwner = "";
-  private long heardAtMs;
+  private final Silence silence = new Silence();
+  private long usedAtMs;
   private boolean ended;
 
   ForwardLink(Loop loop, String url, ByteBuffer scratch, Runnable onEnd) {
@@ -59,7 +59,7 @@ final class ForwardLink extends SimpleChannelInboundHandler<ByteBuf> {
     this.url = url;
     this.scratch = scratch;
     this.onEnd = onEnd;
-    heardAtMs = loop.nowMs();
+    usedAtMs = loop.nowMs();
     loop.schedule(CHECK_MS, this::check);
   }
 
@@ -74,17 +74,21 @@ final class ForwardLink extends SimpleChannelInboundHandler<ByteBuf> {
     dialled
         .pipeline()
         .addLast(new LengthFieldBasedFrameDecoder(Frames.HEAD_BYTES, 0, length, 0, length), this);
-    heardAtMs = loop.nowMs();
+    silence.begin(loop.nowMs());
     flush();
     opened.complete(true);
   }
 
-  void send(Share share, Consumer<Answer> callback) {
+  void send(Request request, Consumer<Answer> callback) {
+    usedAtMs = loop.nowMs();
+    if (unanswered.isEmpty()) {
+      silence.begin(usedAtMs);
+    }
     lastTag = Frames.nextTag(lastTag);
-    Sent sent = new Sent(lastTag, share, callback, loop.nowMs());
+    Sent sent = new Sent(lastTag, request, callback);
     unanswered.put(lastTag, sent);
     batch.add(sent);
-    batchBytes += USUAL_HEAD_BYTES + share.rows().remaining();
+    batchBytes += USUAL_HEAD_BYTES + request.rows().remaining();
     if (batchBytes >= BATCH_BYTES) {
       flush();
     } else if (!lingering) {
@@ -126,10 +130,9 @@ final class ForwardLink extends SimpleChannelInboundHandler<ByteBuf> {
       return;
     }
     ByteBuf out = channel.alloc().directBuffer(Math.toIntExact(batchBytes));
-    boolean tickets = channel.hasAttr(Dialer.TAKES_TICKETS);
     for (Sent sent : batch) {
-      Frames.putShareHead(scratch.clear(), sent.tag(), sent.share(), tickets);
-      out.writeBytes(scratch.flip()).writeBytes(sent.share().rows().duplicate());
+      Frames.putHead(scratch.clear(), sent.tag(), sent.request());
+      out.writeBytes(scratch.flip()).writeBytes(sent.request().rows().duplicate());
     }
     batch.clear();
     batchBytes = 0;
@@ -138,19 +141,24 @@ final class ForwardLink extends SimpleChannelInboundHandler<ByteBuf> {
 
   private void check() {
     long nowMs = loop.nowMs();
-    long silentMs = nowMs - heardAtMs;
-    if (unanswered.isEmpty()) {
-      if (silentMs > IDLE_MS) {
-        fail("The connection to " + url + " was idle");
+    if (!unanswered.isEmpty()) {
+      switch (silence.check(nowMs)) {
+        case PING -> ping();
+        case LEAVE -> giveUp(url + " did not answer in time");
+        case WAIT -> {}
       }
-    } else {
-      long waitedMs = nowMs - unanswered.firstEntry().getValue().atMs();
-      if (Math.min(waitedMs, silentMs) > Peers.FORWARD_TIMEOUT_MS || waitedMs > STUCK_MS) {
-        giveUp(url + " did not answer in time");
-      }
+    } else if (nowMs - usedAtMs > IDLE_MS) {
+      fail("The connection to " + url + " was idle");
     }
     if (!ended) {
       loop.schedule(CHECK_MS, this::check);
+    }
+  }
+
+  private void ping() {
+    if (channel != null) {
+      Frames.putPing(scratch.clear());
+      var _ = channel.writeAndFlush(Unpooled.copiedBuffer(scratch.flip()), channel.voidPromise());
     }
   }
 
@@ -167,13 +175,13 @@ final class ForwardLink extends SimpleChannelInboundHandler<ByteBuf> {
   protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) {
     ByteBuffer frame = bytes.nioBuffer();
     Answer answer = Frames.getAnswer(frame, lastOwner);
+    lastOwner = Frames.ownerAfter(answer, lastOwner);
     // A node that has lost the store refuses new shares, and never answers those that it has
     // logged.
     if (!(answer instanceof Answer.Refusal refusal && refusal.code() == ErrorCode.UNAVAILABLE)) {
-      heardAtMs = loop.nowMs();
-    }
-    if (answer instanceof Answer.Ack ack) {
-      lastOwner = ack.owner();
+      silence.heard(loop.nowMs());
+    } else if (Frames.tag(frame) == Frames.PING_TAG) {
+      refuseAll(refusal.message());
     }
     Sent sent = unanswered.remove(Frames.tag(frame));
     if (sent != null) {

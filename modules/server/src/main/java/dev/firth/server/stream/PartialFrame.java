@@ -32,8 +32,8 @@ final class PartialFrame {
   static int sizeAt(ByteBuf in) {
     int length = in.getInt(in.readerIndex());
     byte type = in.getByte(in.readerIndex() + Frames.LENGTH_BYTES);
-    if (type != Frames.SHARE && type != Frames.TICKETED_SHARE) {
-      throw new FirthException(ErrorCode.INVALID, "A frame of type " + type + " is not a share");
+    if (!Frames.isForNode(type)) {
+      throw new FirthException(ErrorCode.INVALID, "A frame of type " + type + " is not a request");
     } else if (length < Frames.MIN_BYTES || length > Frames.MAX_BYTES) {
       throw new FirthException(
           ErrorCode.INVALID,

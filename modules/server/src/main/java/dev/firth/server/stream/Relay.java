@@ -6,7 +6,9 @@ import dev.firth.cluster.Writes;
 import dev.firth.runtime.Loop;
 import dev.firth.server.net.Refusals;
 import dev.firth.wire.Answer;
-import dev.firth.wire.Share;
+import dev.firth.wire.Frames;
+import dev.firth.wire.Request;
+import dev.firth.wire.Timeouts;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,8 +20,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Carries shares from one stream thread to the protocol loop, and answers back, a batch at a time.
- * Rows stay in the buffers that they were read into until the log has copied them.
+ * Carries requests from one stream thread to the protocol loop, and answers back, a batch at a
+ * time. Rows stay in the buffers that they were read into until the log has copied them.
  */
 final class Relay {
   /**
@@ -39,19 +41,16 @@ final class Relay {
 
   private static final int SHARES_PER_TASK = 128;
 
-  /** Shares that wait this long to be read and taken in may soon make their senders leave. */
-  private static final long LAG_MS = 600;
-
-  /** A share on its way in, and then its answer on the way out. */
+  /** A request on its way in, or a ping if there is none, and then its answer on the way out. */
   private final class Trip implements Consumer<Answer> {
     final Answers answers;
     final int tag;
     final boolean forwarded;
-    @Nullable Share share;
+    @Nullable Request request;
     @Nullable Answer answer;
 
-    Trip(Share share, boolean forwarded, Answers answers, int tag) {
-      this.share = share;
+    Trip(@Nullable Request request, boolean forwarded, Answers answers, int tag) {
+      this.request = request;
       this.forwarded = forwarded;
       this.answers = answers;
       this.tag = tag;
@@ -71,11 +70,12 @@ final class Relay {
   private final Writes writes;
   private final Executor thread;
   private final Runnable flush;
-  private final Runnable lagging;
+  private final Consumer<Boolean> lagging;
   private final Naps naps;
   private final Queue<List<Trip>> answered = new ConcurrentLinkedQueue<>();
   private final Semaphore room = new Semaphore(WAITING_KB);
   private volatile long queuedMs;
+  private volatile long waitedMs;
 
   // Used on the stream thread.
   private List<Trip> inbound = new ArrayList<>();
@@ -90,9 +90,10 @@ final class Relay {
 
   /**
    * @param flush sends what the connections' {@link Answers} have gathered
-   * @param lagging is run while the loop takes shares in, but far behind their senders
+   * @param lagging is told true while the loop takes requests in far behind their senders, and
+   *     false while they only wait for room
    */
-  Relay(Loop loop, Writes writes, Executor thread, Runnable flush, Runnable lagging) {
+  Relay(Loop loop, Writes writes, Executor thread, Runnable flush, Consumer<Boolean> lagging) {
     this.lagging = lagging;
     this.flush = flush;
     this.loop = loop;
@@ -101,8 +102,14 @@ final class Relay {
     this.naps = new Naps(loop);
   }
 
-  void submit(Share share, boolean forwarded, Answers answers, int tag) {
-    inbound.add(new Trip(share, forwarded, answers, tag));
+  void submit(Request request, boolean forwarded, Answers answers, int tag) {
+    inbound.add(new Trip(request, forwarded, answers, tag));
+    weigh(SHARE_KB);
+  }
+
+  /** A ping goes through the loop too, so that a node whose loop has hung is silent. */
+  void ping(Answers answers) {
+    inbound.add(new Trip(null, false, answers, Frames.PING_TAG));
     weigh(SHARE_KB);
   }
 
@@ -158,8 +165,11 @@ final class Relay {
     batchKb = 0;
     room.acquireUninterruptibly(kb);
     long nowMs = loop.nowMs();
-    if (nowMs - turnStartMs + queuedMs > LAG_MS) {
-      lagging.run();
+    long readMs = nowMs - turnStartMs;
+    if (readMs + queuedMs > Timeouts.REASSURE_MS) {
+      lagging.accept(true);
+    } else if (waitedMs > Timeouts.REASSURE_MS) {
+      lagging.accept(false);
     }
     for (int from = 0; from < trips.size(); from += SHARES_PER_TASK) {
       List<Trip> some = trips.subList(from, Math.min(from + SHARES_PER_TASK, trips.size()));
@@ -168,20 +178,24 @@ final class Relay {
     loop.admit(
         () -> {
           held.forEach(ByteBuf::release);
-          queuedMs = loop.nowMs() - nowMs + writes.waitedMs();
+          queuedMs = loop.nowMs() - nowMs;
+          waitedMs = writes.waitedMs();
+          writes.readLate(readMs);
           room.release(kb);
           naps.aimAt(writes.nextSegmentMs());
         });
   }
 
   private void takeIn(Trip trip) {
-    Share share = requireNonNull(trip.share);
-    trip.share = null;
+    Request request = trip.request;
+    trip.request = null;
     try {
-      if (trip.forwarded) {
-        writes.submitForwarded(share, trip);
+      if (request == null) {
+        trip.accept(writes.ping());
+      } else if (trip.forwarded) {
+        writes.submitForwarded(request, trip);
       } else {
-        writes.submit(share, trip);
+        writes.submit(request, trip);
       }
     } catch (RuntimeException e) {
       trip.accept(Refusals.answer(e));

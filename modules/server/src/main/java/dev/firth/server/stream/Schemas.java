@@ -16,6 +16,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,10 +29,12 @@ final class Schemas {
   private static final class Entry {
     final TableRef table;
     final Map<Integer, RowSchema> schemas = new HashMap<>(2);
+    final int buckets;
     long unusedMs;
 
-    Entry(TableRef table) {
-      this.table = table;
+    Entry(StreamTable described) {
+      table = described.ref();
+      buckets = described.layout().buckets();
     }
   }
 
@@ -59,14 +62,33 @@ final class Schemas {
     return entry.schemas.get(share.schemaId());
   }
 
-  /** Finds the share's schema, and checks that its table has the name that the share gives. */
+  /** How many buckets the table has, or 0 if it is not known. */
+  int buckets(TableRef table) {
+    Entry entry = entries.get(table.uuid());
+    return entry == null ? 0 : entry.buckets;
+  }
+
+  CompletableFuture<Integer> loadBuckets(TableRef table) {
+    return load(table, _ -> true).thenApply(found -> remember(found).buckets);
+  }
+
   CompletableFuture<RowSchema> load(Share share) {
-    TableRef table = share.table();
+    int id = share.schemaId();
+    return load(share.table(), found -> found.layout().schemas().containsKey(id))
+        .thenApply(
+            found ->
+                remember(found).schemas.computeIfAbsent(id, _ -> RowSchema.of(found.layout(), id)));
+  }
+
+  /** Finds the table, and checks that it has the name that the sender gives. */
+  private CompletableFuture<StreamTable> load(TableRef table, Predicate<StreamTable> newEnough) {
     return targets
         .recent(table.name())
         .thenCompose(
             recent ->
-                has(recent.table(), share) ? completedFuture(recent) : targets.fresh(table.name()))
+                recent.table().ref().equals(table) && newEnough.test(recent.table())
+                    ? completedFuture(recent)
+                    : targets.fresh(table.name()))
         .handleAsync(
             (target, error) -> {
               if (error != null && !meansGone(Futures.cause(error))) {
@@ -75,7 +97,7 @@ final class Schemas {
                 throw new FirthException(
                     ErrorCode.STALE_TABLE, "The table " + table + " has been dropped");
               }
-              return remember(target.table(), share.schemaId());
+              return target.table();
             },
             thread);
   }
@@ -84,16 +106,8 @@ final class Schemas {
     entries.values().removeIf(entry -> (entry.unusedMs += elapsedMs) > UNUSED_MS);
   }
 
-  private RowSchema remember(StreamTable table, int schemaId) {
-    return entries
-        .computeIfAbsent(table.ref().uuid(), _ -> new Entry(table.ref()))
-        .schemas
-        .computeIfAbsent(schemaId, _ -> RowSchema.of(table.layout(), schemaId));
-  }
-
-  private static boolean has(StreamTable table, Share share) {
-    return table.ref().equals(share.table())
-        && table.layout().schemas().containsKey(share.schemaId());
+  private Entry remember(StreamTable table) {
+    return entries.computeIfAbsent(table.ref().uuid(), _ -> new Entry(table));
   }
 
   /** The name is free, or belongs to a table that takes no streams. */

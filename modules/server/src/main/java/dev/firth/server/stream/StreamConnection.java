@@ -2,9 +2,10 @@ package dev.firth.server.stream;
 
 import dev.firth.server.auth.Caller;
 import dev.firth.server.net.Refusals;
+import dev.firth.wire.Answer;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.Frames;
-import dev.firth.wire.Share;
+import dev.firth.wire.Timeouts;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import java.nio.ByteBuffer;
@@ -30,15 +31,16 @@ final class StreamConnection implements Link.Reader {
   private final Link link;
   private final Admission admission;
   private @Nullable PartialFrame partial;
+  private long reassureAtMs;
   private long turnBytes;
   private long sinceBytesMs;
   private long sinceFrameMs;
 
-  StreamConnection(StreamServer server, Channel channel, Caller caller, boolean forwarded) {
+  StreamConnection(StreamServer server, Channel channel, Caller caller, Sender sender) {
     this.server = server;
     link = Link.of(channel, this, server.slabs);
-    answers = new Answers(server, link);
-    admission = new Admission(server, caller, answers, forwarded);
+    answers = new Answers(server, link, sender == Sender.FIRST_CLIENT);
+    admission = new Admission(server, caller, answers, sender == Sender.PEER);
   }
 
   @Override
@@ -63,6 +65,11 @@ final class StreamConnection implements Link.Reader {
     if (turnBytes >= (partial == null ? BULK_BYTES : CUT_OFF_BYTES)) {
       server.relay.hurry();
     }
+    if (partial != null && turnBytes > 0 && server.loop.nowMs() >= reassureAtMs) {
+      // On a slow link the sender's ping is stuck behind this frame, in buffers that it cannot see.
+      reassureAtMs = server.loop.nowMs() + Timeouts.REASSURE_MS;
+      answers.send(Frames.PING_TAG, Answer.PONG);
+    }
     turnBytes = 0;
   }
 
@@ -75,8 +82,11 @@ final class StreamConnection implements Link.Reader {
         return;
       }
     }
-    PartialFrame frame = partial != null ? partial : new PartialFrame(server.budget);
-    partial = frame;
+    if (partial == null) {
+      partial = new PartialFrame(server.budget);
+      reassureAtMs = server.loop.nowMs() + Timeouts.REASSURE_MS / 2;
+    }
+    PartialFrame frame = partial;
     if (frame.take(in)) {
       partial = null;
       serve(frameAt(frame.bytes(), frame.bytes().readableBytes()), frame.refusal());
@@ -93,8 +103,11 @@ final class StreamConnection implements Link.Reader {
       if (refusal != null) {
         throw refusal;
       }
-      Share share = Frames.getShare(frame, server.tables);
-      admission.admit(share, tag);
+      switch (Frames.type(frame)) {
+        case Frames.PING -> server.relay.ping(answers);
+        case Frames.ASK -> admission.admit(Frames.getAsk(frame, server.tables), tag);
+        default -> admission.admit(Frames.getShare(frame, server.tables), tag);
+      }
     } catch (RuntimeException e) {
       answers.send(tag, Refusals.answer(e));
     }

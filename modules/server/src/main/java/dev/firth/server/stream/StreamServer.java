@@ -6,9 +6,9 @@ import dev.firth.server.auth.Caller;
 import dev.firth.server.ingest.Targets;
 import dev.firth.server.net.BodyBudget;
 import dev.firth.wire.Answer;
-import dev.firth.wire.ErrorCode;
 import dev.firth.wire.Frames;
 import dev.firth.wire.TableRef;
+import dev.firth.wire.Timeouts;
 import io.netty.channel.Channel;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -27,35 +27,32 @@ import org.jspecify.annotations.Nullable;
  * connections can share is kept here, and a connection keeps nothing for the tables it writes to.
  */
 final class StreamServer {
-  private static final long BUSY_PERIOD_MS = 1_000;
-  private static final Answer BUSY = new Answer.Refusal(ErrorCode.OVERLOADED, "The node is behind");
-
   final Schemas schemas;
   final Function<UUID, @Nullable TableRef> tables;
   final Relay relay;
   final Slabs slabs;
   final BodyBudget budget;
+  final Loop loop;
   final ByteBuffer scratch = ByteBuffer.allocateDirect(8 * Frames.HEAD_BYTES);
 
   private final Executor thread;
-  private final Loop loop;
   private final Set<StreamConnection> connections = new HashSet<>();
   private final Queue<Answers> unflushed = new ArrayDeque<>();
-  private long nextBusyMs = Long.MIN_VALUE;
+  private long reassureAtMs = Long.MIN_VALUE;
 
   StreamServer(Executor thread, Loop loop, Writes writes, Targets targets, BodyBudget budget) {
     this.thread = thread;
     this.loop = loop;
     this.budget = budget;
-    relay = new Relay(loop, writes, thread, this::flushAll, this::sayBusy);
+    relay = new Relay(loop, writes, thread, this::flushAll, this::reassureAll);
     slabs = new Slabs(relay::release);
     schemas = new Schemas(targets, thread);
     tables = schemas::table;
   }
 
-  void accept(Channel channel, Caller caller, boolean forwarded) {
+  void accept(Channel channel, Caller caller, Sender sender) {
     if (channel.isActive()) {
-      connections.add(new StreamConnection(this, channel, caller, forwarded));
+      connections.add(new StreamConnection(this, channel, caller, sender));
     }
   }
 
@@ -78,13 +75,16 @@ final class StreamServer {
   }
 
   /**
-   * Senders take silence for death, and would send everything again through other nodes. All are
-   * told, as those whose shares are still unread cannot be known.
+   * A thread that is far behind has not read its senders' pings either, and they would leave. All
+   * are told, as those whose frames are still unread cannot be known. Senders that never ping are
+   * also told while shares wait for room.
    */
-  private void sayBusy() {
-    if (loop.nowMs() >= nextBusyMs) {
-      nextBusyMs = loop.nowMs() + BUSY_PERIOD_MS;
-      connections.forEach(connection -> connection.answers.send(Frames.BUSY_TAG, BUSY));
+  private void reassureAll(boolean unread) {
+    if (loop.nowMs() >= reassureAtMs) {
+      reassureAtMs = loop.nowMs() + Timeouts.OVERDUE_MS;
+      connections.stream()
+          .filter(connection -> unread || connection.answers.firstProtocol)
+          .forEach(connection -> connection.answers.send(Frames.PING_TAG, Answer.PONG));
     }
   }
 

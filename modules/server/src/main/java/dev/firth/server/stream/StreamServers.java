@@ -33,20 +33,10 @@ public final class StreamServers {
     }
   }
 
-  /** Serves {@link Frames#PROTOCOL}. */
-  public Upgrade forClients() {
-    return upgrade(false);
-  }
-
-  /** Serves {@link Frames#PEER_PROTOCOL}. */
-  public Upgrade forPeers() {
-    return upgrade(true);
-  }
-
-  private Upgrade upgrade(boolean forwarded) {
+  public Upgrade upgradeFor(Sender sender) {
     return new Upgrade(
         threads,
         (channel, caller) ->
-            requireNonNull(servers.get(channel.eventLoop())).accept(channel, caller, forwarded));
+            requireNonNull(servers.get(channel.eventLoop())).accept(channel, caller, sender));
   }
 }

@@ -6,20 +6,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.firth.cluster.Writes;
 import dev.firth.rows.StreamLayout;
 import dev.firth.runtime.ManualLoop;
-import dev.firth.runtime.Peers;
 import dev.firth.runtime.api.Access;
 import dev.firth.server.auth.Caller;
 import dev.firth.server.ingest.Targets;
 import dev.firth.server.net.BodyBudget;
 import dev.firth.tables.StreamTable;
 import dev.firth.wire.Answer;
+import dev.firth.wire.Ask;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.Frames;
 import dev.firth.wire.Place;
+import dev.firth.wire.Request;
 import dev.firth.wire.RowWriter;
 import dev.firth.wire.Share;
 import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
+import dev.firth.wire.Timeouts;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -29,16 +31,20 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class StreamServerTest {
   private static final TableRef TABLE = new TableRef(new UUID(1, 1), new TableName("a", "t"));
@@ -48,6 +54,7 @@ class StreamServerTest {
   private final ManualLoop loop = new ManualLoop(1);
   private final BodyBudget budget = new BodyBudget(1 << 20);
   private final List<String> submitted = new ArrayList<>();
+  private Answer pingAnswer = Answer.PONG;
   private final Writes writes = new FakeWrites();
   private final StreamServer server =
       new StreamServer(loop, loop, writes, new Targets(loop, writes), budget);
@@ -66,20 +73,34 @@ class StreamServerTest {
     }
 
     @Override
-    public void submit(Share share, Consumer<Answer> callback) {
-      submitted.add(share.id());
-      callback.accept(new Answer.Ack(0, 1, submitted.size(), 1, false, "http://owner"));
+    public Answer ping() {
+      return pingAnswer;
     }
 
     @Override
-    public void submitForwarded(Share share, Consumer<Answer> callback) {
-      callback.accept(new Answer.Refusal(ErrorCode.NOT_OWNER, share.id()));
+    public void submit(Request request, Consumer<Answer> callback) {
+      if (!(request instanceof Share share)) {
+        callback.accept(new Answer.Grant(((Ask) request).bytes(), "http://owner"));
+        return;
+      }
+      submitted.add(share.id());
+      callback.accept(new Answer.Ack(0, 1, submitted.size(), 1, false, "http://owner", true));
+    }
+
+    @Override
+    public void submitForwarded(Request request, Consumer<Answer> callback) {
+      if (request instanceof Share share) {
+        callback.accept(new Answer.Refusal(ErrorCode.NOT_OWNER, share.id()));
+      }
     }
 
     @Override
     public long waitedMs() {
       return 0;
     }
+
+    @Override
+    public void readLate(long delayMs) {}
 
     @Override
     public long nextSegmentMs() {
@@ -126,8 +147,8 @@ class StreamServerTest {
     StreamServer slow = new StreamServer(thread, loop, writes, new Targets(loop, writes), budget);
     EmbeddedChannel read = new EmbeddedChannel();
     EmbeddedChannel unread = new EmbeddedChannel();
-    slow.accept(read, Caller.UNRESTRICTED, false);
-    slow.accept(unread, Caller.UNRESTRICTED, false);
+    slow.accept(read, Caller.UNRESTRICTED, Sender.CLIENT);
+    slow.accept(unread, Caller.UNRESTRICTED, Sender.CLIENT);
     List<Set<Integer>> heard = new ArrayList<>();
 
     for (long turnMs : List.of(0L, 100L, 700L, 700L, 700L)) {
@@ -139,7 +160,7 @@ class StreamServerTest {
       heard.add(answers(unread).keySet());
     }
 
-    Set<Integer> busy = Set.of(Frames.BUSY_TAG);
+    Set<Integer> busy = Set.of(Frames.PING_TAG);
     assertThat(heard).containsExactly(Set.of(), Set.of(), busy, Set.of(), busy);
   }
 
@@ -252,7 +273,9 @@ class StreamServerTest {
       victim.finishAndReleaseAll();
     }
 
-    assertThat(seen).containsOnly("ack", "invalid", "stale_table");
+    assertThat(seen)
+        .contains("ack", "invalid", "stale_table")
+        .isSubsetOf("ack", "grant", "pong", "invalid", "stale_table");
     assertThat(budget.used()).isZero();
   }
 
@@ -260,7 +283,7 @@ class StreamServerTest {
   void forwarderBatchesAndThenFailsOnSilence() {
     EmbeddedChannel near = new EmbeddedChannel();
     EmbeddedChannel far = new EmbeddedChannel();
-    server.accept(far, Caller.UNRESTRICTED, true);
+    server.accept(far, Caller.UNRESTRICTED, Sender.PEER);
     Forwarder forwarder = new Forwarder(loop, (_, _, _) -> completedFuture(near));
     List<Answer> answers = new ArrayList<>();
     forwarder.forward("http://far", share("opens the link"), answers::add);
@@ -273,7 +296,7 @@ class StreamServerTest {
     send(far, near.readOutbound());
     near.writeInbound(far.<ByteBuf>readOutbound());
     forwarder.forward("http://far", share("unanswered"), answers::add);
-    loop.advance(Peers.FORWARD_TIMEOUT_MS + 200);
+    loop.advance(Timeouts.SILENT_MS + 200);
 
     assertThat(answers)
         .containsExactly(
@@ -285,6 +308,91 @@ class StreamServerTest {
   }
 
   @Test
+  void forwarderWaitsForAnOwnerThatAnswersPingsAndNotForOneThatCannotServe() {
+    EmbeddedChannel near = new EmbeddedChannel();
+    EmbeddedChannel far = new EmbeddedChannel();
+    server.accept(far, Caller.UNRESTRICTED, Sender.PEER);
+    List<Answer> answers = new ArrayList<>();
+    new Forwarder(loop, (_, _, _) -> completedFuture(near))
+        .forward("http://far", new Ask(TABLE, 0, 1, 9, 9, 0), answers::add);
+
+    shuttle(near, far, 2 * Timeouts.HANDOFF_MS);
+    assertThat(answers).isEmpty();
+
+    pingAnswer = new Answer.Refusal(ErrorCode.UNAVAILABLE, "no store");
+    shuttle(near, far, Timeouts.SILENT_MS);
+    assertThat(answers).containsExactly(pingAnswer);
+  }
+
+  @Test
+  void manyRoutesToADeadNodeShareAFewDials() {
+    AtomicInteger dials = new AtomicInteger();
+    Forwarder forwarder =
+        new Forwarder(
+            loop,
+            (_, _, _) -> {
+              dials.incrementAndGet();
+              return CompletableFuture.failedFuture(new IOException("refused"));
+            });
+    List<Answer> answers = new ArrayList<>();
+    for (int n = 0; n < 1_000; n++) {
+      forwarder.forward("http://dead", share("w:" + n), answers::add);
+      loop.advance(1);
+    }
+    loop.advance(Timeouts.OVERDUE_MS);
+
+    assertThat(answers).hasSize(1_000);
+    assertThat(dials.get()).isLessThan(10);
+  }
+
+  @Test
+  void askIsCheckedLikeAShare() {
+    EmbeddedChannel other =
+        connect(new Caller(Set.of(Access.Scope.WRITE), List.of("a.u"), "k", false, Caller.NEVER));
+    send(channel, frame(1, new Ask(TABLE, 0, 2, 20, 10, 5)));
+    send(channel, frame(2, new Ask(TABLE, 1, 2, 20, 10, 5)));
+    send(channel, frame(3, new Ask(TABLE, 0, 2, 9, 10, 5)));
+    send(channel, frame(4, new Ask(new TableRef(new UUID(9, 9), TABLE.name()), 0, 1, 1, 1, 0)));
+    send(other, frame(1, new Ask(TABLE, 0, 2, 20, 10, 5)));
+    loop.advance(RELOAD_MS);
+
+    assertThat(answers(channel))
+        .isEqualTo(Map.of(1, "grant", 2, "invalid", 3, "invalid", 4, "stale_table"));
+    assertThat(answers(other)).isEqualTo(Map.of(1, "forbidden"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"CLIENT, 10, 6", "FIRST_CLIENT, 3, 2"})
+  void senderHearsThatItsSlowFrameIsArrivingInFramesThatItKnows(Sender kind, byte life, byte ack) {
+    EmbeddedChannel slow = new EmbeddedChannel();
+    server.accept(slow, Caller.UNRESTRICTED, kind);
+    ByteBuf bytes = frame(1, share("w:1"));
+    List<Byte> types = new ArrayList<>();
+    for (int piece : List.of(10, 10, 10, bytes.readableBytes() - 30)) {
+      send(slow, bytes.readRetainedSlice(piece));
+      loop.advance(Timeouts.REASSURE_MS);
+      if (slow.readOutbound() instanceof ByteBuf out) {
+        types.add(out.getByte(Frames.LENGTH_BYTES));
+        out.release();
+      }
+    }
+
+    assertThat(types).containsExactly(life, life, ack);
+  }
+
+  private void shuttle(EmbeddedChannel near, EmbeddedChannel far, long forMs) {
+    for (long ms = 0; ms < forMs; ms += 50) {
+      loop.advance(50);
+      while (near.readOutbound() instanceof ByteBuf bytes) {
+        send(far, bytes);
+      }
+      while (far.readOutbound() instanceof ByteBuf bytes) {
+        near.writeInbound(bytes);
+      }
+    }
+  }
+
+  @Test
   void forwarderKeepsASlowDialAndReportsAFailedOne() {
     Map<String, CompletableFuture<Channel>> dials =
         Map.of("http://slow", new CompletableFuture<>(), "http://deaf", new CompletableFuture<>());
@@ -293,7 +401,7 @@ class StreamServerTest {
     forwarder.forward("http://slow", share("too early"), answers::add);
     var slow = forwarder.canForward("http://slow");
     var deaf = forwarder.canForward("http://deaf");
-    loop.advance(Peers.FORWARD_TIMEOUT_MS + 200);
+    loop.advance(Timeouts.SILENT_MS + 200);
     assertThat(answers).hasSize(1);
 
     EmbeddedChannel near = new EmbeddedChannel();
@@ -308,7 +416,7 @@ class StreamServerTest {
 
   private EmbeddedChannel connect(Caller caller) {
     EmbeddedChannel opened = new EmbeddedChannel();
-    server.accept(opened, caller, false);
+    server.accept(opened, caller, Sender.CLIENT);
     return opened;
   }
 
@@ -317,7 +425,7 @@ class StreamServerTest {
     loop.advance(0);
   }
 
-  /** By tag: "ack", or a refusal's code. */
+  /** By tag: the kind of answer, or a refusal's code. */
   private static Map<Integer, String> answers(EmbeddedChannel from) {
     Map<Integer, String> answers = new HashMap<>();
     for (ByteBuf out = from.readOutbound(); out != null; out = from.readOutbound()) {
@@ -325,7 +433,10 @@ class StreamServerTest {
         ByteBuffer frame = out.readSlice(out.readInt()).nioBuffer();
         Answer answer = Frames.getAnswer(frame, "");
         answers.put(
-            Frames.tag(frame), answer instanceof Answer.Refusal r ? r.code().text() : "ack");
+            Frames.tag(frame),
+            answer instanceof Answer.Refusal r
+                ? r.code().text()
+                : answer.getClass().getSimpleName().toLowerCase(Locale.ROOT));
       }
       out.release();
     }
@@ -358,9 +469,9 @@ class StreamServerTest {
     return new Share(table, 0, id, Place.ALONE, schemaId, 1, row.bytes());
   }
 
-  private static ByteBuf frame(int tag, Share share) {
+  private static ByteBuf frame(int tag, Request share) {
     ByteBuffer head = ByteBuffer.allocate(Frames.HEAD_BYTES);
-    Frames.putShareHead(head, tag, share, true);
+    Frames.putHead(head, tag, share);
     return Unpooled.directBuffer().writeBytes(head.flip()).writeBytes(share.rows().duplicate());
   }
 }

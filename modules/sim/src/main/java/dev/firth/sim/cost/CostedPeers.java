@@ -2,6 +2,7 @@ package dev.firth.sim.cost;
 
 import dev.firth.runtime.Peers;
 import dev.firth.wire.Answer;
+import dev.firth.wire.Request;
 import dev.firth.wire.Share;
 import java.util.Map;
 import java.util.TreeMap;
@@ -35,8 +36,8 @@ final class CostedPeers implements Peers {
   }
 
   @Override
-  public void forward(String url, Share share, Consumer<Answer> callback) {
-    linkTo(url).send(share, callback);
+  public void forward(String url, Request request, Consumer<Answer> callback) {
+    linkTo(url).send((Share) request, callback);
   }
 
   @Override

@@ -115,7 +115,7 @@ final class StreamPort {
     thread.charge(Prices.CHECK * machine.scale + bytes * (Prices.CHECK_BYTE + Prices.RECEIVE_BYTE));
     if (nowMs - frame.arrivedMs() + queuedMs > LAG_MS && nowMs >= nextBusyMs) {
       nextBusyMs = nowMs + BUSY_PERIOD_MS;
-      sockets.forEach(each -> answer(each, Frames.BUSY_TAG, BUSY));
+      sockets.forEach(each -> answer(each, Frames.PING_TAG, BUSY));
     }
     waitingBytes += weight;
     machine

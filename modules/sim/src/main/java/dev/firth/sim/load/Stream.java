@@ -177,7 +177,6 @@ public final class Stream {
     world.trace(() -> "client's " + write + " gets " + answer);
     switch (answer) {
       case Answer.Ack ack -> clients.ledger().acknowledged(write, ack);
-      case Answer.Grant grant -> world.fail("no wrong refusal", write + " got " + grant);
       case Answer.Refusal(ErrorCode code, String message) -> {
         boolean gone = code == ErrorCode.NOT_FOUND || code == ErrorCode.STALE_TABLE;
         if (gone ? !dropped() : !code.retry()) {
@@ -187,6 +186,7 @@ public final class Stream {
           world.mark("a write is refused for overload");
         }
       }
+      default -> world.fail("no wrong refusal", write + " got " + answer);
     }
   }
 

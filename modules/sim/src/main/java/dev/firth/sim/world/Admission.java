@@ -5,6 +5,7 @@ import dev.firth.runtime.Futures;
 import dev.firth.tables.StreamTable;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
+import dev.firth.wire.Request;
 import dev.firth.wire.Share;
 import java.util.concurrent.CompletableFuture;
 
@@ -12,7 +13,10 @@ import java.util.concurrent.CompletableFuture;
 final class Admission {
   private Admission() {}
 
-  static CompletableFuture<Void> check(Writes writes, Share share) {
+  static CompletableFuture<Void> check(Writes writes, Request request) {
+    if (!(request instanceof Share share)) {
+      return Futures.done();
+    }
     return writes
         .table(share.table().name())
         .thenCompose(cached -> fits(cached, share) ? Futures.done() : reload(writes, share));

@@ -5,7 +5,7 @@ import dev.firth.runtime.Peers;
 import dev.firth.wire.Answer;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
-import dev.firth.wire.Share;
+import dev.firth.wire.Request;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -108,20 +108,25 @@ public final class Network {
   }
 
   /**
-   * Sends a share as the stream server would pass it on: once the node knows its table and schema.
+   * Sends a request as the stream server would pass it on: once the node knows its table and
+   * schema.
    */
   public CompletableFuture<Answer> submit(
-      String from, String to, long timeoutMs, Share share, BiConsumer<Host, Consumer<Answer>> go) {
+      String from,
+      String to,
+      long timeoutMs,
+      Request request,
+      BiConsumer<Host, Consumer<Answer>> go) {
     return call(
             from,
             to,
             timeoutMs,
             host ->
-                Admission.check(host.node().writes(), share)
+                Admission.check(host.node().writes(), request)
                     .thenCompose(
                         _ -> {
                           CompletableFuture<Answer> answer = new CompletableFuture<>();
-                          go.accept(host, given -> once(answer, given, share));
+                          go.accept(host, given -> once(answer, given, request));
                           return answer;
                         }))
         .exceptionally(
@@ -137,9 +142,9 @@ public final class Network {
     hosts.put(host.name(), host);
   }
 
-  private void once(CompletableFuture<Answer> answer, Answer given, Share share) {
+  private void once(CompletableFuture<Answer> answer, Answer given, Request request) {
     if (!answer.complete(given)) {
-      world.fail("no bug", share.id() + " got " + given + " after " + answer.join());
+      world.fail("no bug", request + " got " + given + " after " + answer.join());
     }
   }
 

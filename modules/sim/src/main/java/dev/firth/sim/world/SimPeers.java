@@ -5,7 +5,7 @@ import dev.firth.runtime.Peers;
 import dev.firth.wire.Answer;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
-import dev.firth.wire.Share;
+import dev.firth.wire.Request;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -42,7 +42,7 @@ final class SimPeers implements Peers {
   }
 
   @Override
-  public void forward(String url, Share share, Consumer<Answer> callback) {
+  public void forward(String url, Request request, Consumer<Answer> callback) {
     if (!network.forwardsTo(url)) {
       Answer refusal = new Answer.Refusal(ErrorCode.UNAVAILABLE, url + " takes no connection");
       host.loop().schedule(FORWARD_TIMEOUT_MS, () -> callback.accept(refusal));
@@ -55,8 +55,8 @@ final class SimPeers implements Peers {
                         host.name(),
                         url,
                         FORWARD_TIMEOUT_MS,
-                        share,
-                        (peer, answer) -> peer.node().writes().submitForwarded(share, answer)))
+                        request,
+                        (peer, answer) -> peer.node().writes().submitForwarded(request, answer)))
             .thenAccept(callback),
         "Answering a forwarded share");
   }

@@ -1,0 +1,21 @@
+package dev.firth.client.stream;
+
+import org.jspecify.annotations.Nullable;
+
+/** Something that a lane sends, perhaps several times: a part, or the lane's ask for room. */
+abstract class Attempt {
+  /** The connection on which its answer is awaited, if any, and its tag there. */
+  @Nullable Connection connection;
+
+  int tag;
+
+  abstract Lane lane();
+
+  /** Stops waiting for its answer, which will be ignored. */
+  final void abandon() {
+    if (connection != null) {
+      connection.forget(tag);
+      connection = null;
+    }
+  }
+}

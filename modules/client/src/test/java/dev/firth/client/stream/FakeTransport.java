@@ -1,0 +1,143 @@
+package dev.firth.client.stream;
+
+import dev.firth.client.route.Node;
+import dev.firth.wire.Answer;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import dev.firth.wire.Frames;
+import dev.firth.wire.Request;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+
+/** A clock and links that a test drives by hand. */
+final class FakeTransport implements Transport {
+  final List<FakeLink> links = new ArrayList<>();
+
+  /** The URLs whose dials succeed, a tick later. Other dials get no answer. */
+  Predicate<String> reachable = url -> true;
+
+  private final Random random = new Random(1);
+  private Runnable ticker = () -> {};
+  private long nowMs = 1;
+
+  final class FakeLink implements Link {
+    final String url;
+    final Listener listener;
+    final List<Tagged> sent = new ArrayList<>();
+    boolean open;
+    boolean closed;
+    boolean answersPings = true;
+    private boolean pinged;
+
+    FakeLink(String url, Listener listener) {
+      this.url = url;
+      this.listener = listener;
+    }
+
+    List<Request> requests() {
+      return sent.stream().map(Tagged::request).toList();
+    }
+
+    Request last() {
+      return sent.get(sent.size() - 1).request();
+    }
+
+    void answer(int index, Answer answer) {
+      listener.answered(sent.get(index).tag(), answer);
+    }
+
+    void answerLast(Answer answer) {
+      answer(sent.size() - 1, answer);
+    }
+
+    void fail() {
+      closed = true;
+      listener.failed(new FirthException(ErrorCode.UNAVAILABLE, "reset"));
+    }
+
+    @Override
+    public void flushSoon() {
+      for (Tagged next = listener.next(); next != null; next = listener.next()) {
+        sent.add(next);
+      }
+    }
+
+    @Override
+    public void ping() {
+      pinged = true;
+    }
+
+    @Override
+    public void poll() {}
+
+    @Override
+    public void close() {
+      closed = true;
+    }
+
+    private void step() {
+      if (!closed && !open && reachable.test(url)) {
+        open = true;
+        listener.opened();
+      } else if (!closed && pinged && answersPings) {
+        pinged = false;
+        listener.answered(Frames.PING_TAG, Answer.PONG);
+      }
+    }
+  }
+
+  void advance(long ms) {
+    for (long left = ms; left > 0; left -= 100) {
+      nowMs += 100;
+      List.copyOf(links).forEach(FakeLink::step);
+      ticker.run();
+    }
+  }
+
+  List<FakeLink> unclosed() {
+    return links.stream().filter(link -> !link.closed).toList();
+  }
+
+  FakeLink last() {
+    return links.get(links.size() - 1);
+  }
+
+  @Override
+  public long nowMs() {
+    return nowMs;
+  }
+
+  @Override
+  public RandomGenerator random() {
+    return random;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    task.run();
+  }
+
+  @Override
+  public void startTicks(Runnable task) {
+    ticker = task;
+  }
+
+  @Override
+  public void stopTicks(Runnable task) {
+    ticker = () -> {};
+  }
+
+  @Override
+  public boolean hasRoom() {
+    return true;
+  }
+
+  @Override
+  public Link dial(Node node, Link.Listener listener) {
+    links.add(new FakeLink(node.url(), listener));
+    return last();
+  }
+}

@@ -1,0 +1,228 @@
+package dev.firth.client.stream;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.firth.client.route.Nodes;
+import dev.firth.client.route.Route;
+import dev.firth.client.stream.FakeTransport.FakeLink;
+import dev.firth.wire.Answer;
+import dev.firth.wire.Ask;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.Share;
+import dev.firth.wire.TableName;
+import dev.firth.wire.TableRef;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** When a client sends, asks, waits and leaves, on a clock that the test holds. */
+class SessionTest {
+  private static final TableRef TABLE = new TableRef(new UUID(1, 2), new TableName("a", "t"));
+  private static final String A = "http://a:1";
+  private static final String B = "http://b:1";
+  private static final String C = "http://c:1";
+
+  private final FakeTransport net = new FakeTransport();
+  private final Route route = new Route(TABLE, 0);
+  private final List<String> ended = new ArrayList<>();
+  private Nodes nodes;
+  private Session session;
+  private int written;
+
+  @Test
+  void afterACrowdedAckOnlyWhatIsGrantedIsSent() {
+    FakeLink link = connectedTo(A, B);
+    write(route, 100);
+    assertThat(link.requests()).allMatch(r -> r instanceof Share share && !share.granted());
+    link.answerLast(ack(A, true));
+
+    write(route, 100);
+    net.advance(500);
+    write(route, 200);
+    write(route, 300);
+    assertThat(link.last()).isEqualTo(new Ask(TABLE, 0, 1, 100, 100, 0));
+    link.answerLast(new Answer.Grant(0, A));
+    assertThat(link.last()).isEqualTo(new Ask(TABLE, 0, 3, 600, 100, 500));
+
+    int before = link.sent.size();
+    link.answerLast(new Answer.Grant(350, A));
+    assertThat(link.requests().subList(before, link.sent.size()))
+        .satisfiesExactly(
+            first -> assertThat(((Share) first).granted()).isTrue(),
+            second -> assertThat(((Share) second).granted()).isTrue(),
+            rest -> assertThat(rest).isEqualTo(new Ask(TABLE, 0, 1, 300, 300, 0)));
+  }
+
+  @Test
+  void aFullBucketHoldsNoOtherBack() {
+    FakeLink link = connectedTo(A, B);
+    write(route, 100);
+    link.answerLast(new Answer.Refusal(ErrorCode.OVERLOADED, "full"));
+    assertThat(link.last()).isInstanceOf(Ask.class);
+
+    write(new Route(TABLE, 1), 100);
+
+    assertThat(link.last()).isInstanceOf(Share.class);
+  }
+
+  @Test
+  void aBurstAsksUntilAcksHaveWidenedTheWindow() {
+    FakeLink link = connectedTo(A, B);
+    int start = link.sent.size();
+    for (int n = 0; n < 30; n++) {
+      write(route, 100_000);
+    }
+    assertThat(link.sent.size() - start).isEqualTo(10);
+    link.answerLast(new Answer.Grant(3_000_000, A));
+
+    // Thirty are out now. Each ack is followed by one more write, as in a steady flow.
+    for (int n = 0; n < 200; n++) {
+      boolean isAsk = link.requests().get(start + n) instanceof Ask;
+      if (!isAsk) {
+        link.answer(start + n, ack(A, false));
+        write(route, 100_000);
+      }
+      if (link.last() instanceof Ask ask) {
+        link.answerLast(new Answer.Grant(ask.bytes(), A));
+      }
+    }
+
+    assertThat(link.requests().subList(start + 120, link.sent.size()))
+        .allMatch(r -> r instanceof Share share && !share.granted());
+  }
+
+  @Test
+  void aNodeThatAnswersPingsIsNeverLeftAndGetsEachWriteOnce() {
+    FakeLink link = connectedTo(A, B);
+    int before = link.sent.size();
+    write(route, 100);
+
+    net.advance(60_000);
+
+    assertThat(net.links).containsExactly(link);
+    assertThat(link.closed).isFalse();
+    assertThat(link.sent).hasSize(before + 1);
+  }
+
+  @Test
+  void aSilentNodeIsLeftAndItsBacklogGoesStraightToTheNewOwner() {
+    FakeLink paused = connectedTo(A, B, C);
+    paused.answersPings = false;
+    for (int n = 0; n < 20; n++) {
+      assertThat(paused.closed).isFalse();
+      write(route, 50_000);
+      net.advance(100);
+    }
+    net.advance(100);
+    assertThat(paused.closed).isTrue();
+    FakeLink other = net.last();
+    assertThat(other.requests()).containsExactly(new Ask(TABLE, 0, 20, 1_000_000, 50_000, 2_100));
+
+    String heir = other.url.equals(B) ? C : B;
+    other.answerLast(new Answer.Grant(1_000_000, heir));
+    net.advance(100);
+
+    assertThat(other.sent).hasSize(1);
+    assertThat(net.last().url).isEqualTo(heir);
+    assertThat(net.last().requests()).hasSize(20).allMatch(r -> ((Share) r).granted());
+  }
+
+  @Test
+  void aResetAndThenARefusedDialAreActedOnAtOnce() {
+    FakeLink link = connectedTo(A, B);
+    write(route, 100);
+
+    link.fail();
+    assertThat(net.last().url).isEqualTo(A);
+    net.last().fail();
+
+    assertThat(net.unclosed()).singleElement().matches(next -> next.url.equals(B));
+  }
+
+  @Test
+  void aCutMultipliesNeitherConnectionsNorDials() {
+    connectedTo(IntStream.range(0, 50).mapToObj(n -> "http://n" + n + ":1").toArray(String[]::new))
+            .answersPings =
+        false;
+    net.reachable = url -> false;
+    for (int n = 0; n < 600; n++) {
+      Route any = new Route(TABLE, n);
+      any.learn(nodes.named("http://n" + n % 50 + ":1"));
+      write(any, 100_000);
+      net.advance(100);
+      assertThat(net.unclosed().size()).isLessThanOrEqualTo(3);
+    }
+    assertThat(net.links.size()).isLessThan(20);
+
+    net.reachable = url -> true;
+    net.advance(100);
+    assertThat(net.unclosed()).anyMatch(link -> link.requests().size() >= 600);
+  }
+
+  @Test
+  void behindALoadBalancerNoWriteWaitsForAnOwnersAddress() {
+    String balancer = "http://balancer:1";
+    start(balancer);
+    nodes.learn(List.of(A, B));
+    route.learn(nodes.named(A));
+    net.reachable = balancer::equals;
+
+    for (int n = 0; n < 1_000; n++) {
+      write(route, 50_000);
+      net.advance(100);
+      FakeLink link = net.unclosed().stream().filter(l -> l.open).findAny().orElseThrow();
+      if (link.last() instanceof Ask ask) {
+        link.answerLast(new Answer.Grant(ask.bytes(), A));
+      }
+      link.answerLast(ack(A, n % 10 == 0));
+      assertThat(ended).hasSize(n + 1);
+      if (n % 80 == 79) {
+        link.fail();
+      }
+    }
+
+    assertThat(net.links.stream().filter(link -> !link.url.equals(balancer))).hasSizeLessThan(10);
+  }
+
+  /** A session whose first write has been acknowledged by the first of these nodes. */
+  private FakeLink connectedTo(String... urls) {
+    start(urls);
+    route.learn(nodes.named(urls[0]));
+    write(route, 1);
+    net.advance(100);
+    net.last().answerLast(ack(urls[0], false));
+    return net.last();
+  }
+
+  private void start(String... urls) {
+    nodes = new Nodes(List.of(urls));
+    session = new Session(net, nodes, 120_000);
+  }
+
+  private void write(Route to, int bytes) {
+    Write write =
+        new Write(
+            "w:" + ++written,
+            0,
+            new Write.Listener() {
+              @Override
+              public void acknowledged(Write done, List<Answer.Ack> acks) {
+                ended.add(done.id());
+              }
+
+              @Override
+              public void refused(Write done, Answer.Refusal refusal) {
+                throw new AssertionError(refusal.message());
+              }
+            });
+    write.add(to, 1, ByteBuffer.allocate(bytes));
+    session.submit(write);
+  }
+
+  private static Answer ack(String owner, boolean crowded) {
+    return new Answer.Ack(0, 1, 0, 1, false, owner, crowded);
+  }
+}
