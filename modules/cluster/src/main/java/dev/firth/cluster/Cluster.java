@@ -2,9 +2,12 @@ package dev.firth.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.firth.cluster.membership.Comeback;
 import dev.firth.cluster.membership.Health;
 import dev.firth.cluster.membership.NodeRecord;
 import dev.firth.cluster.membership.Pulse;
+import dev.firth.cluster.membership.StallMeter;
+import dev.firth.cluster.membership.Upgrade;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Loop;
 import dev.firth.runtime.Peers;
@@ -37,8 +40,6 @@ import org.slf4j.LoggerFactory;
 public final class Cluster implements Writes, Owners {
   private static final Logger LOG = LoggerFactory.getLogger(Cluster.class);
 
-  private static final long REJOIN_MS = 200;
-
   /** What the cluster needs of the world. See the node's environment for each part. */
   public record World(
       Loop loop,
@@ -62,7 +63,10 @@ public final class Cluster implements Writes, Owners {
   private final CompletableFuture<Void> started = new CompletableFuture<>();
   private final Map<String, Function<byte[], CompletableFuture<byte[]>>> letterHandlers =
       new HashMap<>();
+  private final StallMeter stalls;
+  private final Comeback comeback;
   private Incarnation current;
+  private boolean opened;
   private @Nullable CompletableFuture<Void> drained;
 
   /** Tables and ownership each need the other, so the tables are built here, on this. */
@@ -73,21 +77,14 @@ public final class Cluster implements Writes, Owners {
     this.streams = tables.streams();
     this.known = new KnownTables(streams, this::dropped);
     this.lastHeartbeat = new LastHeartbeat(world.loop(), world.storage());
+    this.stalls = new StallMeter(world.loop());
+    this.comeback = new Comeback(world.loop(), stalls);
     this.current = incarnate();
   }
 
   /** Joins, and rejoins whenever it is fenced. Completes when it first takes writes. */
   public CompletableFuture<Void> start() {
     join();
-    // Only once, so that two live nodes that were given one address do not depose each other for
-    // ever.
-    Incarnation first = current;
-    Futures.logFailure(
-        first
-            .roster
-            .refresh()
-            .thenCompose(_ -> first.reachability.freezePredecessors(first.roster.members())),
-        "Freezing this node's predecessor");
     return started;
   }
 
@@ -108,13 +105,26 @@ public final class Cluster implements Writes, Owners {
     return tables;
   }
 
+  /**
+   * Fails if the node is out of service, so that a client asks another at once and does not wait
+   * for a store that this one may have lost. A node that is only about to rejoin still serves.
+   */
+  public CompletableFuture<Void> inService() {
+    boolean lostStore = current.serving() && !current.reachesStore();
+    if (!lostStore && !current.health.gaveWay()) {
+      return Futures.done();
+    }
+    return CompletableFuture.failedFuture(
+        new FirthException(
+            ErrorCode.UNAVAILABLE, settings.name() + " is out of service. Ask another node."));
+  }
+
   public NodeStatus status() {
     return current.status().withCounters(tables.counters());
   }
 
   public CompletableFuture<BucketMap> buckets(TableName name) {
-    return known
-        .reload(name)
+    return reload(name)
         .thenCompose(
             table -> serving().atlas.map(table, tables.committer(name).orElse(self()).name()));
   }
@@ -126,7 +136,7 @@ public final class Cluster implements Writes, Owners {
 
   @Override
   public CompletableFuture<StreamTable> reload(TableName name) {
-    return known.reload(name);
+    return inService().thenCompose(_ -> known.reload(name));
   }
 
   @Override
@@ -293,17 +303,32 @@ public final class Cluster implements Writes, Owners {
             settings.bufferBytes());
     counters.add(Counters.Name.INCARNATIONS, 1);
     Pulse pulse = new Pulse(context, world.pulseLoop(), world.pulseStore());
-    return new Incarnation(context, pulse, known, this, settings);
+    return new Incarnation(context, pulse, stalls, known, this, settings);
   }
 
   private void join() {
-    Lifetime life = current.context.life();
+    Incarnation joining = current;
+    Lifetime life = joining.context.life();
     life.onEnd(this::rejoin);
     current.router.letterCalls().serve(letterHandlers);
     Futures.on(
-        current.join(),
+        joining.open().thenRun(() -> opened(joining)).thenCompose(_ -> joining.join()),
         _ -> started.complete(null),
-        error -> life.end("it could not join: " + error.getMessage()));
+        error -> {
+          if (Upgrade.refused(error)) {
+            drained = Futures.done();
+            started.completeExceptionally(error);
+          }
+          life.end("it could not join: " + error.getMessage());
+        });
+  }
+
+  /** Only once, so that two live nodes with one address do not depose each other for ever. */
+  private void opened(Incarnation incarnation) {
+    if (!opened) {
+      opened = true;
+      Futures.logFailure(incarnation.health.freezePredecessors(), "Freezing a predecessor");
+    }
   }
 
   private void rejoin(String reason) {
@@ -312,14 +337,9 @@ public final class Cluster implements Writes, Owners {
     }
     LOG.warn("{} drops its state and rejoins, as {}", settings.name(), reason);
     Futures.logFailure(
-        current
-            .blindSpots
-            .cleared()
-            .thenCompose(
-                _ ->
-                    CompletableFuture.allOf(
-                        world.loop().sleep(REJOIN_MS),
-                        lastHeartbeat.awaitOnStore(current.context.self(), current.beats())))
+        comeback
+            .after(current.health)
+            .thenCompose(_ -> lastHeartbeat.awaitOnStore(current.context.self(), current.beats()))
             .thenRun(
                 () -> {
                   if (drained == null) {

@@ -3,12 +3,11 @@ package dev.firth.cluster;
 import dev.firth.cluster.flush.Backlog;
 import dev.firth.cluster.ingest.Ingest;
 import dev.firth.cluster.ingest.OwnedTable;
-import dev.firth.cluster.membership.BlindSpots;
 import dev.firth.cluster.membership.Health;
 import dev.firth.cluster.membership.Pulse;
-import dev.firth.cluster.membership.Reachability;
 import dev.firth.cluster.membership.Roster;
-import dev.firth.cluster.membership.Watcher;
+import dev.firth.cluster.membership.StallMeter;
+import dev.firth.cluster.membership.StoredRoster;
 import dev.firth.cluster.ownership.Balancer;
 import dev.firth.cluster.ownership.Checkpointer;
 import dev.firth.cluster.ownership.Closer;
@@ -31,9 +30,6 @@ import java.util.concurrent.CompletableFuture;
 final class Incarnation {
   private static final long REPORT_MS = 100;
 
-  /** A node that has committed nothing for this long, with older rows waiting, gives way. */
-  private static final long STUCK_MS = 8_000;
-
   final Context context;
   final Roster roster;
   final Ingest ingest;
@@ -43,8 +39,7 @@ final class Incarnation {
   final StreamEnds ends;
   final Closer closer;
   final Health health;
-  final Reachability reachability;
-  final BlindSpots blindSpots;
+  private final StoredRoster storedRoster;
 
   private final Pulse pulse;
   private final Checkpointer checkpointer;
@@ -54,24 +49,27 @@ final class Incarnation {
   private boolean joined;
 
   Incarnation(
-      Context context, Pulse pulse, KnownTables tables, Owners owners, Cluster.Settings settings) {
+      Context context,
+      Pulse pulse,
+      StallMeter stalls,
+      KnownTables tables,
+      Owners owners,
+      Cluster.Settings settings) {
     this.context = context;
     this.pulse = pulse;
     StoredWriteIds ids =
         new StoredWriteIds(
             context.loop(), context.storage(), context.self().id(), settings.idBytes());
     roster = new Roster(context);
-    Watcher watcher = new Watcher(context, roster, pulse);
-    reachability = new Reachability(context, watcher);
-    health = new Health(context, watcher, reachability);
+    storedRoster = new StoredRoster(context, roster);
+    health = new Health(context, roster, pulse, stalls);
     ingest = new Ingest(context, ids, pulse::landing);
     directory = new Directory(context, tables, ingest, roster, health);
     checkpointer = new Checkpointer(context, ingest, pulse);
-    heir = new Heir(context, roster, watcher, directory, ids);
+    heir = new Heir(context, storedRoster, health, directory, ids);
     mover = new Mover(context, ingest, health, directory);
-    balancer = new Balancer(context, ingest, watcher, mover);
+    balancer = new Balancer(context, ingest, health, mover);
     closer = new Closer(context, tables, ingest, directory);
-    blindSpots = new BlindSpots(context, watcher, pulse);
     router = new Router(context, tables, owners, ingest, directory, health);
     ends = new StreamEnds(context, ingest, directory);
     atlas = new Atlas(context, directory);
@@ -79,11 +77,16 @@ final class Incarnation {
     context.life().onEnd(_ -> ids.close());
   }
 
+  /** Reads the roster. Nothing may be written until this has succeeded. */
+  CompletableFuture<Void> open() {
+    return storedRoster.open();
+  }
+
   CompletableFuture<Void> join() {
     context.life().every(REPORT_MS, this::report);
     return pulse
         .start()
-        .thenCompose(_ -> roster.join())
+        .thenCompose(_ -> storedRoster.join())
         .thenRun(
             () -> {
               joined = true;
@@ -143,7 +146,6 @@ final class Incarnation {
     Backlog backlog = ingest.backlog();
 
     checkpointer.review();
-    pulse.report(checkpointer.progress());
     // No other node would do better with a damaged table.
     long oldestMs =
         ingest.tables().stream()
@@ -151,10 +153,9 @@ final class Incarnation {
             .mapToLong(table -> table.flusher().oldestInvisibleMs())
             .max()
             .orElse(0);
-    long stuckMs = Math.min(oldestMs, backlog.sinceLastCommitMs());
-    // While the store is down for everyone, giving way would only add a takeover to the recovery.
-    if (Math.min(stuckMs, context.loop().nowMs() - pulse.landingSinceMs()) > STUCK_MS) {
-      context.life().end("it could not flush or commit");
-    }
+    health.report(
+        checkpointer.progress(),
+        ingest.tables().stream().anyMatch(table -> !table.buckets().isEmpty()),
+        Math.min(oldestMs, backlog.sinceLastCommitMs()));
   }
 }

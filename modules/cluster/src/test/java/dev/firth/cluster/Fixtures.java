@@ -2,6 +2,7 @@ package dev.firth.cluster;
 
 import dev.firth.rows.StreamLayout;
 import dev.firth.runtime.Loop;
+import dev.firth.runtime.Peers;
 import dev.firth.store.Blob;
 import dev.firth.store.Listed;
 import dev.firth.store.MemoryStore;
@@ -25,12 +26,16 @@ public final class Fixtures {
   private Fixtures() {}
 
   public static Context context(Loop loop, Store store, String id) {
+    return context(loop, store, id, null);
+  }
+
+  public static Context context(Loop loop, Store store, String id, Peers peers) {
     return new Context(
         new Member(id, id, "http://" + id, "grpc://" + id),
         new Lifetime(loop),
         loop,
         new Storage(loop, store),
-        null,
+        peers,
         UnpooledByteBufAllocator.DEFAULT,
         null,
         new Counters(),

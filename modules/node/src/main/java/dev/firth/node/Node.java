@@ -101,7 +101,12 @@ public final class Node {
   }
 
   public ApiHandler catalog() {
-    return tables.catalog();
+    ApiHandler catalog = tables.catalog();
+    // An engine takes a refused commit for one whose outcome is unknown, so only reads are refused.
+    return request ->
+        request.method().equals("GET")
+            ? cluster.inService().thenCompose(_ -> catalog.handle(request))
+            : catalog.handle(request);
   }
 
   public CompletableFuture<BucketMap> buckets(TableName table) {

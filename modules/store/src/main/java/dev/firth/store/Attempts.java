@@ -49,6 +49,10 @@ final class Attempts<T> {
     return result;
   }
 
+  CompletableFuture<T> result() {
+    return result;
+  }
+
   /** Whether more than one request went out, so that one's answer may be due to another. */
   boolean repeated() {
     return sent > 1;

@@ -35,6 +35,7 @@ public final class Storage {
   private final Hedges smallHedges;
   private final Hedges largeHedges;
   private final Damage damage;
+  private final StuckPuts stuckPuts;
   private Consumer<String> slow = _ -> {};
 
   public Storage(Loop loop, Store store) {
@@ -43,6 +44,11 @@ public final class Storage {
     this.smallHedges = new Hedges(64);
     this.largeHedges = new Hedges(3);
     this.damage = new Damage(loop);
+    this.stuckPuts = new StuckPuts(loop);
+  }
+
+  public StuckPuts stuckPuts() {
+    return stuckPuts;
   }
 
   public Damage damage() {
@@ -166,7 +172,8 @@ public final class Storage {
   }
 
   Attempts<PutResult> putIf(String key, @Nullable String etag, ByteBuf body) {
-    return transfer(
+    Attempts<PutResult> attempts =
+        transfer(
             "write " + key,
             body.readableBytes(),
             () ->
@@ -178,8 +185,13 @@ public final class Storage {
                             throw new StoreException(reason, true);
                           }
                           return result;
-                        }))
-        .whenSlow(() -> slow.accept(key));
+                        }));
+    stuckPuts.follow(key, attempts.result());
+    return attempts.whenSlow(
+        () -> {
+          stuckPuts.troubled(key, attempts.result());
+          slow.accept(key);
+        });
   }
 
   private CompletableFuture<List<Listed>> listFrom(String prefix, String after, List<Listed> all) {

@@ -2,51 +2,115 @@ package dev.firth.cluster.membership;
 
 import dev.firth.cluster.Context;
 import dev.firth.cluster.Member;
+import dev.firth.cluster.membership.Probes.Outcome;
 import dev.firth.runtime.Futures;
 import dev.firth.store.Stored;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Answers "is this node well?" for routing, commits, placement and takeover alike. Its answers are
- * advice: who owns a bucket is settled on the store alone.
+ * advice: who owns a bucket is settled on the store alone. A node is replaced in three cases:
+ *
+ * <ul>
+ *   <li>It is dead: its address refuses connections, or it is silent on the store. One heir's word
+ *       is enough, however many have died.
+ *   <li>It is isolated: it still writes, but no witness can reach it.
+ *   <li>It is hindered where others are not, which it finds out itself: see {@link SelfCheck}.
+ * </ul>
  */
 public final class Health {
+  private static final Logger LOG = LoggerFactory.getLogger(Health.class);
+
   /** A node that may be given buckets, with what it has just said of itself. */
   public record Peer(Member member, Progress progress) {}
 
   private final Context context;
+  private final Roster roster;
+  private final Pulse pulse;
+  private final StallMeter stalls;
+  private final Probes probes;
   private final Watcher watcher;
-  private final Reachability reachability;
+  private final SelfCheck selfCheck;
 
-  public Health(Context context, Watcher watcher, Reachability reachability) {
+  public Health(Context context, Roster roster, Pulse pulse, StallMeter stalls) {
     this.context = context;
-    this.watcher = watcher;
-    this.reachability = reachability;
+    this.roster = roster;
+    this.pulse = pulse;
+    this.stalls = stalls;
+    this.probes = new Probes(context, roster, pulse, this::selfIsWell);
+    this.watcher = new Watcher(context, roster, pulse, probes, this::suspect);
+    this.selfCheck = new SelfCheck(context, this, probes, pulse, stalls);
+  }
+
+  /** Starts to watch. The listener runs after each round, and after any news of a suspect. */
+  public void start(Runnable changed) {
+    watcher.start(changed);
+  }
+
+  /**
+   * Takes in this node's own state, several times a second.
+   *
+   * @param owns whether it has any bucket
+   * @param noCommitMs for how long it has had rows waiting and committed none
+   */
+  public void report(Progress progress, boolean owns, long noCommitMs) {
+    // A spare is quiet only while all its heirs probe it: to one that cannot, it would seem dead.
+    boolean spare =
+        !owns && roster.successors(context.self()).limit(Timing.HEIRS).allMatch(probes::watchedBy);
+    pulse.report(progress, spare);
+    selfCheck.review(noCommitMs);
   }
 
   /** Whether a node is on the roster, with nothing seen against it. */
   public boolean seemsWell(Member member) {
-    return watcher.seemsWell(member);
+    return roster.contains(member) && !suspect(member);
   }
 
   /** Whether a node has been seen to be gone, frozen, or to miss a heartbeat. */
   public boolean suspect(Member member) {
-    return watcher.suspect(member);
+    return watcher.find(member) instanceof Watch watch
+        && (watch.seemsGone() || silentFor(watch, Timing.LATE_MS));
+  }
+
+  /** Whether an heir may freeze the node now. */
+  public boolean dead(Watch watch) {
+    // A heartbeat of our own that was sent well into the silence shows that the store takes puts.
+    boolean weAreHeard = pulse.provenMs() >= watch.aliveMs() + Timing.BEAT_MS;
+    return watch.state() != NodeRecord.State.LIVE
+        || watch.died()
+        || (weAreHeard && silentFor(watch, Timing.SILENT_MS));
   }
 
   public boolean retired(Member member) {
-    return watcher.retired(member);
+    return watcher.find(member) instanceof Watch watch && watch.state() == NodeRecord.State.RETIRED;
   }
 
   /** Whether a node has been doubted and not reached since, though it seems to be alive. */
   public boolean outOfReach(Member member) {
-    return reachability.outOfReach(member);
+    return watcher.find(member) instanceof Watch watch
+        && watch.doubtedMs != Watch.NEVER
+        && seemsWell(member);
   }
 
   /** Looks into a node that has left a request unanswered. Calling it often costs no more. */
   public void doubt(Member member) {
-    reachability.doubt(member);
+    if (!seemsWell(member) || context.isSelf(member) || context.life().over()) {
+      return;
+    }
+    Watch watch = watcher.doubt(member);
+    if (context.loop().nowMs() >= watch.nextInquiryMs) {
+      watch.nextInquiryMs = Long.MAX_VALUE;
+      Futures.logFailure(
+          freezeIfIsolated(member)
+              .whenComplete(
+                  (_, _) -> watch.nextInquiryMs = context.loop().nowMs() + Timing.PROBE_TIMEOUT_MS),
+          "Checking on " + member.name());
+    }
   }
 
   /** Whether a node that this one watches is being replaced, or may be soon. */
@@ -56,20 +120,135 @@ public final class Health {
 
   /** The members that may be given buckets, by name. */
   public List<Member> healthy() {
-    return watcher.healthy();
+    return roster.members().stream().filter(m -> !suspect(m) && !draining(m)).toList();
   }
 
   /** Asks up to so many other healthy nodes, drawn at random, how they are doing. */
   public CompletableFuture<List<Peer>> sample(int most) {
-    return Futures.map(
-            watcher.witnesses(context.self(), most),
-            member -> NodeRecord.read(context.storage(), member.id()))
+    return Futures.map(witnesses(context.self(), most), probes::probe)
         .thenApply(
-            records ->
-                records.stream()
-                    .map(Stored::value)
-                    .filter(r -> r.state() == NodeRecord.State.LIVE && !r.progress().draining())
-                    .map(r -> new Peer(r.member(), r.progress()))
-                    .toList());
+            outcomes -> {
+              List<Peer> peers = new ArrayList<>();
+              for (Outcome outcome : outcomes) {
+                if (outcome instanceof Outcome.Answered answer && answer.well()) {
+                  NodeRecord record = answer.record().value();
+                  peers.add(new Peer(record.member(), record.progress()));
+                }
+              }
+              peers.removeIf(peer -> peer.progress().draining());
+              return peers;
+            });
+  }
+
+  /** The nodes of which this one may be an heir. */
+  public List<Watch> watches() {
+    return watcher.watches().stream().filter(watch -> watch.near).toList();
+  }
+
+  /** The nodes that share the takeover of a member: its nearest successors that seem well. */
+  public List<Member> heirs(Member member) {
+    return watcher.heirs(member);
+  }
+
+  /**
+   * Freezes earlier processes at this node's address, which cannot be reached now that this one has
+   * it. After a restart of every node, that saves waiting out their silence.
+   */
+  public CompletableFuture<Void> freezePredecessors() {
+    return Futures.each(
+        roster.members().stream()
+            .filter(member -> !context.isSelf(member) && member.url().equals(context.self().url()))
+            .toList(),
+        member -> freeze(member, "this node has its address"));
+  }
+
+  /** Whether this incarnation has ended because another node would do better. */
+  public boolean gaveWay() {
+    return selfCheck.gaveWay();
+  }
+
+  SelfCheck selfCheck() {
+    return selfCheck;
+  }
+
+  /** A few healthy nodes, drawn at random, that are neither this one nor the one in question. */
+  List<Member> witnesses(Member about, int most) {
+    List<Member> others = new ArrayList<>(healthy());
+    others.removeIf(other -> context.isSelf(other) || other.url().equals(about.url()));
+    Collections.shuffle(others, context.loop().random());
+    return others.stream().limit(most).toList();
+  }
+
+  /**
+   * Whether the cluster can do without one more node that still works. It can while no more than an
+   * eighth, or two, have lately been lost, and half would be left.
+   */
+  boolean canSpareOne() {
+    long suspects = watcher.watches().stream().filter(watch -> suspect(watch.member())).count();
+    long lost = roster.lately() + suspects;
+    long size = roster.members().size() + roster.lately();
+    return lost <= Math.max(2, size / 8) && 2 * (lost + 1) <= size;
+  }
+
+  private boolean selfIsWell() {
+    return pulse.landing() && selfCheck.unhindered();
+  }
+
+  private boolean draining(Member member) {
+    return watcher.find(member) instanceof Watch watch
+        && watch.record().filter(r -> r.value().progress().draining()).isPresent();
+  }
+
+  /**
+   * Silence counts only while this node's own heartbeats land, and its own slowness is taken off.
+   * So neither an outage of the store nor a watcher that is slow itself gets anybody accused.
+   */
+  private boolean silentFor(Watch watch, long ms) {
+    if (watch.state() != NodeRecord.State.LIVE) {
+      return true;
+    }
+    long silenceMs = watch.silenceMs(pulse.landingSinceMs());
+    return silenceMs >= ms && silenceMs >= ms + stalls.lostMs() + pulse.slownessMs();
+  }
+
+  /**
+   * Every witness must answer and agree, so that the node that is itself cut off, or one side of a
+   * split, freezes nobody.
+   */
+  private CompletableFuture<Void> freezeIfIsolated(Member member) {
+    return Futures.map(witnesses(member, Timing.WITNESSES), w -> probes.askToReach(w, member))
+        .thenCompose(
+            outcomes ->
+                !outcomes.isEmpty()
+                        && outcomes.stream()
+                            .allMatch(o -> o instanceof Outcome.Answered said && !said.passed())
+                        && outOfReach(member)
+                    ? freeze(member, "no other node can reach it")
+                    : Futures.done());
+  }
+
+  private CompletableFuture<Void> freeze(Member member, String reason) {
+    long untilMs = context.loop().nowMs() + Timing.STALL_WINDOW_MS;
+    return NodeRecord.read(context.storage(), member.id())
+        .thenCompose(
+            record -> {
+              if (record.value().state() == NodeRecord.State.LIVE) {
+                LOG.warn("Freezing {}, as {}", member.name(), reason);
+              }
+              return freeze(record, untilMs);
+            });
+  }
+
+  /** The freeze races with the node's heartbeats, so it is tried for as long as the case holds. */
+  private CompletableFuture<Void> freeze(Stored<NodeRecord> record, long untilMs) {
+    NodeRecord seen = record.value();
+    if (seen.state() != NodeRecord.State.LIVE
+        || context.loop().nowMs() > untilMs
+        || context.life().over()) {
+      return Futures.done();
+    }
+    return NodeRecord.move(
+            context.loop(), context.storage(), record, NodeRecord.State.FROZEN, seen.progress())
+        .thenCompose(next -> freeze(next, untilMs));
   }
 }

@@ -13,4 +13,9 @@ import org.jspecify.annotations.Nullable;
 public record Progress(
     long position, long replayStart, @Nullable String holdings, long load, boolean draining) {
   public static final Progress START = new Progress(0, 0, null, 0, false);
+
+  /** What is left to say of an incarnation whose log ends at this slot, and is no longer needed. */
+  public static Progress retired(long end) {
+    return new Progress(end, end, null, 0, false);
+  }
 }

@@ -1,5 +1,7 @@
 package dev.firth.cluster.membership;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.firth.cluster.Context;
 import dev.firth.cluster.Member;
 import dev.firth.cluster.Records;
@@ -9,24 +11,24 @@ import dev.firth.runtime.Loop;
 import dev.firth.store.Storage;
 import dev.firth.store.Store;
 import dev.firth.store.Stored;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
  * An incarnation's heartbeats. They run on a loop of their own, and share only the volatile fields
- * with the node's loop. They pause when that loop stops reporting, so a hung node is taken over.
+ * with the node's loop. They pause when that loop stops reporting, so a hung node is taken over. A
+ * spare leaves most of them out, until it is woken.
  */
 public final class Pulse {
-  private static final long PERIOD_MS = 400;
+  private static final long TICK_MS = Timing.ROUND_MS / 2;
 
-  /** A longer gap between two heartbeats means that this node, or its store, was not well. */
-  private static final long GAP_MS = 1_400;
+  /** After a longer gap between two heartbeats, the heirs may be freezing this node. */
+  private static final long GAP_MS = Timing.SILENT_MS - TICK_MS;
 
-  private static final long MAIN_LOOP_PATIENCE_MS = 1_500;
+  private record Report(Progress progress, boolean spare, long atMs) {}
 
-  private record Report(Progress progress, long atMs) {}
-
-  private record Landed(NodeRecord record, long sentMs, long atMs, long unbrokenSinceMs) {}
+  private record Landed(Stored<NodeRecord> record, long sentMs, long atMs, long unbrokenSinceMs) {}
 
   private final Context context;
   private final Loop loop;
@@ -37,18 +39,25 @@ public final class Pulse {
   private volatile @Nullable Landed landed;
   private volatile NodeRecord.State wanted = NodeRecord.State.LIVE;
 
+  private volatile long awakeUntilMs;
+
+  /** When a heartbeat was last left out on purpose. */
+  private volatile long skippedMs = Watch.NEVER;
+
   public Pulse(Context context, Loop pulseLoop, Store pulseStore) {
     this.context = context;
     this.loop = pulseLoop;
     this.store = pulseStore;
     this.storage = new Storage(pulseLoop, pulseStore);
-    this.report = new Report(Progress.START, context.loop().nowMs());
+    this.report = new Report(Progress.START, false, context.loop().nowMs());
+    this.awakeUntilMs = context.loop().nowMs();
     context.life().onEnd(_ -> stopAs(NodeRecord.State.FROZEN));
   }
 
   /** Creates the record and starts to beat. */
   public CompletableFuture<Void> start() {
     Member self = context.self();
+    long sentMs = context.loop().nowMs();
     NodeRecord first =
         new NodeRecord(Records.FORMAT, 0, self.id(), self, NodeRecord.State.LIVE, Progress.START);
     return context
@@ -58,13 +67,25 @@ public final class Pulse {
             swap -> {
               Stored<NodeRecord> record =
                   Stored.parse(swap.current(), NodeRecord.class).orElseThrow();
-              loop.execute(() -> landed(record, loop.nowMs() - PERIOD_MS));
+              long nowMs = context.loop().nowMs();
+              landed = new Landed(record, sentMs, nowMs, nowMs);
+              loop.execute(() -> beat(record));
             });
   }
 
   /** Sets what the next heartbeats say. The node's loop calls this several times a second. */
-  public void report(Progress progress) {
-    report = new Report(progress, context.loop().nowMs());
+  void report(Progress progress, boolean spare) {
+    report = new Report(progress, spare, context.loop().nowMs());
+  }
+
+  /** Makes even a spare beat at the full rate, for long enough to tell whether that works. */
+  void wake() {
+    awakeUntilMs = context.loop().nowMs() + Timing.SILENT_MS;
+  }
+
+  /** Whether heartbeats are being left out on purpose. */
+  boolean quiet() {
+    return context.loop().nowMs() - skippedMs <= Timing.BEAT_MS;
   }
 
   /** Ends the record as retired, which says that the node holds nothing that anyone needs. */
@@ -80,7 +101,7 @@ public final class Pulse {
   /** Since when heartbeats have landed without a gap; far in the future if they do not now. */
   public long landingSinceMs() {
     Landed last = landed;
-    boolean recent = last != null && context.loop().nowMs() - last.atMs() <= GAP_MS;
+    boolean recent = last != null && unbroken(last, context.loop().nowMs());
     return last != null && recent ? last.unbrokenSinceMs() : Long.MAX_VALUE / 2;
   }
 
@@ -93,13 +114,25 @@ public final class Pulse {
   /** What the record is known to say. */
   public Progress recorded() {
     Landed last = landed;
-    return last == null ? Progress.START : last.record().progress();
+    return last == null ? Progress.START : last.record().value().progress();
   }
 
   /** How many heartbeats have landed. */
   public long beats() {
     Landed last = landed;
-    return last == null ? 0 : last.record().counter();
+    return last == null ? 0 : last.record().value().counter();
+  }
+
+  /** The last heartbeat that landed. */
+  @Nullable Stored<NodeRecord> record() {
+    Landed last = landed;
+    return last == null ? null : last.record();
+  }
+
+  /** How much longer than usual the last heartbeat and the next would take together. */
+  long slownessMs() {
+    Landed last = landed;
+    return last == null ? 0 : 2 * Math.max(0, last.atMs() - last.sentMs() - Timing.BEAT_MS);
   }
 
   /** Tries once to read a byte of any key, by the same way as the heartbeats go. */
@@ -118,14 +151,33 @@ public final class Pulse {
     long startMs = loop.nowMs();
     NodeRecord.State state = wanted;
     Report latest = report;
-    if (state == NodeRecord.State.LIVE && startMs - latest.atMs() > MAIN_LOOP_PATIENCE_MS) {
-      loop.schedule(PERIOD_MS / 4, () -> beat(record));
+    boolean hung = startMs - latest.atMs() > Timing.SILENT_MS;
+    if (state == NodeRecord.State.LIVE && (hung || maySkip(latest, startMs))) {
+      skippedMs = hung ? skippedMs : startMs;
+      loop.schedule(TICK_MS, () -> beat(record));
       return;
     }
     Futures.on(
         NodeRecord.move(loop, storage, record, state, latest.progress()),
         next -> landed(next, startMs),
         error -> stop("its heartbeats failed: " + error.getMessage()));
+  }
+
+  private boolean maySkip(Report latest, long nowMs) {
+    Landed last = requireNonNull(landed);
+    Progress recorded = last.record().value().progress();
+    Progress progress = latest.progress();
+    return latest.spare()
+        && nowMs >= awakeUntilMs
+        && nowMs - last.sentMs() < Timing.SPARE_BEAT_MS
+        && unbroken(last, nowMs)
+        && recorded.replayStart() == progress.replayStart()
+        && Objects.equals(recorded.holdings(), progress.holdings())
+        && recorded.draining() == progress.draining();
+  }
+
+  private boolean unbroken(Landed last, long nowMs) {
+    return nowMs - Math.max(last.atMs(), skippedMs) <= GAP_MS;
   }
 
   private void landed(Stored<NodeRecord> record, long startMs) {
@@ -135,9 +187,9 @@ public final class Pulse {
     }
     long nowMs = loop.nowMs();
     Landed last = landed;
-    long sinceMs = last != null && nowMs - last.atMs() <= GAP_MS ? last.unbrokenSinceMs() : nowMs;
-    landed = new Landed(record.value(), startMs, nowMs, sinceMs);
-    loop.schedule(Math.max(0, startMs + PERIOD_MS - nowMs), () -> beat(record));
+    long sinceMs = last != null && unbroken(last, nowMs) ? last.unbrokenSinceMs() : nowMs;
+    landed = new Landed(record, startMs, nowMs, sinceMs);
+    loop.schedule(Math.max(0, startMs + Timing.BEAT_MS - nowMs), () -> beat(record));
   }
 
   private void stop(String reason) {

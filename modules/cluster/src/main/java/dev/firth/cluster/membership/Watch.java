@@ -1,17 +1,41 @@
 package dev.firth.cluster.membership;
 
 import dev.firth.cluster.Member;
+import dev.firth.cluster.membership.Probes.Outcome;
 import dev.firth.store.Stored;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** What one node has seen of another's record, timed on its own clock. */
+/** The evidence that one node has about another, timed on its own clock. */
 public final class Watch {
+  static final long NEVER = Long.MIN_VALUE / 2;
+
   private final Member member;
   private @Nullable Stored<NodeRecord> record;
-  private long changedMs;
-  private long confirmedMs = Long.MIN_VALUE / 2;
+
+  /** When it last showed life: by a new heartbeat or, if it is a spare, by an answer. */
+  private long aliveMs = NEVER;
+
+  /** When the last read of the store was sent that showed nothing newer. */
+  private long confirmedMs = NEVER;
+
+  private long answeredMs = NEVER;
+
+  /** When it was first found gone, since its last answer. */
+  private long goneMs = NEVER;
+
+  private int beatsSinceGone;
+
+  /** Whether it is near enough on the ring to be probed every round, and judged by its silence. */
+  boolean near;
+
+  /** When it last left a request unanswered, unless it has been reached since. */
+  long doubtedMs = NEVER;
+
+  long nextReadMs = NEVER;
+  long nextInquiryMs = NEVER;
   boolean reading;
+  boolean probing;
 
   Watch(Member member) {
     this.member = member;
@@ -30,20 +54,62 @@ public final class Watch {
     return record == null ? NodeRecord.State.LIVE : record.value().state();
   }
 
-  /** Takes in the answer to a request that was sent at one time and answered at another. */
-  public void saw(Stored<NodeRecord> seen, long sentMs, long answeredMs) {
-    if (record == null || seen.value().counter() > record.value().counter()) {
-      record = seen;
-      changedMs = answeredMs;
-    }
+  /** Takes in the store's answer to a request that was sent at one time and answered at another. */
+  public void saw(Stored<NodeRecord> seen, long sentMs, long nowMs) {
+    learn(seen, nowMs);
     confirmedMs = Math.max(confirmedMs, sentMs);
   }
 
+  void probed(Outcome outcome, long nowMs) {
+    if (outcome instanceof Outcome.Answered answer) {
+      answeredMs = nowMs;
+      goneMs = NEVER;
+      learn(answer.record(), nowMs);
+      aliveMs = answer.quiet() ? nowMs : aliveMs;
+    } else if (outcome instanceof Outcome.Gone && goneMs == NEVER) {
+      goneMs = nowMs;
+      beatsSinceGone = 0;
+    }
+  }
+
+  /** Whether its answers show that it is alive, so that the store need not be read. */
+  boolean vouchesForItself(long nowMs) {
+    return state() == NodeRecord.State.LIVE
+        && goneMs == NEVER
+        && nowMs - answeredMs < Timing.BEAT_MS
+        && nowMs - aliveMs < Timing.LATE_MS;
+  }
+
   /**
-   * For how long reads that succeeded have shown no change, counting only the time during which the
-   * watcher's own heartbeats landed.
+   * Whether its address says that it is gone, and its record does not deny that. One heartbeat may
+   * have landed unseen and another been on its way, but a third means that the network has lied.
    */
-  long silenceMs(long watcherWellSinceMs) {
-    return record == null ? 0 : confirmedMs - Math.max(changedMs, watcherWellSinceMs);
+  boolean seemsGone() {
+    return goneMs != NEVER && beatsSinceGone < 3;
+  }
+
+  /**
+   * Whether it went from answering to gone. An address that has never answered may only be shut to
+   * this node, which must not depose one incarnation after another for that.
+   */
+  public boolean died() {
+    return seemsGone() && goneMs - answeredMs < Timing.SILENT_MS;
+  }
+
+  long aliveMs() {
+    return aliveMs;
+  }
+
+  /** For how long reads of the store have shown no change, counting from no earlier than given. */
+  long silenceMs(long fromMs) {
+    return record == null || !near ? 0 : confirmedMs - Math.max(aliveMs, fromMs);
+  }
+
+  private void learn(Stored<NodeRecord> seen, long nowMs) {
+    if (record == null || seen.value().counter() > record.value().counter()) {
+      record = seen;
+      aliveMs = nowMs;
+      beatsSinceGone++;
+    }
   }
 }

@@ -1,161 +1,184 @@
 package dev.firth.cluster.membership;
 
+import static dev.firth.cluster.membership.Timing.HEIRS;
+
 import dev.firth.cluster.Context;
 import dev.firth.cluster.Member;
 import dev.firth.runtime.Futures;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.HashSet;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the records of the few nodes whose heir this one is: its predecessors on the ring. It looks
- * further back only when they fall silent, so every dead node has a live watcher however many die
- * together, and the cost does not grow with the cluster.
+ * Gathers evidence about the few nodes whose heir this one is, which are its predecessors on the
+ * ring, and about any that it doubts. It probes them, and reads the store only about those whose
+ * answers do not show life. It looks further back only when they fall silent, so every dead node
+ * has a live watcher however many die together, and the cost does not grow with the cluster.
  */
-public final class Watcher {
-  private static final int HEIRS = 4;
-  private static final long READ_EVERY_MS = 200;
-
-  /** Long enough for one late heartbeat. From here on, heirs read ahead and others avoid it. */
-  private static final long SUSPECT_AFTER_MS = 700;
-
-  /** With the last read and the freeze, which fails on any change, this makes about 2 s. */
-  private static final long DEAD_AFTER_MS = 1_500;
-
+final class Watcher {
   private final Context context;
   private final Roster roster;
   private final Pulse pulse;
-  private Map<String, Watch> watches = new LinkedHashMap<>();
+  private final Probes probes;
+  private final Predicate<Member> suspect;
+  private final Map<String, Watch> watches = new LinkedHashMap<>();
+  private Runnable changed = () -> {};
+  private int farStep;
 
-  public Watcher(Context context, Roster roster, Pulse pulse) {
+  Watcher(Context context, Roster roster, Pulse pulse, Probes probes, Predicate<Member> suspect) {
     this.context = context;
     this.roster = roster;
     this.pulse = pulse;
+    this.probes = probes;
+    this.suspect = suspect;
   }
 
-  /** Starts to watch. {@code changed} runs after each round, and after each read of a suspect. */
-  public void start(Runnable changed) {
-    Runnable round =
-        () -> {
-          chooseWatches();
-          watches.values().forEach(watch -> read(watch, changed));
-          changed.run();
-        };
-    context.life().every(READ_EVERY_MS, round);
-    context.life().after(0, round);
+  /** Starts to watch. The listener runs after each round, and after any news of a suspect. */
+  void start(Runnable listener) {
+    changed = listener;
+    context.life().every(Timing.ROUND_MS, this::round);
+    context.life().after(0, this::round);
   }
 
-  public List<Watch> watches() {
-    return List.copyOf(watches.values());
+  Collection<Watch> watches() {
+    return watches.values();
   }
 
-  /** Whether a node has been seen frozen, or to miss a heartbeat. */
-  public boolean suspect(Member member) {
-    return watches.get(member.id()) instanceof Watch watch && silentFor(watch, SUSPECT_AFTER_MS);
+  @Nullable Watch find(Member member) {
+    return watches.get(member.id());
   }
 
-  public boolean retired(Member member) {
-    return watches.get(member.id()) instanceof Watch watch
-        && watch.state() == NodeRecord.State.RETIRED;
-  }
-
-  /** Whether a node is on the roster, with nothing seen against it. */
-  public boolean seemsWell(Member member) {
-    return roster.contains(member) && !suspect(member);
-  }
-
-  public boolean dead(Watch watch) {
-    return silentFor(watch, DEAD_AFTER_MS);
-  }
-
-  /** The members that may be given buckets, by name. */
-  public List<Member> healthy() {
-    return roster.members().stream().filter(m -> !suspect(m) && !draining(m)).toList();
-  }
-
-  /** A few healthy nodes, drawn at random, that are neither this one nor the one in question. */
-  List<Member> witnesses(Member about, int most) {
-    List<Member> others = new ArrayList<>(healthy());
-    others.removeIf(other -> context.isSelf(other) || other.url().equals(about.url()));
-    Collections.shuffle(others, context.loop().random());
-    return others.stream().limit(most).toList();
+  /** Watches a node that has left a request unanswered, until it is reached again. */
+  Watch doubt(Member member) {
+    Watch watch = watch(member);
+    boolean first = watch.doubtedMs == Watch.NEVER;
+    watch.doubtedMs = context.loop().nowMs();
+    if (first) {
+      probe(watch);
+    }
+    return watch;
   }
 
   /** The nodes that share the takeover of a member: its nearest successors that seem well. */
-  public List<Member> heirs(Member member) {
-    return successors(member).filter(m -> !suspect(m)).limit(HEIRS).toList();
+  List<Member> heirs(Member member) {
+    return roster.successors(member).filter(suspect.negate()).limit(HEIRS).toList();
   }
 
-  private boolean draining(Member member) {
-    return watches.get(member.id()) instanceof Watch watch
-        && watch.record().filter(r -> r.value().progress().draining()).isPresent();
+  private Watch watch(Member member) {
+    return watches.computeIfAbsent(member.id(), _ -> new Watch(member));
   }
 
-  private boolean silentFor(Watch watch, long ms) {
-    return watch.state() != NodeRecord.State.LIVE || watch.silenceMs(pulse.landingSinceMs()) >= ms;
+  private void round() {
+    long nowMs = context.loop().nowMs();
+    Set<Member> near = near();
+    near.forEach(this::watch);
+    for (Watch watch : List.copyOf(watches.values())) {
+      boolean known = watch.near || watch.doubtedMs != Watch.NEVER;
+      watch.near = near.contains(watch.member());
+      boolean doubted = nowMs - watch.doubtedMs < Timing.MEMORY_MS;
+      if (!watch.near && !(doubted && roster.contains(watch.member()))) {
+        watches.remove(watch.member().id());
+      } else if (watch.state() != NodeRecord.State.RETIRED) {
+        // A new watch gets a round to answer in, unless it is due to trouble nearby.
+        if ((known || near.size() > HEIRS) && !watch.vouchesForItself(nowMs)) {
+          read(watch);
+        }
+        probe(watch);
+      }
+    }
+    probeFar();
+    changed.run();
   }
 
-  private void chooseWatches() {
+  private Set<Member> near() {
     Set<Member> chosen = new LinkedHashSet<>();
-    List<Member> ring = roster.ring();
-    int self = indexOf(context.self());
     int reach = HEIRS;
-    for (int step = 1; step <= reach && step < ring.size(); step++) {
-      Member member = ring.get(Math.floorMod(self - step, ring.size()));
+    for (int step = 1; step <= reach && step < roster.members().size(); step++) {
+      Member member = roster.predecessor(step);
       chosen.add(member);
-      if (suspect(member)) {
+      if (suspect.test(member)) {
         // Its other heirs may have died with it, and their shares then fall to us.
-        successors(member).takeWhile(notAfter(heirs(member))).forEach(chosen::add);
+        List<Member> heirs = heirs(member);
+        roster
+            .successors(member)
+            .takeWhile(other -> !heirs.isEmpty() && !other.equals(heirs.getLast()))
+            .forEach(chosen::add);
+        chosen.addAll(heirs);
         // Silence near at hand makes us an heir further back; a run of it widens the look fast.
         reach += step <= reach - HEIRS + 1 ? 3 : 1;
       }
     }
     chosen.remove(context.self());
-    Map<String, Watch> next = new LinkedHashMap<>();
-    for (Member member : chosen) {
-      next.put(member.id(), watches.getOrDefault(member.id(), new Watch(member)));
+    return chosen;
+  }
+
+  /**
+   * Probes one of the nodes that lie 8, 16, 32 and so on places back. These few fixed links carry a
+   * change of the roster to a thousand nodes in about two seconds.
+   */
+  private void probeFar() {
+    int size = roster.members().size();
+    farStep = farStep > 0 && 2 * farStep < size ? 2 * farStep : 2 * HEIRS;
+    if (farStep < size) {
+      Futures.logFailure(probes.probe(roster.predecessor(farStep)), "Following the roster");
     }
-    watches = next;
   }
 
-  /** Passes members up to and including the last of the heirs. */
-  private static Predicate<Member> notAfter(List<Member> heirs) {
-    Set<Member> unseen = new HashSet<>(heirs);
-    return member -> unseen.remove(member) || !unseen.isEmpty();
+  private void probe(Watch watch) {
+    if (watch.probing || watch.state() != NodeRecord.State.LIVE) {
+      return;
+    }
+    watch.probing = true;
+    Futures.logFailure(
+        probes
+            .probe(watch.member())
+            .whenComplete((_, _) -> watch.probing = false)
+            .thenAccept(outcome -> probed(watch, outcome)),
+        "Probing");
   }
 
-  private Stream<Member> successors(Member member) {
-    List<Member> ring = roster.ring();
-    int from = indexOf(member);
-    return IntStream.range(1, ring.size()).mapToObj(step -> ring.get((from + step) % ring.size()));
+  private void probed(Watch watch, Probes.Outcome outcome) {
+    boolean wasGone = watch.seemsGone();
+    watch.probed(outcome, context.loop().nowMs());
+    if (outcome instanceof Probes.Outcome.Answered && watch.doubtedMs != Watch.NEVER) {
+      Futures.logFailure(
+          context
+              .peers()
+              .canForward(watch.member().url())
+              .thenAccept(can -> watch.doubtedMs = can ? Watch.NEVER : watch.doubtedMs),
+          "Probing");
+    } else if (watch.seemsGone() && !wasGone && watch.near && !context.life().over()) {
+      // The freeze starts at once from the last answer. Should that be stale, this saves a trip.
+      read(watch);
+      changed.run();
+    }
   }
 
-  private int indexOf(Member member) {
-    int found = Collections.binarySearch(roster.ring(), member, Comparator.comparing(Member::id));
-    return found < 0 ? -found - 1 : found;
-  }
-
-  private void read(Watch watch, Runnable changed) {
-    if (watch.reading || watch.state() == NodeRecord.State.RETIRED) {
+  private void read(Watch watch) {
+    long sentMs = context.loop().nowMs();
+    if (watch.near) {
+      // Only a watcher whose own heartbeats land may accuse.
+      pulse.wake();
+    } else if (watch.nextReadMs == Watch.NEVER) {
+      // Every node may doubt the same one at the same moment.
+      watch.nextReadMs = sentMs + context.loop().random().nextLong(roster.sharedReadPauseMs());
+    }
+    if (watch.reading || (!watch.near && sentMs < watch.nextReadMs)) {
       return;
     }
     watch.reading = true;
-    long sentMs = context.loop().nowMs();
+    watch.nextReadMs = sentMs + roster.sharedReadPauseMs();
     Futures.on(
         NodeRecord.read(context.storage(), watch.member().id()),
-        found -> {
+        record -> {
           watch.reading = false;
-          watch.saw(found, sentMs, context.loop().nowMs());
-          if (suspect(watch.member()) && !context.life().over()) {
+          watch.saw(record, sentMs, context.loop().nowMs());
+          if (suspect.test(watch.member()) && !context.life().over()) {
             changed.run();
           }
         },

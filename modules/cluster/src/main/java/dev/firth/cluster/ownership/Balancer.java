@@ -7,12 +7,9 @@ import dev.firth.cluster.KnownTable;
 import dev.firth.cluster.Member;
 import dev.firth.cluster.ingest.Ingest;
 import dev.firth.cluster.ingest.OwnedBucket;
-import dev.firth.cluster.membership.NodeRecord;
-import dev.firth.cluster.membership.Watcher;
+import dev.firth.cluster.membership.Health;
 import dev.firth.runtime.Futures;
-import dev.firth.store.Stored;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -57,16 +54,16 @@ public final class Balancer {
 
   private final Context context;
   private final Ingest ingest;
-  private final Watcher watcher;
+  private final Health health;
   private final Mover mover;
   private long lastLoad;
   private List<Integer> lastCounts = List.of();
   private long changedAtMs;
 
-  public Balancer(Context context, Ingest ingest, Watcher watcher, Mover mover) {
+  public Balancer(Context context, Ingest ingest, Health health, Mover mover) {
     this.context = context;
     this.ingest = ingest;
-    this.watcher = watcher;
+    this.health = health;
     this.mover = mover;
   }
 
@@ -76,10 +73,10 @@ public final class Balancer {
   }
 
   private CompletableFuture<Void> balance() {
-    boolean recovering = watcher.watches().stream().anyMatch(w -> watcher.suspect(w.member()));
+    boolean recovering = health.recovering();
     boolean steady = Math.abs(ingest.load() - lastLoad) <= lastLoad * (TOLERANCE - 1);
     lastLoad = ingest.load();
-    List<Integer> counts = List.of(watcher.healthy().size(), ingest.buckets().size());
+    List<Integer> counts = List.of(health.healthy().size(), ingest.buckets().size());
     if (!steady || !counts.equals(lastCounts)) {
       lastCounts = counts;
       changedAtMs = context.loop().nowMs();
@@ -93,19 +90,13 @@ public final class Balancer {
         || ingest.backlog().behind()) {
       return Futures.done();
     }
-    List<Member> others = new ArrayList<>(watcher.healthy());
-    others.remove(context.self());
-    Collections.shuffle(others, context.loop().random());
-    return Futures.map(
-            others.stream().limit(SAMPLE).toList(),
-            member -> NodeRecord.read(context.storage(), member.id()))
+    return health
+        .sample(SAMPLE)
         .thenCompose(
-            records ->
+            peers ->
                 shed(
-                    records.stream()
-                        .map(Stored::value)
-                        .filter(r -> r.state() == NodeRecord.State.LIVE && !r.progress().draining())
-                        .map(r -> new Peer(r.member(), r.progress().load()))
+                    peers.stream()
+                        .map(peer -> new Peer(peer.member(), peer.progress().load()))
                         .sorted(Comparator.comparingLong(Peer::load))
                         .toList()));
   }

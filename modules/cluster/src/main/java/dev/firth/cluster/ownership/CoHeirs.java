@@ -2,15 +2,17 @@ package dev.firth.cluster.ownership;
 
 import dev.firth.cluster.Context;
 import dev.firth.cluster.Member;
+import dev.firth.cluster.membership.Health;
 import dev.firth.cluster.membership.NodeRecord;
+import dev.firth.cluster.membership.Timing;
 import dev.firth.cluster.membership.Watch;
-import dev.firth.cluster.membership.Watcher;
 import dev.firth.runtime.Json;
 import dev.firth.store.Stored;
 import dev.firth.wire.TableRef;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -20,8 +22,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class CoHeirs {
   static final String WORD = "takeover";
-
-  private static final long WORD_TIMEOUT_MS = 1_000;
 
   /**
    * What an heir tells the others.
@@ -33,13 +33,14 @@ final class CoHeirs {
       Member from, NodeRecord record, String etag, @Nullable Long end, List<TableRef> claimed) {}
 
   private final Context context;
-  private final Watcher watcher;
+  private final Health health;
   private final Watch watch;
   private final Map<TableRef, Member> claimants = new HashMap<>();
+  private OptionalLong seal = OptionalLong.empty();
 
-  CoHeirs(Context context, Watcher watcher, Watch watch) {
+  CoHeirs(Context context, Health health, Watch watch) {
     this.context = context;
-    this.watcher = watcher;
+    this.health = health;
     this.watch = watch;
   }
 
@@ -60,11 +61,19 @@ final class CoHeirs {
 
   /** Whether another heir, which still seems well, has said that it is at work on the table. */
   boolean claimed(TableRef table) {
-    return claimants.get(table) instanceof Member heir && !watcher.suspect(heir);
+    return claimants.get(table) instanceof Member heir && !health.suspect(heir);
   }
 
   void hear(Word word) {
     word.claimed().forEach(table -> claimants.put(table, word.from()));
+    if (word.end() instanceof Long end) {
+      seal = OptionalLong.of(end);
+    }
+  }
+
+  /** The slot of the log's seal, if another heir has told of it. */
+  OptionalLong seal() {
+    return seal;
   }
 
   void claim(List<TableRef> tables) {
@@ -79,7 +88,9 @@ final class CoHeirs {
   }
 
   void tellSealed(long end) {
-    tell(end, List.of());
+    if (seal.isEmpty()) {
+      tell(end, List.of());
+    }
   }
 
   private void tell(@Nullable Long end, List<TableRef> claimed) {
@@ -87,13 +98,13 @@ final class CoHeirs {
     byte[] word = Json.write(new Word(context.self(), record.value(), record.etag(), end, claimed));
     for (Member heir : heirs()) {
       if (!context.isSelf(heir)) {
-        var _ = context.peers().call(heir.url(), WORD, word, WORD_TIMEOUT_MS);
+        var _ = context.peers().call(heir.url(), WORD, word, Timing.TURN_MS);
       }
     }
   }
 
   private List<Member> heirs() {
-    return watcher.heirs(watch.member());
+    return health.heirs(watch.member());
   }
 
   private static long score(Member heir, TableRef table) {

@@ -44,7 +44,7 @@ public final class Directory {
   private final Map<News.Change, CompletableFuture<Void>> adopting = new HashMap<>();
 
   /** What the sealed incarnations that this node is taking over have left. */
-  private final Map<Member, List<Estate>> estates = new HashMap<>();
+  private final Map<Member, List<TableRecovery>> sealedLogs = new HashMap<>();
 
   private final SharedReads<String, NodeRecord.State> states;
 
@@ -131,12 +131,12 @@ public final class Directory {
   }
 
   /** Takes note of everything that a sealed incarnation may have written to. */
-  void sealed(Member dead, List<Estate> left) {
-    estates.put(dead, left);
+  void sealed(Member dead, List<TableRecovery> left) {
+    sealedLogs.put(dead, left);
   }
 
   void forgetSealedExcept(Collection<Member> kept) {
-    estates.keySet().retainAll(kept);
+    sealedLogs.keySet().retainAll(kept);
   }
 
   BucketRecords records() {
@@ -167,8 +167,8 @@ public final class Directory {
 
   /** No heir will hand on a bucket that was given to a node just as it died. */
   private boolean neverWrote(Member owner, Read read) {
-    return estates.get(owner) instanceof List<Estate> left
-        && left.stream().noneMatch(estate -> estate.has(read.table(), read.bucket()));
+    return sealedLogs.get(owner) instanceof List<TableRecovery> left
+        && left.stream().noneMatch(table -> table.has(read.table(), read.bucket()));
   }
 
   /**

@@ -4,10 +4,11 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.cluster.Context;
 import dev.firth.cluster.Member;
+import dev.firth.cluster.membership.Health;
 import dev.firth.cluster.membership.NodeRecord;
-import dev.firth.cluster.membership.Roster;
+import dev.firth.cluster.membership.StoredRoster;
+import dev.firth.cluster.membership.Timing;
 import dev.firth.cluster.membership.Watch;
-import dev.firth.cluster.membership.Watcher;
 import dev.firth.ids.WriteIds;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
@@ -17,25 +18,24 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
-/** Acts on what the watcher sees: takes over dead nodes, and clears away retired ones. */
+/** Acts on what the health sees: takes over dead nodes, and clears away retired ones. */
 public final class Heir {
-  private static final long CLEAR_MS = 700;
 
   private final Context context;
-  private final Roster roster;
-  private final Watcher watcher;
+  private final StoredRoster roster;
+  private final Health health;
   private final Takeover.Tools tools;
   private Map<Watch, Takeover> takeovers = new LinkedHashMap<>();
 
-  public Heir(Context context, Roster roster, Watcher watcher, Directory directory, WriteIds ids) {
+  public Heir(Context context, StoredRoster roster, Health health, Directory directory, WriteIds ids) {
     this.context = context;
     this.roster = roster;
-    this.watcher = watcher;
-    this.tools = new Takeover.Tools(context, watcher, directory, new Rescue(context), ids);
+    this.health = health;
+    this.tools = new Takeover.Tools(context, health, directory, new Rescue(context), ids);
   }
 
   public void start() {
-    watcher.start(this::advance);
+    health.start(this::advance);
     context
         .peers()
         .serve(
@@ -44,9 +44,7 @@ public final class Heir {
               hear(Json.read(request, CoHeirs.Word.class));
               return completedFuture(new byte[0]);
             });
-    // Uneven pauses keep the watchers of one node from all swapping the roster at once.
-    long pauseMs = CLEAR_MS + context.loop().random().nextLong(CLEAR_MS);
-    context.life().repeat(pauseMs, "Clearing away retired nodes", this::clearRetired);
+    context.life().repeat(2 * Timing.ROUND_MS, "Clearing away retired nodes", this::clearRetired);
   }
 
   private void advance() {
@@ -56,11 +54,12 @@ public final class Heir {
 
   private void choose() {
     Map<Watch, Takeover> next = new LinkedHashMap<>();
-    for (Watch watch : watcher.watches()) {
+    for (Watch watch : health.watches()) {
       Member member = watch.member();
-      if (watcher.suspect(member)
-          && !watcher.retired(member)
-          && watcher.heirs(member).contains(context.self())) {
+      if (health.suspect(member)
+          && watch.record().isPresent()
+          && !health.retired(member)
+          && health.heirs(member).contains(context.self())) {
         Takeover running = takeovers.get(watch);
         next.put(watch, running != null ? running : new Takeover(tools, watch));
       }
@@ -70,7 +69,7 @@ public final class Heir {
   }
 
   private void hear(CoHeirs.Word word) {
-    for (Watch watch : watcher.watches()) {
+    for (Watch watch : health.watches()) {
       if (watch.member().equals(word.record().member()) && !context.life().over()) {
         // Word of a live record may be old, and so shows no silence.
         if (word.record().state() != NodeRecord.State.LIVE) {
@@ -86,10 +85,18 @@ public final class Heir {
     }
   }
 
+  /** The first heir does it, and the others now and then, in case that one cannot. */
+  private boolean ourTurnToClear(Member retired) {
+    return health.heirs(retired).indexOf(context.self()) == 0
+        || context.loop().random().nextInt(16) == 0;
+  }
+
   /** A member leaves the roster last, so that a clearing that fails is repeated. */
   private CompletableFuture<Void> clearRetired() {
     List<Watch> retired =
-        watcher.watches().stream().filter(watch -> watcher.retired(watch.member())).toList();
+        health.watches().stream()
+            .filter(watch -> health.retired(watch.member()) && ourTurnToClear(watch.member()))
+            .toList();
     if (retired.isEmpty()) {
       return Futures.done();
     }

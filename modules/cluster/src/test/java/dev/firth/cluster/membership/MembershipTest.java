@@ -8,21 +8,29 @@ import dev.firth.cluster.Fixtures.HoldingStore;
 import dev.firth.cluster.Member;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.ManualLoop;
+import dev.firth.runtime.Peers;
 import dev.firth.store.MemoryStore;
 import dev.firth.store.Store;
+import dev.firth.wire.Answer;
+import dev.firth.wire.Share;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Heartbeats, the roster and watching, on a store that answers in 50 to 200 simulated ms. */
 class MembershipTest {
-  private record Joined(Context context, HoldingStore store, Roster roster, Watcher watcher) {}
+  private record Joined(Context context, HoldingStore store, Roster roster, Health health) {}
 
   private final ManualLoop loop = new ManualLoop(7);
+  private final Map<String, Function<byte[], CompletableFuture<byte[]>>> handlers = new HashMap<>();
   private final Store shared = new MemoryStore(loop::wallMs);
 
   @Test
@@ -33,7 +41,7 @@ class MembershipTest {
 
     assertThat(loop.nowMs() - startMs).isLessThan(10_000);
     assertThat(crowd).allMatch(node -> node.roster().members().size() == 500);
-    assertThat(requestsPerNodeSecond(crowd)).isBetween(10.0, small * 1.1);
+    assertThat(requestsPerNodeSecond(crowd)).isBetween(2.5, small * 1.1);
   }
 
   @Test
@@ -67,10 +75,10 @@ class MembershipTest {
     Set<Member> found = new HashSet<>();
     for (Joined node : nodes) {
       Member self = node.context().self();
-      for (Watch watch : node.watcher().watches()) {
+      for (Watch watch : node.health().watches()) {
         if (!silenced.contains(self)
-            && node.watcher().dead(watch)
-            && node.watcher().heirs(watch.member()).contains(self)) {
+            && node.health().dead(watch)
+            && node.health().heirs(watch.member()).contains(self)) {
           found.add(watch.member());
         }
       }
@@ -93,15 +101,42 @@ class MembershipTest {
 
   private CompletableFuture<Joined> join(Store behind) {
     HoldingStore store = new HoldingStore(loop, behind, 200);
-    Context context = Fixtures.context(loop, store, loop.nonce());
+    String id = loop.nonce();
+    Context context = Fixtures.context(loop, store, id, new DirectPeers("http://" + id));
     Pulse pulse = new Pulse(context, loop, store);
-    context.life().every(100, () -> pulse.report(Progress.START));
     Roster roster = new Roster(context);
-    Watcher watcher = new Watcher(context, roster, pulse);
-    return pulse
-        .start()
-        .thenCompose(_ -> roster.join())
-        .thenRun(() -> watcher.start(() -> {}))
-        .thenApply(_ -> new Joined(context, store, roster, watcher));
+    StoredRoster stored = new StoredRoster(context, roster);
+    Health health = new Health(context, roster, pulse, new StallMeter(loop));
+    context.life().every(100, () -> health.report(Progress.START, true, 0));
+    return stored
+        .open()
+        .thenCompose(_ -> pulse.start())
+        .thenCompose(_ -> stored.join())
+        .thenRun(() -> health.start(() -> {}))
+        .thenApply(_ -> new Joined(context, store, roster, health));
+  }
+
+  /** Calls that always arrive, a millisecond later. */
+  private final class DirectPeers implements Peers {
+    private final String url;
+
+    DirectPeers(String url) {
+      this.url = url;
+    }
+
+    @Override
+    public CompletableFuture<byte[]> call(String to, String operation, byte[] request, long ms) {
+      return loop.sleep(1).thenCompose(_ -> handlers.get(to + operation).apply(request));
+    }
+
+    @Override
+    public void serve(String operation, Function<byte[], CompletableFuture<byte[]>> handler) {
+      handlers.put(url + operation, handler);
+    }
+
+    @Override
+    public void forward(String to, Share share, Consumer<Answer> callback) {
+      throw new UnsupportedOperationException();
+    }
   }
 }

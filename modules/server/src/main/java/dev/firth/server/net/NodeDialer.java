@@ -12,7 +12,6 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
-import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.HttpClientCodec;
@@ -81,8 +80,8 @@ public final class NodeDialer implements Dialer {
       quietUntilMs = loop.nowMs() + LOG_SPACING_MS;
       LOG.warn("{}", message);
     }
-    boolean refused =
-        cause instanceof ConnectException && !(cause instanceof ConnectTimeoutException);
+    // Netty throws this class for timeouts and for local errors too.
+    boolean refused = cause instanceof ConnectException && message.contains("Connection refused");
     return new FirthException(
         ErrorCode.UNAVAILABLE, message, refused ? new Peers.Refused() : cause);
   }

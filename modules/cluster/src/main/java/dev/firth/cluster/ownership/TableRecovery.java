@@ -22,34 +22,32 @@ import java.util.stream.LongStream;
  * @param parts the table's parts of its log, in order
  * @param entries every bucket that it may have written to, with that bucket's entries in the log
  */
-record Estate(
-    TableRef table,
-    List<Holdings.Bucket> held,
-    List<Part> parts,
-    Map<Integer, List<Entry>> entries) {
-  static List<Estate> of(Holdings holdings, List<Part> parts) {
-    Map<TableRef, Estate> estates = new LinkedHashMap<>();
+record TableRecovery(
+    TableRef ref, List<Holdings.Bucket> held, List<Part> parts, Map<Integer, List<Entry>> entries) {
+  static List<TableRecovery> of(Holdings holdings, List<Part> parts) {
+    Map<TableRef, TableRecovery> tables = new LinkedHashMap<>();
     for (Holdings.Table table : holdings.tables()) {
-      estates.put(table.ref(), holding(table.ref(), table.buckets()));
+      tables.put(table.ref(), holding(table.ref(), table.buckets()));
     }
     for (Part part : parts) {
-      Estate estate = estates.computeIfAbsent(part.table(), table -> holding(table, List.of()));
-      estate.parts.add(part);
+      TableRecovery recovery =
+          tables.computeIfAbsent(part.table(), table -> holding(table, List.of()));
+      recovery.parts.add(part);
       for (Entry entry : part.entries()) {
-        estate.entries.computeIfAbsent(entry.bucket(), _ -> new ArrayList<>()).add(entry);
+        recovery.entries.computeIfAbsent(entry.bucket(), _ -> new ArrayList<>()).add(entry);
       }
     }
-    return List.copyOf(estates.values());
+    return List.copyOf(tables.values());
   }
 
-  private static Estate holding(TableRef table, List<Holdings.Bucket> held) {
-    Estate estate = new Estate(table, held, new ArrayList<>(), new TreeMap<>());
-    held.forEach(bucket -> estate.entries.put(bucket.bucket(), new ArrayList<>()));
-    return estate;
+  private static TableRecovery holding(TableRef table, List<Holdings.Bucket> held) {
+    TableRecovery recovery = new TableRecovery(table, held, new ArrayList<>(), new TreeMap<>());
+    held.forEach(bucket -> recovery.entries.put(bucket.bucket(), new ArrayList<>()));
+    return recovery;
   }
 
-  boolean has(TableRef ref, int bucket) {
-    return table.equals(ref) && entries.containsKey(bucket);
+  boolean has(TableRef table, int bucket) {
+    return ref.equals(table) && entries.containsKey(bucket);
   }
 
   /** The latest epoch in which the dead owner held a bucket. Its record is no older. */
@@ -85,13 +83,13 @@ record Estate(
       if (e.offset() != next || e.epoch() != epoch) {
         throw new IllegalStateException(
             "Bucket %d of %s needs offset %d of epoch %d, but the log goes on with %s"
-                .formatted(read.bucket(), table, next, epoch, e));
+                .formatted(read.bucket(), ref, next, epoch, e));
       }
       writes.add(
           new WriteIds.Logged(
               e.id(), new Sighting.Recent(e.offset(), e.rowCount(), e.schemaId(), e.digest())));
       next = e.endOffset();
     }
-    return new WriteIds.Tail(table, read.bucket(), snapshot, writes);
+    return new WriteIds.Tail(ref, read.bucket(), snapshot, writes);
   }
 }

@@ -1,0 +1,179 @@
+package dev.firth.cluster.membership;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.firth.cluster.Context;
+import dev.firth.cluster.Member;
+import dev.firth.runtime.Futures;
+import dev.firth.runtime.Json;
+import dev.firth.runtime.Peers;
+import dev.firth.store.Stored;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The one call by which nodes ask each other how they are. It costs the store nothing. Its answer
+ * carries the node's last heartbeat and any changes to the roster that the caller lacks, and the
+ * caller may add a trial: to read a key, or to reach a third node.
+ */
+final class Probes {
+  private static final String PROBE = "probe";
+
+  /** A store that fails most requests for everyone would still let one read through. */
+  private static final int TRIAL_READS = 4;
+
+  record Request(
+      String to,
+      String from,
+      String fromUrl,
+      long roster,
+      @Nullable String read,
+      @Nullable Member reach) {}
+
+  /**
+   * What a node says of itself.
+   *
+   * @param record its last heartbeat that landed; null if the incarnation has ended
+   * @param quiet whether it is a spare that is leaving heartbeats out
+   * @param well whether its heartbeats land, and nothing hinders it
+   * @param passed whether the trial succeeded
+   */
+  record Answer(
+      @Nullable Stored<NodeRecord> record,
+      boolean quiet,
+      boolean well,
+      boolean passed,
+      Roster.@Nullable Update update) {}
+
+  /** How a probe ended. */
+  sealed interface Outcome {
+    /** The incarnation is running. */
+    record Answered(Stored<NodeRecord> record, boolean quiet, boolean well, boolean passed)
+        implements Outcome {}
+
+    /** Nothing listens at its address, or what does says that the incarnation is over. */
+    record Gone() implements Outcome {}
+
+    /** It may be paused, slow, cut off or dead. */
+    record Silent() implements Outcome {}
+  }
+
+  private final Context context;
+  private final Roster roster;
+  private final Pulse pulse;
+  private final BooleanSupplier well;
+  private final Map<String, Long> probedByMs = new HashMap<>();
+  private boolean catchingUp;
+
+  Probes(Context context, Roster roster, Pulse pulse, BooleanSupplier well) {
+    this.context = context;
+    this.roster = roster;
+    this.pulse = pulse;
+    this.well = well;
+    context.peers().serve(PROBE, body -> answer(Json.read(body, Request.class)));
+    context.life().every(Timing.MEMORY_MS, () -> probedByMs.values().removeIf(this::longAgo));
+  }
+
+  CompletableFuture<Outcome> probe(Member member) {
+    return send(member.url(), member.id(), null, null, Timing.PROBE_TIMEOUT_MS);
+  }
+
+  /** The witness answers in time whatever the store does, so silence means a cut between nodes. */
+  CompletableFuture<Outcome> askToRead(Member witness, String key) {
+    return send(witness.url(), witness.id(), key, null, Timing.LATE_MS + Timing.BEAT_MS);
+  }
+
+  CompletableFuture<Outcome> askToReach(Member witness, Member member) {
+    return send(witness.url(), witness.id(), null, member, Peers.DIAL_TIMEOUT_MS + Timing.BEAT_MS);
+  }
+
+  /** A node that answers calls but can be passed no shares is as good as cut off. */
+  CompletableFuture<Boolean> reaches(Member member) {
+    CompletableFuture<Boolean> forwards = context.peers().canForward(member.url());
+    return probe(member)
+        .thenCompose(got -> got instanceof Outcome.Answered ? forwards : completedFuture(false));
+  }
+
+  /** Whether that node's probes are arriving here. */
+  boolean watchedBy(Member member) {
+    return probedByMs.get(member.id()) instanceof Long atMs && !longAgo(atMs);
+  }
+
+  private boolean longAgo(long atMs) {
+    return context.loop().nowMs() - atMs > Timing.BEAT_MS + Timing.ROUND_MS / 2;
+  }
+
+  private CompletableFuture<Outcome> send(
+      String url, String id, @Nullable String read, @Nullable Member reach, long timeoutMs) {
+    Member self = context.self();
+    Request request = new Request(id, self.id(), self.url(), roster.counter(), read, reach);
+    return context
+        .peers()
+        .call(url, PROBE, Json.write(request), timeoutMs)
+        .handle(
+            (body, error) -> {
+              if (error == null) {
+                return heard(Json.read(body, Answer.class));
+              }
+              return Futures.cause(error).getCause() instanceof Peers.Refused
+                  ? new Outcome.Gone()
+                  : new Outcome.Silent();
+            });
+  }
+
+  private Outcome heard(Answer answer) {
+    if (answer.update() instanceof Roster.Update update) {
+      roster.apply(update);
+    }
+    return answer.record() instanceof Stored<NodeRecord> record
+        ? new Outcome.Answered(record, answer.quiet(), answer.well(), answer.passed())
+        : new Outcome.Gone();
+  }
+
+  private CompletableFuture<byte[]> answer(Request request) {
+    if (context.life().over() || !request.to().equals(context.self().id())) {
+      return completedFuture(Json.write(new Answer(null, false, false, false, null)));
+    }
+    probedByMs.put(request.from(), context.loop().nowMs());
+    if (request.roster() > roster.counter()) {
+      catchUp(request);
+    }
+    return trial(request)
+        .thenApply(
+            passed ->
+                Json.write(
+                    new Answer(
+                        pulse.record(),
+                        pulse.quiet(),
+                        well.getAsBoolean(),
+                        passed,
+                        roster.since(request.roster()))));
+  }
+
+  /** Probing back makes changes to the roster spread both ways along every link. */
+  private void catchUp(Request ahead) {
+    if (!catchingUp) {
+      catchingUp = true;
+      Futures.logFailure(
+          send(ahead.fromUrl(), ahead.from(), null, null, Timing.BEAT_MS)
+              .thenRun(() -> catchingUp = false),
+          "Following the roster");
+    }
+  }
+
+  private CompletableFuture<Boolean> trial(Request request) {
+    if (request.reach() instanceof Member member) {
+      return reaches(member);
+    }
+    if (request.read() instanceof String key) {
+      var reads = Futures.map(Collections.nCopies(TRIAL_READS, key), pulse::reads);
+      return Futures.within(context.loop(), Timing.LATE_MS, "Reading " + key, reads)
+          .handle((read, error) -> error == null && !read.contains(false));
+    }
+    return completedFuture(true);
+  }
+}

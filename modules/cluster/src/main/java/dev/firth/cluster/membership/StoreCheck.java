@@ -1,0 +1,145 @@
+package dev.firth.cluster.membership;
+
+import dev.firth.cluster.Context;
+import dev.firth.cluster.Member;
+import dev.firth.cluster.membership.Probes.Outcome;
+import dev.firth.runtime.Futures;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * Finds out whether a slow request means that this node has lost part of the store, though not the
+ * part that takes its heartbeats.
+ *
+ * <p>It reads that key again and again on the heartbeats' own connections. The loss is certain if
+ * several heartbeats land while none of those reads is answered, which a full link or a busy node
+ * does not cause, and if a witness reads the key before and after that, which trouble in the store
+ * itself does not allow. If the witnesses are cut off too, their silence stands in for that. Such a
+ * node can finish nothing, so it gives way however many others have.
+ */
+final class StoreCheck {
+  /** What witnesses say of a key. */
+  private enum Testimony {
+    READABLE,
+    /** None has read it, and one that is alive has not answered. */
+    CUT_OFF,
+    NONE
+  }
+
+  private final Context context;
+  private final Health health;
+  private final Probes probes;
+  private final Pulse pulse;
+  private final Consumer<String> giveWay;
+  private CompletableFuture<Void> cleared = Futures.done();
+  private long blindMs = Watch.NEVER;
+  private boolean looking;
+
+  StoreCheck(Context context, Health health, Probes probes, Pulse pulse, Consumer<String> giveWay) {
+    this.context = context;
+    this.health = health;
+    this.probes = probes;
+    this.pulse = pulse;
+    this.giveWay = giveWay;
+    context.storage().onSlow(this::look);
+  }
+
+  /** Completes when the node can read what it gave way for, if it did. */
+  CompletableFuture<Void> cleared() {
+    return cleared;
+  }
+
+  /** When a key was last seen not to answer reads either, so that puts are not alone in failing. */
+  long blindMs() {
+    return blindMs;
+  }
+
+  private void look(String key) {
+    if (looking || StoredRoster.holds(key) || !pulse.landing() || context.life().over()) {
+      return;
+    }
+    looking = true;
+    CompletableFuture<Void> answered = new CompletableFuture<>();
+    read(key, answered);
+    // Most slow requests are only unlucky, and those must not cost any other node a read.
+    Futures.logFailure(
+        outrun(answered, 2)
+            .thenCompose(outrun -> askIf(outrun, key))
+            .thenCompose(before -> outrun(answered, before == Testimony.NONE ? 0 : 2))
+            .thenCompose(outrun -> askIf(outrun, key))
+            .thenAccept(after -> conclude(key, after, answered)),
+        "Looking into " + key);
+  }
+
+  private void conclude(String key, Testimony testimony, CompletableFuture<Void> answered) {
+    if (testimony == Testimony.NONE || answered.isDone() || context.life().over()) {
+      answered.complete(null);
+      context.life().after(Timing.ROUND_MS, () -> looking = false);
+    } else if (testimony == Testimony.READABLE) {
+      cleared = answered;
+      giveWay.accept("other nodes can read " + key + " and it cannot");
+    } else {
+      // The key may be stuck for everyone, and then the node is better in than out.
+      context.loop().schedule(2 * Timing.MEMORY_MS, () -> answered.complete(null));
+      cleared = answered;
+      giveWay.accept("it can neither read " + key + " nor reach all other nodes");
+    }
+  }
+
+  private void read(String key, CompletableFuture<Void> answered) {
+    if (!answered.isDone()) {
+      var _ = pulse.reads(key).thenApply(read -> read && answered.complete(null));
+      context.loop().schedule(Timing.ROUND_MS, () -> read(key, answered));
+    }
+  }
+
+  /** Whether so many heartbeats, at least one, land before a read is answered. */
+  private CompletableFuture<Boolean> outrun(CompletableFuture<Void> answered, int heartbeats) {
+    return heartbeats == 0
+        ? CompletableFuture.completedFuture(false)
+        : await(answered, pulse.beats() + heartbeats);
+  }
+
+  private CompletableFuture<Boolean> await(CompletableFuture<Void> answered, long beats) {
+    return context
+        .loop()
+        .sleep(Timing.ROUND_MS)
+        .thenCompose(
+            _ -> {
+              if (answered.isDone() || !pulse.landing() || context.life().over()) {
+                return CompletableFuture.completedFuture(false);
+              }
+              pulse.wake();
+              return pulse.beats() >= beats
+                  ? CompletableFuture.completedFuture(true)
+                  : await(answered, beats);
+            });
+  }
+
+  private CompletableFuture<Testimony> askIf(boolean worthAsking, String key) {
+    blindMs = worthAsking ? context.loop().nowMs() : blindMs;
+    List<Member> witnesses =
+        worthAsking ? health.witnesses(context.self(), Timing.WITNESSES / 2) : List.of();
+    CompletableFuture<Testimony> testimony = new CompletableFuture<>();
+    Futures.pipe(
+        Futures.map(witnesses, witness -> ask(witness, key, testimony))
+            .thenApply(cutOff -> cutOff.contains(true) ? Testimony.CUT_OFF : Testimony.NONE),
+        testimony);
+    return testimony;
+  }
+
+  /** Answers whether the witness is cut off from this node. */
+  private CompletableFuture<Boolean> ask(
+      Member witness, String key, CompletableFuture<Testimony> testimony) {
+    return probes
+        .askToRead(witness, key)
+        .thenApply(
+            outcome -> {
+              if (outcome instanceof Outcome.Answered answer && answer.passed()) {
+                testimony.complete(Testimony.READABLE);
+              }
+              return outcome instanceof Outcome.Silent && health.seemsWell(witness);
+            });
+  }
+}

@@ -1,0 +1,218 @@
+package dev.firth.cluster.membership;
+
+import static java.util.stream.Collectors.toSet;
+
+import dev.firth.cluster.Context;
+import dev.firth.cluster.Member;
+import dev.firth.runtime.Futures;
+import dev.firth.runtime.Json;
+import dev.firth.store.Blob;
+import dev.firth.store.DamagedException;
+import dev.firth.store.Listed;
+import dev.firth.store.Storage;
+import dev.firth.store.Stored;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+
+/**
+ * The one object on the store in which the {@link Roster} changes. A key takes only a few swaps a
+ * second, so in a crowd each node leaves a marker and waits for a random turn. Whoever comes first
+ * makes all the marked changes, and the others hear of that from their peers.
+ */
+public final class StoredRoster {
+  /** Nodes of a release with another format cannot join. See {@link Upgrade}. */
+  static final int FORMAT = 2;
+
+  private static final String KEY = "roster";
+  private static final String JOINING = "joining/";
+  private static final String LEAVING = "leaving/";
+
+  record Body(int format, long counter, String nonce, List<Member> members) {
+    Body {
+      if (format < 1 || format > FORMAT) {
+        throw new IllegalArgumentException(
+            "it has format %d, and this release reads only up to %d".formatted(format, FORMAT));
+      }
+    }
+  }
+
+  private final Context context;
+  private final Storage storage;
+  private final Roster roster;
+  private Optional<Blob> blob = Optional.empty();
+  private Body body = new Body(FORMAT, 0, "", List.of());
+
+  public StoredRoster(Context context, Roster roster) {
+    this.context = context;
+    this.storage = context.storage();
+    this.roster = roster;
+  }
+
+  /** Whether a key is only about the roster, which is advice: no bucket depends on reaching it. */
+  static boolean holds(String key) {
+    return key.equals(KEY) || key.startsWith(JOINING) || key.startsWith(LEAVING);
+  }
+
+  /** Reads the roster, and makes sure that no node of an earlier release can write any more. */
+  public CompletableFuture<Void> open() {
+    return refresh()
+        .thenCompose(
+            _ ->
+                body.format() == FORMAT
+                    ? Futures.done()
+                    : Upgrade.fence(context, body.members())
+                        .thenCompose(_ -> write(body.members()))
+                        .thenCompose(_ -> open()));
+  }
+
+  /** Adds this incarnation, whose record must exist, and follows the roster from then on. */
+  public CompletableFuture<Void> join() {
+    return swap(List.of(context.self()), Set.of())
+        .thenCompose(_ -> joined() ? Futures.done() : joinInCrowd())
+        .thenRun(this::follow);
+  }
+
+  /** Tries once to take retired incarnations off the list, with any that others have marked. */
+  public CompletableFuture<Void> remove(List<Member> retired) {
+    BooleanSupplier removed = () -> retired.stream().noneMatch(roster::contains);
+    return CompletableFuture.allOf(
+            storage.delete(retired.stream().map(StoredRoster::marker).toList()),
+            Futures.each(retired, member -> storage.put(LEAVING + member.id(), new byte[0])))
+        .thenCompose(_ -> awaitTurn(LEAVING, removed))
+        .thenCompose(
+            _ ->
+                removed.getAsBoolean()
+                    ? storage.delete(retired.stream().map(m -> LEAVING + m.id()).toList())
+                    : Futures.both(storage.list(LEAVING), refresh(), (all, _) -> swapOut(all)));
+  }
+
+  private boolean joined() {
+    return roster.contains(context.self());
+  }
+
+  /**
+   * Peers bring every change sooner. This is for the node, or the side of a split, that has none.
+   */
+  private void follow() {
+    long pauseMs = Math.max(Timing.SPARE_BEAT_MS, roster.sharedReadPauseMs());
+    context
+        .life()
+        .after(
+            context.loop().random().nextLong(pauseMs / 2, pauseMs + pauseMs / 4),
+            () ->
+                Futures.logFailure(
+                    refresh().whenComplete((_, _) -> follow()), "Reading the roster"));
+  }
+
+  private CompletableFuture<Void> joinInCrowd() {
+    String marker = marker(context.self());
+    return storage
+        .put(marker, new byte[0])
+        .thenCompose(_ -> addMarked())
+        .thenRun(() -> Futures.logFailure(storage.delete(List.of(marker)), "Deleting a marker"));
+  }
+
+  private CompletableFuture<Void> addMarked() {
+    BooleanSupplier over = () -> joined() || context.life().over();
+    return awaitTurn(JOINING, over)
+        .thenCompose(
+            _ ->
+                over.getAsBoolean()
+                    ? Futures.done()
+                    : Futures.both(storage.list(JOINING), refresh(), (all, _) -> swapIn(all)))
+        .thenCompose(_ -> over.getAsBoolean() ? Futures.done() : addMarked());
+  }
+
+  /** Waits longer the more markers there are, but no longer than it takes another to do the job. */
+  private CompletableFuture<Void> awaitTurn(String markers, BooleanSupplier done) {
+    return storage
+        .listPage(markers, "")
+        .thenCompose(
+            crowd -> {
+              long spreadMs = 1 + 1_000L * crowd.size() / Timing.SHARED_READS_PER_SECOND;
+              return await(
+                  context.loop().nowMs() + context.loop().random().nextLong(spreadMs), done);
+            });
+  }
+
+  private CompletableFuture<Void> await(long untilMs, BooleanSupplier done) {
+    long leftMs = untilMs - context.loop().nowMs();
+    return leftMs <= 0 || done.getAsBoolean()
+        ? Futures.done()
+        : context
+            .loop()
+            .sleep(Math.min(leftMs, Timing.ROUND_MS))
+            .thenCompose(_ -> await(untilMs, done));
+  }
+
+  private CompletableFuture<Void> swapIn(List<Listed> markers) {
+    List<Member> marked = new ArrayList<>(List.of(context.self()));
+    for (Listed marker : markers) {
+      String encoded = marker.key().substring(JOINING.length());
+      marked.add(Json.read(Base64.getUrlDecoder().decode(encoded), Member.class));
+    }
+    return joined() ? Futures.done() : swap(marked, Set.of());
+  }
+
+  private CompletableFuture<Void> swapOut(List<Listed> markers) {
+    List<String> keys = markers.stream().map(Listed::key).toList();
+    Set<String> gone = keys.stream().map(key -> key.substring(LEAVING.length())).collect(toSet());
+    BooleanSupplier listed = () -> body.members().stream().anyMatch(m -> gone.contains(m.id()));
+    return (listed.getAsBoolean() ? swap(List.of(), gone) : Futures.done())
+        .thenCompose(_ -> listed.getAsBoolean() ? Futures.done() : storage.delete(keys));
+  }
+
+  private CompletableFuture<Void> swap(List<Member> added, Set<String> removed) {
+    if (body.format() != FORMAT) {
+      // A node of an earlier release has made the first roster since this one looked.
+      return open().thenCompose(_ -> swap(added, removed));
+    }
+    return write(
+        Stream.concat(body.members().stream(), added.stream())
+            .filter(member -> !removed.contains(member.id()))
+            .distinct()
+            .sorted(Roster.BY_NAME)
+            .toList());
+  }
+
+  private CompletableFuture<Void> write(List<Member> members) {
+    Body next = new Body(FORMAT, body.counter() + 1, context.loop().nonce(), members);
+    return storage
+        .swap(KEY, blob.map(Blob::etag).orElse(null), Json.write(next))
+        .thenAccept(swap -> learn(swap.current(), next.counter()));
+  }
+
+  private CompletableFuture<Void> refresh() {
+    long floor = roster.counter();
+    return blob.map(known -> storage.refresh(KEY, known))
+        .orElseGet(() -> storage.get(KEY))
+        .thenAccept(found -> learn(found, floor))
+        .whenComplete((_, error) -> storage.damage().report(null, error));
+  }
+
+  /** The roster is never deleted, so one older than the floor, which was seen before, is damage. */
+  private void learn(Optional<Blob> found, long floor) {
+    if (found.map(Blob::etag).equals(blob.map(Blob::etag)) || (found.isEmpty() && floor == 0)) {
+      return;
+    }
+    Body read = Stored.require(KEY, found, Body.class).value();
+    if (read.counter() < floor) {
+      throw DamagedException.wentBack(KEY, floor, read.counter());
+    }
+    if (read.counter() > body.counter()) {
+      blob = found;
+      body = read;
+      roster.learn(read.counter(), read.members());
+    }
+  }
+
+  private static String marker(Member member) {
+    return JOINING + Base64.getUrlEncoder().withoutPadding().encodeToString(Json.write(member));
+  }
+}

@@ -1,0 +1,226 @@
+package dev.firth.cluster.ownership;
+
+import dev.firth.cluster.Context;
+import dev.firth.cluster.Counters;
+import dev.firth.cluster.Member;
+import dev.firth.cluster.NodeStatus;
+import dev.firth.cluster.membership.Timing;
+import dev.firth.cluster.ownership.BucketRecords.Read;
+import dev.firth.ids.IdSnapshot;
+import dev.firth.runtime.Futures;
+import dev.firth.tables.StreamTable;
+import dev.firth.wire.TableRef;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Recovers the tables of a sealed log, each by itself, so that one that fails holds up no other. It
+ * commits the table's rows, stores its write IDs, and hands its buckets on. The {@link CoHeirs}
+ * share the tables out, and each later goes over the shares of the others.
+ */
+final class SealedLog {
+  private static final Logger LOG = LoggerFactory.getLogger(SealedLog.class);
+
+  /** How long a table is left to an heir that has not said that it is at work on it. */
+  private static final long UNCLAIMED_TURN_MS = 2 * Timing.ROUND_MS;
+
+  private enum Phase {
+    WAITING,
+    RUNNING,
+    FAILED,
+    DONE
+  }
+
+  private final Takeover.Tools tools;
+  private final Context context;
+  private final CoHeirs others;
+  private final Member dead;
+  private final long startMs;
+  private final long sealedMs;
+  private final String cause;
+  private final Map<TableRef, Phase> phases = new HashMap<>();
+  private ReadAhead source;
+  private ReadAhead.Contents contents;
+  private long nextLookMs = Long.MIN_VALUE;
+  private long rereadMs = Long.MIN_VALUE;
+  private int handedOn;
+
+  SealedLog(
+      Takeover.Tools tools,
+      CoHeirs others,
+      ReadAhead source,
+      ReadAhead.Contents contents,
+      long startMs,
+      String cause) {
+    this.tools = tools;
+    this.context = tools.context();
+    this.others = others;
+    this.dead = source.suspect();
+    this.source = source;
+    this.contents = contents;
+    this.startMs = startMs;
+    this.sealedMs = context.loop().nowMs();
+    this.cause = cause;
+    contents.tables().forEach(table -> phases.put(table.ref(), Phase.WAITING));
+    tools.directory().sealed(dead, contents.tables());
+  }
+
+  long end() {
+    return contents.end();
+  }
+
+  boolean recovered() {
+    return phases.values().stream().allMatch(Phase.DONE::equals);
+  }
+
+  void advance() {
+    List<TableRecovery> due = waiting().stream().filter(table -> ourTurn(table.ref())).toList();
+    others.claim(due.stream().map(TableRecovery::ref).toList());
+    due.forEach(this::start);
+    maybeLookAtOthers();
+    maybeReadAgain();
+  }
+
+  private List<TableRecovery> waiting() {
+    return contents.tables().stream().filter(t -> phases.get(t.ref()) == Phase.WAITING).toList();
+  }
+
+  /** While rescues are slow here the others' are too, and repeating them would slow all. */
+  private boolean ourTurn(TableRef table) {
+    int rank = source.hasBegun(table) ? 0 : others.rank(table);
+    long nowMs = context.loop().nowMs();
+    if (tools.rescue().slow()) {
+      return nowMs - startMs >= 2 * Timing.TURN_MS * rank;
+    }
+    return nowMs - startMs >= rank * Timing.TURN_MS
+        || (!others.claimed(table) && nowMs - sealedMs >= rank * UNCLAIMED_TURN_MS);
+  }
+
+  /**
+   * Buckets that the dead node was given but never wrote to are not in its log, and only its heirs
+   * can tell that until it is retired. So the first heir does not sit out its turns: it goes over
+   * each table as soon as another has begun to hand that on.
+   */
+  private void maybeLookAtOthers() {
+    long nowMs = context.loop().nowMs();
+    if (!others.selfIsFirst() || phases.containsValue(Phase.RUNNING) || nowMs < nextLookMs) {
+      return;
+    }
+    nextLookMs = nowMs + UNCLAIMED_TURN_MS;
+    for (TableRecovery table : waiting()) {
+      Futures.on(
+          tools.directory().records().read(table.ref(), table.anyBucket()),
+          read -> {
+            if (!read.record().ownedBy(dead) && waiting().contains(table)) {
+              start(table);
+            }
+          },
+          _ -> {});
+    }
+  }
+
+  /** Tables that failed are tried again with nothing cached, in case the log has been repaired. */
+  private void maybeReadAgain() {
+    if (!phases.containsValue(Phase.FAILED) || context.loop().nowMs() < rereadMs) {
+      return;
+    }
+    rereadMs = Long.MAX_VALUE;
+    ReadAhead fresh = new ReadAhead(tools, others, dead);
+    Futures.on(
+        fresh
+            .seal(contents.progress())
+            .whenComplete((_, _) -> rereadMs = context.loop().nowMs() + Takeover.RETRY_MS),
+        again -> {
+          source = fresh;
+          contents = again;
+          phases.replaceAll((_, phase) -> phase == Phase.FAILED ? Phase.WAITING : phase);
+        },
+        // Another heir may have finished and erased the log, which the dead node's record will say.
+        _ -> {});
+  }
+
+  private void start(TableRecovery table) {
+    phases.put(table.ref(), Phase.RUNNING);
+    Futures.on(
+        Futures.done().thenCompose(_ -> recover(table)),
+        _ -> ended(table, Phase.DONE),
+        error -> {
+          if (!context.life().over() && !tools.health().retired(dead)) {
+            LOG.error(
+                "The takeover of {} from {} failed, and will be tried again: {}",
+                table.ref(),
+                dead.name(),
+                "" + error);
+          }
+          ended(table, Phase.FAILED);
+        });
+  }
+
+  private CompletableFuture<Void> recover(TableRecovery table) {
+    BucketRecords records = tools.directory().records();
+    CompletableFuture<Optional<StreamTable>> rescued = rescue(table);
+    return Futures.map(
+            table.entries().keySet(),
+            bucket -> records.read(table.ref(), bucket, table.lastEpoch(bucket)))
+        .thenCompose(
+            all -> {
+              List<Read> left = all.stream().filter(r -> r.record().ownedBy(dead)).toList();
+              // These may fail if the table is dropped, as its owner then stops keeping its IDs.
+              CompletableFuture<List<IdSnapshot>> extended =
+                  Futures.done()
+                      .thenCompose(_ -> tools.ids().extend(left.stream().map(table::ids).toList()));
+              return rescued.thenCompose(
+                  head ->
+                      head.isEmpty()
+                          ? Futures.each(left, records::close)
+                          : extended.thenCompose(ids -> handOn(left, ids, head.get())));
+            });
+  }
+
+  private CompletableFuture<Optional<StreamTable>> rescue(TableRecovery table) {
+    return tools.rescue().finish(source.log(), table.parts(), source.takeRescue(table));
+  }
+
+  private CompletableFuture<Void> handOn(List<Read> left, List<IdSnapshot> ids, StreamTable head) {
+    List<Integer> indexes = IntStream.range(0, left.size()).boxed().toList();
+    return Futures.map(indexes, i -> handOn(left.get(i), ids.get(i), head))
+        .thenAccept(
+            swapped -> {
+              handedOn += swapped.size();
+              tools.directory().news().announce(swapped);
+            });
+  }
+
+  private CompletableFuture<Read> handOn(Read read, IdSnapshot ids, StreamTable head) {
+    Directory directory = tools.directory();
+    long committed = head.committed().get(read.bucket());
+    if (committed < ids.through()) {
+      throw new IllegalStateException(
+          "Bucket %d of %s is committed to %d, short of %d"
+              .formatted(read.bucket(), read.table(), committed, ids.through()));
+    }
+    Member next = directory.place(read, head.layout().buckets());
+    return directory.records().handOver(read, next, ids);
+  }
+
+  private void ended(TableRecovery table, Phase phase) {
+    phases.put(table.ref(), phase);
+    if (handedOn == 0 || phases.containsValue(Phase.RUNNING)) {
+      return;
+    }
+    long tookMs = context.loop().nowMs() - startMs;
+    LOG.warn("Took over {} buckets from {} in {} ms, as {}", handedOn, dead.name(), tookMs, cause);
+    context.counters().add(Counters.Name.TAKEOVERS, 1);
+    context
+        .counters()
+        .record(
+            new NodeStatus.Handoff(context.loop().wallMs(), dead.name(), cause, handedOn, tookMs));
+    handedOn = 0;
+  }
+}
