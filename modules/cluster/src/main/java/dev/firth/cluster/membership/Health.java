@@ -186,7 +186,7 @@ public final class Health {
   boolean canSpareOne() {
     long suspects = watcher.watches().stream().filter(watch -> suspect(watch.member())).count();
     long lost = roster.lately() + suspects;
-    long size = roster.members().size() + roster.lately();
+    long size = (long) roster.members().size() + roster.lately();
     return lost <= Math.max(2, size / 8) && 2 * (lost + 1) <= size;
   }
 

@@ -27,7 +27,8 @@ public final class Heir {
   private final Takeover.Tools tools;
   private Map<Watch, Takeover> takeovers = new LinkedHashMap<>();
 
-  public Heir(Context context, StoredRoster roster, Health health, Directory directory, WriteIds ids) {
+  public Heir(
+      Context context, StoredRoster roster, Health health, Directory directory, WriteIds ids) {
     this.context = context;
     this.roster = roster;
     this.health = health;

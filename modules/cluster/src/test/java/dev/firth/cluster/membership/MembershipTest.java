@@ -12,7 +12,7 @@ import dev.firth.runtime.Peers;
 import dev.firth.store.MemoryStore;
 import dev.firth.store.Store;
 import dev.firth.wire.Answer;
-import dev.firth.wire.Share;
+import dev.firth.wire.Request;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -135,7 +135,7 @@ class MembershipTest {
     }
 
     @Override
-    public void forward(String to, Share share, Consumer<Answer> callback) {
+    public void forward(String to, Request request, Consumer<Answer> callback) {
       throw new UnsupportedOperationException();
     }
   }
