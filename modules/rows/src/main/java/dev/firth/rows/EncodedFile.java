@@ -20,7 +20,7 @@ public record EncodedFile(
     ByteBuf bytes, PartitionSpec spec, StructLike partition, Metrics metrics) {
   static EncodedFile of(
       FinishedFile file, StreamLayout layout, StructLike partition, ByteBufAllocator allocator) {
-    Metrics metrics = file.metrics(filteredFields(layout));
+    Metrics metrics = file.metrics(FinishedFile.METRICS_COLUMNS, filteredFields(layout));
     return new EncodedFile(file.copy(allocator), layout.spec(), partition, metrics);
   }
 
@@ -36,7 +36,7 @@ public record EncodedFile(
   }
 
   /** The fields that readers filter by, however wide the table is. */
-  private static Set<Integer> filteredFields(StreamLayout layout) {
+  static Set<Integer> filteredFields(StreamLayout layout) {
     Set<Integer> ids = new HashSet<>();
     ids.add(layout.keyFieldId());
     for (PartitionField field : layout.spec().fields()) {

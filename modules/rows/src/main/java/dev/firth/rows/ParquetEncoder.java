@@ -1,5 +1,9 @@
 package dev.firth.rows;
 
+import dev.firth.rows.PartitionIndex.Run;
+import dev.firth.rows.parquet.FinishedFile;
+import org.apache.iceberg.Metrics;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import dev.firth.rows.Partitioner.Partition;
@@ -17,7 +21,11 @@ import java.util.Map;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 
-/** Turns checked rows into Parquet files. Any number of threads may do so at once. */
+/**
+ * Turns checked rows into one Parquet file for each Iceberg partition, in the layout's current
+ * schema, with its rows ordered by bucket and then offset. The files can be made a few at a time,
+ * by any number of threads at once.
+ */
 public final class ParquetEncoder {
   /** The offset of imported rows, whose {@code _bucket} and {@code _offset} are null. */
   static final long UNLOGGED = -1;
@@ -26,31 +34,80 @@ public final class ParquetEncoder {
   private static final int FETCHED_RUN_BYTES = 8 << 10;
   private static final int FETCHED_ROW_BYTES = 1 << 10;
 
-  /** Consecutive rows of one share. */
-  private record Run(LoggedRows share, int start, int firstRow, int rowCount) {}
+  /**
+   * For how many columns a flush's files have metrics between them. Many files are small ones, and
+   * full metrics would outweigh their rows until compaction merges them.
+   */
+  private static final int METRICS_PER_FLUSH = 256 * FinishedFile.METRICS_COLUMNS;
 
   private final StreamLayout layout;
+  private final List<LoggedRows> shares;
   private final Field target;
-  private final Map<Integer, Field> sources = new HashMap<>();
-  private final Prefetch prefetch = new Prefetch();
+  private final int bucketColumn;
+  private final int offsetColumn;
+  private final Set<Integer> filteredFields;
+  private final int metricsColumns;
 
-  private ParquetEncoder(StreamLayout layout) {
+  /** The constructor compiles every share's schema, so that later threads only read this. */
+  private final Map<Integer, Field> sources = new HashMap<>();
+
+  private final PartitionIndex index = new PartitionIndex();
+
+  /** The shares' buffers must stay valid for as long as files are asked for. */
+  public ParquetEncoder(StreamLayout layout, List<LoggedRows> unordered) {
     this.layout = layout;
+    this.shares = inOrder(unordered);
     this.target = Field.row(layout.schema().columns(), layout.spec());
+    this.bucketColumn = target.leavesBefore(StreamLayout.BUCKET_COLUMN);
+    this.offsetColumn = target.leavesBefore(StreamLayout.OFFSET_COLUMN);
+    this.filteredFields = EncodedFile.filteredFields(layout);
+    PartitionFinder finder = new PartitionFinder(layout, sources);
+    Indexer indexer = new Indexer();
+    for (LoggedRows share : shares) {
+      finder.partitioner(share).forEachRun(share, indexer);
+      indexer.share++;
+    }
+    index.sort();
+    boolean flush = !shares.isEmpty() && shares.getFirst().offset() != UNLOGGED;
+    this.metricsColumns =
+        Math.min(FinishedFile.METRICS_COLUMNS, METRICS_PER_FLUSH / (flush ? files() : 1));
   }
 
-  /**
-   * One file for each Iceberg partition, in the layout's current schema, with its rows ordered by
-   * bucket and then offset. The shares' buffers are not used once this has returned.
-   */
+  private final class Indexer implements Partitioner.RunAction {
+    int share;
+
+    @Override
+    public void accept(Partition partition, int start, int firstRow, int rowCount) {
+      index.add(partition, share, start, firstRow, rowCount);
+    }
+  }
+
+  /** All the files at once. The shares' buffers are not used once this has returned. */
   public static List<EncodedFile> encode(
       StreamLayout layout, List<LoggedRows> shares, ByteBufAllocator allocator) {
-    ParquetEncoder encoder = new ParquetEncoder(layout);
+    ParquetEncoder encoder = new ParquetEncoder(layout, shares);
+    return encoder.encode(0, encoder.files(), allocator);
+  }
+
+  /** How many files there are, if partitions that have the same hash are counted as one. */
+  public int files() {
+    return index.groups();
+  }
+
+  /** How many columns each file has. */
+  public int columns() {
+    return target.leaves;
+  }
+
+  /** The files whose numbers are {@code from} up to, but not including, {@code to}. */
+  public List<EncodedFile> encode(int from, int to, ByteBufAllocator allocator) {
+    PartitionFinder finder = new PartitionFinder(layout, sources);
     List<EncodedFile> files = new ArrayList<>();
     try {
-      encoder
-          .partition(inOrder(shares))
-          .forEach((partition, runs) -> files.add(encoder.write(partition, runs, allocator)));
+      for (int group = from; group < to; group++) {
+        byPartition(index.group(group), finder)
+            .forEach((partition, runs) -> files.add(write(partition, runs, finder, allocator)));
+      }
       return files;
     } catch (RuntimeException | OutOfMemoryError failure) {
       files.forEach(file -> file.bytes().release());
@@ -88,93 +145,55 @@ public final class ParquetEncoder {
     return ordered;
   }
 
-  private Map<Partition, List<Run>> partition(List<LoggedRows> shares) {
+  private Map<Partition, List<Run>> byPartition(Run[] group, PartitionFinder finder) {
     if (layout.spec().fields().isEmpty()) {
-      List<Run> runs = new ArrayList<>(shares.size());
-      for (LoggedRows share : shares) {
-        runs.add(new Run(share, share.bytes().position(), 0, share.rowCount()));
-      }
-      return runs.isEmpty() ? Map.of() : Map.of(new Partition(List.of()), runs);
+      return Map.of(new Partition(List.of()), List.of(group));
     }
     Map<Partition, List<Run>> partitions = new LinkedHashMap<>();
-    Map<Field, Partitioner> partitioners = new HashMap<>();
-    for (LoggedRows share : shares) {
-      Partitioner partitioner =
-          partitioners.computeIfAbsent(
-              source(share), row -> new Partitioner(row, layout.schema(), layout.spec()));
-      cutIntoRuns(share, partitioner, partitions);
+    for (Run run : group) {
+      LoggedRows share = shares.get(run.share());
+      ByteBuffer rows = RowBytes.littleEndian(share.bytes());
+      Partition partition = finder.partitioner(share).of(share, rows, run.start(), run.firstRow());
+      partitions.computeIfAbsent(partition, _ -> new ArrayList<>()).add(run);
     }
     return partitions;
   }
 
-  private void cutIntoRuns(
-      LoggedRows share, Partitioner partitioner, Map<Partition, List<Run>> to) {
-    Field source = source(share);
-    ByteBuffer rows = RowBytes.littleEndian(share.bytes());
-    int at = rows.position();
-    int start = at;
-    int firstRow = 0;
-    Partition current = partitioner.of(share, rows, at, 0);
-    for (int row = 1; row < share.rowCount(); row++) {
-      at = RowBytes.skip(source, rows, at);
-      Partition next = partitioner.of(share, rows, at, row);
-      if (!next.equals(current)) {
-        runsOf(current, to).add(new Run(share, start, firstRow, row - firstRow));
-        current = next;
-        start = at;
-        firstRow = row;
-      }
-    }
-    runsOf(current, to).add(new Run(share, start, firstRow, share.rowCount() - firstRow));
-  }
-
-  private static List<Run> runsOf(Partition partition, Map<Partition, List<Run>> partitions) {
-    return partitions.computeIfAbsent(partition, _ -> new ArrayList<>());
-  }
-
-  private EncodedFile write(Partition partition, List<Run> runs, ByteBufAllocator allocator) {
+  private EncodedFile write(
+      Partition partition, List<Run> runs, PartitionFinder finder, ByteBufAllocator allocator) {
     int rowCount = 0;
     for (Run run : runs) {
-      rowCount += run.rowCount;
+      rowCount += run.rowCount();
     }
-    int bucketColumn = target.leavesBefore(StreamLayout.BUCKET_COLUMN);
-    int offsetColumn = target.leavesBefore(StreamLayout.OFFSET_COLUMN);
+    Prefetch prefetch = new Prefetch();
     try (ParquetFile file = new ParquetFile(target, bucketColumn, offsetColumn, rowCount)) {
       for (int i = 0; i < runs.size(); i++) {
         if (i % FETCHED_RUNS == 0) {
-          fetch(runs.subList(i, Math.min(i + FETCHED_RUNS, runs.size())));
+          fetch(runs.subList(i, Math.min(i + FETCHED_RUNS, runs.size())), prefetch);
         }
         Run run = runs.get(i);
-        LoggedRows share = run.share;
+        LoggedRows share = shares.get(run.share());
         ParquetFile.Place place =
             share.offset() == UNLOGGED
                 ? null
-                : new ParquetFile.Place(share.bucket(), share.offset() + run.firstRow);
-        file.add(
-            source(share), RowBytes.littleEndian(share.bytes()), run.start, run.rowCount, place);
+                : new ParquetFile.Place(share.bucket(), share.offset() + run.firstRow());
+        ByteBuffer rows = RowBytes.littleEndian(share.bytes());
+        file.add(finder.source(share), rows, run.start(), run.rowCount(), place);
       }
-      return EncodedFile.of(file.finish(), layout, partition, allocator);
+      FinishedFile finished = file.finish();
+      Metrics metrics = finished.metrics(metricsColumns, filteredFields);
+      return new EncodedFile(finished.copy(allocator), layout.spec(), partition, metrics);
     }
   }
 
   /** The rows were logged a second ago, and in another order. */
-  private void fetch(List<Run> runs) {
+  private void fetch(List<Run> runs, Prefetch prefetch) {
     for (Run run : runs) {
-      ByteBuffer bytes = run.share.bytes();
-      int rowBytes = bytes.remaining() / run.share.rowCount();
+      LoggedRows share = shares.get(run.share());
+      int rowBytes = share.bytes().remaining() / share.rowCount();
       // Most of a long row is a value that stays where it is.
-      int length = rowBytes > FETCHED_ROW_BYTES ? 1 : rowBytes * run.rowCount;
-      prefetch.range(bytes, run.start, Math.min(length, FETCHED_RUN_BYTES));
+      int length = rowBytes > FETCHED_ROW_BYTES ? 1 : rowBytes * run.rowCount();
+      prefetch.range(share.bytes(), run.start(), Math.min(length, FETCHED_RUN_BYTES));
     }
-  }
-
-  private Field source(LoggedRows share) {
-    Field source = sources.get(share.schemaId());
-    if (source == null) {
-      Schema schema = requireNonNull(layout.schemas().get(share.schemaId()), "the share's schema");
-      source = Field.row(RowSchema.writtenColumns(schema), PartitionSpec.unpartitioned());
-      sources.put(share.schemaId(), source);
-    }
-    return source;
   }
 }

@@ -31,6 +31,11 @@ public final class PartitionTransform {
             && !transform.isIdentity();
   }
 
+  /** All longs from one multiple of this up to the next give the same answer. */
+  long step() {
+    return byMinute ? 60 * MINUTE_MICROS : 1;
+  }
+
   public @Nullable Object apply(Object value) {
     Object input =
         byMinute && value instanceof Long micros && micros > Long.MIN_VALUE + MINUTE_MICROS

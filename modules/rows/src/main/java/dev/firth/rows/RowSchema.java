@@ -28,8 +28,11 @@ public final class RowSchema {
   private final Field row;
   private final int keyIndex;
   private final int buckets;
+  private final PartitionLimits limits;
 
-  private RowSchema(Schema schema, PartitionSpec spec, Field row, int keyIndex, int buckets) {
+  private RowSchema(
+      Schema schema, Schema current, PartitionSpec spec, Field row, int keyIndex, int buckets) {
+    this.limits = new PartitionLimits(row, current, spec);
     this.schema = schema;
     this.spec = spec;
     this.row = row;
@@ -51,7 +54,7 @@ public final class RowSchema {
     Field key = row.children[keyIndex];
     return switch (key.kind) {
       case INT, LONG, DECIMAL, FIXED, STRING, BINARY ->
-          new RowSchema(schema, layout.spec(), row, keyIndex, layout.buckets());
+          new RowSchema(schema, layout.schema(), layout.spec(), row, keyIndex, layout.buckets());
       case BOOLEAN, FLOAT, DOUBLE, STRUCT, LIST, MAP ->
           throw invalid("Column '" + key.path + "' is a " + key.type + ", which cannot be a key");
     };
@@ -59,7 +62,7 @@ public final class RowSchema {
 
   /** The rows of a table that need not have a bucket key, as imports write them. */
   public static RowSchema unkeyed(Schema schema, PartitionSpec spec) {
-    return new RowSchema(schema, spec, Field.row(writtenColumns(schema), spec), NO_KEY, 1);
+    return new RowSchema(schema, schema, spec, Field.row(writtenColumns(schema), spec), NO_KEY, 1);
   }
 
   boolean isKeyed() {
@@ -72,7 +75,7 @@ public final class RowSchema {
 
   /**
    * Throws INVALID, naming the row and the column, unless the bytes from position to limit are that
-   * many canonical rows, which can become Parquet and whose keys all fall in the bucket.
+   * many canonical rows, which can become Parquet and whose keys all fall in the bucket. They must also be within the {@link PartitionLimits}.
    */
   public void check(ByteBuffer rows, int rowCount, int bucket) {
     if (rowCount < 1) {
@@ -96,6 +99,9 @@ public final class RowSchema {
     }
     if (at != bytes.limit()) {
       throw invalid((bytes.limit() - at) + " bytes follow the last of " + rowCount + " rows");
+    }
+    if (limits.applyTo(rowCount, bytes.remaining())) {
+      limits.check(List.of(new BucketRows(bucket, rowCount, bytes)));
     }
   }
 
@@ -182,12 +188,17 @@ public final class RowSchema {
       }
       mixed |= bucketOfRow[i] != bucketOfRow[0];
     }
-    if (mixed) {
-      return regroup(rows, ends, bucketOfRow);
+    if (rowCount == 0) {
+      return List.of();
     }
-    return rowCount == 0
-        ? List.of()
-        : List.of(new BucketRows(bucketOfRow[0], rowCount, rows.fitted()));
+    List<BucketRows> shares =
+        mixed
+            ? regroup(rows, ends, bucketOfRow)
+            : List.of(new BucketRows(bucketOfRow[0], rowCount, rows.fitted()));
+    if (limits.applyTo(rowCount, ends[rowCount - 1])) {
+      limits.check(shares);
+    }
+    return shares;
   }
 
   /** The columns that writers fill in. */

@@ -118,6 +118,13 @@ public final class RowBytes {
 
   private static int skipItems(Field item, ByteBuffer rows, int at, int count) {
     int next = item.required ? at : at + bitmapBytes(count);
+    if (item.width > 0) {
+      int present = item.required ? count : 0;
+      for (int i = at; i < next; i++) {
+        present += Integer.bitCount(rows.get(i) & 0xFF);
+      }
+      return next + present * item.width;
+    }
     for (int i = 0; i < count; i++) {
       if (item.required || bit(rows, at, i)) {
         next = skip(item, rows, next);

@@ -19,7 +19,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A file's Iceberg metrics, within the same limits as Iceberg's own defaults. */
 final class FileMetrics {
-  private static final int COLUMNS = 100;
   private static final int BOUND_LENGTH = 16;
 
   private final Map<Integer, Long> sizes = new HashMap<>();
@@ -31,13 +30,13 @@ final class FileMetrics {
 
   private FileMetrics() {}
 
-  static Metrics of(List<RowGroup> groups, Set<Integer> alwaysFieldIds) {
+  static Metrics of(List<RowGroup> groups, int columns, Set<Integer> alwaysFieldIds) {
     long rows = RowGroup.rows(groups);
     FileMetrics all = new FileMetrics();
     List<Chunk.Written> first = groups.getFirst().chunks();
     for (int column = 0; column < first.size(); column++) {
       Leaf leaf = first.get(column).leaf();
-      if (column < COLUMNS || alwaysFieldIds.contains(leaf.field().id)) {
+      if (column < columns || alwaysFieldIds.contains(leaf.field().id)) {
         all.add(leaf, groups, column, rows);
       }
     }

@@ -9,6 +9,9 @@ import org.apache.iceberg.Metrics;
 
 /** A Parquet file whose pages are ready, though its long values still lie where they came from. */
 public final class FinishedFile {
+  /** For how many columns a file has metrics, at most, as in Iceberg's own defaults. */
+  public static final int METRICS_COLUMNS = 100;
+
   private final Field row;
   private final List<RowGroup> groups;
 
@@ -17,9 +20,9 @@ public final class FinishedFile {
     this.groups = groups;
   }
 
-  /** In a wide table, only the early columns and the given ones have metrics. */
-  public Metrics metrics(Set<Integer> alwaysFieldIds) {
-    return FileMetrics.of(groups, alwaysFieldIds);
+  /** Only so many leading columns, and the given ones, have metrics. */
+  public Metrics metrics(int columns, Set<Integer> alwaysFieldIds) {
+    return FileMetrics.of(groups, columns, alwaysFieldIds);
   }
 
   /** The file's bytes, for the caller to release. */
