@@ -1,5 +1,6 @@
 package dev.firth.cluster;
 
+import dev.firth.runtime.Gate;
 import dev.firth.runtime.Loop;
 import dev.firth.runtime.Peers;
 import dev.firth.store.Storage;
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * What every part of one incarnation shares.
  *
  * @param bufferBytes the memory for rows that are not yet in an uploaded file
+ * @param uploadSlots bounds the files of large flushes that are being encoded or uploaded
  */
 public record Context(
     Member self,
@@ -22,7 +24,35 @@ public record Context(
     StreamTables streams,
     Counters counters,
     Overload overload,
-    long bufferBytes) {
+    long bufferBytes,
+    Gate uploadSlots) {
+  /** At 125 ms a put, this stores the 10,000 files of the largest write in 2.5 s. */
+  private static final int UPLOAD_SLOTS = 512;
+
+  public Context(
+      Member self,
+      Lifetime life,
+      Loop loop,
+      Storage storage,
+      Peers peers,
+      ByteBufAllocator allocator,
+      StreamTables streams,
+      Counters counters,
+      Overload overload,
+      long bufferBytes) {
+    this(
+        self,
+        life,
+        loop,
+        storage,
+        peers,
+        allocator,
+        streams,
+        counters,
+        overload,
+        bufferBytes,
+        new Gate(UPLOAD_SLOTS));
+  }
 
   public boolean isSelf(@Nullable Member member) {
     return member != null && member.id().equals(self.id());

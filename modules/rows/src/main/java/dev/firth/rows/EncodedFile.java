@@ -15,9 +15,13 @@ import org.apache.iceberg.StructLike;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types.NestedField;
 
-/** A finished Parquet file. Whoever receives it releases {@code bytes}. */
+/** A finished Parquet file. Whoever receives it releases {@code bytes}. The rest stays valid. */
 public record EncodedFile(
-    ByteBuf bytes, PartitionSpec spec, StructLike partition, Metrics metrics) {
+    ByteBuf bytes, int size, PartitionSpec spec, StructLike partition, Metrics metrics) {
+  public EncodedFile(ByteBuf bytes, PartitionSpec spec, StructLike partition, Metrics metrics) {
+    this(bytes, bytes.readableBytes(), spec, partition, metrics);
+  }
+
   static EncodedFile of(
       FinishedFile file, StreamLayout layout, StructLike partition, ByteBufAllocator allocator) {
     Metrics metrics = file.metrics(FinishedFile.METRICS_COLUMNS, filteredFields(layout));
@@ -26,11 +30,17 @@ public record EncodedFile(
 
   /** The file's Iceberg entry, once it has a location. */
   public DataFile at(String uri) {
+    return at(uri, DataFiles.builder(spec));
+  }
+
+  /** The same from a builder for this spec, which costs more to make than a small file does. */
+  public DataFile at(String uri, DataFiles.Builder builder) {
+    builder.clear();
     DataFiles.Builder file =
-        DataFiles.builder(spec)
+        builder
             .withPath(uri)
             .withFormat(FileFormat.PARQUET)
-            .withFileSizeInBytes(bytes.readableBytes())
+            .withFileSizeInBytes(size)
             .withMetrics(metrics);
     return (spec.isPartitioned() ? file.withPartition(partition) : file).build();
   }

@@ -1,15 +1,11 @@
 package dev.firth.rows;
 
 import dev.firth.rows.PartitionIndex.Run;
-import dev.firth.rows.parquet.FinishedFile;
-import org.apache.iceberg.Metrics;
-import java.util.Set;
-import static java.util.Objects.requireNonNull;
-
 import dev.firth.rows.Partitioner.Partition;
 import dev.firth.rows.format.Field;
 import dev.firth.rows.format.Prefetch;
 import dev.firth.rows.format.RowBytes;
+import dev.firth.rows.parquet.FinishedFile;
 import dev.firth.rows.parquet.ParquetFile;
 import io.netty.buffer.ByteBufAllocator;
 import java.nio.ByteBuffer;
@@ -18,8 +14,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.apache.iceberg.PartitionSpec;
-import org.apache.iceberg.Schema;
+import java.util.Set;
+import org.apache.iceberg.Metrics;
 
 /**
  * Turns checked rows into one Parquet file for each Iceberg partition, in the layout's current

@@ -43,7 +43,9 @@ public final class PartitionLimits {
     this.spec = spec;
     this.columns = spec.isPartitioned() ? columns(current) : 1;
     this.partitions =
-        spec.isPartitioned() ? Math.clamp(COLUMN_CHUNKS / columns, 1, PARTITIONS) : Integer.MAX_VALUE;
+        spec.isPartitioned()
+            ? Math.clamp(COLUMN_CHUNKS / columns, 1, PARTITIONS)
+            : Integer.MAX_VALUE;
     this.valuesCanBeLong =
         spec.partitionType().fields().stream()
             .anyMatch(

@@ -1,12 +1,12 @@
 package dev.firth.rows;
 
-import java.util.Objects;
-import dev.firth.rows.format.Kind;
 import dev.firth.rows.format.Field;
+import dev.firth.rows.format.Kind;
 import dev.firth.rows.format.RowBytes;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;

@@ -75,7 +75,8 @@ public final class RowSchema {
 
   /**
    * Throws INVALID, naming the row and the column, unless the bytes from position to limit are that
-   * many canonical rows, which can become Parquet and whose keys all fall in the bucket. They must also be within the {@link PartitionLimits}.
+   * many canonical rows, which can become Parquet and whose keys all fall in the bucket. They must
+   * also be within the {@link PartitionLimits}.
    */
   public void check(ByteBuffer rows, int rowCount, int bucket) {
     if (rowCount < 1) {

@@ -19,15 +19,20 @@ public final class Gate {
 
   /** Runs the work when there is room. Work heavier than the limit runs alone. */
   public <T> CompletableFuture<T> run(long weight, Supplier<CompletableFuture<T>> work) {
+    return acquire(weight).thenCompose(_ -> work.get()).whenComplete((_, _) -> release(weight));
+  }
+
+  /** Takes room when there is some, for a caller that will release it, perhaps in parts. */
+  public CompletableFuture<Void> acquire(long weight) {
     CompletableFuture<Void> turn = new CompletableFuture<>();
     waiting.addLast(new Waiter(weight, turn));
     admit();
-    return turn.thenCompose(_ -> work.get())
-        .whenComplete(
-            (_, _) -> {
-              used -= weight;
-              admit();
-            });
+    return turn;
+  }
+
+  public void release(long weight) {
+    used -= weight;
+    admit();
   }
 
   /** Work that ends at once comes back here, and a long queue must not become a deep stack. */

@@ -1,7 +1,7 @@
 package dev.firth.tables;
 
+import dev.firth.tables.manifest.Entries;
 import java.util.List;
-import org.apache.iceberg.DataFile;
 
 /**
  * Uploaded files that hold exactly the rows of some offset ranges. A version takes a flush whole,
@@ -11,7 +11,7 @@ import org.apache.iceberg.DataFile;
  * @param throughMs the wall time before which everything acknowledged for these buckets is in this
  *     flush or an earlier one
  */
-public record Flush(List<Range> ranges, List<DataFile> files, long oldestAckMs, long throughMs) {
+public record Flush(List<Range> ranges, List<Entries> files, long oldestAckMs, long throughMs) {
   /** The offsets {@code from} up to, but not including, {@code to}. */
   public record Range(int bucket, long from, long to) {}
 }

@@ -27,8 +27,7 @@ final class CommitTest {
     BaseTable read = cluster.read();
     assertThat(read.snapshots()).hasSize(1);
     assertThat(uris(files(read.newScan())))
-        .containsExactlyInAnyOrder(
-            first.files().getFirst().location(), second.files().getFirst().location());
+        .containsExactlyInAnyOrder(TestCluster.uri(table, first), TestCluster.uri(table, second));
     assertThat(read.currentSnapshot().summary())
         .containsEntry("firth.offsets", "15,0")
         .containsEntry("total-records", "15")

@@ -74,7 +74,7 @@ final class Fleet {
         .thenCompose(
             _ -> {
               Flush flush = cluster.flush(table, bucket, offset, offset + 1);
-              flushed.addAll(TestCluster.uris(flush.files()));
+              flushed.add(TestCluster.uri(table, flush));
               long startMs = loop.nowMs();
               return cluster
                   .node(bucket)

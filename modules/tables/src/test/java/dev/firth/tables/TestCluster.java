@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.firth.runtime.Json;
 import dev.firth.runtime.ManualLoop;
 import dev.firth.runtime.api.ApiResponse;
+import dev.firth.tables.manifest.Entries;
 import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
 import java.nio.ByteBuffer;
@@ -132,10 +133,14 @@ final class TestCluster {
         .withMetrics(new Metrics(rows, counts, counts, counts, null, bounds, bounds));
   }
 
+  static String uri(StreamTable table, Flush flush) {
+    return flush.files().getFirst().decode(table.layout().spec()).getFirst().location();
+  }
+
   Flush flush(StreamTable table, int bucket, long from, long to) {
     return new Flush(
         List.of(new Flush.Range(bucket, from, to)),
-        List.of(file(table, to - from)),
+        List.of(Entries.of(table.layout().spec(), List.of(file(table, to - from)))),
         loop.wallMs(),
         loop.wallMs());
   }

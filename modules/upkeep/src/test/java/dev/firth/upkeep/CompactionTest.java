@@ -55,7 +55,7 @@ class CompactionTest {
   @Test
   void aBusierTableIsRewrittenOnceAndAFileBornLargeNever() {
     Engine engine = new Engine(node);
-    DataFile large = flush(5_000_000).files().getFirst();
+    DataFile large = node.firstFile(flush(5_000_000));
     flushes(200, 150_000);
 
     assertThat(node.count("compacted_bytes")).isBetween(20_000_000L, 200 * 155_000L);
@@ -128,7 +128,7 @@ class CompactionTest {
   @Test
   void aDamagedFileIsLeftAloneAndTheRestAreMerged() {
     Engine engine = new Engine(node);
-    String damaged = flush(10).files().getFirst().location();
+    String damaged = node.firstFile(flush(10)).location();
     node.store
         .put(node.storage.key(damaged).orElseThrow(), Unpooled.wrappedBuffer(new byte[50]))
         .join();

@@ -22,6 +22,7 @@ import dev.firth.tables.Owners;
 import dev.firth.tables.Peer;
 import dev.firth.tables.StreamTable;
 import dev.firth.tables.Tables;
+import dev.firth.tables.manifest.Entries;
 import dev.firth.upkeep.Upkeep.Standing;
 import dev.firth.wire.Answer;
 import dev.firth.wire.Request;
@@ -97,7 +98,12 @@ final class OneNode implements Owners, Peers {
       flushedBytes += file.bytes().readableBytes();
       loop.await(storage.put(key, file.bytes()));
     }
-    return new Flush(ranges, files, loop.wallMs(), loop.wallMs());
+    return new Flush(
+        ranges, List.of(Entries.of(table.layout().spec(), files)), loop.wallMs(), loop.wallMs());
+  }
+
+  DataFile firstFile(Flush flush) {
+    return flush.files().getFirst().decode(table().layout().spec()).getFirst();
   }
 
   /** The data files on the store, whether or not the table has them. */

@@ -72,7 +72,7 @@ class OrphansTest {
     assertThat(node.storedFiles()).isEmpty();
   }
 
-  private static String uri(Flush flush) {
-    return flush.files().getFirst().location();
+  private String uri(Flush flush) {
+    return node.firstFile(flush).location();
   }
 }

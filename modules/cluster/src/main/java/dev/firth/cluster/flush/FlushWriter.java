@@ -1,13 +1,11 @@
 package dev.firth.cluster.flush;
 
 import dev.firth.cluster.Context;
-import dev.firth.cluster.Counters;
 import dev.firth.rows.EncodedFile;
 import dev.firth.rows.LoggedRows;
 import dev.firth.rows.ParquetEncoder;
 import dev.firth.rows.StreamLayout;
 import dev.firth.runtime.Futures;
-import dev.firth.tables.DataKey;
 import dev.firth.tables.Flush;
 import dev.firth.tables.StreamTable;
 import io.netty.buffer.ByteBufAllocator;
@@ -16,15 +14,38 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import org.apache.iceberg.DataFile;
 
 /** Turns logged rows into uploaded Parquet files. */
 public final class FlushWriter {
   /** The most rows, in bytes, for one flush: large for readers, yet quick to upload. */
   public static final int FLUSH_BYTES = 32 << 20;
 
-  /** Rows as Parquet in memory. {@link #upload} releases the files. */
-  public record Encoded(List<Flush.Range> ranges, List<EncodedFile> files) {}
+  /** So many of a flush's files are encoded at once and wait for no other flush. Most have one. */
+  public static final int FIRST_FILES = 8;
+
+  /** A flush whose first files are in memory. {@link #upload} releases them and makes the rest. */
+  public static final class Encoded {
+    private final List<Flush.Range> ranges;
+    private final ParquetEncoder encoder;
+    private final int firstCount;
+    private final List<EncodedFile> first;
+    private final CompletableFuture<Void> rowsFree = new CompletableFuture<>();
+
+    private Encoded(StreamLayout layout, List<LoggedRows> rows, ByteBufAllocator allocator) {
+      ranges = ranges(rows);
+      encoder = new ParquetEncoder(layout, rows);
+      firstCount = Math.min(encoder.files(), FIRST_FILES);
+      first = encoder.encode(0, firstCount, allocator);
+      if (firstCount == encoder.files()) {
+        rowsFree.complete(null);
+      }
+    }
+
+    /** Runs the action once the shares' buffers are no longer needed, which is mostly at once. */
+    public void whenRowsAreFree(Runnable action) {
+      Futures.on(rowsFree, _ -> action.run(), _ -> {});
+    }
+  }
 
   private final Context context;
 
@@ -35,33 +56,18 @@ public final class FlushWriter {
   /** Encodes shares, which come in log order. The supplier is called off the loop. */
   public CompletableFuture<Encoded> encode(StreamLayout layout, Supplier<List<LoggedRows>> shares) {
     ByteBufAllocator allocator = context.allocator();
-    return context
-        .loop()
-        .bulk(
-            () -> {
-              List<LoggedRows> rows = shares.get();
-              return new Encoded(ranges(rows), ParquetEncoder.encode(layout, rows, allocator));
-            });
+    return context.loop().bulk(() -> new Encoded(layout, shares.get(), allocator));
   }
 
   /** The incarnation is the one whose log holds the rows. */
   public CompletableFuture<Flush> upload(
       StreamTable table, String incarnation, Encoded encoded, long oldestAckMs, long throughMs) {
-    return Futures.map(encoded.files(), file -> upload(table, incarnation, file))
-        .thenApply(files -> new Flush(encoded.ranges(), files, oldestAckMs, throughMs));
-  }
-
-  private CompletableFuture<DataFile> upload(
-      StreamTable table, String incarnation, EncodedFile file) {
-    String key = DataKey.fresh(table.dataPrefix(), context.loop(), incarnation, false);
-    DataFile entry = file.at(context.storage().uri(key));
-    context.counters().add(Counters.Name.FLUSHED_FILES, 1);
-    context.counters().add(Counters.Name.FLUSHED_BYTES, entry.fileSizeInBytes());
-    return context
-        .storage()
-        .put(key, file.bytes())
-        .whenComplete((_, _) -> file.bytes().release())
-        .thenApply(_ -> entry);
+    FlushUpload upload = new FlushUpload(context, table, incarnation);
+    upload.add(encoded.first);
+    return upload
+        .finish(encoded.encoder, encoded.firstCount)
+        .whenComplete((_, _) -> encoded.rowsFree.complete(null))
+        .thenApply(files -> new Flush(encoded.ranges, files, oldestAckMs, throughMs));
   }
 
   private static List<Flush.Range> ranges(List<LoggedRows> shares) {

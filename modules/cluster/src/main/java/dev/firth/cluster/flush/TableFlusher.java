@@ -216,7 +216,7 @@ public final class TableFlusher {
         .thenCompose(
             encoded -> {
               job.encodedMs = context.loop().nowMs();
-              job.sections.forEach(Section::release);
+              encoded.whenRowsAreFree(() -> sections.forEach(Section::release));
               job.sections.clear();
               return writer.upload(
                   current, context.self().id(), encoded, job.oldestAckWallMs, throughMs);

@@ -43,15 +43,19 @@ final class ManifestCopier {
   static List<List<Manifest>> split(List<Manifest> manifests) {
     List<List<Manifest>> runs = new ArrayList<>();
     long bytes = 0;
+    long files = 0;
     for (Manifest manifest : manifests) {
       if (runs.isEmpty()
           || bytes + manifest.length() > TARGET_BYTES
+          || files >= Manifest.FULL_FILES
           || runs.getLast().getFirst().specId() != manifest.specId()) {
         runs.add(new ArrayList<>());
         bytes = 0;
+        files = 0;
       }
       runs.getLast().add(manifest);
       bytes += manifest.length();
+      files += manifest.liveFiles();
     }
     return runs;
   }

@@ -109,7 +109,10 @@ final class Merger {
     }
     Map<List<Integer>, List<Manifest>> tiers = new LinkedHashMap<>();
     for (Manifest m : manifests.reversed()) {
-      if (!m.deletes() && m.liveFiles() > 0 && m.length() < FULL_BYTES) {
+      if (!m.deletes()
+          && m.liveFiles() > 0
+          && m.liveFiles() < Manifest.FULL_FILES
+          && m.length() < FULL_BYTES) {
         tiers
             .computeIfAbsent(List.of(m.specId(), tier(m.liveFiles())), _ -> new ArrayList<>())
             .add(m);

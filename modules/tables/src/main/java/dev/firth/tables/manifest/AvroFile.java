@@ -33,9 +33,6 @@ import org.jspecify.annotations.Nullable;
  * for every file and draws its sync marker from the system's randomness.
  */
 final class AvroFile {
-  /** Below this size a file costs its request, not its bytes. */
-  private static final int COMPRESS_FROM_BYTES = 32 << 10;
-
   static {
     // Loading this class is what teaches Avro's schema parser Iceberg's maps.
     try {
@@ -64,16 +61,15 @@ final class AvroFile {
     return bytes.toByteArray();
   }
 
-  /** A file of one block. Its sync marker is a hash of its name. */
+  /** The sync marker is a hash of its name. */
   static byte[] write(
-      String uri, String schema, Map<String, String> properties, int count, byte[] records) {
-    boolean compress = records.length >= COMPRESS_FROM_BYTES;
+      String uri, String schema, Map<String, String> properties, Blocks records) {
     SequencedMap<String, String> header = new LinkedHashMap<>(new TreeMap<>(properties));
     header.putFirst(Checksums.AVRO_PROPERTY, Checksums.BLANK);
     header.put(DataFileConstants.SCHEMA, schema);
     header.put(
         DataFileConstants.CODEC,
-        compress ? DataFileConstants.DEFLATE_CODEC : DataFileConstants.NULL_CODEC);
+        records.compressed() ? DataFileConstants.DEFLATE_CODEC : DataFileConstants.NULL_CODEC);
     UUID hash = UUID.nameUUIDFromBytes(uri.getBytes(UTF_8));
     byte[] sync =
         ByteBuffer.allocate(DataFileConstants.SYNC_SIZE)
@@ -93,11 +89,7 @@ final class AvroFile {
               }
               out.writeMapEnd();
               out.writeFixed(sync);
-              if (count > 0) {
-                out.writeLong(count);
-                out.writeBytes(compress ? deflate(records) : records);
-                out.writeFixed(sync);
-              }
+              records.writeTo(out, sync);
             });
     return Checksums.fill(file);
   }
@@ -114,15 +106,6 @@ final class AvroFile {
 
   static StructLike struct(@Nullable Object... values) {
     return new Values(values);
-  }
-
-  private static byte[] deflate(byte[] records) throws IOException {
-    ByteArrayOutputStream bytes = new ByteArrayOutputStream(records.length / 4);
-    try (Deflater deflater = new Deflater(Deflater.BEST_SPEED, true);
-        OutputStream out = new DeflaterOutputStream(bytes, deflater, 16 << 10)) {
-      out.write(records);
-    }
-    return bytes.toByteArray();
   }
 
   private record Values(@Nullable Object[] values) implements StructLike {

@@ -40,6 +40,8 @@ public final class EntryFormat {
   /** Passes on the live files of a data manifest. */
   public static void read(
       byte[] file, Manifest manifest, PartitionSpec spec, Consumer<Entry> action) {
+    // A new builder would derive an Avro schema from the spec, and its file would keep it.
+    DataFiles.Builder builder = DataFiles.builder(spec);
     AvroFile.read(
         file,
         of(spec).schema(),
@@ -50,7 +52,7 @@ public final class EntryFormat {
                     requireNonNullElse(r.get(1, Long.class), manifest.snapshotId()),
                     requireNonNullElse(r.get(2, Long.class), manifest.sequence()),
                     requireNonNullElse(r.get(3, Long.class), manifest.sequence()),
-                    dataFile(r.get(4, StructLike.class), spec)));
+                    dataFile(r.get(4, StructLike.class), spec, builder)));
           }
         });
   }
@@ -124,7 +126,7 @@ public final class EntryFormat {
   }
 
   @SuppressWarnings("unchecked") // The reader's schema fixes the types of the maps and lists.
-  private static DataFile dataFile(StructLike r, PartitionSpec spec) {
+  private static DataFile dataFile(StructLike r, PartitionSpec spec, DataFiles.Builder builder) {
     Metrics metrics =
         new Metrics(
             r.get(4, Long.class),
@@ -134,8 +136,9 @@ public final class EntryFormat {
             r.get(9, Map.class),
             r.get(10, Map.class),
             r.get(11, Map.class));
+    builder.clear();
     DataFiles.Builder file =
-        DataFiles.builder(spec)
+        builder
             .withPath(r.get(1, String.class))
             .withFormat(r.get(2, String.class))
             .withFileSizeInBytes(r.get(5, Long.class))

@@ -24,6 +24,9 @@ public record Manifest(
     List<Bounds> partitions) {
   public static final long UNASSIGNED = -1;
 
+  /** A manifest of so many files gets no more, since changing one file means copying them all. */
+  public static final int FULL_FILES = 32_768;
+
   /** How many files have one status, and their rows. */
   public record Count(int files, long rows) {
     public static final Count NONE = new Count(0, 0);

@@ -7,7 +7,6 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import dev.firth.runtime.Json;
 import dev.firth.tables.manifest.Manifest.Count;
-import java.io.ByteArrayOutputStream;
 import java.util.List;
 import java.util.Map;
 import org.apache.iceberg.PartitionSpec;
@@ -30,7 +29,7 @@ public final class ManifestBuilder {
   private final long snapshotId;
   private final RecordFormat format;
   private final PartitionRanges ranges;
-  private final ByteArrayOutputStream records = new ByteArrayOutputStream(1024);
+  private final Blocks records = new Blocks();
   private Count added = Count.NONE;
   private Count existing = Count.NONE;
   private Count deleted = Count.NONE;
@@ -48,26 +47,28 @@ public final class ManifestBuilder {
   }
 
   public ManifestBuilder add(Entries entries) {
-    entries
-        .files()
-        .forEach(
-            file ->
-                records.writeBytes(
-                    EntryFormat.encode(EntryFormat.ADDED, snapshotId, null, null, file)));
+    entries.forEach(
+        file ->
+            records.add(1, EntryFormat.encode(EntryFormat.ADDED, snapshotId, null, null, file)));
     ranges.add(entries.partitions());
-    added = added.plus(new Count(entries.files().size(), entries.rows()));
+    added = added.plus(new Count(entries.files(), entries.rows()));
     return this;
   }
 
   /** Keeps files that were new in a manifest which is now part of a version. */
   public void keep(Entries entries, Manifest from) {
-    for (byte[] file : entries.files()) {
-      records.writeBytes(
-          EntryFormat.encode(
-              EntryFormat.EXISTING, from.snapshotId(), from.sequence(), from.sequence(), file));
-    }
+    entries.forEach(
+        file ->
+            records.add(
+                1,
+                EntryFormat.encode(
+                    EntryFormat.EXISTING,
+                    from.snapshotId(),
+                    from.sequence(),
+                    from.sequence(),
+                    file)));
     ranges.add(entries.partitions());
-    existing = existing.plus(new Count(entries.files().size(), entries.rows()));
+    existing = existing.plus(new Count(entries.files(), entries.rows()));
     minSequence = Math.min(minSequence, from.sequence());
   }
 
@@ -83,9 +84,7 @@ public final class ManifestBuilder {
   }
 
   public Built build(String uri) {
-    int count = added.files() + existing.files() + deleted.files();
-    byte[] file =
-        AvroFile.write(uri, format.avroSchema(), HEADERS.get(spec), count, records.toByteArray());
+    byte[] file = AvroFile.write(uri, format.avroSchema(), HEADERS.get(spec), records);
     Manifest manifest =
         new Manifest(
             uri,
@@ -111,8 +110,8 @@ public final class ManifestBuilder {
 
   private void copy(int status, long snapshot, Entry entry) {
     byte[] file = EntryFormat.encodeFile(format, entry.file());
-    records.writeBytes(
-        EntryFormat.encode(status, snapshot, entry.sequence(), entry.fileSequence(), file));
+    records.add(
+        1, EntryFormat.encode(status, snapshot, entry.sequence(), entry.fileSequence(), file));
     ranges.add(entry.file().partition());
   }
 

@@ -48,7 +48,8 @@ public final class ManifestList {
             "format-version", "2",
             "snapshot-id", Long.toString(snapshotId),
             "sequence-number", Long.toString(sequence));
-    return AvroFile.write(uri, FORMAT.avroSchema(), properties, manifests.size(), records);
+    return AvroFile.write(
+        uri, FORMAT.avroSchema(), properties, new Blocks().add(manifests.size(), records));
   }
 
   public static List<Manifest> read(byte[] file) {

@@ -1,0 +1,137 @@
+package dev.firth.cluster.flush;
+
+import dev.firth.cluster.Context;
+import dev.firth.cluster.Counters;
+import dev.firth.rows.EncodedFile;
+import dev.firth.rows.ParquetEncoder;
+import dev.firth.runtime.Futures;
+import dev.firth.tables.DataKey;
+import dev.firth.tables.StreamTable;
+import dev.firth.tables.manifest.Entries;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import io.netty.buffer.ByteBufAllocator;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.PartitionSpec;
+
+/**
+ * Uploads one flush's files. A file is encoded only when the node has a slot to upload it in, and
+ * only its compressed manifest entry outlives the upload. So memory does not grow with the number
+ * of files. A flush asks for one batch of slots at a time, so flushes take turns.
+ */
+final class FlushUpload {
+  /** Enough files for their entries to compress well, and few enough to encode in a moment. */
+  private static final int BATCH_FILES = 32;
+
+  /** A file takes one more slot for each so many columns, since its footer grows with them. */
+  private static final int COLUMNS_PER_SLOT = 256;
+
+  private final Context context;
+  private final StreamTable table;
+  private final String incarnation;
+  private final List<CompletableFuture<Entries>> batches = new ArrayList<>();
+  private boolean failed;
+
+  /** The incarnation is the one whose log holds the rows. */
+  FlushUpload(Context context, StreamTable table, String incarnation) {
+    this.context = context;
+    this.table = table;
+    this.incarnation = incarnation;
+  }
+
+  /** Uploads files that are already encoded, without waiting for slots. */
+  void add(List<EncodedFile> files) {
+    track(upload(files, () -> {}));
+  }
+
+  /**
+   * Encodes and uploads the files from this number on. Answers with all the flush's entries, and
+   * neither succeeds nor fails while the encoder is still in use.
+   */
+  CompletableFuture<List<Entries>> finish(ParquetEncoder encoder, int from) {
+    CompletableFuture<Void> started = new CompletableFuture<>();
+    start(encoder, from, started);
+    return started.thenCompose(_ -> Futures.map(batches, batch -> batch));
+  }
+
+  private void start(ParquetEncoder encoder, int from, CompletableFuture<Void> started) {
+    if (from < encoder.files() && context.life().over()) {
+      track(
+          CompletableFuture.failedFuture(
+              new FirthException(ErrorCode.UNAVAILABLE, "Flushing has stopped")));
+    }
+    if (from == encoder.files() || failed) {
+      started.complete(null);
+      return;
+    }
+    int slotsPerFile = 1 + encoder.columns() / COLUMNS_PER_SLOT;
+    int to = Math.min(encoder.files(), from + Math.ceilDiv(BATCH_FILES, slotsPerFile));
+    int slots = (to - from) * slotsPerFile;
+    Futures.on(
+        context.uploadSlots().acquire(slots),
+        _ -> {
+          track(encodeAndUpload(encoder, from, to, slotsPerFile));
+          start(encoder, to, started);
+        },
+        started::completeExceptionally);
+  }
+
+  /** Each file gives its slots back as soon as it is stored, so a slow put holds up no other. */
+  private CompletableFuture<Entries> encodeAndUpload(
+      ParquetEncoder encoder, int from, int to, int slotsPerFile) {
+    ByteBufAllocator allocator = context.allocator();
+    int[] held = {to - from};
+    Runnable releaseOne =
+        () -> {
+          if (held[0] > 0) {
+            held[0]--;
+            context.uploadSlots().release(slotsPerFile);
+          }
+        };
+    return context
+        .loop()
+        .bulk(() -> encoder.encode(from, to, allocator))
+        .thenCompose(files -> upload(files, releaseOne))
+        .whenComplete((_, _) -> IntStream.range(0, held[0]).forEach(_ -> releaseOne.run()));
+  }
+
+  private void track(CompletableFuture<Entries> batch) {
+    batches.add(batch);
+    Futures.on(batch, _ -> {}, _ -> failed = true);
+  }
+
+  private CompletableFuture<Entries> upload(List<EncodedFile> files, Runnable afterEach) {
+    List<String> keys =
+        files.stream()
+            .map(_ -> DataKey.fresh(table.dataPrefix(), context.loop(), incarnation, false))
+            .toList();
+    List<String> uris = keys.stream().map(context.storage()::uri).toList();
+    PartitionSpec spec = table.layout().spec();
+    CompletableFuture<Entries> entries = context.loop().compute(() -> entries(spec, files, uris));
+    CompletableFuture<Void> stored =
+        Futures.each(
+            IntStream.range(0, files.size()).boxed().toList(),
+            i -> put(keys.get(i), files.get(i)).whenComplete((_, _) -> afterEach.run()));
+    return Futures.both(stored, entries, (_, _) -> entries);
+  }
+
+  private CompletableFuture<Void> put(String key, EncodedFile file) {
+    context.counters().add(Counters.Name.FLUSHED_FILES, 1);
+    context.counters().add(Counters.Name.FLUSHED_BYTES, file.size());
+    return context.storage().put(key, file.bytes()).whenComplete((_, _) -> file.bytes().release());
+  }
+
+  private static Entries entries(PartitionSpec spec, List<EncodedFile> files, List<String> uris) {
+    DataFiles.Builder builder = DataFiles.builder(spec);
+    List<DataFile> described = new ArrayList<>(files.size());
+    for (int i = 0; i < files.size(); i++) {
+      described.add(files.get(i).at(uris.get(i), builder));
+    }
+    return Entries.of(spec, described);
+  }
+}
