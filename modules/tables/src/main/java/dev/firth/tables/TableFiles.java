@@ -1,20 +1,27 @@
 package dev.firth.tables;
 
+import dev.firth.tables.manifest.Entries;
 import dev.firth.tables.manifest.Manifest;
 import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collector;
 import org.apache.iceberg.DataFile;
+import org.apache.iceberg.PartitionSpec;
 
 /** What compaction, retention and the search for orphans need of tables. Used on the loop. */
 public interface TableFiles {
   /** Reads the table's current version from the store, after this call. */
   CompletableFuture<Optional<Version>> current(TableName name);
 
-  /** The live data files of one of a version's manifests. Manifests never change. */
-  CompletableFuture<List<LiveFile>> read(Version version, Manifest manifest);
+  /**
+   * Collects the live data files of one of a version's manifests, off the loop. A file takes
+   * kilobytes with its metrics, so keep only what is needed. Manifests never change.
+   */
+  <A, T> CompletableFuture<T> read(
+      Version version, Manifest manifest, Collector<LiveFile, A, T> collector);
 
   /**
    * Replaces files by others that hold the same rows or, when {@code added} is empty, drops them.
@@ -24,7 +31,7 @@ public interface TableFiles {
    * @param writer the incarnation that wrote the added files
    */
   CompletableFuture<Boolean> rewrite(
-      TableRef table, List<LiveFile> removed, List<DataFile> added, String writer);
+      TableRef table, List<LiveFile> removed, List<NewFile> added, String writer);
 
   /**
    * Merges manifests in a version of their own, for a table that has no flushes to carry a merge.
@@ -58,11 +65,23 @@ public interface TableFiles {
    *
    * @param hasDeletes whether a delete file may apply to it, so that it can be dropped but not
    *     copied
+   * @param manifest the one that it was read from
    */
-  record LiveFile(DataFile file, long sequence, boolean hasDeletes) {
+  record LiveFile(DataFile file, long sequence, boolean hasDeletes, Manifest manifest) {
     /** All that a rewrite needs, in a tenth of the memory. */
     public LiveFile withoutMetrics() {
-      return new LiveFile(file.copyWithoutStats(), sequence, hasDeletes);
+      return new LiveFile(file.copyWithoutStats(), sequence, hasDeletes, manifest);
+    }
+  }
+
+  /** A file that a rewrite adds, with its manifest entry already encoded. */
+  record NewFile(String uri, Entries entry) {
+    public static NewFile of(PartitionSpec spec, DataFile file) {
+      return new NewFile(file.location(), Entries.of(spec, List.of(file)));
+    }
+
+    public long bytes() {
+      return entry.bytes();
     }
   }
 }

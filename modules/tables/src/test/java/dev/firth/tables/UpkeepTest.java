@@ -9,12 +9,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.firth.runtime.api.Access;
 import dev.firth.runtime.api.ApiRequest;
 import dev.firth.tables.TableFiles.LiveFile;
+import dev.firth.tables.TableFiles.NewFile;
 import dev.firth.wire.FirthException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.DataFile;
@@ -162,7 +164,14 @@ final class UpkeepTest {
     TestNode sleeper = cluster.node(1);
     sleeper.awake = new CompletableFuture<>();
     CompletableFuture<Boolean> rewrite =
-        sleeper.tables.files().rewrite(table.ref(), live(cluster), List.of(copy), "node-1");
+        sleeper
+            .tables
+            .files()
+            .rewrite(
+                table.ref(),
+                live(cluster),
+                List.of(NewFile.of(table.layout().spec(), copy)),
+                "node-1");
     cluster.loop.advance(1_000);
 
     cluster.frozen.add("node-1");
@@ -284,7 +293,7 @@ final class UpkeepTest {
     TableFiles files = cluster.nodes.getLast().tables.files();
     TableFiles.Version version = cluster.loop.await(files.current(EVENTS)).orElseThrow();
     return version.manifests().stream()
-        .flatMap(m -> cluster.loop.await(files.read(version, m)).stream())
+        .flatMap(m -> cluster.loop.await(files.read(version, m, Collectors.toList())).stream())
         .toList();
   }
 
@@ -293,6 +302,12 @@ final class UpkeepTest {
         cluster.file(table, files.stream().mapToLong(f -> f.file().recordCount()).sum());
     TestNode node = cluster.nodes.getLast();
     return cluster.loop.await(
-        node.tables.files().rewrite(table.ref(), files, List.of(copy), node.incarnation()));
+        node.tables
+            .files()
+            .rewrite(
+                table.ref(),
+                files,
+                List.of(NewFile.of(table.layout().spec(), copy)),
+                node.incarnation()));
   }
 }

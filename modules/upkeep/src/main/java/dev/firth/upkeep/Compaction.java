@@ -4,23 +4,32 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.runtime.Futures;
 import dev.firth.tables.TableFiles.LiveFile;
+import dev.firth.tables.TableFiles.NewFile;
 import dev.firth.tables.TableFiles.Version;
 import dev.firth.tables.manifest.Manifest;
 import dev.firth.upkeep.Tiers.Merge;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.apache.iceberg.DataFile;
 
 /** Keeps one table's small files few. Two nodes that do so at once only waste work. */
 final class Compaction {
-  private static final int FILES_PER_COMMIT = 512;
+  /** Each merged file's manifest entry, of up to a few kilobytes, is held until the commit. */
+  private static final int MERGES_PER_COMMIT = 4_096;
+
   private static final long BYTES_PER_COMMIT = 256 << 20;
+
+  /**
+   * A round reads and copies the entries of all the small files, so it waits until it can merge one
+   * in so many of them.
+   */
+  private static final int WORTHWHILE_ONE_IN = 8;
 
   private final Context context;
   private final Merger merger;
   private final Survey survey;
   private final Leftovers leftovers;
+  private final Throttle throttle;
 
   /** At the last survey: when it was, the table's live files, and those worth merging. */
   private long surveyedMs;
@@ -28,12 +37,17 @@ final class Compaction {
   private long liveFiles;
   private long waiting;
 
-  private boolean surveyDue = true;
+  /** About how many small files the whole table had then. */
+  private long smallFiles;
 
-  Compaction(Context context, Merger merger, Leftovers leftovers) {
+  /** How much of the ring of partitions must still be surveyed before compaction can rest. */
+  private double unsurveyed = 1;
+
+  Compaction(Context context, Merger merger, Leftovers leftovers, Throttle throttle) {
     this.context = context;
     this.merger = merger;
     this.leftovers = leftovers;
+    this.throttle = throttle;
     this.survey = new Survey(context);
   }
 
@@ -43,79 +57,97 @@ final class Compaction {
 
   /** Compacts if it is time to. Answers with about how many more files must come before it is. */
   CompletableFuture<Long> step(Version version, int compactAt) {
-    long lacking = compactAt - waiting - (liveFiles(version) - liveFiles);
-    boolean recent = context.loop().nowMs() - surveyedMs < context.pace().settleMs();
-    if (lacking > 0 && recent && !surveyDue) {
+    long lacking = due(compactAt) - waiting - (liveFiles(version) - liveFiles);
+    long startMs = context.loop().nowMs();
+    if (unsurveyed <= 0 && lacking > 0 && startMs - surveyedMs < context.pace().settleMs()) {
       return completedFuture(lacking);
     }
-    return survey
-        .of(version)
-        .thenCompose(files -> compact(version, plan(version, files, compactAt)))
-        .thenApply(committed -> committed ? 0 : compactAt - waiting);
+    unsurveyed = unsurveyed <= 0 ? 1 : unsurveyed;
+    return merger
+        .holding(
+            survey.mostFiles(version),
+            () ->
+                survey
+                    .next(version)
+                    .thenCompose(slice -> plan(version, slice, compactAt))
+                    .thenCompose(merges -> compact(version, merges, startMs)))
+        .thenApply(_ -> unsurveyed > 0 ? 0 : due(compactAt) - waiting);
   }
 
-  private List<Merge> plan(Version version, List<SmallFile> files, int compactAt) {
+  private long due(int compactAt) {
+    return Math.max(compactAt, smallFiles / WORTHWHILE_ONE_IN);
+  }
+
+  private CompletableFuture<List<Merge>> plan(Version version, Slice slice, int compactAt) {
     long settledBeforeMs = context.loop().wallMs() - context.pace().settleMs();
-    int columns = version.table().schema().idToName().size();
-    List<Merge> merges = new Tiers(columns, settledBeforeMs).choose(files);
-    long chosen = merges.stream().mapToLong(merge -> merge.files().size()).sum();
-    surveyedMs = context.loop().nowMs();
-    surveyDue = false;
-    liveFiles = liveFiles(version);
-    waiting = chosen < compactAt ? chosen : 0;
-    return oneCommit(chosen < compactAt ? merges.stream().filter(Merge::settled).toList() : merges);
+    Tiers tiers = new Tiers(version.table().schema().idToName().size(), settledBeforeMs);
+    List<SmallFile> files = survey.mergeable(version, slice);
+    return context
+        .loop()
+        .background(() -> tiers.choose(files))
+        .thenApply(
+            merges -> {
+              long inSlice = merges.stream().mapToLong(merge -> merge.files().size()).sum();
+              long chosen = (long) (inSlice / slice.share());
+              surveyedMs = context.loop().nowMs();
+              unsurveyed -= slice.share();
+              liveFiles = liveFiles(version);
+              smallFiles = Math.min(liveFiles, (long) (files.size() / slice.share()));
+              throttle.surveyed(chosen);
+              boolean enough = chosen >= due(compactAt);
+              waiting = enough ? 0 : chosen;
+              return oneCommit(enough ? merges : merges.stream().filter(Merge::settled).toList());
+            });
   }
 
   private static List<Merge> oneCommit(List<Merge> merges) {
     List<Merge> taken = new ArrayList<>();
-    long files = 0;
     long bytes = 0;
     for (Merge merge : merges) {
-      if (files < FILES_PER_COMMIT && bytes < BYTES_PER_COMMIT) {
+      if (taken.size() < MERGES_PER_COMMIT && bytes < BYTES_PER_COMMIT) {
         taken.add(merge);
-        files += merge.files().size();
         bytes += merge.weight();
       }
     }
     return taken;
   }
 
-  private CompletableFuture<Boolean> compact(Version version, List<Merge> merges) {
+  private CompletableFuture<Void> compact(Version version, List<Merge> merges, long startMs) {
     Merger.Job job = new Merger.Job(version.table(), context.owners().incarnation());
-    return Futures.each(merges, merge -> merger.run(job, merge))
-        .thenCompose(_ -> commit(job))
+    return merger
+        .run(job, merges)
+        .thenCompose(_ -> commit(job, startMs))
         .whenComplete(
             (_, error) -> {
               survey.giveUpOn(job.unreadable());
               if (error != null) {
-                surveyDue = true;
+                unsurveyed = 1;
                 leftovers.add(job.table().ref(), job.keys());
               }
             });
   }
 
-  private CompletableFuture<Boolean> commit(Merger.Job job) {
+  private CompletableFuture<Void> commit(Merger.Job job, long startMs) {
     if (job.merged().isEmpty()) {
-      return completedFuture(false);
+      return Futures.done();
     }
     List<LiveFile> removed =
         job.merged().stream().flatMap(m -> m.inputs().stream()).map(SmallFile::live).toList();
-    List<DataFile> added = job.merged().stream().map(Merger.Merged::output).toList();
-    surveyDue = true;
+    List<NewFile> added = job.merged().stream().map(Merger.Merged::output).toList();
+    unsurveyed = 1;
     return context
         .files()
         .rewrite(job.table().ref(), removed, added, job.incarnation())
-        .thenApply(
+        .thenAccept(
             committed -> {
               if (committed) {
+                throttle.compacted(removed.size() - added.size(), context.loop().nowMs() - startMs);
                 context.count("compactions", 1);
                 context.count("compacted_files", removed.size());
-                context.count(
-                    "compacted_bytes", added.stream().mapToLong(DataFile::fileSizeInBytes).sum());
+                context.count("compacted_bytes", added.stream().mapToLong(NewFile::bytes).sum());
               } else {
                 context.count("compactions_lost", 1);
               }
-              return committed;
             });
   }
 }

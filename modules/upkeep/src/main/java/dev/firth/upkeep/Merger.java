@@ -9,6 +9,7 @@ import dev.firth.runtime.Gate;
 import dev.firth.store.Blob;
 import dev.firth.tables.DataKey;
 import dev.firth.tables.Definition;
+import dev.firth.tables.TableFiles.NewFile;
 import dev.firth.tables.rules.StreamRules;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.ArrayList;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.apache.iceberg.DataFile;
 import org.slf4j.Logger;
@@ -28,10 +30,18 @@ final class Merger {
   /** Rows that compress well reach this, once decoded, long before their file is large. */
   private static final long FULL_PLAIN_BYTES = 40 << 20;
 
-  private static final int READS_AT_ONCE = 32;
+  private static final long MEMORY_BYTES = 3 * Tiers.MERGE_BYTES;
+
+  /** At 125 ms each, these read 2,000 tiny files a second, about what half a core can merge. */
+  private static final int READS_AT_ONCE = 256;
+
+  /** A read counts once more for each so many bytes, which leaves the link to the writes. */
+  private static final int READ_BYTES = 32 << 10;
+
+  private static final int MOST_PER_READ = 8;
 
   /** A file that holds the rows of others. */
-  record Merged(List<SmallFile> inputs, DataFile output) {}
+  record Merged(List<SmallFile> inputs, NewFile output) {}
 
   /**
    * One table's compaction, as far as it has got.
@@ -53,7 +63,8 @@ final class Merger {
 
   private final Context context;
   private final ByteBufAllocator allocator;
-  private final Gate memory = new Gate(3 * Tiers.MERGE_BYTES);
+  private final Gate memory = new Gate(MEMORY_BYTES);
+  private final Gate surveyed = new Gate(2 * Slice.FILES);
   private final Gate reads = new Gate(READS_AT_ONCE);
 
   Merger(Context context, ByteBufAllocator allocator) {
@@ -61,12 +72,23 @@ final class Merger {
     this.allocator = allocator;
   }
 
+  /** Runs a round that holds so many files' entries. A small one waits for no other. */
+  <T> CompletableFuture<T> holding(long files, Supplier<CompletableFuture<T>> round) {
+    return files <= Survey.REMEMBERED_FILES ? round.get() : surveyed.run(files, round);
+  }
+
+  /** A job queues only as many merges as can run at once, so that tables take turns. */
+  CompletableFuture<Void> run(Job job, List<Tiers.Merge> merges) {
+    Gate turn = new Gate(MEMORY_BYTES);
+    return Futures.each(merges, merge -> turn.run(merge.weight(), () -> run(job, merge)));
+  }
+
   /** Adds what comes of the merge to the job: a file for each schema that its inputs are in. */
-  CompletableFuture<Void> run(Job job, Tiers.Merge merge) {
+  private CompletableFuture<Void> run(Job job, Tiers.Merge merge) {
     return memory.run(
         merge.weight(),
         () ->
-            Futures.map(merge.files(), file -> reads.run(1, () -> read(file)))
+            Futures.map(merge.files(), this::read)
                 .thenCompose(blobs -> context.loop().background(() -> open(merge.files(), blobs)))
                 .thenCompose(
                     inputs -> {
@@ -83,7 +105,8 @@ final class Merger {
 
   private CompletableFuture<Optional<Blob>> read(SmallFile file) {
     String key = context.storage().key(file.uri()).orElseThrow();
-    return context.storage().getRange(key, 0, (int) file.bytes());
+    long weight = Math.min(MOST_PER_READ, 1 + file.bytes() / READ_BYTES);
+    return reads.run(weight, () -> context.storage().getRange(key, 0, (int) file.bytes()));
   }
 
   private static List<Input> open(List<SmallFile> files, List<Optional<Blob>> blobs) {
@@ -158,14 +181,14 @@ final class Merger {
     }
   }
 
-  private CompletableFuture<DataFile> upload(Job job, EncodedFile file, boolean full) {
+  private CompletableFuture<NewFile> upload(Job job, EncodedFile file, boolean full) {
     String key = DataKey.fresh(job.table.dataPrefix(), context.loop(), job.incarnation, full);
-    DataFile entry = file.at(context.storage().uri(key));
+    String uri = context.storage().uri(key);
     job.keys.add(key);
     return context
         .storage()
         .put(key, file.bytes())
         .whenComplete((_, _) -> file.bytes().release())
-        .thenApply(_ -> entry);
+        .thenCompose(_ -> context.loop().background(() -> NewFile.of(file.spec(), file.at(uri))));
   }
 }

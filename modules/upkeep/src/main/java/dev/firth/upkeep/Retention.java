@@ -1,6 +1,11 @@
 package dev.firth.upkeep;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.stream.Collectors.filtering;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.reducing;
+import static java.util.stream.Collectors.teeing;
+import static java.util.stream.Collectors.toList;
 
 import dev.firth.runtime.Futures;
 import dev.firth.store.Storage;
@@ -96,18 +101,19 @@ final class Retention {
     Manifest manifest = manifests.next();
     return context
         .files()
-        .read(version, manifest)
+        .read(
+            version,
+            manifest,
+            teeing(
+                reducing(NEVER, (LiveFile live) -> newestMs(live.file(), column), Math::min),
+                filtering(
+                    (LiveFile live) -> newestMs(live.file(), column) < cutoffMs,
+                    mapping(LiveFile::withoutMetrics, toList())),
+                Map::entry))
         .thenCompose(
-            files -> {
-              long earliest = NEVER;
-              for (LiveFile live : files) {
-                long newestMs = newestMs(live.file(), column);
-                earliest = Math.min(earliest, newestMs);
-                if (newestMs < cutoffMs) {
-                  old.add(live.withoutMetrics());
-                }
-              }
-              earliestMs.put(manifest.uri(), earliest);
+            found -> {
+              earliestMs.put(manifest.uri(), found.getKey());
+              old.addAll(found.getValue());
               return find(version, manifests, column, cutoffMs, old);
             });
   }

@@ -22,6 +22,7 @@ final class TendedTable {
   private final Compaction compaction;
   private final Retention retention;
   private final Function<String, CompletableFuture<Standing>> standingOf;
+  private final Throttle throttle = new Throttle();
   private long sequence = -1;
   private long liveFiles;
   private long visitedMs;
@@ -39,11 +40,15 @@ final class TendedTable {
     this.context = context;
     this.name = name;
     this.leftovers = leftovers;
-    this.compaction = new Compaction(context, merger, leftovers);
+    this.compaction = new Compaction(context, merger, leftovers, throttle);
     this.retention = new Retention(context);
     this.standingOf = standingOf;
     this.changedMs = context.loop().nowMs();
     this.sweepDueMs = changedMs + context.loop().random().nextLong(context.pace().sweepMs());
+  }
+
+  Throttle throttle() {
+    return throttle;
   }
 
   /** Answers with how long the next visit can wait. */
@@ -78,9 +83,11 @@ final class TendedTable {
   }
 
   private CompletableFuture<Long> compact(Version version, UpkeepRules rules) {
-    return rules.compacts() && !leftovers.full()
-        ? compaction.step(version, rules.compactAt()).thenApply(this::untilArrivalOf)
-        : completedFuture(context.pace().idleVisitMs());
+    if (rules.compacts() && !leftovers.full()) {
+      return compaction.step(version, rules.compactAt()).thenApply(this::untilArrivalOf);
+    }
+    throttle.surveyed(0);
+    return completedFuture(context.pace().idleVisitMs());
   }
 
   private CompletableFuture<Long> mergeManifests(Version version) {

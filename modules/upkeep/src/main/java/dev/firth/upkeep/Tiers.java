@@ -5,7 +5,6 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.apache.iceberg.DataFile;
 
 /**
  * Chooses which small files to merge. A file joins a merge only if that leaves it in a large file,
@@ -42,7 +41,7 @@ final class Tiers {
     files.stream()
         .sorted(Comparator.comparing(SmallFile::uri))
         .forEach(
-            file -> partitions.computeIfAbsent(partition(file), _ -> new ArrayList<>()).add(file));
+            file -> partitions.computeIfAbsent(file.partition(), _ -> new ArrayList<>()).add(file));
     List<Merge> merges = new ArrayList<>();
     partitions.values().forEach(oldestFirst -> choose(oldestFirst, merges));
     return merges;
@@ -84,14 +83,5 @@ final class Tiers {
 
   private long weight(SmallFile file) {
     return file.bytes() + fileOverhead;
-  }
-
-  private static List<Object> partition(SmallFile small) {
-    DataFile file = small.live().file();
-    List<Object> key = new ArrayList<>(List.of(file.specId()));
-    for (int i = 0; i < file.partition().size(); i++) {
-      key.add(file.partition().get(i, Object.class));
-    }
-    return key;
   }
 }

@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
-import org.apache.iceberg.DataFile;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 
@@ -65,7 +64,7 @@ final class ManifestCopier {
    *
    * @param removed the URIs of the files to mark deleted
    */
-  CompletableFuture<Manifest> copy(List<Manifest> run, Set<String> removed, List<DataFile> added) {
+  CompletableFuture<Manifest> copy(List<Manifest> run, Set<String> removed, List<Entries> added) {
     return Waves.flatMap(
             run, Waves.RECORDS, m -> context.heads().bytes(m.uri()).thenApply(List::of))
         .thenCompose(files -> write(run, files, removed, added));
@@ -99,7 +98,7 @@ final class ManifestCopier {
   }
 
   private CompletableFuture<Manifest> write(
-      List<Manifest> run, List<byte[]> files, Set<String> removed, List<DataFile> added) {
+      List<Manifest> run, List<byte[]> files, Set<String> removed, List<Entries> added) {
     PartitionSpec spec =
         withItsColumns(
             table.spec(run.isEmpty() ? added.getFirst().specId() : run.getFirst().specId()));
@@ -123,7 +122,8 @@ final class ManifestCopier {
                       }
                     });
               }
-              return builder.add(Entries.of(spec, added)).build(uri);
+              added.forEach(builder::add);
+              return builder.build(uri);
             })
         .thenCompose(
             built -> context.storage().put(key, built.file()).thenApply(_ -> built.manifest()));

@@ -11,12 +11,12 @@ import dev.firth.tables.head.Heads;
 import dev.firth.tables.head.Keys;
 import dev.firth.tables.head.Released;
 import dev.firth.tables.head.Waves;
+import dev.firth.tables.manifest.Entries;
 import dev.firth.tables.manifest.EntryFormat;
 import dev.firth.tables.manifest.Manifest;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -27,9 +27,9 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Collector;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.apache.iceberg.DataFile;
 
 /** Tables as compaction and retention see them. */
 public final class Rewrites implements TableFiles {
@@ -60,22 +60,24 @@ public final class Rewrites implements TableFiles {
   }
 
   @Override
-  public CompletableFuture<List<LiveFile>> read(Version version, Manifest manifest) {
+  public <A, T> CompletableFuture<T> read(
+      Version version, Manifest manifest, Collector<LiveFile, A, T> collector) {
     return heads
         .bytes(manifest.uri())
-        .thenCompose(bytes -> context.loop().background(() -> liveFiles(version, manifest, bytes)));
+        .thenCompose(
+            bytes -> context.loop().background(() -> collect(version, manifest, bytes, collector)));
   }
 
   @Override
   public CompletableFuture<Boolean> rewrite(
-      TableRef table, List<LiveFile> removed, List<DataFile> added, String writer) {
+      TableRef table, List<LiveFile> removed, List<NewFile> added, String writer) {
     return new Rewrite(table, removed, added, writer)
         .attempt(ATTEMPTS)
         .thenCompose(
             done ->
                 done || added.isEmpty()
                     ? completedFuture(done)
-                    : release(table, added.stream().map(DataFile::location).toList())
+                    : release(table, added.stream().map(NewFile::uri).toList())
                         .thenApply(_ -> false));
   }
 
@@ -157,17 +159,21 @@ public final class Rewrites implements TableFiles {
                     Manifest.lastDeleteSequence(contents.manifests())));
   }
 
-  private static List<LiveFile> liveFiles(Version version, Manifest manifest, byte[] bytes) {
-    List<LiveFile> files = new ArrayList<>();
+  private static <A, T> T collect(
+      Version version, Manifest manifest, byte[] bytes, Collector<LiveFile, A, T> collector) {
+    A files = collector.supplier().get();
     EntryFormat.read(
         bytes,
         manifest,
         version.table().spec(manifest.specId()),
         entry -> {
           long sequence = entry.sequence();
-          files.add(new LiveFile(entry.file(), sequence, version.lastDeleteSequence() >= sequence));
+          boolean hasDeletes = version.lastDeleteSequence() >= sequence;
+          collector
+              .accumulator()
+              .accept(files, new LiveFile(entry.file(), sequence, hasDeletes, manifest));
         });
-    return files;
+    return collector.finisher().apply(files);
   }
 
   /** One rewrite. Its manifests are written here, so that its turn at the committer is short. */
@@ -175,13 +181,13 @@ public final class Rewrites implements TableFiles {
     private final TableRef table;
     private final List<LiveFile> removed;
     private final Set<String> removedUris;
-    private final List<DataFile> added;
+    private final List<NewFile> added;
     private final String writer;
 
     /** The sequence number of the oldest file whose rows were copied. */
     private final long oldestCopied;
 
-    Rewrite(TableRef table, List<LiveFile> removed, List<DataFile> added, String writer) {
+    Rewrite(TableRef table, List<LiveFile> removed, List<NewFile> added, String writer) {
       this.table = table;
       this.removed = removed;
       this.removedUris = removed.stream().map(f -> f.file().location()).collect(Collectors.toSet());
@@ -232,7 +238,7 @@ public final class Rewrites implements TableFiles {
               once(head),
               table.uuid(),
               replacement,
-              added.stream().mapToLong(DataFile::fileSizeInBytes).sum(),
+              added.stream().mapToLong(NewFile::bytes).sum(),
               removed.stream().mapToLong(live -> live.file().fileSizeInBytes()).sum(),
               oldestCopied);
       return commits
@@ -250,19 +256,14 @@ public final class Rewrites implements TableFiles {
         return completedFuture(Optional.empty());
       }
       ManifestCopier copier = copier(version, head);
-      NavigableSet<Long> sequences =
-          removed.stream().map(LiveFile::sequence).collect(Collectors.toCollection(TreeSet::new));
-      List<Manifest> suspects =
-          version.manifests().reversed().stream()
-              .filter(m -> m.liveFiles() > 0 && spans(m, sequences))
-              .sorted(Comparator.comparingInt(Manifest::specId))
-              .toList();
-      Map<Integer, List<DataFile>> unplaced =
+      List<Manifest> suspects = suspects(version, removed);
+      Map<Integer, List<Entries>> unplaced =
           added.stream()
-              .collect(Collectors.groupingBy(DataFile::specId, TreeMap::new, Collectors.toList()));
+              .map(NewFile::entry)
+              .collect(Collectors.groupingBy(Entries::specId, TreeMap::new, Collectors.toList()));
       Function<List<Manifest>, CompletableFuture<List<Manifest>>> copy =
           run -> {
-            List<DataFile> files = unplaced.remove(run.getFirst().specId());
+            List<Entries> files = unplaced.remove(run.getFirst().specId());
             return copier
                 .copy(run, removedUris, files == null ? List.of() : files)
                 .thenApply(List::of);
@@ -281,6 +282,27 @@ public final class Rewrites implements TableFiles {
                     : Optional.empty();
               });
     }
+  }
+
+  /**
+   * The manifests that may hold the files: those that they were read from or, where one of these
+   * has since been merged, the later ones that span its files' sequence numbers.
+   */
+  private static List<Manifest> suspects(Version version, List<LiveFile> files) {
+    Set<String> present =
+        version.manifests().stream().map(Manifest::uri).collect(Collectors.toSet());
+    Set<String> sources = files.stream().map(f -> f.manifest().uri()).collect(Collectors.toSet());
+    List<LiveFile> moved =
+        files.stream().filter(f -> !present.contains(f.manifest().uri())).toList();
+    NavigableSet<Long> sequences =
+        moved.stream().map(LiveFile::sequence).collect(Collectors.toCollection(TreeSet::new));
+    long movedAfter = moved.stream().mapToLong(f -> f.manifest().sequence()).min().orElse(0);
+    return version.manifests().reversed().stream()
+        .filter(m -> m.liveFiles() > 0)
+        .filter(
+            m -> sources.contains(m.uri()) || (m.sequence() > movedAfter && spans(m, sequences)))
+        .sorted(Comparator.comparingInt(Manifest::specId))
+        .toList();
   }
 
   private static boolean spans(Manifest manifest, NavigableSet<Long> sequences) {
