@@ -12,6 +12,12 @@ public final class FlowLimits {
   /** What a share costs beyond its rows, for its frame, its ID and its answer. Measured. */
   public static final int SHARE_COST = 8_000;
 
+  /** What a file costs beyond its rows, for its request and its manifest entry. Measured. */
+  public static final int FILE_COST = 24_000;
+
+  /** What each column adds to that, even if all its values are null. Measured. */
+  public static final int COLUMN_CHUNK_COST = 200;
+
   /**
    * A node may owe as much as it has paid in this time. It covers a tick and a flush, and leaves
    * most of the 10 s for an heir to pay instead.

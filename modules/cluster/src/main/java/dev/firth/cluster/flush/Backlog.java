@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 public final class Backlog {
   /** One table's part of the backlog. */
   public final class Account {
+    public final FileAccount files = new FileAccount(context.loop(), fileBacklog);
     private long debt;
     private boolean late;
 
@@ -62,7 +63,9 @@ public final class Backlog {
       if (late) {
         return "its earlier writes are still being committed";
       }
-      return memoryUsed() >= context.bufferBytes() ? "the node's write buffer is full" : null;
+      return memoryUsed() >= context.bufferBytes()
+          ? "the node's write buffer is full"
+          : files.stopReason();
     }
 
     /**
@@ -86,6 +89,7 @@ public final class Backlog {
   private final Runnable roomMade;
   private final Window window;
   private final FlushQueue flushes;
+  private final FileBacklog fileBacklog;
   private final Set<TableFlusher> active = new LinkedHashSet<>();
   private long totalDebt;
   private long reserved;
@@ -99,6 +103,7 @@ public final class Backlog {
     this.log = log;
     this.roomMade = roomMade;
     this.window = new Window(context.loop());
+    this.fileBacklog = new FileBacklog(context.loop());
     this.flushes = new FlushQueue(context.loop(), () -> Math.max(totalDebt, window.burst()) / 2);
     this.lastCommitMs = context.loop().nowMs();
   }
@@ -122,6 +127,7 @@ public final class Backlog {
     double logging = (double) Math.max(readDelayMs, log.delayMs()) / LOG_MS;
     window.review(Math.max(logging, (double) flushes.delayMs() / FLUSH_MS));
     flushes.startNext();
+    fileBacklog.review();
     active.forEach(table -> table.account().late = table.oldestInvisibleMs() > LATE_MS);
   }
 

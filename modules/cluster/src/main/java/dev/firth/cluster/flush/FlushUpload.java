@@ -31,6 +31,11 @@ final class FlushUpload {
   /** A file takes one more slot for each so many columns, since its footer grows with them. */
   private static final int COLUMNS_PER_SLOT = 256;
 
+  /** One flush stores about so many files in the time of one put. */
+  private static final int LEADING_BATCHES = 8;
+
+  private final Runnable afterEachFile;
+  private final CompletableFuture<Void> leadingFilesStored;
   private final Context context;
   private final StreamTable table;
   private final String incarnation;
@@ -38,7 +43,14 @@ final class FlushUpload {
   private boolean failed;
 
   /** The incarnation is the one whose log holds the rows. */
-  FlushUpload(Context context, StreamTable table, String incarnation) {
+  FlushUpload(
+      Context context,
+      StreamTable table,
+      String incarnation,
+      Runnable afterEachFile,
+      CompletableFuture<Void> leadingFilesStored) {
+    this.afterEachFile = afterEachFile;
+    this.leadingFilesStored = leadingFilesStored;
     this.context = context;
     this.table = table;
     this.incarnation = incarnation;
@@ -56,7 +68,9 @@ final class FlushUpload {
   CompletableFuture<List<Entries>> finish(ParquetEncoder encoder, int from) {
     CompletableFuture<Void> started = new CompletableFuture<>();
     start(encoder, from, started);
-    return started.thenCompose(_ -> Futures.map(batches, batch -> batch));
+    return started
+        .thenCompose(_ -> Futures.map(batches, batch -> batch))
+        .whenComplete((_, _) -> leadingFilesStored.complete(null));
   }
 
   private void start(ParquetEncoder encoder, int from, CompletableFuture<Void> started) {
@@ -91,6 +105,7 @@ final class FlushUpload {
           if (held[0] > 0) {
             held[0]--;
             context.uploadSlots().release(slotsPerFile);
+            afterEachFile.run();
           }
         };
     return context
@@ -103,6 +118,9 @@ final class FlushUpload {
   private void track(CompletableFuture<Entries> batch) {
     batches.add(batch);
     Futures.on(batch, _ -> {}, _ -> failed = true);
+    if (batches.size() == LEADING_BATCHES) {
+      Futures.on(Futures.each(batches, each -> each), leadingFilesStored::complete, _ -> {});
+    }
   }
 
   private CompletableFuture<Entries> upload(List<EncodedFile> files, Runnable afterEach) {

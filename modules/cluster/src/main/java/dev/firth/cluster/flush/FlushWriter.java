@@ -30,6 +30,8 @@ public final class FlushWriter {
     private final int firstCount;
     private final List<EncodedFile> first;
     private final CompletableFuture<Void> rowsFree = new CompletableFuture<>();
+    private final CompletableFuture<Void> leadingFilesStored = new CompletableFuture<>();
+    private Runnable afterEachFile = () -> {};
 
     private Encoded(StreamLayout layout, List<LoggedRows> rows, ByteBufAllocator allocator) {
       ranges = ranges(rows);
@@ -44,6 +46,16 @@ public final class FlushWriter {
     /** Runs the action once the shares' buffers are no longer needed, which is mostly at once. */
     public void whenRowsAreFree(Runnable action) {
       Futures.on(rowsFree, _ -> action.run(), _ -> {});
+    }
+
+    /** Sets what runs each time that one of the files after the first few has been stored. */
+    void afterEachFile(Runnable action) {
+      afterEachFile = action;
+    }
+
+    /** Completes when a few hundred files are stored, or all if there are fewer, or one fails. */
+    CompletableFuture<Void> leadingFilesStored() {
+      return leadingFilesStored;
     }
   }
 
@@ -62,7 +74,9 @@ public final class FlushWriter {
   /** The incarnation is the one whose log holds the rows. */
   public CompletableFuture<Flush> upload(
       StreamTable table, String incarnation, Encoded encoded, long oldestAckMs, long throughMs) {
-    FlushUpload upload = new FlushUpload(context, table, incarnation);
+    FlushUpload upload =
+        new FlushUpload(
+            context, table, incarnation, encoded.afterEachFile, encoded.leadingFilesStored);
     upload.add(encoded.first);
     return upload
         .finish(encoded.encoder, encoded.firstCount)

@@ -3,8 +3,10 @@ package dev.firth.cluster.flush;
 import static java.util.Objects.requireNonNull;
 
 import dev.firth.cluster.Context;
+import dev.firth.cluster.FlowLimits;
 import dev.firth.cluster.KnownTable;
 import dev.firth.cluster.log.Section;
+import dev.firth.rows.PartitionLimits;
 import dev.firth.runtime.Futures;
 import dev.firth.tables.Flush;
 import dev.firth.tables.StreamTable;
@@ -39,6 +41,11 @@ public final class TableFlusher {
   private static final long GATHER_MS = 3_000;
 
   private static final long BUSY_BYTES_PER_MS = 1_000;
+
+  /** So many files take seconds to store, and have no time to wait for their tick. */
+  private static final long EARLY_FILES_COST =
+      PartitionLimits.PARTITIONS / 2L * FlowLimits.FILE_COST;
+
   private static final long RETRY_MS = 500;
   private static final long DOUBT_MS = 50;
   private static final long SLOW_MS = 7_500;
@@ -46,6 +53,7 @@ public final class TableFlusher {
   private static final class Job {
     final List<Section> sections = new ArrayList<>();
     final CompletableFuture<Void> committed = new CompletableFuture<>();
+    final FileAccount.Debt files;
     final long firstSlot;
     final long sinceMs;
     final long oldestAckWallMs;
@@ -58,7 +66,8 @@ public final class TableFlusher {
     boolean urgent;
     @Nullable Flush uploaded;
 
-    Job(long firstSlot, long sinceMs, long oldestAckWallMs) {
+    Job(long firstSlot, long sinceMs, long oldestAckWallMs, FileAccount.Debt files) {
+      this.files = files;
       this.firstSlot = firstSlot;
       this.sinceMs = sinceMs;
       this.oldestAckWallMs = oldestAckWallMs;
@@ -104,7 +113,12 @@ public final class TableFlusher {
     }
     Job job = filling;
     if (job == null) {
-      job = new Job(section.slot(), context.loop().nowMs(), section.loggedWallMs());
+      job =
+          new Job(
+              section.slot(),
+              context.loop().nowMs(),
+              section.loggedWallMs(),
+              account.files.openDebt());
       filling = job;
       jobs.addLast(job);
       backlog.setActive(this, true);
@@ -112,8 +126,9 @@ public final class TableFlusher {
     job.sections.add(section);
     job.bytes += section.memoryBytes();
     job.cost += section.cost();
+    job.files.addThrough(section.slot());
     bytesSinceTick += section.memoryBytes();
-    if (backlog.flushEarly(job.bytes, job.cost)) {
+    if (backlog.flushEarly(job.bytes, job.cost) || job.files.cost() >= EARLY_FILES_COST) {
       cut();
     }
     if (!tickSet) {
@@ -133,6 +148,7 @@ public final class TableFlusher {
   /** Drops everything, because the table is gone or the log now belongs to an heir. */
   public void close() {
     closed = true;
+    account.files.close();
     if (filling != null) {
       discard(filling);
       filling = null;
@@ -180,6 +196,7 @@ public final class TableFlusher {
     if (filling != null) {
       Job job = filling;
       filling = null;
+      account.files.flushWasCut();
       job.cutMs = context.loop().nowMs();
       write(job, context.loop().wallMs());
     }
@@ -187,9 +204,12 @@ public final class TableFlusher {
 
   private void write(Job job, long throughMs) {
     Futures.on(
-        account.pay(job.cost, job.sinceMs, () -> encodeAndUpload(job, throughMs)),
+        account
+            .pay(job.cost, job.sinceMs, () -> encodeAndUpload(job, throughMs))
+            .thenCompose(upload -> upload),
         flush -> {
           account.hold(-job.bytes);
+          job.files.close();
           job.uploaded = flush;
           job.uploadedMs = context.loop().nowMs();
           maybeCommit();
@@ -208,7 +228,8 @@ public final class TableFlusher {
         });
   }
 
-  private CompletableFuture<Flush> encodeAndUpload(Job job, long throughMs) {
+  /** A flush of very many files leaves the queue of flushes early, as it would block it. */
+  private CompletableFuture<CompletableFuture<Flush>> encodeAndUpload(Job job, long throughMs) {
     StreamTable current = table.current();
     List<Section> sections = List.copyOf(job.sections);
     return writer
@@ -218,8 +239,11 @@ public final class TableFlusher {
               job.encodedMs = context.loop().nowMs();
               encoded.whenRowsAreFree(() -> sections.forEach(Section::release));
               job.sections.clear();
-              return writer.upload(
-                  current, context.self().id(), encoded, job.oldestAckWallMs, throughMs);
+              encoded.afterEachFile(job.files::payOne);
+              CompletableFuture<Flush> upload =
+                  writer.upload(
+                      current, context.self().id(), encoded, job.oldestAckWallMs, throughMs);
+              return encoded.leadingFilesStored().thenApply(_ -> upload);
             });
   }
 
@@ -227,6 +251,7 @@ public final class TableFlusher {
     job.sections.forEach(Section::release);
     account.hold(-job.bytes);
     account.owe(-job.cost);
+    job.files.close();
   }
 
   private void maybeCommit() {

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.cluster.Counters;
 import dev.firth.cluster.FlowLimits;
+import dev.firth.cluster.flush.FileAccount;
 import dev.firth.cluster.log.Entry;
 import dev.firth.ids.BucketIds;
 import dev.firth.ids.Sighting;
@@ -173,6 +174,11 @@ public final class OwnedBucket {
   }
 
   private void append(Share share, Consumer<Answer> callback) {
+    long filesCost = table.chargeFiles(share);
+    if (filesCost == FileAccount.NO_ROOM) {
+      callback.accept(overloaded("the node has no room yet for the files of so many partitions"));
+      return;
+    }
     long offset = nextOffset;
     int rowCount = share.rowCount();
     int length = share.rows().remaining();
@@ -180,7 +186,7 @@ public final class OwnedBucket {
     Entry entry =
         new Entry(number, epoch, offset, rowCount, share.schemaId(), length, digest, share.id());
     try {
-      table.append(entry, share.rows());
+      table.append(entry, share.rows(), filesCost);
       ids.add(share.id(), new Sighting.Recent(offset, rowCount, share.schemaId(), digest));
     } catch (RuntimeException | Error e) {
       // The log, the IDs and the offset may no longer agree. The store still does.
@@ -189,7 +195,7 @@ public final class OwnedBucket {
     taken.add(share.place().ticket());
     nextOffset += rowCount;
     bytes.add(length);
-    load.add(length + FlowLimits.SHARE_COST);
+    load.add(length + FlowLimits.SHARE_COST + filesCost);
     table.log().answer(ack(offset, rowCount, false), callback);
   }
 

@@ -5,6 +5,7 @@ import dev.firth.cluster.Counters;
 import dev.firth.cluster.FlowLimits;
 import dev.firth.cluster.KnownTable;
 import dev.firth.cluster.flush.Backlog;
+import dev.firth.cluster.flush.FileAccount;
 import dev.firth.cluster.flush.TableFlusher;
 import dev.firth.cluster.log.Entry;
 import dev.firth.cluster.log.LogWriter;
@@ -96,10 +97,16 @@ public final class OwnedTable {
     flusher.close();
   }
 
-  void append(Entry entry, ByteBuffer rows) {
+  /** See {@link FileAccount#charge}. */
+  long chargeFiles(Share share) {
+    return account().files.charge(known.current().layout(), share);
+  }
+
+  void append(Entry entry, ByteBuffer rows, long filesCost) {
     long cost = (long) entry.length() + FlowLimits.SHARE_COST;
     account().hold(log.append(known.ref(), entry, rows, cost));
     account().owe(cost);
+    account().files.logged(log.openSlot(), filesCost);
     context.counters().add(Counters.Name.WRITES, 1);
     context.counters().add(Counters.Name.WRITE_BYTES, entry.length());
   }

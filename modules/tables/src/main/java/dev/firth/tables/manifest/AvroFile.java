@@ -6,7 +6,6 @@ import dev.firth.store.Checksums;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.lang.invoke.MethodHandles;
 import java.nio.ByteBuffer;
@@ -16,8 +15,6 @@ import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Consumer;
-import java.util.zip.Deflater;
-import java.util.zip.DeflaterOutputStream;
 import org.apache.avro.file.DataFileConstants;
 import org.apache.avro.file.DataFileStream;
 import org.apache.avro.io.Encoder;
@@ -62,8 +59,7 @@ final class AvroFile {
   }
 
   /** The sync marker is a hash of its name. */
-  static byte[] write(
-      String uri, String schema, Map<String, String> properties, Blocks records) {
+  static byte[] write(String uri, String schema, Map<String, String> properties, Blocks records) {
     SequencedMap<String, String> header = new LinkedHashMap<>(new TreeMap<>(properties));
     header.putFirst(Checksums.AVRO_PROPERTY, Checksums.BLANK);
     header.put(DataFileConstants.SCHEMA, schema);

@@ -1,0 +1,154 @@
+package dev.firth.cluster.flush;
+
+import static dev.firth.cluster.FlowLimits.COLUMN_CHUNK_COST;
+import static dev.firth.cluster.FlowLimits.FILE_COST;
+
+import dev.firth.rows.LoggedRows;
+import dev.firth.rows.PartitionFinder;
+import dev.firth.rows.StreamLayout;
+import dev.firth.runtime.Loop;
+import dev.firth.wire.Share;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.Set;
+import org.apache.iceberg.StructLike;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One table's part of the {@link FileBacklog}. A share owes a file for each of its partitions that
+ * the table's open flush does not have yet. The first few are free, so a table that is partitioned
+ * by time, and written in time, never owes any.
+ */
+public final class FileAccount {
+  /** What {@link #charge} returns for a share that must be sent again later. */
+  public static final long NO_ROOM = -1;
+
+  /** The files of one flush that have yet to be stored. */
+  final class Debt {
+    private long cost;
+
+    long cost() {
+      return cost;
+    }
+
+    /** Takes on what is owed for the shares in this log segment and earlier ones. */
+    void addThrough(long slot) {
+      while (!logged.isEmpty() && logged.getFirst().slot() <= slot) {
+        cost += logged.removeFirst().cost();
+      }
+    }
+
+    void payOne() {
+      long paid = Math.min(cost, fileCost);
+      cost -= paid;
+      owed -= paid;
+      node.pay(paid);
+    }
+
+    /** Writes off the rest, as the flush has ended. */
+    void close() {
+      owe(-cost);
+      cost = 0;
+    }
+  }
+
+  private record Logged(long slot, long cost) {}
+
+  private final Loop loop;
+  private final FileBacklog node;
+  private final ArrayDeque<Logged> logged = new ArrayDeque<>();
+  private Set<StructLike> open = new HashSet<>();
+  private @Nullable StreamLayout layout;
+  private @Nullable PartitionFinder finder;
+  private long fileCost;
+  private long owed;
+  private boolean refused;
+  private long pausedUntilMs = Long.MIN_VALUE;
+
+  FileAccount(Loop loop, FileBacklog node) {
+    this.loop = loop;
+    this.node = node;
+  }
+
+  /**
+   * Adds a share's partitions to the open flush, and returns their cost, or else {@link #NO_ROOM}.
+   * Follow it with {@link #logged}.
+   */
+  public long charge(StreamLayout current, Share share) {
+    if (!current.schemas().containsKey(share.schemaId()) || current.spec().fields().isEmpty()) {
+      return 0;
+    }
+    Set<StructLike> added =
+        finder(current)
+            .partitions(
+                new LoggedRows(
+                    share.bucket(), 0, share.rowCount(), share.schemaId(), share.rows()));
+    added.removeIf(open::contains);
+    int free = Math.max(0, FlushWriter.FIRST_FILES - open.size());
+    long cost = Math.max(0, added.size() - free) * fileCost;
+    if (cost > 0 && !node.hasRoomFor(cost)) {
+      refused = true;
+      node.drain();
+      return NO_ROOM;
+    }
+    open.addAll(added);
+    return cost;
+  }
+
+  /** Notes the log segment that took a share of this cost. */
+  public void logged(long slot, long cost) {
+    if (cost > 0) {
+      logged.addLast(new Logged(slot, cost));
+      owe(cost);
+    }
+  }
+
+  /** Why the table's shares should wait for now, or null. */
+  @Nullable String stopReason() {
+    if (loop.nowMs() < pausedUntilMs) {
+      return "it makes small files faster than compaction merges them";
+    }
+    refused = refused && node.draining();
+    return (owed > 0 || refused) && !node.hasRoomFor(0)
+        ? "its writes fall in many partitions, and the node has all the files that it can store"
+        : null;
+  }
+
+  void pauseFor(long pauseMs) {
+    pausedUntilMs = loop.nowMs() + pauseMs;
+  }
+
+  Debt openDebt() {
+    return new Debt();
+  }
+
+  /** Later shares will go into new files. */
+  void flushWasCut() {
+    open = open.isEmpty() ? open : new HashSet<>();
+  }
+
+  /** Writes off what no flush has taken on, as none will. */
+  void close() {
+    logged.forEach(some -> owe(-some.cost()));
+    logged.clear();
+  }
+
+  private void owe(long cost) {
+    owed += cost;
+    node.owe(cost);
+  }
+
+  /** Each commit brings a new layout object, and nearly always an equal one. */
+  private PartitionFinder finder(StreamLayout current) {
+    if (finder == null
+        || layout == null
+        || layout.schemaId() != current.schemaId()
+        || layout.schemas().size() != current.schemas().size()
+        || layout.spec().specId() != current.spec().specId()) {
+      layout = current;
+      finder = new PartitionFinder(current);
+      fileCost = FILE_COST + (long) finder.columns() * COLUMN_CHUNK_COST;
+    }
+    return finder;
+  }
+}
