@@ -29,6 +29,7 @@ import io.netty.buffer.ByteBufAllocator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -241,10 +242,15 @@ public final class Cluster implements Writes, Owners {
 
   @Override
   public boolean tends(String name) {
+    return current.serving() && tender(name).filter(self()::equals).isPresent();
+  }
+
+  @Override
+  public Optional<Peer> tender(String name) {
     List<Member> members = current.roster.members();
-    return current.serving()
-        && !members.isEmpty()
-        && current.context.isSelf(members.get(Math.floorMod(name.hashCode(), members.size())));
+    return members.isEmpty()
+        ? Optional.empty()
+        : Optional.of(members.get(Math.floorMod(name.hashCode(), members.size())).peer());
   }
 
   @Override

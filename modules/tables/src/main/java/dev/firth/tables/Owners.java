@@ -2,6 +2,7 @@ package dev.firth.tables;
 
 import dev.firth.wire.TableRef;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -41,6 +42,11 @@ public interface Owners {
 
   /** Whether it falls to this node to look after something. Two nodes may briefly both think so. */
   boolean tends(String name);
+
+  /** The node that {@link #tends} something, if this one knows of any. */
+  default Optional<Peer> tender(String name) {
+    return Optional.empty();
+  }
 
   /** The ID of this node's present incarnation, for naming the files that it writes. */
   default String incarnation() {

@@ -44,6 +44,9 @@ public interface StreamTables {
   CompletableFuture<Optional<StreamTable>> rescue(
       TableRef table, List<Flush> flushes, String incarnation);
 
+  /** Reports a flush's files to compaction. See {@link CompactionPauses#ask}. */
+  CompletableFuture<Long> pauseAfter(TableRef table, int files);
+
   /** The committed offsets of every table. This reads every head. */
   CompletableFuture<Map<TableRef, List<Long>>> offsets();
 

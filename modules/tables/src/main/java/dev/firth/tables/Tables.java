@@ -31,6 +31,7 @@ public final class Tables {
   private final StreamTables streams;
   private final ImportTables imports;
   private final TableFiles files;
+  private final CompactionPauses pauses;
   private final NameList names;
   private final Collector collector;
   private Loop.Timer forgetting = () -> {};
@@ -55,7 +56,8 @@ public final class Tables {
     context = new Context(loop, storage, heads, owners, new Counters());
     commits = new Commits(context, peers);
     catalog = new RestCatalog(context, commits, readerConfig, answerBytes);
-    streams = new Streams(context, commits);
+    pauses = new CompactionPauses(peers, owners);
+    streams = new Streams(context, commits, pauses);
     imports = new ImportHeads(context, commits);
     files = new Rewrites(context, commits);
     names = new NameList(loop, storage, context.heads(), owners);
@@ -72,6 +74,10 @@ public final class Tables {
 
   public TableFiles files() {
     return files;
+  }
+
+  public CompactionPauses pauses() {
+    return pauses;
   }
 
   /** The Iceberg REST catalog. Its paths start with {@code v1}. */

@@ -10,10 +10,9 @@ import dev.firth.tables.Owners;
 import dev.firth.tables.Tables;
 import dev.firth.wire.TableName;
 import io.netty.buffer.ByteBufAllocator;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -41,7 +40,7 @@ public final class Upkeep {
   private final Merger merger;
   private final Leftovers leftovers;
   private final Gate visits = new Gate(TABLES_AT_ONCE);
-  private final Set<TableName> tended = new HashSet<>();
+  private final Map<TableName, TendedTable> tended = new HashMap<>();
   private List<TableName> names = List.of();
   private boolean stopped;
 
@@ -60,6 +59,13 @@ public final class Upkeep {
     this.standingOf = standingOf;
     this.merger = new Merger(context, allocator);
     this.leftovers = new Leftovers(context);
+    tables
+        .pauses()
+        .answerWith(
+            flushed ->
+                tended.get(flushed.table()) instanceof TendedTable table
+                    ? table.throttle().pauseMs(flushed.files(), loop.nowMs())
+                    : 0);
   }
 
   public void start() {
@@ -93,8 +99,9 @@ public final class Upkeep {
   }
 
   private void maybeAdopt(TableName name) {
-    if (tends(name) && tended.add(name)) {
+    if (tends(name) && !tended.containsKey(name)) {
       TendedTable table = new TendedTable(context, name, merger, leftovers, standingOf);
+      tended.put(name, table);
       after(context.loop().random().nextLong(context.pace().glanceMs()), () -> visit(name, table));
     }
   }

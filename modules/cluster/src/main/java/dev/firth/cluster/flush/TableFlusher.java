@@ -10,6 +10,7 @@ import dev.firth.rows.PartitionLimits;
 import dev.firth.runtime.Futures;
 import dev.firth.tables.Flush;
 import dev.firth.tables.StreamTable;
+import dev.firth.tables.manifest.Entries;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import java.util.ArrayDeque;
@@ -73,6 +74,8 @@ public final class TableFlusher {
       this.oldestAckWallMs = oldestAckWallMs;
     }
   }
+
+  private record Uploading(CompletableFuture<Flush> flush) {}
 
   private final Context context;
   private final KnownTable table;
@@ -206,10 +209,11 @@ public final class TableFlusher {
     Futures.on(
         account
             .pay(job.cost, job.sinceMs, () -> encodeAndUpload(job, throughMs))
-            .thenCompose(upload -> upload),
+            .thenCompose(Uploading::flush),
         flush -> {
           account.hold(-job.bytes);
           job.files.close();
+          maybePause(flush);
           job.uploaded = flush;
           job.uploadedMs = context.loop().nowMs();
           maybeCommit();
@@ -229,7 +233,7 @@ public final class TableFlusher {
   }
 
   /** A flush of very many files leaves the queue of flushes early, as it would block it. */
-  private CompletableFuture<CompletableFuture<Flush>> encodeAndUpload(Job job, long throughMs) {
+  private CompletableFuture<Uploading> encodeAndUpload(Job job, long throughMs) {
     StreamTable current = table.current();
     List<Section> sections = List.copyOf(job.sections);
     return writer
@@ -243,8 +247,17 @@ public final class TableFlusher {
               CompletableFuture<Flush> upload =
                   writer.upload(
                       current, context.self().id(), encoded, job.oldestAckWallMs, throughMs);
-              return encoded.leadingFilesStored().thenApply(_ -> upload);
+              return encoded.leadingFilesStored().thenApply(_ -> new Uploading(upload));
             });
+  }
+
+  /** Rows that arrive in time have at most two partitions, and then no call is spent on this. */
+  private void maybePause(Flush flush) {
+    int files = flush.files().stream().mapToInt(Entries::files).sum();
+    if (files > 2) {
+      Futures.on(
+          context.streams().pauseAfter(table.ref(), files), account.files::pauseFor, _ -> {});
+    }
   }
 
   private void discard(Job job) {

@@ -6,6 +6,7 @@ import dev.firth.runtime.Futures;
 import dev.firth.runtime.Loop;
 import dev.firth.store.Damage;
 import dev.firth.store.DamagedException;
+import dev.firth.tables.CompactionPauses;
 import dev.firth.tables.Definition;
 import dev.firth.tables.Flush;
 import dev.firth.tables.StreamTable;
@@ -31,10 +32,12 @@ public final class Streams implements StreamTables {
   private final Loop loop;
   private final Heads heads;
   private final Commits commits;
+  private final CompactionPauses pauses;
   private final Damage damage;
   private final Set<UUID> met = new HashSet<>();
 
-  public Streams(Context context, Commits commits) {
+  public Streams(Context context, Commits commits, CompactionPauses pauses) {
+    this.pauses = pauses;
     this.loop = context.loop();
     this.heads = context.heads();
     this.commits = commits;
@@ -84,6 +87,11 @@ public final class Streams implements StreamTables {
   @Override
   public CompletableFuture<Map<TableRef, List<Long>>> offsets() {
     return heads.offsets();
+  }
+
+  @Override
+  public CompletableFuture<Long> pauseAfter(TableRef table, int files) {
+    return pauses.ask(new CompactionPauses.Flushed(table.name(), files));
   }
 
   @Override

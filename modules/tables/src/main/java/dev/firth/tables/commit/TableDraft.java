@@ -32,10 +32,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataOperations;
 import org.jspecify.annotations.Nullable;
@@ -298,24 +296,21 @@ final class TableDraft {
       added.addAll(ready.added());
       removed.addAll(ready.removed());
     }
-    List<Manifest> left = current.stream().filter(m -> !removed.contains(m.uri())).toList();
-    Map<Integer, List<Entries>> bySpec =
-        files.stream()
-            .collect(Collectors.groupingBy(Entries::specId, TreeMap::new, Collectors.toList()));
-    bySpec.forEach(
-        (specId, entries) -> {
-          ManifestBuilder builder = new ManifestBuilder(definition.spec(specId), snapshotId);
-          List<String> absorbed = merges.absorb(left, specId, builder);
-          entries.forEach(builder::add);
-          String key = uploads.name(uuid(), Keys.MANIFEST);
-          ManifestBuilder.Built built = builder.build(uploads.root() + key);
-          uploads.add(key, built.file());
-          added.addFirst(built.manifest());
-          removed.addAll(absorbed);
-          if (absorbed.isEmpty()) {
-            appended.put(built.manifest().uri(), entries);
-          }
-        });
+    for (List<Entries> entries : Entries.split(files)) {
+      int specId = entries.getFirst().specId();
+      ManifestBuilder builder = new ManifestBuilder(definition.spec(specId), snapshotId);
+      List<Manifest> left = current.stream().filter(m -> !removed.contains(m.uri())).toList();
+      List<String> absorbed = merges.absorb(left, specId, builder);
+      entries.forEach(builder::add);
+      String key = uploads.name(uuid(), Keys.MANIFEST);
+      ManifestBuilder.Built built = builder.build(uploads.root() + key);
+      uploads.add(key, built.file());
+      added.addFirst(built.manifest());
+      removed.addAll(absorbed);
+      if (absorbed.isEmpty()) {
+        appended.put(built.manifest().uri(), entries);
+      }
+    }
     long bytes = files.stream().mapToLong(Entries::bytes).sum();
     addSnapshot(new Summary(DataOperations.APPEND, added, removed, bytes, 0));
   }
