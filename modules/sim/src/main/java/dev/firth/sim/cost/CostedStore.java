@@ -207,7 +207,7 @@ final class CostedStore implements Store {
       }
       long connectionMs = Math.round(batch / StoreServers.CONNECTION_BYTES_PER_MS);
       long doneMs = machine.world.nowMs() + Math.max(serverMs, connectionMs);
-      link.carry(
+      link.carry(this, 
           batch,
           0,
           () -> later(doneMs - machine.world.nowMs(), () -> transfer(bytes - batch, up, then)));

@@ -87,7 +87,7 @@ final class ForwardLink implements StreamSocket.Sender {
   private void transmit(int tag, Sent sent) {
     long bytes = (long) sent.share().rows().remaining() * machine.scale;
     machine.protocol.charge(Prices.CHECK * machine.scale + bytes * Prices.SEND_BYTE);
-    machine.outbound.carry(bytes, machine.scale, () -> socket.send(tag, sent.share()));
+    machine.outbound.carry(this, bytes, machine.scale, () -> socket.send(tag, sent.share()));
   }
 
   private void endDial() {
@@ -125,6 +125,7 @@ final class ForwardLink implements StreamSocket.Sender {
       ended = true;
       onEnd.run();
       socket.close();
+      machine.outbound.forget(this);
       refuseAll(reason);
       opened.complete(false);
     }

@@ -73,6 +73,7 @@ final class StreamPort {
   void closed(StreamSocket socket) {
     sockets.remove(socket);
     ready.remove(socket);
+    machine.inbound.forget(socket);
     machine.files.close(socket.count);
   }
 
@@ -166,6 +167,9 @@ final class StreamPort {
   }
 
   private void answer(StreamSocket socket, int tag, Answer answer) {
+    if (answer instanceof Answer.Refusal && tag != Frames.BUSY_TAG) {
+      machine.world.trace(() -> "answers " + answer);
+    }
     if (socket.gather(tag, answer)) {
       thread.execute(
           () -> {

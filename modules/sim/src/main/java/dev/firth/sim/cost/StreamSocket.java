@@ -78,7 +78,7 @@ public final class StreamSocket {
     if (port instanceof StreamPort to && !closed) {
       bufferedBytes += share.rows().remaining();
       int scale = to.machine.scale;
-      to.machine.inbound.carry(
+      to.machine.inbound.carry(this, 
           (long) share.rows().remaining() * scale, scale, () -> arrive(to, tag, share));
     }
   }

@@ -122,7 +122,7 @@ public enum Scenario {
 
   /** Machines of one kind differ in speed by a factor of two. */
   static Hardware anySmallMachine(World world) {
-    return Hardware.small(world.random().nextDouble(0.5, 1));
+    return Hardware.small(world.random().nextDouble(0.55, 1.1));
   }
 
   private static Size oneMachine() {
