@@ -3,7 +3,6 @@ package dev.firth.sim.cost;
 import dev.firth.runtime.Peers;
 import dev.firth.wire.Answer;
 import dev.firth.wire.Request;
-import dev.firth.wire.Share;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -37,7 +36,7 @@ final class CostedPeers implements Peers {
 
   @Override
   public void forward(String url, Request request, Consumer<Answer> callback) {
-    linkTo(url).send((Share) request, callback);
+    linkTo(url).send(request, callback);
   }
 
   @Override

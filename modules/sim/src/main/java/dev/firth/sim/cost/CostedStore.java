@@ -202,12 +202,17 @@ final class CostedStore implements Store {
       long serverMs = server.bytes().take(batch);
       if (bytes <= SMALL_BYTES) {
         link.pass(bytes, 1);
-        then.run();
+        if (link.delayMs() == 0) {
+          then.run();
+        } else {
+          later(link.delayMs(), then);
+        }
         return;
       }
       long connectionMs = Math.round(batch / StoreServers.CONNECTION_BYTES_PER_MS);
       long doneMs = machine.world.nowMs() + Math.max(serverMs, connectionMs);
-      link.carry(this, 
+      link.carry(
+          this,
           batch,
           0,
           () -> later(doneMs - machine.world.nowMs(), () -> transfer(bytes - batch, up, then)));

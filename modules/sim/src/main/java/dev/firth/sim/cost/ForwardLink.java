@@ -4,19 +4,19 @@ import dev.firth.runtime.Peers;
 import dev.firth.wire.Answer;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.Frames;
-import dev.firth.wire.Share;
+import dev.firth.wire.Request;
+import dev.firth.wire.Silence;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.SequencedMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** A model of the server's class of this name: the forwarding end of a connection to one node. */
 final class ForwardLink implements StreamSocket.Sender {
   private static final long CHECK_MS = 100;
-  private static final long STUCK_MS = 15_000;
 
-  private record Sent(Share share, Consumer<Answer> callback, long atMs) {}
+  private record Sent(Request request, Consumer<Answer> callback) {}
 
   final CompletableFuture<Boolean> opened = new CompletableFuture<>();
 
@@ -24,9 +24,9 @@ final class ForwardLink implements StreamSocket.Sender {
   private final String url;
   private final Runnable onEnd;
   private final StreamSocket socket;
-  private final SequencedMap<Integer, Sent> unanswered = new LinkedHashMap<>();
+  private final Map<Integer, Sent> unanswered = new LinkedHashMap<>();
   private int lastTag;
-  private long heardAtMs;
+  private final Silence silence = new Silence();
   private boolean checking;
   private boolean ended;
 
@@ -39,9 +39,12 @@ final class ForwardLink implements StreamSocket.Sender {
     machine.host.loop().schedule(Peers.DIAL_TIMEOUT_MS, this::endDial);
   }
 
-  void send(Share share, Consumer<Answer> callback) {
+  void send(Request request, Consumer<Answer> callback) {
+    if (unanswered.isEmpty()) {
+      silence.begin(machine.world.nowMs());
+    }
     lastTag = Frames.nextTag(lastTag);
-    Sent sent = new Sent(share, callback, machine.world.nowMs());
+    Sent sent = new Sent(request, callback);
     unanswered.put(lastTag, sent);
     if (opened.isDone()) {
       transmit(lastTag, sent);
@@ -57,7 +60,7 @@ final class ForwardLink implements StreamSocket.Sender {
   public void opened() {
     machine.protocol.execute(
         () -> {
-          heardAtMs = machine.world.nowMs();
+          silence.begin(machine.world.nowMs());
           unanswered.forEach(this::transmit);
           opened.complete(true);
         });
@@ -71,7 +74,9 @@ final class ForwardLink implements StreamSocket.Sender {
     machine.protocol.execute(
         () -> {
           if (!(answer instanceof Answer.Refusal no && no.code() == ErrorCode.UNAVAILABLE)) {
-            heardAtMs = machine.world.nowMs();
+            silence.heard(machine.world.nowMs());
+          } else if (tag == Frames.PING_TAG) {
+            refuseAll(no.message());
           }
           if (unanswered.remove(tag) instanceof Sent sent) {
             sent.callback().accept(answer);
@@ -85,9 +90,9 @@ final class ForwardLink implements StreamSocket.Sender {
   }
 
   private void transmit(int tag, Sent sent) {
-    long bytes = (long) sent.share().rows().remaining() * machine.scale;
+    long bytes = (long) sent.request().rows().remaining() * machine.scale;
     machine.protocol.charge(Prices.CHECK * machine.scale + bytes * Prices.SEND_BYTE);
-    machine.outbound.carry(this, bytes, machine.scale, () -> socket.send(tag, sent.share()));
+    machine.outbound.carry(this, bytes, machine.scale, () -> socket.send(tag, sent.request()));
   }
 
   private void endDial() {
@@ -108,16 +113,20 @@ final class ForwardLink implements StreamSocket.Sender {
     if (unanswered.isEmpty()) {
       return;
     }
-    long nowMs = machine.world.nowMs();
-    long waitedMs = nowMs - unanswered.firstEntry().getValue().atMs();
-    if (Math.min(waitedMs, nowMs - heardAtMs) > Peers.FORWARD_TIMEOUT_MS || waitedMs > STUCK_MS) {
-      if (opened.isDone()) {
-        end(url + " did not answer in time");
-      } else {
-        refuseAll(url + " did not answer in time");
-      }
+    switch (silence.check(machine.world.nowMs())) {
+      case PING -> socket.ping();
+      case LEAVE -> giveUp(url + " did not answer in time");
+      case WAIT -> {}
     }
     checkSoon();
+  }
+
+  private void giveUp(String reason) {
+    if (opened.isDone()) {
+      end(reason);
+    } else {
+      refuseAll(reason);
+    }
   }
 
   private void end(String reason) {

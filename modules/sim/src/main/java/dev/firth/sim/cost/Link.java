@@ -12,6 +12,9 @@ import java.util.SequencedMap;
  * normal priority, and is done for bytes that nobody goes on to read too.
  */
 final class Link {
+  /** The longest queue that packets stand in. The rest of a backlog waits with its senders. */
+  private static final long QUEUE_MS = 100;
+
   private record Message(long bytes, int count, Runnable arrived) {}
 
   private final SequencedMap<Object, Queue<Message>> queues = new LinkedHashMap<>();
@@ -20,6 +23,7 @@ final class Link {
   private final double bytePriceUs;
   private final Capacity wire;
   private final SimThread kernel;
+  private double waitingUs;
 
   Link(World world, Processor processor, Hardware hardware, double bytePriceUs) {
     this.world = world;
@@ -34,12 +38,15 @@ final class Link {
     queues
         .computeIfAbsent(connection, _ -> new ArrayDeque<>())
         .add(new Message(bytes, messages, arrived));
+    waitingUs += priceUs(bytes, messages);
     kernel.execute(this::carryNext);
   }
 
   /** Drops what a closed connection has not yet sent. */
   void forget(Object connection) {
-    queues.remove(connection);
+    if (queues.remove(connection) instanceof Queue<Message> unsent) {
+      unsent.forEach(message -> waitingUs -= priceUs(message.bytes(), message.count()));
+    }
   }
 
   private void carryNext() {
@@ -48,15 +55,30 @@ final class Link {
       if (!first.getValue().isEmpty()) {
         queues.putLast(first.getKey(), first.getValue());
       }
-      world.after(pass(message.bytes(), message.count()), message.arrived());
+      waitingUs -= priceUs(message.bytes(), message.count());
+      world.after(charge(message.bytes(), message.count()), message.arrived());
     }
   }
 
-  /** Pays for small messages, which pass the queue. Tells how long the wire is now busy for. */
-  long pass(long bytes, int messages) {
-    if (hardware.separate()) {
-      kernel.owe((bytes * bytePriceUs + messages * Prices.NETWORK_MESSAGE) / hardware.speed());
-    }
+  /** Pays for small messages, which do not wait for other connections' backlogs. */
+  void pass(long bytes, int messages) {
+    charge(bytes, messages);
+  }
+
+  /** How long a small message now waits behind other packets. */
+  long delayMs() {
+    return Math.min(QUEUE_MS, (long) (waitingUs / 1_000));
+  }
+
+  /** Tells how long the wire is now busy for. */
+  private long charge(long bytes, int messages) {
+    kernel.owe(priceUs(bytes, messages));
     return wire.take(bytes);
+  }
+
+  private double priceUs(long bytes, int messages) {
+    return hardware.separate()
+        ? (bytes * bytePriceUs + messages * Prices.NETWORK_MESSAGE) / hardware.speed()
+        : 0;
   }
 }

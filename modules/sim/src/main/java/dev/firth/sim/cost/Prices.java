@@ -21,6 +21,9 @@ final class Prices {
 
   static final double ADMIT_BYTE = 0.0003;
 
+  /** Routing an ask and queueing it, or answering a ping. This one is a guess. */
+  static final double ASK = 4;
+
   /** The system call that sends a connection's answers. */
   static final double ANSWER = 15;
 

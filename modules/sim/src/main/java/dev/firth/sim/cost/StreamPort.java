@@ -7,7 +7,9 @@ import dev.firth.sim.cost.StreamSocket.Frame;
 import dev.firth.wire.Answer;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.Frames;
+import dev.firth.wire.Request;
 import dev.firth.wire.TableName;
+import dev.firth.wire.Timeouts;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -25,11 +27,8 @@ final class StreamPort {
   private static final long WAITING_BYTES = 96 << 20;
   private static final int SHARE_BYTES = 4 << 10;
   private static final int FRAMES_PER_TURN = 8;
-  private static final long LAG_MS = 600;
-  private static final long BUSY_PERIOD_MS = 1_000;
-  private static final Answer BUSY = new Answer.Refusal(ErrorCode.OVERLOADED, "The node is behind");
 
-  private record Held(StreamSocket socket, Frame frame) {}
+  private record Held(StreamSocket socket, int tag, Request request) {}
 
   final Machine machine;
 
@@ -44,7 +43,7 @@ final class StreamPort {
   private int framesThisTurn;
   private long waitingBytes;
   private long queuedMs;
-  private long nextBusyMs;
+  private long reassureAtMs;
 
   StreamPort(Machine machine, SimThread thread, Meters meters, boolean forwarded) {
     this.machine = machine;
@@ -110,31 +109,37 @@ final class StreamPort {
 
   private void check(StreamSocket socket, Frame frame) {
     long nowMs = machine.world.nowMs();
-    long bytes = (long) frame.share().rows().remaining() * machine.scale;
-    long weight = bytes + (long) SHARE_BYTES * machine.scale;
+    int copies = frame.request() == null ? socket.count : machine.scale;
+    long bytes = (long) frame.bytes() * copies;
+    long weight = bytes + (long) SHARE_BYTES * copies;
+    long readMs = nowMs - frame.arrivedMs();
     meters.add(forwarded ? Count.BYTES_FROM_PEERS : Count.BYTES_FROM_CLIENTS, bytes);
-    thread.charge(Prices.CHECK * machine.scale + bytes * (Prices.CHECK_BYTE + Prices.RECEIVE_BYTE));
-    if (nowMs - frame.arrivedMs() + queuedMs > LAG_MS && nowMs >= nextBusyMs) {
-      nextBusyMs = nowMs + BUSY_PERIOD_MS;
-      sockets.forEach(each -> answer(each, Frames.PING_TAG, BUSY));
+    thread.charge(Prices.CHECK * copies + bytes * (Prices.CHECK_BYTE + Prices.RECEIVE_BYTE));
+    if (readMs + queuedMs > Timeouts.REASSURE_MS && nowMs >= reassureAtMs) {
+      reassureAtMs = nowMs + Timeouts.OVERDUE_MS;
+      sockets.forEach(each -> answer(each, Frames.PING_TAG, Answer.PONG));
     }
     waitingBytes += weight;
-    machine
-        .host
-        .loop()
-        .admit(
-            () -> {
-              machine.protocol.charge(Prices.ADMIT * machine.scale + bytes * Prices.ADMIT_BYTE);
-              submitOnceKnown(new Held(socket, frame));
-              queuedMs = machine.world.nowMs() - nowMs + writes().waitedMs();
-              waitingBytes -= weight;
-              readSoon();
-            });
+    Runnable takeIn =
+        () -> {
+          double price = bytes > 0 ? Prices.ADMIT : Prices.ASK;
+          machine.protocol.charge(price * copies + bytes * Prices.ADMIT_BYTE);
+          if (frame.request() instanceof Request request) {
+            submitOnceKnown(new Held(socket, frame.tag(), request));
+          } else {
+            answer(socket, Frames.PING_TAG, writes().ping());
+          }
+          queuedMs = machine.world.nowMs() - nowMs;
+          writes().readLate(readMs);
+          waitingBytes -= weight;
+          readSoon();
+        };
+    machine.host.loop().admit(takeIn);
   }
 
   /** The server loads a table's schema before it passes on the first of its shares. */
   private void submitOnceKnown(Held held) {
-    TableName name = held.frame().share().table().name();
+    TableName name = held.request().table().name();
     if (known.contains(name)) {
       submit(held);
       return;
@@ -152,22 +157,21 @@ final class StreamPort {
           error -> {
             loading.remove(name);
             Answer refusal = new Answer.Refusal(ErrorCode.UNAVAILABLE, error.toString());
-            queue.forEach(each -> answer(each.socket(), each.frame().tag(), refusal));
+            queue.forEach(each -> answer(each.socket(), each.tag(), refusal));
           });
     }
   }
 
   private void submit(Held held) {
-    Frame frame = held.frame();
     if (forwarded) {
-      writes().submitForwarded(frame.share(), given -> answer(held.socket(), frame.tag(), given));
+      writes().submitForwarded(held.request(), given -> answer(held.socket(), held.tag(), given));
     } else {
-      writes().submit(frame.share(), given -> answer(held.socket(), frame.tag(), given));
+      writes().submit(held.request(), given -> answer(held.socket(), held.tag(), given));
     }
   }
 
   private void answer(StreamSocket socket, int tag, Answer answer) {
-    if (answer instanceof Answer.Refusal && tag != Frames.BUSY_TAG) {
+    if (answer instanceof Answer.Refusal) {
       machine.world.trace(() -> "answers " + answer);
     }
     if (socket.gather(tag, answer)) {

@@ -3,7 +3,8 @@ package dev.firth.sim.cost;
 import dev.firth.sim.cost.Meters.Count;
 import dev.firth.sim.world.World;
 import dev.firth.wire.Answer;
-import dev.firth.wire.Share;
+import dev.firth.wire.Frames;
+import dev.firth.wire.Request;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,7 +31,12 @@ public final class StreamSocket {
     void failed(String reason);
   }
 
-  record Frame(int tag, Share share, long arrivedMs) {}
+  /** A request, or a ping if there is none. */
+  record Frame(int tag, @Nullable Request request, long arrivedMs) {
+    int bytes() {
+      return bytesOf(request);
+    }
+  }
 
   private record Reply(int tag, Answer answer) {}
 
@@ -74,12 +80,19 @@ public final class StreamSocket {
     return bufferedBytes >= BUFFER_BYTES;
   }
 
-  public void send(int tag, Share share) {
+  public void ping() {
+    send(Frames.PING_TAG, null);
+  }
+
+  public void send(int tag, @Nullable Request request) {
     if (port instanceof StreamPort to && !closed) {
-      bufferedBytes += share.rows().remaining();
+      bufferedBytes += bytesOf(request);
       int scale = to.machine.scale;
-      to.machine.inbound.carry(this, 
-          (long) share.rows().remaining() * scale, scale, () -> arrive(to, tag, share));
+      to.machine.inbound.carry(
+          this,
+          (long) bytesOf(request) * scale,
+          request == null ? count : scale,
+          () -> arrive(to, tag, request));
     }
   }
 
@@ -106,7 +119,7 @@ public final class StreamSocket {
   Frame read() {
     Frame frame = unread.remove();
     boolean wasFull = isFull();
-    bufferedBytes -= frame.share().rows().remaining();
+    bufferedBytes -= frame.bytes();
     if (wasFull && !isFull()) {
       toSender(sender::drained);
     }
@@ -141,11 +154,15 @@ public final class StreamSocket {
     }
   }
 
-  private void arrive(StreamPort to, int tag, Share share) {
+  private void arrive(StreamPort to, int tag, @Nullable Request request) {
     if (!closed) {
-      unread.add(new Frame(tag, share, world.nowMs()));
+      unread.add(new Frame(tag, request, world.nowMs()));
       to.readable(this);
     }
+  }
+
+  private static int bytesOf(@Nullable Request request) {
+    return request == null ? 0 : request.rows().remaining();
   }
 
   private void toSender(Runnable news) {

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CostedSeed {
   /** What a small machine of average speed takes when it is full. */
-  private static final double NODE_MB_PER_S = 85;
+  private static final double NODE_MB_PER_S = 60;
 
   private static final long TROUBLE_MS = 18_000;
 

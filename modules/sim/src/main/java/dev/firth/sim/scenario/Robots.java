@@ -2,14 +2,12 @@ package dev.firth.sim.scenario;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.firth.client.route.Nodes;
+import dev.firth.client.route.Route;
+import dev.firth.client.stream.Session;
+import dev.firth.client.stream.Write;
 import dev.firth.cluster.BucketMap;
 import dev.firth.sim.cost.Datacenter;
-import dev.firth.sim.cost.OpenFiles;
-import dev.firth.sim.released.Network;
-import dev.firth.sim.released.Nodes;
-import dev.firth.sim.released.Route;
-import dev.firth.sim.released.Session;
-import dev.firth.sim.released.Write;
 import dev.firth.sim.world.World;
 import dev.firth.wire.Answer;
 import dev.firth.wire.RowWriter;
@@ -39,7 +37,7 @@ final class Robots {
    */
   private static final double LEAST_WRITES_PER_S = 1;
 
-  private record Group(Network network, OpenFiles files, Nodes nodes, Map<Bucket, Route> routes) {}
+  private record Group(SimTransport transport, Nodes nodes, Map<Bucket, Route> routes) {}
 
   private record Robot(int key, Group process, Session session, Map<String, Long> numbers) {}
 
@@ -57,15 +55,13 @@ final class Robots {
     this.scale = datacenter.scale();
     world.random().nextBytes(noise);
     for (int i = 0; i < workload.processes(); i++) {
-      OpenFiles files = new OpenFiles();
       processes.add(
-          new Group(
-              new Network(world, datacenter, files), files, new Nodes(urls), new HashMap<>()));
+          new Group(new SimTransport(world, datacenter), new Nodes(urls), new HashMap<>()));
     }
     int mostBuckets = workload.tables().stream().mapToInt(Workload.Table::buckets).max().orElse(1);
     for (int key = 0; key < Math.max(mostBuckets, workload.clients() / scale); key++) {
       Group process = world.pick(processes);
-      Session session = new Session(process.network(), process.nodes(), () -> null, GIVE_UP_MS);
+      Session session = new Session(process.transport(), process.nodes(), GIVE_UP_MS);
       robots.add(new Robot(key, process, session, new HashMap<>()));
     }
   }
@@ -97,7 +93,7 @@ final class Robots {
   }
 
   int mostConnections() {
-    return processes.stream().mapToInt(process -> process.files().most()).max().orElse(0);
+    return processes.stream().mapToInt(process -> process.transport().files.most()).max().orElse(0);
   }
 
   /** A write stands for many whose times average out, so the gaps vary less than a robot's do. */
@@ -120,7 +116,7 @@ final class Robots {
     int rounds = Math.ceilDiv(robots.size() - bucket.number, buckets);
     Robot robot = robots.get(bucket.number + buckets * world.random().nextInt(rounds));
     String id = "r" + robot.key() + ":" + robot.numbers().merge(bucket.table.name(), 1L, Long::sum);
-    Write write = new Write(id, 0, false, new Ending(bucket, bytes));
+    Write write = new Write(id, 0, new Ending(bucket, bytes));
     write.add(requireNonNull(robot.process().routes().get(bucket)), 1, row(robot.key(), bytes));
     bucket.sent(id, world.nowMs());
     robot.session().submit(write);

@@ -45,14 +45,14 @@ public enum Scenario {
   /** The large tables offer three times what the cluster can take. */
   OVERLOAD(
       flood(
-          Workload.mixed(150, 32, 1, 24),
-          trial -> trial.flood(bucket -> bucket.table.buckets() > 4, 10, 30_000))),
+          Workload.mixed(100, 32, 1, 24),
+          trial -> trial.flood(bucket -> bucket.table.buckets() > 4, 10, 20_000))),
 
   /** One bucket is offered twice what its owner can take. */
   HOT_BUCKET(
       flood(
           Workload.mixed(100, 32, 10, 24),
-          trial -> trial.flood(trial.hottest()::equals, 9, 30_000))),
+          trial -> trial.flood(trial.hottest()::equals, 6, 30_000))),
 
   /** A committer stops for 1.3 s and runs for 0.2 s, over and over. */
   STUTTER(
@@ -141,7 +141,7 @@ public enum Scenario {
     trial.run(30_000);
   }
 
-  /** Six equal machines, which take about 500 MB/s together and 85 each. */
+  /** Six equal machines, which take about 330 MB/s together and 60 alone. */
   private static Plan flood(Workload workload, Consumer<Trial> flood) {
     return new Plan(
         new Site(6, _ -> Hardware.small(0.75), 8, Size.spread(12), 100, 30_000),
