@@ -11,8 +11,11 @@ import dev.firth.store.PutResult;
 import dev.firth.store.StoreException;
 import dev.firth.store.s3.Layout;
 import dev.firth.store.s3.S3Store;
+import io.netty.buffer.Unpooled;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.URI;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -23,6 +26,8 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -31,6 +36,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import software.amazon.awssdk.services.s3.S3Client;
 
 @Timeout(60)
 class GroupTest {
@@ -76,6 +82,7 @@ class GroupTest {
         () ->
             store.putIf(key, null, body("early")).join() instanceof PutResult.Unknown(String why)
                 && why.startsWith(holder));
+    var _ = restart(2, "p2");
     restart(1, "p1").join();
     assertThat(store.putIf(key, null, body("one")).join()).isInstanceOf(PutResult.Won.class);
   }
@@ -124,12 +131,34 @@ class GroupTest {
   }
 
   @Test
-  void aProcessThatReturnsWithItsDiskServesEvenWhileAWitnessIsDown() throws IOException {
+  void aProcessThatReturnsWithItsDiskServesOnceBothWitnessesAreUp() throws IOException {
     store.put(keyOn(0), body("one")).join();
     running.remove(0).close();
     running.remove(1).close();
-    restart(0, "p0").join();
+    CompletableFuture<Void> ready = restart(0, "p0");
+    assertThatThrownBy(() -> ready.get(1, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+    restart(1, "p1").join();
+    ready.join();
     assertThat(text(store, keyOn(0))).contains("one");
+  }
+
+  @Test
+  void anOldDiskDoesNotServeWhileTheWitnessThatKnowsBetterIsDown() throws Exception {
+    copyDisk("p1", "old");
+    running.remove(0).close();
+    try (S3Store direct = Stores.client(running.get(1))) {
+      direct.put(keyOn(1), body("fence")).join();
+      awaitReportOf1To2();
+      running.remove(1).close();
+      running.remove(2).close();
+      var _ = restart(0, "p0");
+      CompletableFuture<Void> ready = restart(1, "old");
+      assertThatThrownBy(() -> ready.get(1, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+      assertThatThrownBy(() -> direct.get(keyOn(1)).join())
+          .hasCauseInstanceOf(StoreException.class);
+      var _ = restart(2, "p2");
+      assertThatThrownBy(ready::join).hasMessageContaining("stale");
+    }
   }
 
   @Test
@@ -142,18 +171,27 @@ class GroupTest {
 
   @Test
   void aProcessThatReturnsWithAnOldCopyOfItsDiskRefusesToServe() throws Exception {
-    try (Stream<Path> files = Files.walk(directory.resolve("p1"))) {
-      for (Path file : files.toList()) {
-        Files.copy(
-            file, directory.resolve("old").resolve(directory.resolve("p1").relativize(file)));
-      }
-    }
+    copyDisk("p1", "old");
     store.put(keyOn(1), body("fence")).join();
-    Path witness = directory.resolve("p2/witness.json");
-    Stores.eventually(
-        () -> Json.MAPPER.readTree(witness.toFile()).at("/claims/1/sequence").asLong() > 0);
+    awaitReportOf1To2();
     running.remove(1).close();
     assertThatThrownBy(restart(1, "old")::join).hasMessageContaining("stale");
+  }
+
+  /** The pause is longer than a connection between two processes may lie unused. */
+  @Test
+  void aDownloadThroughAnotherProcessWaitsForAReaderThatPauses() throws Exception {
+    byte[] object = Stores.noise(1, 48 << 20);
+    store.put(keyOn(1), Unpooled.wrappedBuffer(object)).join();
+    try (S3Client sdk = Stores.sdk(peers.getFirst());
+        InputStream download = sdk.getObject(request -> request.bucket("firth").key(keyOn(1)))) {
+      assertThat(download.readNBytes(1)).containsExactly(object[0]);
+      Thread.sleep(20_000);
+      assertThat(
+              ByteBuffer.wrap(download.readAllBytes())
+                  .mismatch(ByteBuffer.wrap(object, 1, object.length - 1)))
+          .isEqualTo(-1);
+    }
   }
 
   @Test
@@ -163,6 +201,20 @@ class GroupTest {
     assertThatThrownBy(() -> restart(1, "p2").join()).hasMessageContaining("belongs to process 2");
     assertThatThrownBy(() -> Stores.startPeer(directory.resolve("p1"), peers.subList(0, 2), 1))
         .hasMessageContaining("of 3 processes");
+  }
+
+  private void copyDisk(String from, String to) throws IOException {
+    try (Stream<Path> files = Files.walk(directory.resolve(from))) {
+      for (Path file : files.toList()) {
+        Files.copy(file, directory.resolve(to).resolve(directory.resolve(from).relativize(file)));
+      }
+    }
+  }
+
+  private void awaitReportOf1To2() throws Exception {
+    Path witness = directory.resolve("p2/witness.json");
+    Stores.eventually(
+        () -> Json.MAPPER.readTree(witness.toFile()).at("/claims/1/sequence").asLong() > 0);
   }
 
   private boolean survivesLossOfFront(String key) throws IOException {

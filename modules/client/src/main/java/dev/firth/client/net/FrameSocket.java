@@ -7,6 +7,7 @@ import dev.firth.wire.FirthException;
 import dev.firth.wire.Frames;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.StandardSocketOptions;
 import java.net.UnknownHostException;
@@ -39,6 +40,7 @@ final class FrameSocket implements Link {
   private final Supplier<@Nullable String> token;
   private final Listener listener;
   private State state = State.CONNECTING;
+  private @Nullable InetAddress dialled;
   private @Nullable SocketChannel channel;
   private @Nullable PlainPipe socket;
   private @Nullable Pipe pipe;
@@ -91,6 +93,9 @@ final class FrameSocket implements Link {
     if (state == State.CLOSED) {
       return;
     }
+    if (state == State.CONNECTING && dialled != null) {
+      network.neverConnected(node, dialled);
+    }
     state = State.CLOSED;
     network.count(-1);
     try {
@@ -123,6 +128,7 @@ final class FrameSocket implements Link {
     if (address.isUnresolved()) {
       throw new UnknownHostException("its name is unknown");
     }
+    dialled = address.getAddress();
     channel = SocketChannel.open();
     channel.configureBlocking(false);
     channel.setOption(StandardSocketOptions.TCP_NODELAY, true);

@@ -1,8 +1,11 @@
 package dev.firth.client.net;
 
 import dev.firth.client.route.Node;
+import dev.firth.wire.Addresses;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -16,7 +19,6 @@ import javax.net.ssl.SSLParameters;
 
 /** A group's I/O threads, and what all its sockets have in common. */
 public final class Network implements AutoCloseable {
-  private static final Executor RESOLVER = helpers("firth-resolve");
 
   private final List<IoThread> threads;
   private final SSLContext tls;
@@ -67,11 +69,18 @@ public final class Network implements AutoCloseable {
 
   /** Looks a name up away from the I/O thread, and answers on it. */
   void resolve(Node node, IoThread thread, Consumer<InetSocketAddress> callback) {
-    RESOLVER.execute(
-        () -> {
-          InetSocketAddress address = new InetSocketAddress(node.uri().getHost(), node.port());
-          thread.execute(() -> callback.accept(address));
-        });
+    String host = node.uri().getHost();
+    CompletableFuture<?> unused =
+        Addresses.SYSTEM
+            .next(host)
+            .thenApply(address -> new InetSocketAddress(address, node.port()))
+            .exceptionally(error -> InetSocketAddress.createUnresolved(host, node.port()))
+            .thenAccept(address -> thread.execute(() -> callback.accept(address)));
+  }
+
+  /** Has the next connection to the node try another of its addresses. */
+  void neverConnected(Node node, InetAddress address) {
+    Addresses.SYSTEM.failed(node.uri().getHost(), address);
   }
 
   SSLEngine engineFor(Node node) {

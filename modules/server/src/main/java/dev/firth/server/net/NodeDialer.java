@@ -3,7 +3,9 @@ package dev.firth.server.net;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Peers;
 import dev.firth.server.auth.Tokens;
+import dev.firth.store.http.ConnectByName;
 import dev.firth.store.http.Transport;
+import dev.firth.wire.Addresses;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import io.netty.bootstrap.Bootstrap;
@@ -57,12 +59,8 @@ public final class NodeDialer implements Dialer {
         loop.schedule(
             Peers.DIAL_TIMEOUT_MS,
             () -> upgraded.completeExceptionally(new IOException("no answer")));
-    // Looking a name up blocks.
-    Thread.startVirtualThread(
-        () -> {
-          var address = new InetSocketAddress(node.getHost(), node.getPort());
-          loop.execute(() -> connect(address, request(node, path, protocol), upgraded));
-        });
+    InetSocketAddress address = InetSocketAddress.createUnresolved(node.getHost(), node.getPort());
+    loop.execute(() -> connect(address, request(node, path, protocol), upgraded));
     return upgraded.handle(
         (channel, error) -> {
           timer.cancel();
@@ -88,18 +86,17 @@ public final class NodeDialer implements Dialer {
 
   private void connect(
       InetSocketAddress address, HttpRequest request, CompletableFuture<Channel> upgraded) {
-    if (address.isUnresolved()) {
-      upgraded.completeExceptionally(new IOException("unknown host"));
-      return;
-    }
+
     ChannelFuture connected =
         new Bootstrap()
             .group(loop.events())
+            .disableResolver()
             .channel(Transport.socket(loop.events()))
             .handler(
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
+                    channel.pipeline().addLast(new ConnectByName(Addresses.SYSTEM));
                     if (tls != null) {
                       String host = address.getHostString();
                       channel

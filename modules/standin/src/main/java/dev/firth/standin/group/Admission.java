@@ -25,8 +25,8 @@ import org.slf4j.LoggerFactory;
  * Keeps a process from serving with an empty or stale disk, whose false 404s would undo fences.
  *
  * <p>A new disk must be accepted by every other process, and they all remember it. A process then
- * tells the next two, its witnesses, how far its journal has got. After a restart it needs one of
- * them to accept it, and neither to object.
+ * tells the next two, its witnesses, how far its journal has got. After a restart it needs both to
+ * accept it: either may have been down for a while, and then knows less than the other.
  */
 public final class Admission implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Admission.class);
@@ -45,6 +45,8 @@ public final class Admission implements AutoCloseable {
   private final Group.Call<Witness.Claim, Witness.Verdict> judge;
   private final CompletableFuture<Void> admitted = new CompletableFuture<>();
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+
+  private volatile boolean contradicted;
 
   public Admission(Group group, Disk disk, Path folder) throws IOException {
     this.group = group;
@@ -93,7 +95,7 @@ public final class Admission implements AutoCloseable {
   }
 
   public boolean isAdmitted() {
-    return admitted.state() == CompletableFuture.State.SUCCESS;
+    return admitted.state() == CompletableFuture.State.SUCCESS && !contradicted;
   }
 
   /** Fails unless the process may serve. */
@@ -113,10 +115,10 @@ public final class Admission implements AutoCloseable {
 
   private void join() throws IOException, InterruptedException {
     List<Integer> waiting = next(identity.joined() ? WITNESSES : group.size());
-    int mayBeSilent = identity.joined() ? Math.max(0, waiting.size() - 1) : 0;
+
     for (int round = 1; ; round++) {
       waiting = silent(waiting);
-      if (waiting.size() <= mayBeSilent) {
+      if (waiting.isEmpty()) {
         break;
       }
       if (round % ROUNDS_PER_NOTICE == 0) {
@@ -137,7 +139,9 @@ public final class Admission implements AutoCloseable {
           reported = sequence;
         }
       } catch (IOException e) {
+        contradicted = true;
         LOG.error("{}", e.getMessage());
+        return;
       }
     }
   }

@@ -41,6 +41,7 @@ public final class Listener {
             .group(loops)
             .channel(Transport.serverSocket(loops))
             .option(ChannelOption.SO_REUSEADDR, true)
+            .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childOption(
                 ChannelOption.RECVBUF_ALLOCATOR,
                 new AdaptiveRecvByteBufAllocator(2048, 4096, Connections.READ_BYTES))

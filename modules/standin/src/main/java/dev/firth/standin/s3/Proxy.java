@@ -3,6 +3,7 @@ package dev.firth.standin.s3;
 import dev.firth.standin.bucket.S3Error;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.pool.ChannelPool;
@@ -72,7 +73,9 @@ final class Proxy implements Receiver {
     if (acquired.isSuccess()) {
       Channel channel = acquired.getNow();
       holder = channel;
-      channel.pipeline().addLast(new Answer());
+      Answer answer = new Answer(channel);
+      channel.pipeline().addLast(answer);
+      client.closeFuture().addListener(answer.clientGone);
       waiting.forEach(message -> pass(client, channel, message));
       if (aborted) {
         abort();
@@ -101,8 +104,14 @@ final class Proxy implements Receiver {
   }
 
   private final class Answer extends ChannelInboundHandlerAdapter {
+    private final ChannelFutureListener clientGone;
     private boolean released;
     private boolean keepAlive;
+
+    /** The client may take as long as it likes, so only its leaving ends the wait. */
+    Answer(Channel holder) {
+      clientGone = _ -> broken(holder);
+    }
 
     @Override
     public void channelRead(ChannelHandlerContext ctx, Object message) {
@@ -136,6 +145,9 @@ final class Proxy implements Receiver {
     }
 
     private void broken(Channel channel) {
+      if (released) {
+        return;
+      }
       var _ = client.close();
       channel.close().addListener(_ -> release(channel));
     }
@@ -143,6 +155,7 @@ final class Proxy implements Receiver {
     private void release(Channel channel) {
       if (!released) {
         released = true;
+        client.closeFuture().removeListener(clientGone);
         var _ = pool.release(channel);
       }
     }

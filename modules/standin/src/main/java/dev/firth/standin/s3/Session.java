@@ -31,6 +31,7 @@ final class Session extends ChannelDuplexHandler {
   private @Nullable Receiver receiver;
   private boolean busy;
   private boolean keepAlive;
+  private int unsentResponses;
 
   Session(Dispatcher dispatcher) {
     this.dispatcher = dispatcher;
@@ -108,6 +109,7 @@ final class Session extends ChannelDuplexHandler {
   @Override
   public void write(ChannelHandlerContext ctx, Object message, ChannelPromise promise) {
     if (message instanceof HttpResponse head) {
+      unsentResponses++;
       HttpUtil.setKeepAlive(head, keepAlive);
       if (dispatcher.offersLayout()) {
         head.headers().set(Layout.HEADER, Layout.PATH);
@@ -116,6 +118,7 @@ final class Session extends ChannelDuplexHandler {
     ChannelFuture written = ctx.write(message, promise);
     if (message instanceof LastHttpContent) {
       busy = false;
+      written.addListener(_ -> unsentResponses--);
       if (!keepAlive) {
         written.addListener(ChannelFutureListener.CLOSE);
       }
@@ -124,7 +127,8 @@ final class Session extends ChannelDuplexHandler {
 
   @Override
   public void userEventTriggered(ChannelHandlerContext ctx, Object event) {
-    if (event instanceof IdleStateEvent) {
+    // A reader may pause for any time. TCP itself finds out one that has died.
+    if (event instanceof IdleStateEvent && unsentResponses == 0) {
       var _ = ctx.close();
     }
   }

@@ -1,5 +1,6 @@
 package dev.firth.store.http;
 
+import dev.firth.wire.Addresses;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
@@ -45,6 +46,7 @@ public final class Connections implements AutoCloseable {
 
   private record Route(EventLoop loop, URI origin) {}
 
+  private final Addresses addresses;
   private final Bootstrap bootstrap;
   private final Map<Route, FixedChannelPool> pools = new ConcurrentHashMap<>();
   private @Nullable SslContext tls;
@@ -55,11 +57,16 @@ public final class Connections implements AutoCloseable {
   }
 
   public Connections(EventLoopGroup group, @Nullable SslContext tls) {
+    this(group, tls, Addresses.SYSTEM);
+  }
+
+  Connections(EventLoopGroup group, @Nullable SslContext tls, Addresses addresses) {
     this.tls = tls;
+    this.addresses = addresses;
     this.bootstrap =
         new Bootstrap()
             .channel(Transport.socket(group))
-            .resolver(new OffLoopResolver())
+            .disableResolver()
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MS)
             .option(
                 ChannelOption.RECVBUF_ALLOCATOR,
@@ -96,6 +103,7 @@ public final class Connections implements AutoCloseable {
         new AbstractChannelPoolHandler() {
           @Override
           public void channelCreated(Channel channel) {
+            channel.pipeline().addLast(new ConnectByName(addresses));
             if (context != null) {
               channel
                   .pipeline()
@@ -130,15 +138,22 @@ public final class Connections implements AutoCloseable {
       super(0, 0, IDLE_S);
     }
 
+    /** How long a connection that is in use may be silent is for its user to decide. */
     @Override
     protected void channelIdle(ChannelHandlerContext ctx, IdleStateEvent event) {
-      var _ = ctx.close();
+      if (isPooled(ctx)) {
+        var _ = ctx.close();
+      }
+    }
+
+    private static boolean isPooled(ChannelHandlerContext ctx) {
+      return ctx.pipeline().last() instanceof HttpClientCodec;
     }
 
     /** A server that resets a pooled connection has harmed no request. */
     @Override
     public void exceptionCaught(ChannelHandlerContext ctx, Throwable error) {
-      if (ctx.pipeline().last() instanceof HttpClientCodec) {
+      if (isPooled(ctx)) {
         var _ = ctx.close();
       } else {
         ctx.fireExceptionCaught(error);
