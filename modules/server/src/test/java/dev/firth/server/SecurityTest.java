@@ -89,6 +89,31 @@ class SecurityTest {
   }
 
   @Test
+  void aTokenSeesOnlyItsOwnNamespacesAndOnlyAReaderTheirProperties() throws Exception {
+    String all = "/iceberg/v1/namespaces";
+    for (String levels : List.of("\"hr\"", "\"hr\", \"pay\"", "\"hr\", \"leave\"")) {
+      String body = "{\"namespace\": [" + levels + "], \"properties\": {\"note\": \"secret\"}}";
+      assertThat(call(token(ADMIN, "*"), "POST", all, body).status()).isEqualTo(200);
+    }
+    String robot = token(WRITE, TABLE);
+    assertThat(call(robot, "GET", all, "").text()).contains("fleet").doesNotContain("hr");
+    for (String path : List.of("/hr", "/hr%1Fpay", "/hr/tables", "?parent=hr")) {
+      assertThat(call(robot, "GET", all + path, "").status()).as(path).isEqualTo(404);
+    }
+    assertThat(call(token(WRITE, "*"), "GET", all + "/hr", "").text())
+        .contains("hr")
+        .doesNotContain("secret");
+
+    String clerk = token(READ, "hr.pay.slips");
+    assertThat(call(clerk, "GET", all + "?parent=hr", "").text())
+        .contains("pay")
+        .doesNotContain("leave");
+    assertThat(call(clerk, "GET", all + "/hr", "").text()).contains("hr").doesNotContain("secret");
+    assertThat(call(clerk, "GET", all + "/hr%1Fpay", "").text()).contains("secret");
+    assertThat(call(token(READ, "hr.*"), "GET", all + "/hr%1Fleave", "").text()).contains("secret");
+  }
+
+  @Test
   void onlyAnAdminOfEverythingMayDrain() throws Exception {
     for (String token :
         List.of(token(READ, "*"), token(WRITE, "*"), token(IMPORT, "*"), token(ADMIN, "fleet.*"))) {

@@ -15,6 +15,7 @@ import dev.firth.wire.TableName;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 final class CatalogTest {
@@ -228,7 +229,18 @@ final class CatalogTest {
   void eachCallNeedsItsScope() {
     cluster.create(1);
     node.call("POST", TABLES, creation("secret", Map.of()));
-    Access reader = (scope, table) -> scope == Access.Scope.READ && EVENTS.equals(table);
+    Access reader =
+        new Access() {
+          @Override
+          public boolean allows(Scope scope, @Nullable TableName table) {
+            return scope == Scope.READ && EVENTS.equals(table);
+          }
+
+          @Override
+          public boolean sees(String namespace) {
+            return namespace.equals(EVENTS.namespace());
+          }
+        };
 
     assertThat(node.call("GET", TABLES + "/events", "", reader).status()).isEqualTo(200);
     assertThat(json(node.call("GET", TABLES, "", reader)).findValuesAsText("name"))

@@ -22,6 +22,16 @@ public interface Access {
   /** Whether the scope is granted on a table, or on the whole cluster when the table is null. */
   boolean allows(Scope scope, @Nullable TableName table);
 
+  /** Whether the caller has the scope on some table that is, or could be, in a namespace. */
+  default boolean allowsIn(Scope scope, String namespace) {
+    return allows(scope, null);
+  }
+
+  /** Whether the caller may know of a namespace: it has a scope in it, or in one below. */
+  default boolean sees(String namespace) {
+    return allows(Scope.READ, null);
+  }
+
   default void require(Scope scope, @Nullable TableName table) {
     if (!allows(scope, table)) {
       throw new FirthException(

@@ -6,6 +6,7 @@ import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.TableName;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
@@ -35,9 +36,20 @@ public record Caller(
 
   @Override
   public boolean allows(Scope scope, @Nullable TableName table) {
-    return !isExpired()
-        && (scopes.contains(scope) || scopes.contains(Scope.ADMIN))
-        && covers(table);
+    return holds(scope) && covers(table);
+  }
+
+  @Override
+  public boolean allowsIn(Scope scope, String namespace) {
+    return holds(scope) && tables.stream().anyMatch(pattern -> reaches(pattern, namespace));
+  }
+
+  @Override
+  public boolean sees(String namespace) {
+    return Arrays.stream(Scope.values()).anyMatch(this::holds)
+        && tables.stream()
+            .anyMatch(
+                pattern -> reaches(pattern, namespace) || pattern.startsWith(namespace + "."));
   }
 
   @Override
@@ -117,6 +129,15 @@ public record Caller(
       }
     }
     return false;
+  }
+
+  private boolean holds(Scope scope) {
+    return !isExpired() && (scopes.contains(scope) || scopes.contains(Scope.ADMIN));
+  }
+
+  private static boolean reaches(String pattern, String namespace) {
+    return pattern.equals(ALL_TABLES)
+        || matches(pattern, namespace + "." + pattern.substring(pattern.lastIndexOf('.') + 1));
   }
 
   private static boolean matches(String pattern, String table) {

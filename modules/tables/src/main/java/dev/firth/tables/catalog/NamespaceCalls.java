@@ -28,7 +28,7 @@ final class NamespaceCalls {
 
   CompletableFuture<ApiResponse> list(ApiRequest request) {
     String parent = Bodies.namespace(request.query().getOrDefault("parent", ""));
-    if (!parent.isEmpty() && !Keys.isNamespace(parent)) {
+    if (!parent.isEmpty() && !Keys.isNamespace(requireVisible(parent, request))) {
       throw Namespaces.missing(parent);
     }
     return namespaces
@@ -41,7 +41,13 @@ final class NamespaceCalls {
         .thenApply(
             children ->
                 ApiResponse.json(
-                    200, Map.of("namespaces", children.stream().map(Bodies::levels).toList())));
+                    200,
+                    Map.of(
+                        "namespaces",
+                        children.stream()
+                            .filter(request.access()::sees)
+                            .map(Bodies::levels)
+                            .toList())));
   }
 
   CompletableFuture<ApiResponse> create(ApiRequest request) {
@@ -56,8 +62,12 @@ final class NamespaceCalls {
     return namespaces.create(name, properties).thenApply(_ -> describe(name, properties));
   }
 
-  CompletableFuture<ApiResponse> load(String name) {
-    return namespaces.load(name).thenApply(properties -> describe(name, properties));
+  /** The properties are for those who may read tables there. */
+  CompletableFuture<ApiResponse> load(String name, ApiRequest request) {
+    boolean reads = request.access().allowsIn(Access.Scope.READ, name);
+    return namespaces
+        .load(name)
+        .thenApply(properties -> describe(name, reads ? properties : Map.of()));
   }
 
   CompletableFuture<ApiResponse> exists(String name) {
@@ -91,6 +101,14 @@ final class NamespaceCalls {
                   .update(name, updates, removals)
                   .thenApply(_ -> ApiResponse.json(200, answer));
             });
+  }
+
+  /** To a token that has no business in a namespace, it does not exist. */
+  static String requireVisible(String name, ApiRequest request) {
+    if (!request.access().sees(name)) {
+      throw Namespaces.missing(name);
+    }
+    return name;
   }
 
   private static ApiResponse describe(String name, Map<String, String> properties) {

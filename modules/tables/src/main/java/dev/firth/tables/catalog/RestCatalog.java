@@ -49,12 +49,12 @@ public final class RestCatalog implements ApiHandler {
     calls.put(Endpoint.V1_TABLE_EXISTS, r -> tables.exists(table(r), r));
     calls.put(Endpoint.V1_UPDATE_TABLE, r -> tables.commit(table(r), r));
     calls.put(Endpoint.V1_DELETE_TABLE, r -> tables.drop(table(r), r));
-    calls.put(Endpoint.V1_LIST_TABLES, r -> tables.list(namespace(r), r));
+    calls.put(Endpoint.V1_LIST_TABLES, r -> tables.list(visibleNamespace(r), r));
     calls.put(Endpoint.V1_CREATE_TABLE, r -> tables.create(namespace(r), r));
     calls.put(Endpoint.V1_LIST_NAMESPACES, namespaces::list);
     calls.put(Endpoint.V1_CREATE_NAMESPACE, namespaces::create);
-    calls.put(Endpoint.V1_LOAD_NAMESPACE, r -> namespaces.load(namespace(r)));
-    calls.put(Endpoint.V1_NAMESPACE_EXISTS, r -> namespaces.exists(namespace(r)));
+    calls.put(Endpoint.V1_LOAD_NAMESPACE, r -> namespaces.load(visibleNamespace(r), r));
+    calls.put(Endpoint.V1_NAMESPACE_EXISTS, r -> namespaces.exists(visibleNamespace(r)));
     calls.put(Endpoint.V1_UPDATE_NAMESPACE, r -> namespaces.update(namespace(r), r));
     calls.put(Endpoint.V1_DELETE_NAMESPACE, r -> namespaces.drop(namespace(r), r));
   }
@@ -99,6 +99,10 @@ public final class RestCatalog implements ApiHandler {
 
   private static String namespace(ApiRequest request) {
     return Bodies.namespace(request.path().get(2));
+  }
+
+  private static String visibleNamespace(ApiRequest request) {
+    return NamespaceCalls.requireVisible(namespace(request), request);
   }
 
   private static TableName table(ApiRequest request) {
