@@ -1,5 +1,7 @@
 package dev.firth.cluster;
 
+import dev.firth.wire.Limits;
+
 /**
  * Every figure by which an owner decides how much to take on.
  *
@@ -10,7 +12,7 @@ public final class FlowLimits {
   private FlowLimits() {}
 
   /** What a share costs beyond its rows, for its frame, its ID and its answer. Measured. */
-  public static final int SHARE_COST = 8_000;
+  public static final int SHARE_COST = Limits.SHARE_COST_BYTES;
 
   /** What a file costs beyond its rows, for its request and its manifest entry. Measured. */
   public static final int FILE_COST = 24_000;

@@ -49,6 +49,8 @@ final class Admission {
   private boolean probing;
   private long probedMs;
   private long readDelayMs;
+  private int reviews;
+  private int fullReviews;
 
   Admission(Context context, LogWriter log) {
     this.context = context;
@@ -108,11 +110,21 @@ final class Admission {
       probedMs = nowMs;
       context.loop().admit(() -> probing = false);
     }
+    reviews++;
+    fullReviews += !tables.isEmpty() && backlog.room() <= 0 ? 1 : 0;
     granted.removeIf(grants -> grants.expire(nowMs));
     while (longestWaitMs() >= WAIT_MS) {
       turnAway(byArrival.getFirst());
     }
     serveSoon();
+  }
+
+  /** The part of the time since the last call for which senders have waited for want of room. */
+  double takeFullShare() {
+    double share = (double) fullReviews / Math.max(1, reviews);
+    reviews = 0;
+    fullReviews = 0;
+    return share;
   }
 
   long longestWaitMs() {

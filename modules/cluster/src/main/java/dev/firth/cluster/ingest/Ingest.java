@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.firth.cluster.Context;
 import dev.firth.cluster.KnownTable;
+import dev.firth.cluster.Usage;
 import dev.firth.cluster.Writes;
 import dev.firth.cluster.flush.Backlog;
 import dev.firth.cluster.log.LogWriter;
@@ -41,6 +42,8 @@ public final class Ingest {
   private final Set<TableRef> dropped = new HashSet<>();
   private long lastSampleMs;
   private long load;
+  private Usage usage = Usage.NONE;
+  private boolean shortOfRoom;
   private boolean draining;
 
   public Ingest(Context context, WriteIds ids, BooleanSupplier heartbeatsLand) {
@@ -178,6 +181,15 @@ public final class Ingest {
     return load;
   }
 
+  public Usage usage() {
+    return usage;
+  }
+
+  /** Whether the node was nearly full in the last second. */
+  public boolean shortOfRoom() {
+    return shortOfRoom;
+  }
+
   private boolean mayAdopt(KnownTable known, int number, long epoch) {
     return !adopted(known.ref(), number, epoch)
         && !draining
@@ -196,6 +208,9 @@ public final class Ingest {
       bucket.sample(Math.max(1, nowMs - lastSampleMs));
       load += bucket.load();
     }
+    double busy = Math.max(context.loop().busy(), admission.takeFullShare());
+    usage = usage.then(new Usage(load, busy), nowMs - lastSampleMs);
+    shortOfRoom = busy > Usage.SHORT_OF_ROOM;
     lastSampleMs = nowMs;
   }
 }

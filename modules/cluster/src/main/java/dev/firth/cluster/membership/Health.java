@@ -125,7 +125,16 @@ public final class Health {
 
   /** Asks up to so many other healthy nodes, drawn at random, how they are doing. */
   public CompletableFuture<List<Peer>> sample(int most) {
-    return Futures.map(witnesses(context.self(), most), probes::probe)
+    return survey(witnesses(context.self(), most));
+  }
+
+  /** Asks these nodes how they are doing. One that cannot answer promptly has no room anyway. */
+  public CompletableFuture<List<Peer>> survey(List<Member> members) {
+    return Futures.map(
+            members,
+            member ->
+                Futures.within(context.loop(), Timing.BEAT_MS, "A probe", probes.probe(member))
+                    .exceptionally(_ -> new Outcome.Silent()))
         .thenApply(
             outcomes -> {
               List<Peer> peers = new ArrayList<>();

@@ -1,16 +1,18 @@
 package dev.firth.cluster.ownership;
 
+import static java.util.Comparator.comparingDouble;
+import static java.util.Comparator.comparingLong;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.cluster.Context;
-import dev.firth.cluster.KnownTable;
 import dev.firth.cluster.Member;
+import dev.firth.cluster.Usage;
 import dev.firth.cluster.ingest.Ingest;
 import dev.firth.cluster.ingest.OwnedBucket;
 import dev.firth.cluster.membership.Health;
 import dev.firth.runtime.Futures;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,8 +23,8 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Sheds load from this node when it carries clearly more than a sample of the others. Each node
- * decides only for itself. A move must leave its target lighter than the source was, by a margin,
+ * Sheds load from this node when it is clearly fuller than a sample of the others. Each node
+ * decides only for itself. A move must leave its target emptier than the source was, by a margin,
  * and what has just moved stays put, so buckets do not flap.
  */
 public final class Balancer {
@@ -43,12 +45,25 @@ public final class Balancer {
   /** How long a bucket's load is measured before it may move. */
   private static final long SETTLE_MS = 5_000;
 
-  private record Peer(Member member, long load) {}
-
-  /** Buckets that move together: a quiet table, or the same-numbered buckets of spread ones. */
+  /** Buckets that move together. See {@link Placement#group}. */
   private record Unit(List<OwnedBucket> buckets, long load) {
     Unit(List<OwnedBucket> buckets) {
       this(buckets, buckets.stream().mapToLong(OwnedBucket::load).sum());
+    }
+  }
+
+  /** This node and some others, emptiest first, and how full they would all be if even. */
+  private record Survey(Capacity own, List<Capacity> others, double even) {
+    static Survey of(List<Capacity> ownFirst) {
+      double load = ownFirst.stream().mapToLong(Capacity::load).sum();
+      return new Survey(
+          ownFirst.getFirst(),
+          ownFirst.stream().skip(1).sorted(comparingDouble(node -> node.fullness(0))).toList(),
+          load / ownFirst.stream().mapToDouble(Capacity::most).sum());
+    }
+
+    long fairLoad(Capacity node) {
+      return (long) (even * node.most());
     }
   }
 
@@ -69,11 +84,10 @@ public final class Balancer {
 
   public void start() {
     long pauseMs = PAUSE_MS + context.loop().random().nextLong(PAUSE_MS);
-    context.life().repeat(pauseMs, "Balancing", this::balance);
+    context.life().every(pauseMs, () -> Futures.logFailure(look(), "Balancing"));
   }
 
-  private CompletableFuture<Void> balance() {
-    boolean recovering = health.recovering();
+  private CompletableFuture<Void> look() {
     boolean steady = Math.abs(ingest.load() - lastLoad) <= lastLoad * (TOLERANCE - 1);
     lastLoad = ingest.load();
     List<Integer> counts = List.of(health.healthy().size(), ingest.buckets().size());
@@ -81,68 +95,81 @@ public final class Balancer {
       lastCounts = counts;
       changedAtMs = context.loop().nowMs();
     }
-    // The others' figures are a second older than ours, so while load climbs each seems the
-    // busiest.
-    if (ingest.load() < MIN_LOAD / context.loop().scale()
-        || !steady
-        || ingest.draining()
-        || recovering
-        || ingest.backlog().behind()) {
+    if (ingest.load() < MIN_LOAD / context.loop().scale() || ingest.draining()) {
       return Futures.done();
     }
-    return health
-        .sample(SAMPLE)
-        .thenCompose(
-            peers ->
-                shed(
-                    peers.stream()
-                        .map(peer -> new Peer(peer.member(), peer.progress().load()))
-                        .sorted(Comparator.comparingLong(Peer::load))
-                        .toList()));
+    // The others' figures are a second older than ours, so while load climbs each seems the
+    // fullest. A node that is short of room cannot wait for that to end.
+    boolean mayMove = ingest.shortOfRoom() || (steady && !health.recovering());
+    return health.sample(SAMPLE).thenCompose(peers -> act(peers, mayMove));
   }
 
-  private CompletableFuture<Void> shed(List<Peer> lightestFirst) {
-    long own = ingest.load();
-    long mean =
-        (own + lightestFirst.stream().mapToLong(Peer::load).sum()) / (lightestFirst.size() + 1);
-    boolean starved = !lightestFirst.isEmpty() && lightestFirst.getFirst().load() < mean / 2;
+  private CompletableFuture<Void> act(List<Health.Peer> peers, boolean mayMove) {
+    Stream<Capacity.Report> own =
+        Stream.of(new Capacity.Report(context.self(), ingest.load(), ingest.usage()));
+    Survey survey =
+        Survey.of(
+            Capacity.of(Stream.concat(own, peers.stream().map(Capacity.Report::of)).toList()));
+    boolean moving = !ingest.buckets().stream().allMatch(OwnedBucket::accepting);
+    return mayMove && !moving && !peers.isEmpty() ? shed(survey) : Futures.done();
+  }
+
+  private CompletableFuture<Void> shed(Survey survey) {
+    long own = survey.own().load();
+    long fair = survey.fairLoad(survey.own());
+    boolean starved = survey.others().getFirst().fullness(0) < survey.even() / 2;
     boolean atRest = context.loop().nowMs() - changedAtMs > REST_MS;
-    if (own <= mean * (starved ? 1.05 : atRest ? TOLERANCE_AT_REST : TOLERANCE)) {
+    if (own <= fair * (starved ? 1.05 : atRest ? TOLERANCE_AT_REST : TOLERANCE)) {
       return Futures.done();
     }
-    List<Unit> units = units(mean);
+    List<Unit> units = units(fair);
     List<CompletableFuture<Void>> moves = new ArrayList<>();
-    // A little past the mean is allowed, since units are lumpy, but never up to our own load.
-    long ceiling = Math.min(mean + mean / 12, (own + mean) / 2);
-    long excess = own - mean;
-    for (Peer peer : lightestFirst) {
-      Unit parcel = take(units, Math.min(excess + mean / 24, ceiling - peer.load()), mean / 50);
+    // A little past even is allowed, since units are lumpy, but never up to our own fullness.
+    double fullest =
+        Math.min(survey.even() * 13 / 12, (survey.own().fullness(0) + survey.even()) / 2);
+    long excess = own - fair;
+    for (Capacity peer : survey.others()) {
+      long ceiling = (long) (fullest * peer.most());
+      Unit parcel = take(units, Math.min(excess + fair / 24, ceiling - peer.load()), fair / 50);
       excess -= parcel.load();
       if (parcel.load() > 0) {
         moves.add(give(parcel, peer.member(), ceiling, 0));
       }
     }
-    return moves.isEmpty() && own > mean * TOLERANCE
-        ? makeRoom(lightestFirst, mean)
+    return moves.isEmpty() && own > fair * TOLERANCE
+        ? moveHotBucket(survey)
         : Futures.each(moves, move -> move);
   }
 
   /**
-   * Parts hot buckets that no peer has room for. One goes to a peer whose own hot buckets leave
-   * room, and that peer then sheds light ones. So it need never move on.
+   * Moves a bucket that no peer has room for, to a peer that will then shed its light ones. That is
+   * done to part two hot buckets, or to give one that fills this machine a faster one.
    */
-  private CompletableFuture<Void> makeRoom(List<Peer> peers, long mean) {
-    long lightLoad = mean / 4;
+  private CompletableFuture<Void> moveHotBucket(Survey survey) {
+    long fair = survey.fairLoad(survey.own());
+    long lightLoad = fair / 4;
     List<OwnedBucket> hot =
         movable().stream()
             .filter(bucket -> bucket.load() >= lightLoad)
-            .sorted(Comparator.comparingLong(OwnedBucket::load))
+            .sorted(comparingLong(OwnedBucket::load))
             .toList();
-    if (hot.size() < 2 || new Unit(hot).load() <= mean * TOLERANCE) {
+    if (new Unit(hot).load() <= fair * TOLERANCE) {
       return Futures.done();
     }
-    Member peer = peers.get(context.loop().random().nextInt(peers.size())).member();
-    return give(new Unit(List.of(hot.getFirst())), peer, mean, lightLoad);
+    Unit lightest = new Unit(List.of(hot.getFirst()));
+    List<Capacity> others = survey.others();
+    if (hot.size() > 1) {
+      Capacity peer = others.get(context.loop().random().nextInt(others.size()));
+      return give(
+          lightest, peer.member(), Math.max(survey.fairLoad(peer), lightest.load()), lightLoad);
+    }
+    Capacity fastest = Collections.max(others, comparingDouble(Capacity::most));
+    boolean worthIt =
+        ingest.usage().busy() > Usage.SHORT_OF_ROOM * TOLERANCE_AT_REST
+            && fastest.most() > survey.own().most() * TOLERANCE;
+    return worthIt
+        ? give(lightest, fastest.member(), (long) fastest.most(), lightLoad)
+        : Futures.done();
   }
 
   /** A node that shares do not reach has the least load of all, and would accept every offer. */
@@ -157,7 +184,7 @@ public final class Balancer {
             willing ->
                 willing
                     ? mover.move(
-                        parcel.buckets(), _ -> Optional.of(to), to.name() + " had less load")
+                        parcel.buckets(), _ -> Optional.of(to), to.name() + " had more room")
                     : Futures.done());
   }
 
@@ -183,23 +210,23 @@ public final class Balancer {
         .toList();
   }
 
-  /** What may move, heaviest first. A unit too heavy for any one node is split into its buckets. */
-  private List<Unit> units(long mean) {
+  /**
+   * What may move, heaviest first. Splitting a unit makes its robots' writes take a detour, so only
+   * a node that is short of room splits one, and only one that is more than its fair load.
+   */
+  private List<Unit> units(long fair) {
     Map<Object, List<OwnedBucket>> groups = new LinkedHashMap<>();
     for (OwnedBucket bucket : movable()) {
-      KnownTable table = bucket.table().known();
-      boolean spread = Placement.spreads(table.buckets());
-      Object group = spread ? bucket.number() : table.ref();
-      groups.computeIfAbsent(group, _ -> new ArrayList<>()).add(bucket);
+      groups.computeIfAbsent(Placement.group(bucket), _ -> new ArrayList<>()).add(bucket);
     }
     return groups.values().stream()
         .map(Unit::new)
         .flatMap(
             unit ->
-                unit.load() > mean * TOLERANCE
+                ingest.shortOfRoom() && unit.load() > fair
                     ? unit.buckets().stream().map(bucket -> new Unit(List.of(bucket)))
                     : Stream.of(unit))
-        .sorted(Comparator.comparingLong(Unit::load).reversed())
+        .sorted(comparingLong(Unit::load).reversed())
         .collect(Collectors.toCollection(ArrayList::new));
   }
 }

@@ -1,6 +1,7 @@
 package dev.firth.cluster.ownership;
 
 import dev.firth.cluster.Context;
+import dev.firth.cluster.KnownTable;
 import dev.firth.cluster.Records;
 import dev.firth.cluster.ingest.Ingest;
 import dev.firth.cluster.ingest.OwnedBucket;
@@ -9,7 +10,6 @@ import dev.firth.cluster.membership.Pulse;
 import dev.firth.ids.IdSnapshot;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
-import dev.firth.wire.TableRef;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -52,6 +52,7 @@ public final class Checkpointer {
         ingest.backlog().firstNeededSlot(idsSafeBelowSlot),
         published.isEmpty() ? null : published.getLast(),
         ingest.load(),
+        ingest.usage(),
         ingest.draining());
   }
 
@@ -106,15 +107,17 @@ public final class Checkpointer {
 
   private static Callable<byte[]> encoder(
       List<OwnedBucket> buckets, List<IdSnapshot> ids, long settledPacks) {
-    Map<TableRef, List<Holdings.Bucket>> byTable = new LinkedHashMap<>();
+    Map<KnownTable, List<Holdings.Bucket>> byTable = new LinkedHashMap<>();
     for (int i = 0; i < buckets.size(); i++) {
       OwnedBucket bucket = buckets.get(i);
       byTable
-          .computeIfAbsent(bucket.table().known().ref(), _ -> new ArrayList<>())
+          .computeIfAbsent(bucket.table().known(), _ -> new ArrayList<>())
           .add(new Holdings.Bucket(bucket.number(), bucket.epoch(), ids.get(i)));
     }
     List<Holdings.Table> tables =
-        byTable.entrySet().stream().map(e -> new Holdings.Table(e.getKey(), e.getValue())).toList();
+        byTable.entrySet().stream()
+            .map(e -> new Holdings.Table(e.getKey().ref(), e.getKey().buckets(), e.getValue()))
+            .toList();
     return () -> Json.write(new Holdings(Records.FORMAT, tables, settledPacks));
   }
 

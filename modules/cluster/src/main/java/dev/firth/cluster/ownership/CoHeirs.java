@@ -13,7 +13,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,8 +53,8 @@ final class CoHeirs {
    */
   int rank(TableRef table) {
     List<Member> heirs = heirs();
-    long own = score(context.self(), table);
-    int before = (int) heirs.stream().filter(heir -> score(heir, table) > own).count();
+    long own = Placement.score(context.self(), table);
+    int before = (int) heirs.stream().filter(heir -> Placement.score(heir, table) > own).count();
     return heirs.contains(context.self()) ? Math.max(before, claimed(table) ? 1 : 0) : heirs.size();
   }
 
@@ -105,9 +104,5 @@ final class CoHeirs {
 
   private List<Member> heirs() {
     return health.heirs(watch.member());
-  }
-
-  private static long score(Member heir, TableRef table) {
-    return new SplittableRandom(31L * table.hashCode() + heir.id().hashCode()).nextLong();
   }
 }

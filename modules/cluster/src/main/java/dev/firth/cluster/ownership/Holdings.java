@@ -21,8 +21,12 @@ public record Holdings(int format, List<Table> tables, long settledPacks) {
   static final String PREFIX = "holdings/";
   static final Holdings NONE = new Holdings(Records.FORMAT, List.of(), 0);
 
-  /** The buckets held of one table. */
-  public record Table(TableRef ref, List<Bucket> buckets) {}
+  /**
+   * The buckets held of one table.
+   *
+   * @param bucketCount how many the table has, for placing them; null if that was not recorded
+   */
+  public record Table(TableRef ref, @Nullable Integer bucketCount, List<Bucket> buckets) {}
 
   /** One bucket, with the IDs that supersede those in its record of the same epoch. */
   public record Bucket(int bucket, long epoch, IdSnapshot ids) {}

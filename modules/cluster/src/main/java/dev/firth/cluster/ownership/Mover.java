@@ -15,15 +15,12 @@ import dev.firth.ids.IdSnapshot;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -63,22 +60,10 @@ public final class Mover {
   /** Hands every bucket to nodes that answer, or leaves it without an owner if none does. */
   public CompletableFuture<Void> drain() {
     ingest.startDraining();
-    List<Member> others = new ArrayList<>(health.healthy());
-    others.remove(context.self());
-    // A few dozen nodes are enough to share one node's load, in a cluster of any size.
-    Collections.shuffle(others, context.loop().random());
-    List<Member> asked =
-        others.stream().limit(32).sorted(Comparator.comparing(Member::name)).toList();
-    return Futures.map(asked, member -> offer(member, 0, Long.MAX_VALUE, 0))
+    List<Successors.Bucket> loads = ingest.buckets().stream().map(Mover::describe).toList();
+    return Successors.plan(health, context.self(), loads)
         .thenCompose(
-            answers -> {
-              List<Member> willing =
-                  IntStream.range(0, asked.size())
-                      .filter(answers::get)
-                      .mapToObj(asked::get)
-                      .toList();
-              return move(ingest.buckets(), bucket -> successor(bucket, willing), "it was drained");
-            })
+            plan -> move(ingest.buckets(), bucket -> successor(bucket, plan), "it was drained"))
         .thenCompose(_ -> allMoves);
   }
 
@@ -148,11 +133,14 @@ public final class Mover {
             });
   }
 
-  private static Optional<Member> successor(OwnedBucket bucket, List<Member> willing) {
+  private static Successors.Bucket describe(OwnedBucket bucket) {
+    return new Successors.Bucket(
+        bucket.table().known().ref(), bucket.number(), Placement.group(bucket), bucket.load());
+  }
+
+  private static Optional<Member> successor(OwnedBucket bucket, Successors plan) {
     KnownTable table = bucket.table().known();
-    return willing.isEmpty()
-        ? Optional.empty()
-        : Optional.of(Placement.choose(table.ref(), table.buckets(), bucket.number(), willing));
+    return plan.of(table.ref(), table.buckets(), bucket.number());
   }
 
   private boolean consider(byte[] request) {
@@ -166,7 +154,7 @@ public final class Mover {
         offer.incarnation().equals(context.self().id())
             && !context.life().over()
             && !ingest.draining()
-            && (offer.load() == 0 || !ingest.backlog().behind())
+            && !ingest.shortOfRoom()
             && kept + promised + offer.load() <= offer.ceiling();
     if (willing) {
       promised += offer.load();

@@ -45,6 +45,7 @@ final class SealedLog {
   private final long sealedMs;
   private final String cause;
   private final Map<TableRef, Phase> phases = new HashMap<>();
+  private final CompletableFuture<Successors> successors;
   private ReadAhead source;
   private ReadAhead.Contents contents;
   private long nextLookMs = Long.MIN_VALUE;
@@ -69,6 +70,11 @@ final class SealedLog {
     this.cause = cause;
     contents.tables().forEach(table -> phases.put(table.ref(), Phase.WAITING));
     tools.directory().sealed(dead, contents.tables());
+    List<Successors.Bucket> logged =
+        contents.tables().stream().flatMap(TableRecovery::costs).toList();
+    this.successors =
+        Successors.plan(
+            tools.health(), dead, Successors.apportion(contents.progress().load(), logged));
   }
 
   long end() {
@@ -179,7 +185,8 @@ final class SealedLog {
                   head ->
                       head.isEmpty()
                           ? Futures.each(left, records::close)
-                          : extended.thenCompose(ids -> handOn(left, ids, head.get())));
+                          : Futures.both(
+                              extended, successors, (ids, _) -> handOn(left, ids, head.get())));
             });
   }
 
@@ -205,7 +212,12 @@ final class SealedLog {
           "Bucket %d of %s is committed to %d, short of %d"
               .formatted(read.bucket(), read.table(), committed, ids.through()));
     }
-    Member next = directory.place(read, head.layout().buckets());
+    Member next =
+        successors
+            .join()
+            .of(read.table(), head.layout().buckets(), read.bucket())
+            .filter(tools.health()::seemsWell)
+            .orElseGet(() -> directory.place(read, head.layout().buckets()));
     return directory.records().handOver(read, next, ids);
   }
 

@@ -1,7 +1,9 @@
 package dev.firth.cluster.ownership;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
+import dev.firth.cluster.FlowLimits;
 import dev.firth.cluster.log.Entry;
 import dev.firth.cluster.log.Part;
 import dev.firth.ids.IdSnapshot;
@@ -14,24 +16,32 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * What a sealed incarnation left of one table.
  *
+ * @param bucketCount how many buckets the table has, or 0 if it was not held at that checkpoint
  * @param held its buckets at its last checkpoint
  * @param parts the table's parts of its log, in order
  * @param entries every bucket that it may have written to, with that bucket's entries in the log
  */
 record TableRecovery(
-    TableRef ref, List<Holdings.Bucket> held, List<Part> parts, Map<Integer, List<Entry>> entries) {
+    TableRef ref,
+    int bucketCount,
+    List<Holdings.Bucket> held,
+    List<Part> parts,
+    Map<Integer, List<Entry>> entries) {
   static List<TableRecovery> of(Holdings holdings, List<Part> parts) {
     Map<TableRef, TableRecovery> tables = new LinkedHashMap<>();
     for (Holdings.Table table : holdings.tables()) {
-      tables.put(table.ref(), holding(table.ref(), table.buckets()));
+      tables.put(
+          table.ref(),
+          holding(table.ref(), requireNonNullElse(table.bucketCount(), 0), table.buckets()));
     }
     for (Part part : parts) {
       TableRecovery recovery =
-          tables.computeIfAbsent(part.table(), table -> holding(table, List.of()));
+          tables.computeIfAbsent(part.table(), table -> holding(table, 0, List.of()));
       recovery.parts.add(part);
       for (Entry entry : part.entries()) {
         recovery.entries.computeIfAbsent(entry.bucket(), _ -> new ArrayList<>()).add(entry);
@@ -40,10 +50,26 @@ record TableRecovery(
     return List.copyOf(tables.values());
   }
 
-  private static TableRecovery holding(TableRef table, List<Holdings.Bucket> held) {
-    TableRecovery recovery = new TableRecovery(table, held, new ArrayList<>(), new TreeMap<>());
+  private static TableRecovery holding(
+      TableRef table, int bucketCount, List<Holdings.Bucket> held) {
+    TableRecovery recovery =
+        new TableRecovery(table, bucketCount, held, new ArrayList<>(), new TreeMap<>());
     held.forEach(bucket -> recovery.entries.put(bucket.bucket(), new ArrayList<>()));
     return recovery;
+  }
+
+  /** The buckets, each with the cost of its shares in the log. */
+  Stream<Successors.Bucket> costs() {
+    return entries.entrySet().stream()
+        .map(
+            bucket ->
+                new Successors.Bucket(
+                    ref,
+                    bucket.getKey(),
+                    Placement.group(ref, bucketCount, bucket.getKey()),
+                    bucket.getValue().stream()
+                        .mapToLong(e -> (long) e.length() + FlowLimits.SHARE_COST)
+                        .sum()));
   }
 
   boolean has(TableRef table, int bucket) {
