@@ -4,6 +4,8 @@ package dev.firth.bench.check;
 public enum Breach {
   LATE("P1"),
   LOST("P2"),
+  /** A file could not be downloaded, so its rows may be whole or not. It fails the run too. */
+  UNVERIFIED("P2"),
   DOUBLED("P2"),
   ALTERED("P2"),
   UNEXPECTED("P2"),

@@ -14,23 +14,13 @@ import java.util.Objects;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.StructLike;
 import org.apache.iceberg.data.parquet.InternalReader;
-import org.apache.iceberg.inmemory.InMemoryInputFile;
 import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.io.FileIO;
-import org.apache.iceberg.io.IOUtil;
-import org.apache.iceberg.io.InputFile;
-import org.apache.iceberg.io.SeekableInputStream;
 import org.apache.iceberg.parquet.Parquet;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one data file with Iceberg's reader, and compares each value with what was written. */
 final class FileScan {
-  /** A smaller file is fetched in one request, where the reader would make several. */
-  static final int FETCH_WHOLE_BYTES = 32 << 20;
-
-  /** A download that breaks off says nothing about the file, unless it does so every time. */
-  private static final int FETCH_TRIES = 4;
-
   private final TableModel table;
   private final List<ImportModel> imports;
   private final List<ColumnModel> columns;
@@ -64,8 +54,10 @@ final class FileScan {
   FileFindings run(FileIO io) {
     int bucketAt = schema.columns().indexOf(schema.findField("_bucket"));
     int offsetAt = schema.columns().indexOf(schema.findField("_offset"));
+    boolean fetched = true;
+    Download download = new Download(io, file);
     try (CloseableIterable<StructLike> reader =
-        Parquet.read(open(io))
+        Parquet.read(download.open())
             .project(schema)
             .createReaderFunc(fileSchema -> InternalReader.create(schema, fileSchema))
             .reuseContainers()
@@ -81,29 +73,17 @@ final class FileScan {
         report(Breach.UNREADABLE_VERSION, "the file ends, but its manifest says " + file.rows());
       }
     } catch (IOException | RuntimeException e) {
-      report(Breach.UNREADABLE_VERSION, e.toString());
+      if (download.failure() instanceof Download.Failure failure) {
+        report(failure.breach(), failure.problem());
+        fetched = failure.breach() != Breach.UNVERIFIED;
+      }
+      if (fetched) {
+        report(Breach.UNREADABLE_VERSION, e.toString());
+      }
     }
     long[][] found =
         Arrays.stream(placements).map(LongArrayList::toLongArray).toArray(long[][]::new);
-    return new FileFindings(table.index(), file.path(), coverage, found, userBytes);
-  }
-
-  private InputFile open(FileIO io) throws IOException {
-    InputFile remote = io.newInputFile(file.path(), file.bytes());
-    if (file.bytes() > FETCH_WHOLE_BYTES) {
-      return remote;
-    }
-    byte[] bytes = new byte[(int) file.bytes()];
-    for (int tries = 1; ; tries++) {
-      try (SeekableInputStream in = remote.newStream()) {
-        IOUtil.readFully(in, bytes, 0, bytes.length);
-        return new InMemoryInputFile(file.path(), bytes);
-      } catch (IOException e) {
-        if (tries == FETCH_TRIES) {
-          throw e;
-        }
-      }
-    }
+    return new FileFindings(table.index(), file.path(), coverage, found, userBytes, fetched);
   }
 
   private void check(StructLike row, @Nullable Integer bucket, @Nullable Long offset) {

@@ -47,6 +47,9 @@ public final class TableJudge {
     this.table = history.table();
     this.facts = facts;
     this.violations = violations;
+    if (!findings.stream().allMatch(FileFindings::fetched)) {
+      violations.notePartlyRead(table);
+    }
     imports = scenario.importsInto(table);
     layout = new WriteLayout(table);
     figures = new Figures();

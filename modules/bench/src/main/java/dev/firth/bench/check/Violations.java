@@ -5,6 +5,8 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Collects what broke, keeping one example and a count for each table and kind. Thread-safe. */
 public final class Violations {
@@ -12,8 +14,21 @@ public final class Violations {
 
   private final Map<Key, Violation> found = new HashMap<>();
 
+  /** What a file that was never read would seem to show. */
+  private static final Set<Breach> ABSENCES =
+      Set.of(Breach.LOST, Breach.WRONG_OFFSET, Breach.PARTIAL_VERSION, Breach.SPLIT_IMPORT);
+
+  private final Set<String> partlyRead = ConcurrentHashMap.newKeySet();
+
   public void add(Breach breach, TableModel table, String example) {
-    add(new Violation(breach, table.name().toString(), 1, example));
+    String name = table.name().toString();
+    boolean inDoubt = ABSENCES.contains(breach) && partlyRead.contains(name);
+    add(new Violation(inDoubt ? Breach.UNVERIFIED : breach, name, 1, example));
+  }
+
+  /** From now on, rows that are not found in this table are unverified, and not lost. */
+  void notePartlyRead(TableModel table) {
+    partlyRead.add(table.name().toString());
   }
 
   public synchronized void add(Violation next) {

@@ -12,6 +12,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongPredicate;
 import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
@@ -32,6 +33,7 @@ import org.apache.iceberg.inmemory.InMemoryCatalog;
 import org.apache.iceberg.inmemory.InMemoryFileIO;
 import org.apache.iceberg.inmemory.InMemoryOutputFile;
 import org.apache.iceberg.io.FileAppender;
+import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.parquet.Parquet;
 import org.apache.iceberg.types.Types;
 
@@ -72,6 +74,7 @@ final class ForgedRun {
   private final List<Version> versions = new ArrayList<>();
   private final List<DataFile> liveFiles = new ArrayList<>();
   private final List<Record> committed = new ArrayList<>();
+  private FileIO downloads;
   private long nextWrite;
   private int files;
 
@@ -88,6 +91,7 @@ final class ForgedRun {
     catalog.initialize("memory", Map.of());
     catalog.createNamespace(Namespace.of("n"));
     table = catalog.createTable(TableIdentifier.of("n", "s"), new Schema(fields));
+    downloads = table.io();
   }
 
   /** Sends, logs and acknowledges the next writes, one after another. */
@@ -172,6 +176,11 @@ final class ForgedRun {
     table.io().deleteFile(liveFiles.getFirst().location());
   }
 
+  void breakDownloadsOfFirstFile(int bytesPerConnection, LongPredicate breaksAt) {
+    downloads =
+        new FlakyFiles(table.io(), liveFiles.getFirst().location(), bytesPerConnection, breaksAt);
+  }
+
   /** Streams the writes that are left, commits, and runs the whole checker. */
   List<Breach> finish() {
     stream(model.writes() - nextWrite);
@@ -183,7 +192,7 @@ final class ForgedRun {
     Violations violations = new Violations();
     TableHistory read = new TableHistory(model, versions, table.io(), violations);
     ScanTask task = new ScanTask(0, SchemaParser.toJson(table.schema()), read.files());
-    List<FileFindings> found = new Scanner(scenario, table.io(), violations).scan(List.of(task));
+    List<FileFindings> found = new Scanner(scenario, downloads, violations).scan(List.of(task));
     Outcomes.Log log = new Outcomes.Log(0);
     outcomes.forEach(log::add);
     RunFacts facts = new RunFacts(outages, List.of(importVersion), List.of());
