@@ -34,11 +34,6 @@ public final class PartitionFinder {
     return found;
   }
 
-  /** How many columns each of the table's files has. */
-  public int columns() {
-    return PartitionLimits.columns(layout.schema());
-  }
-
   Partitioner partitioner(LoggedRows share) {
     Partitioner partitioner = partitioners.get(share.schemaId());
     if (partitioner == null) {

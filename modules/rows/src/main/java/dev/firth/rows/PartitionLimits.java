@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Set;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
-import org.apache.iceberg.types.TypeUtil;
 
 /**
  * What one write may ask of a partitioned table. Each of its partitions becomes a file, with a
@@ -37,14 +36,14 @@ public final class PartitionLimits {
   private final int partitions;
   private final boolean valuesCanBeLong;
 
-  PartitionLimits(Field row, Schema current, PartitionSpec spec) {
+  PartitionLimits(Field row, Schema current, PartitionSpec spec, int columns) {
     this.row = row;
     this.current = current;
     this.spec = spec;
-    this.columns = spec.isPartitioned() ? columns(current) : 1;
+    this.columns = columns;
     this.partitions =
         spec.isPartitioned()
-            ? Math.clamp(COLUMN_CHUNKS / columns, 1, PARTITIONS)
+            ? Math.clamp(COLUMN_CHUNKS / Math.max(1, columns), 1, PARTITIONS)
             : Integer.MAX_VALUE;
     this.valuesCanBeLong =
         spec.partitionType().fields().stream()
@@ -54,15 +53,6 @@ public final class PartitionLimits {
                       case STRING, BINARY, FIXED -> true;
                       default -> false;
                     });
-  }
-
-  /** How many chunks a file of this schema has, apart from the two that Firth fills in. */
-  static int columns(Schema schema) {
-    Schema written = new Schema(RowSchema.writtenColumns(schema));
-    return (int)
-        TypeUtil.indexById(written.asStruct()).values().stream()
-            .filter(field -> field.type().isPrimitiveType())
-            .count();
   }
 
   /** Whether a write is large enough to need {@link #check}. Few are. */

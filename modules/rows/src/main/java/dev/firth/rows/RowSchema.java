@@ -23,16 +23,24 @@ import org.apache.iceberg.types.Types.NestedField;
 public final class RowSchema {
   private static final int NO_KEY = -1;
 
+  /**
+   * Rows times columns, which take about 2 s to encode. A null struct is one bit of a row but a
+   * level in each of its columns, so the limit on bytes does not bound this.
+   */
+  private static final long CELLS_PER_WRITE = 1_000_000_000;
+
   private final Schema schema;
   private final PartitionSpec spec;
   private final Field row;
   private final int keyIndex;
   private final int buckets;
+  private final int columns;
   private final PartitionLimits limits;
 
   private RowSchema(
       Schema schema, Schema current, PartitionSpec spec, Field row, int keyIndex, int buckets) {
-    this.limits = new PartitionLimits(row, current, spec);
+    this.columns = StreamLayout.columns(current);
+    this.limits = new PartitionLimits(row, current, spec, columns);
     this.schema = schema;
     this.spec = spec;
     this.row = row;
@@ -101,6 +109,7 @@ public final class RowSchema {
     if (at != bytes.limit()) {
       throw invalid((bytes.limit() - at) + " bytes follow the last of " + rowCount + " rows");
     }
+    checkCells(rowCount);
     if (limits.applyTo(rowCount, bytes.remaining())) {
       limits.check(List.of(new BucketRows(bucket, rowCount, bytes)));
     }
@@ -196,10 +205,19 @@ public final class RowSchema {
         mixed
             ? regroup(rows, ends, bucketOfRow)
             : List.of(new BucketRows(bucketOfRow[0], rowCount, rows.fitted()));
+    checkCells(rowCount);
     if (limits.applyTo(rowCount, ends[rowCount - 1])) {
       limits.check(shares);
     }
     return shares;
+  }
+
+  private void checkCells(int rowCount) {
+    if ((long) rowCount * columns > CELLS_PER_WRITE) {
+      throw invalid(
+          "A write to a table of %d columns has at most %d rows, and this one has %d"
+              .formatted(columns, CELLS_PER_WRITE / columns, rowCount));
+    }
   }
 
   /** The columns that writers fill in. */

@@ -2,6 +2,7 @@ package dev.firth.rows;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.List;
 import java.util.Map;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
@@ -29,6 +30,23 @@ public record StreamLayout(
   /** This layout, for files that are partitioned by another of the table's specs. */
   public StreamLayout in(PartitionSpec other) {
     return new StreamLayout(schemas, schemaId, other, keyFieldId, buckets);
+  }
+
+  /** How many Parquet columns the current schema has, apart from the two that Firth fills in. */
+  public int columns() {
+    return columns(schema());
+  }
+
+  static int columns(Schema schema) {
+    return leaves(RowSchema.writtenColumns(schema));
+  }
+
+  private static int leaves(List<NestedField> fields) {
+    int leaves = 0;
+    for (NestedField field : fields) {
+      leaves += field.type().isNestedType() ? leaves(field.type().asNestedType().fields()) : 1;
+    }
+    return leaves;
   }
 
   /** The current schema. */

@@ -55,11 +55,18 @@ final class Compaction {
     return version.manifests().stream().mapToLong(Manifest::liveFiles).sum();
   }
 
-  /** Compacts if it is time to. Answers with about how many more files must come before it is. */
-  CompletableFuture<Long> step(Version version, int compactAt) {
+  /**
+   * Compacts if it is time to. Answers with about how many more files must come before it is.
+   *
+   * @param changedMs when this version was first seen
+   */
+  CompletableFuture<Long> step(Version version, long changedMs, int compactAt) {
     long lacking = due(compactAt) - waiting - (liveFiles(version) - liveFiles);
     long startMs = context.loop().nowMs();
-    if (unsurveyed <= 0 && lacking > 0 && startMs - surveyedMs < context.pace().settleMs()) {
+    long settleMs = context.pace().settleMs();
+    // Once a survey has found every partition settled, only a new version can give it more to do.
+    boolean current = startMs - surveyedMs < settleMs || surveyedMs - changedMs > settleMs;
+    if (unsurveyed <= 0 && lacking > 0 && current) {
       return completedFuture(lacking);
     }
     unsurveyed = unsurveyed <= 0 ? 1 : unsurveyed;

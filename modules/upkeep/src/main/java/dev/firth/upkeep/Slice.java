@@ -44,8 +44,9 @@ final class Slice {
     return this;
   }
 
+  /** A partition that did not fit is left to the next slice, unless it fills this one alone. */
   List<SmallFile> files() {
-    return List.copyOf(furthestFirst);
+    return furthestFirst.stream().filter(file -> distance(file) < Math.max(1, end)).toList();
   }
 
   boolean whole() {
@@ -57,7 +58,6 @@ final class Slice {
     return (double) Math.max(1, end) / RING;
   }
 
-  /** The next slice begins with the partition that this one has only part of, if it had others. */
   int nextStart() {
     return start + (int) Math.max(1, end);
   }

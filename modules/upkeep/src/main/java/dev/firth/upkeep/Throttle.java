@@ -6,25 +6,32 @@ package dev.firth.upkeep;
  * which compaction removes them.
  */
 final class Throttle {
-  /** Also the rate while none has been measured. Any node that can compact at all does more. */
-  private static final double LEAST_FILES_PER_MS = 0.1;
+  /** Until a round has been timed: a quarter of what compaction's reads allow. */
+  private double filesPerMs = 0.5;
 
-  private double filesPerMs = LEAST_FILES_PER_MS;
   private boolean behind;
-  private long paidUntilMs = Long.MIN_VALUE;
+
+  /** The files that had been reported and not yet waited for, and when that was. */
+  private double owedFiles;
+
+  private long owedAtMs;
 
   /** Compaction is behind when more files wait to be merged than it can look at in one round. */
   void surveyed(long waitingFiles) {
     behind = waitingFiles > Slice.FILES;
   }
 
+  /** A round with little to do spends its time on trips to the store, and so shows no rate. */
   void compacted(long removedFiles, long tookMs) {
-    filesPerMs = Math.max(LEAST_FILES_PER_MS, removedFiles / 2.0 / Math.max(1, tookMs));
+    if (behind) {
+      filesPerMs = Math.max(1, removedFiles) / 2.0 / Math.max(1, tookMs);
+    }
   }
 
   long pauseMs(int flushedFiles, long nowMs) {
-    paidUntilMs =
-        behind ? Math.max(paidUntilMs, nowMs) + (long) (flushedFiles / filesPerMs) : nowMs;
-    return paidUntilMs - nowMs;
+    double left = owedFiles == 0 ? 0 : Math.max(0, owedFiles - (nowMs - owedAtMs) * filesPerMs);
+    owedFiles = behind ? left + flushedFiles : 0;
+    owedAtMs = nowMs;
+    return (long) (owedFiles / filesPerMs);
   }
 }

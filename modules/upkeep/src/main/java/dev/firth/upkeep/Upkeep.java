@@ -6,6 +6,7 @@ import dev.firth.runtime.Futures;
 import dev.firth.runtime.Gate;
 import dev.firth.runtime.Loop;
 import dev.firth.store.Storage;
+import dev.firth.tables.CompactionPauses;
 import dev.firth.tables.Owners;
 import dev.firth.tables.Tables;
 import dev.firth.wire.TableName;
@@ -59,13 +60,7 @@ public final class Upkeep {
     this.standingOf = standingOf;
     this.merger = new Merger(context, allocator);
     this.leftovers = new Leftovers(context);
-    tables
-        .pauses()
-        .answerWith(
-            flushed ->
-                tended.get(flushed.table()) instanceof TendedTable table
-                    ? table.throttle().pauseMs(flushed.files(), loop.nowMs())
-                    : 0);
+    tables.pauses().answerWith(this::pauseMs);
   }
 
   public void start() {
@@ -96,6 +91,14 @@ public final class Upkeep {
   private void adopt() {
     names.forEach(this::maybeAdopt);
     after(context.pace().glanceMs(), this::adopt);
+  }
+
+  /** A table that makes many files cannot wait to be found in the next listing. */
+  private long pauseMs(CompactionPauses.Flushed flushed) {
+    maybeAdopt(flushed.table());
+    return tended.get(flushed.table()) instanceof TendedTable table
+        ? table.throttle().pauseMs(flushed.files(), context.loop().nowMs())
+        : 0;
   }
 
   private void maybeAdopt(TableName name) {

@@ -147,7 +147,7 @@ public final class FileAccount {
         || layout.spec().specId() != current.spec().specId()) {
       layout = current;
       finder = new PartitionFinder(current);
-      fileCost = FILE_COST + (long) finder.columns() * COLUMN_CHUNK_COST;
+      fileCost = FILE_COST + (long) current.columns() * COLUMN_CHUNK_COST;
     }
     return finder;
   }

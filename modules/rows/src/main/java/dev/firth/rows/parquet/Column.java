@@ -11,6 +11,10 @@ final class Column {
   static final int LONG_VALUE = 512;
 
   private static final int PAGE_LEVELS = 20_000;
+
+  /** The levels that a file's columns hold between them. A null takes one, and no byte of a row. */
+  private static final int FILE_LEVELS = 32 << 20;
+
   private static final int PAGE_COPIED_BYTES = 256 << 10;
   private static final int PAGE_BYTES = 1 << 20;
 
@@ -110,8 +114,9 @@ final class Column {
     return (long) values.size() + tailBytes + defs.size() + reps.size();
   }
 
-  boolean pageIsFull() {
-    return defs.size() >= PAGE_LEVELS
+  /** In a file of so many columns, which all gather a page at once. */
+  boolean pageIsFull(int columns) {
+    return defs.size() >= Math.min(PAGE_LEVELS, FILE_LEVELS / columns)
         || values.size() >= PAGE_COPIED_BYTES
         || tailBytes >= PAGE_BYTES;
   }

@@ -78,7 +78,7 @@ public final class Merge {
           fetch(source, i, Math.min(i + FETCHED_RUNS, order.runs().length));
         }
         copyRun(source, values, order.runs()[i], column);
-        if (i == span.to - 1 || column.pageIsFull()) {
+        if (i == span.to - 1 || column.pageIsFull(1)) {
           chunk.addPage(column, i == span.to - 1);
         }
       }

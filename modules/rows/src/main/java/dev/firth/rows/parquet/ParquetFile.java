@@ -145,7 +145,7 @@ public final class ParquetFile implements AutoCloseable {
     for (int i = 0; i < columns.length; i++) {
       Column column = columns[i];
       column.fillTo(rows);
-      if (last ? column.defs.size() > 0 : column.pageIsFull()) {
+      if (last ? column.defs.size() > 0 : column.pageIsFull(columns.length)) {
         chunks[i].addPage(column, last);
       }
     }
