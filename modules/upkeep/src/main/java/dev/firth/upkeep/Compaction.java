@@ -87,7 +87,9 @@ final class Compaction {
 
   private CompletableFuture<List<Merge>> plan(Version version, Slice slice, int compactAt) {
     long settledBeforeMs = context.loop().wallMs() - context.pace().settleMs();
-    Tiers tiers = new Tiers(version.table().schema().idToName().size(), settledBeforeMs);
+    Tiers tiers =
+        new Tiers(
+            version.table().schema().idToName().size(), settledBeforeMs, context.loop().scale());
     List<SmallFile> files = survey.mergeable(version, slice);
     return context
         .loop()

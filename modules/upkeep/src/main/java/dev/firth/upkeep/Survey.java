@@ -111,8 +111,8 @@ final class Survey {
             });
   }
 
-  private static void addIfSmall(String prefix, LiveFile live, Slice slice) {
-    if (live.file().fileSizeInBytes() < Tiers.LARGE_BYTES) {
+  private void addIfSmall(String prefix, LiveFile live, Slice slice) {
+    if (live.file().fileSizeInBytes() < Tiers.LARGE_BYTES / context.loop().scale()) {
       DataKey.parse(prefix, live.file().location())
           .filter(key -> !key.full())
           .ifPresent(key -> slice.add(SmallFile.of(live, key.wallMs())));

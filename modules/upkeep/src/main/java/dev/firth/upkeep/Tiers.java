@@ -28,10 +28,12 @@ final class Tiers {
   /** Files of one partition that should become one. */
   record Merge(List<SmallFile> files, long weight, boolean settled) {}
 
+  private final int scale;
   private final long fileOverhead;
   private final long settledBeforeMs;
 
-  Tiers(int columns, long settledBeforeMs) {
+  Tiers(int columns, long settledBeforeMs, int scale) {
+    this.scale = scale;
     this.fileOverhead = (long) columns * COLUMN_BYTES;
     this.settledBeforeMs = settledBeforeMs;
   }
@@ -82,6 +84,6 @@ final class Tiers {
   }
 
   private long weight(SmallFile file) {
-    return file.bytes() + fileOverhead;
+    return file.bytes() * scale + fileOverhead;
   }
 }

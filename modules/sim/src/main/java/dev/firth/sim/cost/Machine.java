@@ -47,9 +47,9 @@ public final class Machine {
     allocator = new FileMeter(free.allocator());
     int cores = (int) Math.ceil(hardware.cores());
     protocol = processor.newThread("protocol", NORMAL);
-    compute = new Pool(processor, "compute", Math.clamp(cores / 2, 2, 4), NORMAL);
-    bulk = new Pool(processor, "bulk", Math.clamp(cores, 2, 8), FLUSHING);
-    background = new Pool(processor, "background", 1, RECEIVING);
+    compute = new Pool(this, "compute", Math.clamp(cores / 2, 2, 4), NORMAL, false);
+    bulk = new Pool(this, "bulk", Math.clamp(cores, 2, 8), FLUSHING, false);
+    background = new Pool(this, "background", 1, RECEIVING, true);
     SimThread pulse = processor.newThread("pulse", NORMAL);
     SimThread store = processor.newThread("store", NORMAL);
     clients =

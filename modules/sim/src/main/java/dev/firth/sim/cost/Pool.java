@@ -1,5 +1,6 @@
 package dev.firth.sim.cost;
 
+import dev.firth.sim.world.World;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.DoubleSupplier;
@@ -8,12 +9,17 @@ import java.util.function.DoubleSupplier;
 final class Pool {
   private record Job(DoubleSupplier work, Runnable ended) {}
 
+  private final World world;
+  private final boolean rests;
   private final Queue<SimThread> idle = new ArrayDeque<>();
   private final Queue<Job> jobs = new ArrayDeque<>();
 
-  Pool(Processor processor, String name, int threads, double weight) {
+  /** A thread that {@code rests} sleeps after each job for as long as that took. */
+  Pool(Machine machine, String name, int threads, double weight, boolean rests) {
+    this.world = machine.world;
+    this.rests = rests;
     for (int i = 0; i < threads; i++) {
-      idle.add(processor.newThread(name, weight));
+      idle.add(machine.processor.newThread(name, weight));
     }
   }
 
@@ -23,18 +29,23 @@ final class Pool {
     startNext();
   }
 
+  private void free(SimThread thread) {
+    idle.add(thread);
+    startNext();
+  }
+
   private void startNext() {
     if (idle.isEmpty() || jobs.isEmpty()) {
       return;
     }
     SimThread thread = idle.remove();
     Job job = jobs.remove();
+    long startMs = world.nowMs();
     thread.execute(() -> thread.charge(job.work().getAsDouble()));
     thread.execute(
         () -> {
           job.ended().run();
-          idle.add(thread);
-          startNext();
+          world.after(rests ? world.nowMs() - startMs : 0, () -> free(thread));
         });
   }
 }

@@ -200,13 +200,12 @@ final class Trial {
         .allMatch(host -> host.started() && host.node().status().members().size() == nodes);
   }
 
-  /** Compaction is off, since it would take a sample's files for small ones. */
   private void create(Workload.Table table) {
     TableName name = Admin.name(table.name());
     String body =
         """
         {"name": "%s", "schema": %s, "properties": {"firth.bucket-key": "key",
-         "firth.buckets": "%d", "firth.compaction.enabled": "false"}}"""
+         "firth.buckets": "%d"}}"""
             .formatted(name.name(), Robots.SCHEMA, table.buckets());
     api.catalog(
         "POST",

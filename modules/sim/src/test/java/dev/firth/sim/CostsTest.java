@@ -1,0 +1,53 @@
+package dev.firth.sim;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.firth.sim.scenario.CostedSeed;
+import dev.firth.sim.scenario.Scenario;
+import dev.firth.sim.world.Violation;
+import java.io.ByteArrayOutputStream;
+import java.io.PrintStream;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Runs in which CPU, bytes and connections cost something. */
+class CostsTest {
+  private static final int THREADS = Math.min(8, Runtime.getRuntime().availableProcessors());
+
+  @Test
+  void aSeedReplaysExactly() {
+    assertThat(timeline(0)).contains("goodput").isEqualTo(timeline(0)).isNotEqualTo(timeline(1));
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = "firth.sim.costs", matches = "true")
+  void seedsKeepTheTimeLimits() {
+    Seeds seeds =
+        Seeds.run(n -> CostedSeed.run(n, null, null), 0, 40, THREADS, Duration.ofDays(1), 1);
+    assertThat(seeds.failures()).as("replay with bin/simulate --costs --timeline --seed").isEmpty();
+  }
+
+  /** The others take minutes each. */
+  @ParameterizedTest
+  @EnumSource(names = {"STUTTER", "THREE_PAUSES", "HEIRS_FAIL", "DATA_PUTS"})
+  @EnabledIfSystemProperty(named = "firth.sim.costs", matches = "true")
+  void aScenarioKeepsItsLimits(Scenario scenario) {
+    Scenario.Report report = scenario.run(0, null, null);
+    assertThat(report.broken()).as(report.figures()).isEmpty();
+  }
+
+  private static String timeline(long seed) {
+    ByteArrayOutputStream text = new ByteArrayOutputStream();
+    PrintStream out = new PrintStream(text, true, UTF_8);
+    try {
+      CostedSeed.run(seed, out, null);
+    } catch (Violation e) {
+      out.println(e.getMessage());
+    }
+    return text.toString(UTF_8);
+  }
+}
