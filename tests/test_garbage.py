@@ -53,7 +53,8 @@ def test_every_retained_version_reads_and_nothing_else_stays(tmp_path: Path) -> 
                     assert sorted(rows["n"].to_pylist()) == list(range(sum(map(int, offsets))))
 
         def settled() -> bool | None:
-            one_version = len(table.refresh().snapshots()) == 1
+            summaries = [snapshot.summary for snapshot in table.refresh().snapshots()]
+            one_version = sum(not (x and x["firth.synthetic"]) for x in summaries) == 1
             return (one_version and stored(cluster, table) == reached(table)) or None
 
         eventually(settled, "only the last version's files to be left")

@@ -43,7 +43,7 @@ class Versions:
         """Starts on each version in a load that is new."""
         uuid, fields = metadata["table-uuid"], metadata["schemas"][0]["fields"]
         self._bounded = {x["id"]: _BOUNDED[x["name"]] for x in fields if x["name"] in _BOUNDED}
-        for snapshot in metadata.get("snapshots", []):
+        for snapshot in _versions(metadata):
             self._start((uuid, snapshot["sequence-number"]), self._read, uuid, snapshot, listed)
 
     def compare_metadata_file(self, load: Json, listed: float) -> None:
@@ -54,7 +54,7 @@ class Versions:
         """Lists the table's folder, for every file that an earlier load offered."""
         metadata = load["metadata"]
         uuid, folder = metadata["table-uuid"], metadata["location"].removeprefix("s3://")
-        numbers = [snapshot["sequence-number"] for snapshot in metadata.get("snapshots", [])]
+        numbers = [snapshot["sequence-number"] for snapshot in _versions(metadata)]
         needs = {n: self._needs[uuid, n] for n in numbers if (uuid, n) in self._needs}
         everything = fs.FileSelector(folder, allow_not_found=True, recursive=True)
         there = {f"s3://{x.path}" for x in _patiently(self._store.get_file_info, everything)}
@@ -141,6 +141,11 @@ class Versions:
             self._context.recorder.add(DeleteFile(path, places))
         else:
             self._context.recorder.add(File(path, read_rows(data)))
+
+
+def _versions(metadata: Json) -> list[Json]:
+    """The snapshots that were once the current one."""
+    return [x for x in metadata.get("snapshots", []) if "firth.synthetic" not in x["summary"]]
 
 
 def _gist(metadata: Json) -> str:

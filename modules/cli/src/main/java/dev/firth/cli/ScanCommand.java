@@ -98,7 +98,8 @@ final class ScanCommand implements Callable<Integer> {
 
   private static TableScan scanAt(Table table, long version) {
     for (Snapshot snapshot : table.snapshots()) {
-      if (snapshot.sequenceNumber() == version) {
+      if (snapshot.sequenceNumber() == version
+          && !snapshot.summary().containsKey("firth.synthetic")) {
         return table.newScan().useSnapshot(snapshot.snapshotId());
       }
     }

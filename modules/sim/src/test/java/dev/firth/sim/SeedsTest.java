@@ -38,6 +38,9 @@ class SeedsTest {
             "a commit races an abort",
             "a worker reports after the commit",
             "files are compacted",
+            "history gets a root append",
+            "history gets a joined append",
+            "history gets a joined replace",
             "a data file is collected",
             "an orphan is collected",
             "write IDs are collected");

@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNull;
 import dev.firth.tables.head.Keys;
 import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
+import java.util.Comparator;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.Predicate;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.TableMetadata;
@@ -45,6 +47,23 @@ public record Definition(
 
   public PartitionSpec spec(int id) {
     return requireNonNull(specs.get(id));
+  }
+
+  /**
+   * A spec as it was before one of its columns was dropped, if one was. Without the column's type,
+   * a copy of a manifest would lose the partition values by which delete files find their data.
+   */
+  public PartitionSpec specWithItsColumns(int id) {
+    PartitionSpec spec = spec(id);
+    Predicate<Schema> fits =
+        schema -> spec.fields().stream().allMatch(f -> schema.findField(f.sourceId()) != null);
+    return fits.test(spec.schema())
+        ? spec
+        : schemas.values().stream()
+            .filter(fits)
+            .max(Comparator.comparingInt(Schema::schemaId))
+            .map(spec.toUnbound()::bind)
+            .orElse(spec);
   }
 
   /** The fields of all the table's schemas, nested ones too. */

@@ -2,6 +2,7 @@ package dev.firth.tables;
 
 import dev.firth.tables.manifest.Entries;
 import dev.firth.tables.manifest.Manifest;
+import dev.firth.tables.rules.UpkeepRules;
 import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
 import java.util.List;
@@ -32,6 +33,12 @@ public interface TableFiles {
    */
   CompletableFuture<Boolean> rewrite(
       TableRef table, List<LiveFile> removed, List<NewFile> added, String writer);
+
+  /**
+   * Drops files whose rows are all past a limit on their age. Answers false if one has left the
+   * table, or if the table's properties no longer allow it when the change is committed.
+   */
+  CompletableFuture<Boolean> ageOut(TableRef table, List<LiveFile> files, UpkeepRules.Limit limit);
 
   /**
    * Merges manifests in a version of their own, for a table that has no flushes to carry a merge.

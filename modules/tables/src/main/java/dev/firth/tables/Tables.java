@@ -4,6 +4,7 @@ import dev.firth.runtime.Loop;
 import dev.firth.runtime.Peers;
 import dev.firth.runtime.api.ApiHandler;
 import dev.firth.store.Storage;
+import dev.firth.store.StoreClock;
 import dev.firth.tables.catalog.ImportHeads;
 import dev.firth.tables.catalog.RestCatalog;
 import dev.firth.tables.commit.Commits;
@@ -15,6 +16,7 @@ import dev.firth.tables.garbage.Collector;
 import dev.firth.tables.head.Heads;
 import dev.firth.tables.head.Keys;
 import dev.firth.tables.head.NameList;
+import dev.firth.tables.history.Thinner;
 import dev.firth.wire.TableName;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +35,7 @@ public final class Tables {
   private final TableFiles files;
   private final CompactionPauses pauses;
   private final NameList names;
+  private final Thinner thinner;
   private final Collector collector;
   private Loop.Timer forgetting = () -> {};
 
@@ -53,7 +56,15 @@ public final class Tables {
       long graceMs) {
     long answerBytes = memoryBytes / 8;
     Heads heads = new Heads(loop, storage, memoryBytes - answerBytes);
-    context = new Context(loop, storage, heads, owners, new Counters());
+    context =
+        new Context(
+            loop,
+            storage,
+            heads,
+            owners,
+            new Counters(),
+            new StoreClock(loop, storage),
+            this::thin);
     commits = new Commits(context, peers);
     catalog = new RestCatalog(context, commits, readerConfig, answerBytes);
     pauses = new CompactionPauses(peers, owners);
@@ -61,7 +72,8 @@ public final class Tables {
     imports = new ImportHeads(context, commits);
     files = new Rewrites(context, commits);
     names = new NameList(loop, storage, context.heads(), owners);
-    collector = new Collector(context, commits, names, graceMs);
+    thinner = new Thinner(context, commits);
+    collector = new Collector(context, commits, thinner, names, graceMs);
   }
 
   public StreamTables streams() {
@@ -106,6 +118,7 @@ public final class Tables {
 
   /** Starts to collect garbage, and to free the memory of tables that are not in use. */
   public void start() {
+    context.clock().refresh();
     collector.start();
     forgetIdle();
   }
@@ -113,6 +126,10 @@ public final class Tables {
   public void stop() {
     collector.stop();
     forgetting.cancel();
+  }
+
+  private void thin(TableName name) {
+    var _ = thinner.thin(name);
   }
 
   private void forgetIdle() {

@@ -58,7 +58,8 @@ final class UpkeepTest {
     }
 
     BaseTable read = cluster.read();
-    assertThat(read.snapshots()).hasSizeBetween(40, 60);
+    assertThat(versions(read)).hasSizeBetween(40, 60);
+    assertThat(read.snapshots()).hasSizeLessThan(2 * 60);
     long hourMs = 3_600_000;
     for (long hours : List.of(1L, 12L, 100L)) {
       long wantedMs = cluster.loop.wallMs() - hours * hourMs;
@@ -86,7 +87,7 @@ final class UpkeepTest {
 
       Reachable.checkNothingElseIsLeft(cluster);
       BaseTable read = cluster.read();
-      assertThat(read.snapshots()).hasSize(1);
+      assertThat(versions(read)).hasSize(1);
       assertThat(files(read.newScan()).stream().mapToLong(DataFile::recordCount).sum())
           .isEqualTo(cluster.commit(0, table).getFirst());
     }
@@ -261,16 +262,22 @@ final class UpkeepTest {
     branch(cluster, "main", "min-snapshots-to-keep", 3);
 
     cluster.loop.advance(4 * GRACE_MS);
-    assertThat(cluster.read().snapshots())
+    assertThat(versions(cluster.read()))
         .extracting(Snapshot::sequenceNumber)
         .containsExactly(1L, 2L, 3L, 6L, 7L, 10L, 11L, 12L);
     Reachable.checkNothingElseIsLeft(cluster);
 
     cluster.loop.advance(3_600_000);
-    assertThat(cluster.read().snapshots())
+    assertThat(versions(cluster.read()))
         .extracting(Snapshot::sequenceNumber)
         .containsExactly(3L, 6L, 7L, 10L, 11L, 12L);
     Reachable.checkNothingElseIsLeft(cluster);
+  }
+
+  private static List<Snapshot> versions(BaseTable table) {
+    return table.operations().current().snapshots().stream()
+        .filter(snapshot -> !snapshot.summary().containsKey("firth.synthetic"))
+        .toList();
   }
 
   private static void branch(TestCluster cluster, String name, String setting, int value) {

@@ -8,7 +8,7 @@ import static java.util.stream.Collectors.teeing;
 import static java.util.stream.Collectors.toList;
 
 import dev.firth.runtime.Futures;
-import dev.firth.store.Storage;
+import dev.firth.store.StoreClock;
 import dev.firth.tables.TableFiles.LiveFile;
 import dev.firth.tables.TableFiles.Version;
 import dev.firth.tables.manifest.Manifest;
@@ -29,12 +29,13 @@ import org.apache.iceberg.types.Types.NestedField;
 
 /** Drops one table's files whose rows are all older than its properties allow. */
 final class Retention {
-  private static final String CLOCK_KEY = "upkeep/clock";
+
   private static final int MANIFESTS_PER_PASS = 32;
   private static final int FILES_PER_PASS = 10_000;
   private static final long NEVER = Long.MAX_VALUE;
 
   private final Context context;
+  private final StoreClock storeClock;
 
   /** For each manifest that has been read, the earliest time that is a whole file's newest. */
   private final Map<String, Long> earliestMs = new HashMap<>();
@@ -43,6 +44,7 @@ final class Retention {
 
   Retention(Context context) {
     this.context = context;
+    this.storeClock = new StoreClock(context.loop(), context.storage());
   }
 
   /** Answers whether there is more to look at. */
@@ -65,7 +67,7 @@ final class Retention {
               Iterator<Manifest> some = suspects.stream().limit(MANIFESTS_PER_PASS).iterator();
               List<LiveFile> old = new ArrayList<>();
               return find(version, some, age.column(), cutoffMs, old)
-                  .thenCompose(_ -> drop(version, old))
+                  .thenCompose(_ -> drop(version, old, age))
                   .thenApply(
                       dropped ->
                           !dropped || some.hasNext() || suspects.size() > MANIFESTS_PER_PASS);
@@ -82,11 +84,7 @@ final class Retention {
 
   /** The earlier of this node's time and the store's, so that one clock's jump drops nothing. */
   private CompletableFuture<Long> trustedWallMs() {
-    Storage storage = context.storage();
-    return storage
-        .touch(CLOCK_KEY, new byte[0])
-        .thenCompose(_ -> storage.listPage(CLOCK_KEY, ""))
-        .thenApply(listed -> Math.min(context.loop().wallMs(), listed.getFirst().modifiedMs()));
+    return storeClock.read().thenApply(storeMs -> Math.min(context.loop().wallMs(), storeMs));
   }
 
   private CompletableFuture<Void> find(
@@ -133,14 +131,17 @@ final class Retention {
     };
   }
 
-  /** Answers false if one of the files has just left the table, as by a compaction. */
-  private CompletableFuture<Boolean> drop(Version version, List<LiveFile> old) {
+  /**
+   * Answers false if one of the files has just left the table, as by a compaction, or the limit has
+   * risen.
+   */
+  private CompletableFuture<Boolean> drop(Version version, List<LiveFile> old, MaxAge age) {
     if (old.isEmpty()) {
       return completedFuture(true);
     }
     return context
         .files()
-        .rewrite(version.table().ref(), old, List.of(), context.owners().incarnation())
+        .ageOut(version.table().ref(), old, age.limit())
         .thenApply(
             committed -> {
               context.count("aged_out_files", committed ? old.size() : 0);

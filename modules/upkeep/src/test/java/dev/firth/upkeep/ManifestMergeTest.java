@@ -37,7 +37,8 @@ class ManifestMergeTest {
         .filteredOn(f -> f.dataSequenceNumber() == 1)
         .hasSize(300);
     assertThat(stored(".parquet")).hasSize(360);
-    assertThat(stored(".avro")).hasSize(manifests().size() + 1);
+    // Beside the version's manifests and their list, the root of its history has one of each.
+    assertThat(stored(".avro")).hasSize(manifests().size() + 3);
   }
 
   @Test

@@ -58,6 +58,9 @@ final class OneNode implements Owners, Peers {
   /** Runs once, when a compaction has uploaded its files and is about to commit them. */
   Runnable beforeRewrite = () -> {};
 
+  /** A rewrite that has read the head goes on only when this completes. */
+  CompletableFuture<Void> writerChecked = Futures.done();
+
   private final ByteBufAllocator allocator = new UnpooledByteBufAllocator(false);
 
   OneNode(long graceMs) {
@@ -131,11 +134,12 @@ final class OneNode implements Owners, Peers {
     Runnable once = beforeRewrite;
     beforeRewrite = () -> {};
     return Futures.callOn(
-        Runnable::run,
-        () -> {
-          once.run();
-          return standing(incarnation) != Standing.LIVE;
-        });
+            Runnable::run,
+            () -> {
+              once.run();
+              return standing(incarnation) != Standing.LIVE;
+            })
+        .thenCompose(frozen -> writerChecked.thenApply(_ -> frozen));
   }
 
   @Override

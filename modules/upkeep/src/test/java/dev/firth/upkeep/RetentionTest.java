@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Instant;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class RetentionTest {
@@ -41,6 +42,22 @@ class RetentionTest {
 
     node.loop.advance(2 * HOUR_MS);
     assertThat(engine.numbers()).isEmpty();
+  }
+
+  @Test
+  void aLimitThatRisesWhileFilesAreBeingDroppedSavesThem() {
+    Engine engine = new Engine(node, TEN_HOURS);
+    node.write(SELF, row(0, 12));
+    CompletableFuture<Boolean> asleep = new CompletableFuture<>();
+    node.beforeRewrite = () -> asleep.complete(true);
+    node.writerChecked = new CompletableFuture<>();
+    node.loop.await(asleep);
+
+    engine.table().updateProperties().set("firth.retention.ms", "360000000").commit();
+    node.writerChecked.complete(null);
+    node.loop.advance(HOUR_MS);
+
+    assertThat(engine.numbers()).containsExactly(0);
   }
 
   @Test

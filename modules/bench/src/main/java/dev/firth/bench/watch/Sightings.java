@@ -48,7 +48,9 @@ public final class Sightings {
     long sequence = 0;
     long rows = 0;
     for (JsonNode snapshot : metadata.path("snapshots")) {
-      offered(snapshot, now);
+      if (!snapshot.path("summary").has("firth.synthetic")) {
+        offered(snapshot, now);
+      }
       if (snapshot.path("snapshot-id").asLong() == metadata.path("current-snapshot-id").asLong()) {
         sequence = snapshot.path("sequence-number").asLong();
         rows = snapshot.path("summary").path("total-records").asLong();

@@ -24,13 +24,15 @@ final class TableChecker {
 
   private static final class Table {
     final Versions reader;
+    final LineageChecker lineage;
     final Map<Long, Version> versions = new TreeMap<>();
     final Set<Integer> imports = new TreeSet<>();
     String checkpoint = "";
     String metadata = "";
     List<JsonNode> checkpointed = List.of();
 
-    Table(Versions reader) {
+    Table(World world, Versions reader) {
+      this.lineage = new LineageChecker(world, reader);
       this.reader = reader;
     }
   }
@@ -97,7 +99,8 @@ final class TableChecker {
   }
 
   private Table table(UUID uuid) {
-    return tables.computeIfAbsent(uuid, _ -> new Table(new Versions(world, store, ledger, uuid)));
+    return tables.computeIfAbsent(
+        uuid, _ -> new Table(world, new Versions(world, store, ledger, uuid)));
   }
 
   private void published(HeadView head, UUID uuid, Table table) {
@@ -108,15 +111,21 @@ final class TableChecker {
         return;
       }
       table.checkpoint = head.checkpoint();
-      table.checkpointed =
-          Json.read(metadata, JsonNode.class).path("snapshots").valueStream().toList();
+      JsonNode parsed = Json.read(metadata, JsonNode.class);
+      table.checkpointed = parsed.path("snapshots").valueStream().toList();
+      table.lineage.check(parsed);
     }
     table.metadata = head.metadata();
     List<JsonNode> snapshots = new ArrayList<>(table.checkpointed);
     snapshots.addAll(head.tail());
     TreeSet<Long> retained = new TreeSet<>();
     for (JsonNode snapshot : snapshots) {
-      long number = snapshot.required("sequence-number").asLong();
+      // A synthetic snapshot repeats an expired version's number, so it goes by its negated ID.
+      boolean synthetic = LineageChecker.synthetic(snapshot);
+      long number =
+          synthetic
+              ? -snapshot.required("snapshot-id").asLong()
+              : snapshot.required("sequence-number").asLong();
       String manifestList = snapshot.required("manifest-list").asText();
       retained.add(number);
       Version known = table.versions.get(number);
@@ -126,7 +135,9 @@ final class TableChecker {
         if (snapshot.path("summary").path("operation").asText().equals("replace")) {
           world.mark("files are compacted");
         }
-        requireWhole(uuid, table, head.offsets().size(), contents.rows());
+        if (!synthetic) {
+          requireWhole(uuid, table, head.offsets().size(), contents.rows());
+        }
       } else if (known.releasedMs != RETAINED || !known.manifestList.equals(manifestList)) {
         world.fail("P5 forward", "version " + number + " of " + head.name() + " was made twice");
       }

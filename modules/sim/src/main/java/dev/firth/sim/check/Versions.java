@@ -31,6 +31,7 @@ final class Versions {
     }
   }
 
+  private static final int ADDED = 1;
   private static final int DELETED = 2;
 
   private final World world;
@@ -50,9 +51,7 @@ final class Versions {
   Contents read(String manifestList) {
     Contents contents = new Contents();
     try {
-      byte[] list = fetch(manifestList, contents);
-      for (GenericRecord entry :
-          list.length == 0 ? List.<GenericRecord>of() : AvroView.records(list)) {
+      for (GenericRecord entry : records(manifestList, contents)) {
         for (String file : manifest(entry.get("manifest_path").toString(), contents)) {
           add(file, contents);
         }
@@ -61,6 +60,34 @@ final class Versions {
       throw new UncheckedIOException(e);
     }
     return contents;
+  }
+
+  /** The rows that an incremental reader finds in a snapshot. */
+  Map<Integer, BitSet> appended(String manifestList, long snapshotId) {
+    Contents contents = new Contents();
+    try {
+      for (GenericRecord manifest : records(manifestList, contents)) {
+        if (manifest.get("added_snapshot_id").equals(snapshotId)) {
+          for (GenericRecord entry : records(manifest.get("manifest_path").toString(), contents)) {
+            if (entry.get("status").equals(ADDED) && entry.get("snapshot_id").equals(snapshotId)) {
+              add(path(entry), contents);
+            }
+          }
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return contents.rows();
+  }
+
+  private List<GenericRecord> records(String uri, Contents contents) throws IOException {
+    byte[] bytes = fetch(uri, contents);
+    return bytes.length == 0 ? List.of() : AvroView.records(bytes);
+  }
+
+  private static String path(GenericRecord entry) {
+    return ((GenericRecord) entry.get("data_file")).get("file_path").toString();
   }
 
   /** Whether any version has held the data file. */
@@ -75,7 +102,7 @@ final class Versions {
       live = new ArrayList<>();
       for (GenericRecord entry : AvroView.records(bytes)) {
         if ((int) entry.get("status") != DELETED) {
-          live.add(((GenericRecord) entry.get("data_file")).get("file_path").toString());
+          live.add(path(entry));
         }
       }
       manifests.put(uri, live);

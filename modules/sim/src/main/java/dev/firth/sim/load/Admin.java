@@ -33,14 +33,16 @@ public final class Admin {
     return running == 0;
   }
 
-  /** A forgetful table retains no version but the current one. */
+  /**
+   * A forgetful table retains no version but the current one. Any other soon joins its old ones.
+   */
   public void create(TableName name, int buckets, boolean partitioned, boolean forgetful) {
     running++;
     String spec =
         partitioned
             ? "{\"source-id\": 2, \"field-id\": 1000, \"name\": \"run\", \"transform\": \"truncate[64]\"}"
             : "";
-    String retention = forgetful ? SHORTEST_RETENTION : "";
+    String retention = forgetful ? SHORTEST_RETENTION : ", \"firth.recent-snapshots\": \"3\"";
     String compaction = world.chance(0.6) ? ", \"firth.compaction.files\": \"8\"" : "";
     String table =
         """

@@ -3,6 +3,7 @@ package dev.firth.tables.commit;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.firth.tables.ImportTables;
+import dev.firth.tables.rules.UpkeepRules;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Change.Rewrite.class),
   @JsonSubTypes.Type(Change.Fence.class),
   @JsonSubTypes.Type(Change.Expire.class),
+  @JsonSubTypes.Type(Change.Thin.class),
   @JsonSubTypes.Type(Change.OpenImport.class),
   @JsonSubTypes.Type(Change.CommitImport.class),
   @JsonSubTypes.Type(Change.AbortImport.class),
@@ -47,14 +49,19 @@ public sealed interface Change {
   /** An Iceberg engine's commit, as the REST catalog received it. */
   record Outside(Once once, UUID table, String request) implements Change {}
 
-  /** A version in which some manifests or files have been replaced, or files dropped. */
+  /**
+   * A version in which some manifests or files have been replaced, or files dropped.
+   *
+   * @param agedOutBy the limit on rows' age for which the files are dropped, if they are
+   */
   record Rewrite(
       Once once,
       UUID table,
       Replacement manifests,
       long addedBytes,
       long removedBytes,
-      long oldestCopied)
+      long oldestCopied,
+      UpkeepRules.@Nullable Limit agedOutBy)
       implements Change {}
 
   /** Moves the counter past the deadline of all work that is under way. */
@@ -62,6 +69,9 @@ public sealed interface Change {
 
   /** Expires snapshots without waiting for a commit to do so. */
   record Expire(UUID table) implements Change {}
+
+  /** Puts synthetic snapshots in the place of old ones, if those can still go. */
+  record Thin(UUID table, Splice splice) implements Change {}
 
   /** Marks an import open, and with {@code create} reserves the name for it. */
   record OpenImport(String id, long cleared, @Nullable Create create) implements Change {}

@@ -2,11 +2,26 @@ package dev.firth.tables.commit;
 
 import dev.firth.runtime.Loop;
 import dev.firth.store.Storage;
+import dev.firth.store.StoreClock;
 import dev.firth.tables.Owners;
 import dev.firth.tables.head.Heads;
+import dev.firth.wire.TableName;
+import java.util.function.Consumer;
 
-/** What the parts of a node's catalog share. */
-public record Context(Loop loop, Storage storage, Heads heads, Owners owners, Counters counters) {
+/**
+ * What the parts of a node's catalog share.
+ *
+ * @param clock dates versions
+ * @param checkpointed is told when this node has committed a table's new checkpoint
+ */
+public record Context(
+    Loop loop,
+    Storage storage,
+    Heads heads,
+    Owners owners,
+    Counters counters,
+    StoreClock clock,
+    Consumer<TableName> checkpointed) {
   /** The URI that the store's keys are relative to. */
   public String root() {
     return storage.uri("");

@@ -89,6 +89,7 @@ final class Draft {
               once(rewrite.once(), rewrite.table(), found -> found.rewrite(rewrite));
           case Change.Fence fence -> fence(fence.table());
           case Change.Expire expire -> find(expire.table()).map(TableDraft::expire).orElse(false);
+          case Change.Thin thin -> find(thin.table()).map(t -> t.thin(thin.splice())).orElse(false);
           case Change.OpenImport open -> openImport(open);
           case Change.CommitImport commit -> commitImport(commit);
           case Change.AbortImport abort -> abortImport(abort.id());

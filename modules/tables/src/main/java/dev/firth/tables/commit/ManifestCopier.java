@@ -8,13 +8,10 @@ import dev.firth.tables.manifest.EntryFormat;
 import dev.firth.tables.manifest.Manifest;
 import dev.firth.tables.manifest.ManifestBuilder;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 import org.apache.iceberg.PartitionSpec;
-import org.apache.iceberg.Schema;
 
 /** Copies manifests' entries into new manifests, on the node's background share of the CPU. */
 final class ManifestCopier {
@@ -81,27 +78,11 @@ final class ManifestCopier {
             });
   }
 
-  /**
-   * The spec as it was before one of its columns was dropped, if one was. Without the column's
-   * type, a copy would lose the partition values by which delete files find their data files.
-   */
-  private PartitionSpec withItsColumns(PartitionSpec spec) {
-    Predicate<Schema> fits =
-        schema -> spec.fields().stream().allMatch(f -> schema.findField(f.sourceId()) != null);
-    return fits.test(spec.schema())
-        ? spec
-        : table.schemas().values().stream()
-            .filter(fits)
-            .max(Comparator.comparingInt(Schema::schemaId))
-            .map(spec.toUnbound()::bind)
-            .orElse(spec);
-  }
-
   private CompletableFuture<Manifest> write(
       List<Manifest> run, List<byte[]> files, Set<String> removed, List<Entries> added) {
     PartitionSpec spec =
-        withItsColumns(
-            table.spec(run.isEmpty() ? added.getFirst().specId() : run.getFirst().specId()));
+        table.specWithItsColumns(
+            run.isEmpty() ? added.getFirst().specId() : run.getFirst().specId());
     String key = Keys.meta(table.ref().uuid(), deadline, context.loop().nonce(), Keys.MANIFEST);
     String uri = context.storage().uri(key);
     return context

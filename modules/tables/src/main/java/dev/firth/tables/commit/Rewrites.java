@@ -14,6 +14,7 @@ import dev.firth.tables.head.Waves;
 import dev.firth.tables.manifest.Entries;
 import dev.firth.tables.manifest.EntryFormat;
 import dev.firth.tables.manifest.Manifest;
+import dev.firth.tables.rules.UpkeepRules;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
@@ -30,6 +31,7 @@ import java.util.function.Function;
 import java.util.stream.Collector;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Tables as compaction and retention see them. */
 public final class Rewrites implements TableFiles {
@@ -71,7 +73,7 @@ public final class Rewrites implements TableFiles {
   @Override
   public CompletableFuture<Boolean> rewrite(
       TableRef table, List<LiveFile> removed, List<NewFile> added, String writer) {
-    return new Rewrite(table, removed, added, writer)
+    return new Rewrite(table, removed, added, writer, null)
         .attempt(ATTEMPTS)
         .thenCompose(
             done ->
@@ -79,6 +81,13 @@ public final class Rewrites implements TableFiles {
                     ? completedFuture(done)
                     : release(table, added.stream().map(NewFile::uri).toList())
                         .thenApply(_ -> false));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> ageOut(
+      TableRef table, List<LiveFile> files, UpkeepRules.Limit limit) {
+    return new Rewrite(table, files, List.of(), context.owners().incarnation(), limit)
+        .attempt(ATTEMPTS);
   }
 
   @Override
@@ -112,7 +121,8 @@ public final class Rewrites implements TableFiles {
     return copier(version, head)
         .merge(runs)
         .thenApply(
-            merged -> new Change.Rewrite(once(head), table.uuid(), merged, 0, 0, Long.MAX_VALUE))
+            merged ->
+                new Change.Rewrite(once(head), table.uuid(), merged, 0, 0, Long.MAX_VALUE, null))
         .thenCompose(change -> commits.submit(table.name(), change))
         .thenApply(_ -> true);
   }
@@ -183,12 +193,19 @@ public final class Rewrites implements TableFiles {
     private final Set<String> removedUris;
     private final List<NewFile> added;
     private final String writer;
+    private final UpkeepRules.@Nullable Limit agedOutBy;
 
     /** The sequence number of the oldest file whose rows were copied. */
     private final long oldestCopied;
 
-    Rewrite(TableRef table, List<LiveFile> removed, List<NewFile> added, String writer) {
+    Rewrite(
+        TableRef table,
+        List<LiveFile> removed,
+        List<NewFile> added,
+        String writer,
+        UpkeepRules.@Nullable Limit agedOutBy) {
       this.table = table;
+      this.agedOutBy = agedOutBy;
       this.removed = removed;
       this.removedUris = removed.stream().map(f -> f.file().location()).collect(Collectors.toSet());
       this.added = added;
@@ -240,7 +257,8 @@ public final class Rewrites implements TableFiles {
               replacement,
               added.stream().mapToLong(NewFile::bytes).sum(),
               removed.stream().mapToLong(live -> live.file().fileSizeInBytes()).sum(),
-              oldestCopied);
+              oldestCopied,
+              agedOutBy);
       return commits
           .submit(table.name(), change)
           .thenApply(_ -> true)
@@ -252,7 +270,8 @@ public final class Rewrites implements TableFiles {
     }
 
     private CompletableFuture<Optional<Replacement>> prepare(Version version, Head head) {
-      if (version.lastDeleteSequence() >= oldestCopied) {
+      if (version.lastDeleteSequence() >= oldestCopied
+          || (agedOutBy != null && !agedOutBy.holdsIn(version.table()))) {
         return completedFuture(Optional.empty());
       }
       ManifestCopier copier = copier(version, head);

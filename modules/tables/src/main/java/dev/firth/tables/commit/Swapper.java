@@ -136,7 +136,11 @@ final class Swapper {
       CompletableFuture<Contents> outlined = heads.contents(name, table);
       if (publish
           || changes.stream()
-              .anyMatch(c -> c instanceof Change.Outside || c instanceof Change.Expire)) {
+              .anyMatch(
+                  c ->
+                      c instanceof Change.Outside
+                          || c instanceof Change.Expire
+                          || c instanceof Change.Thin)) {
         return outlined.thenCombine(heads.checkpoint(name, table), Contents::withHistory);
       }
       return outlined.thenCompose(
@@ -149,7 +153,7 @@ final class Swapper {
     private CompletableFuture<Drafted> draft(
         Head head, @Nullable Contents contents, boolean publish) {
       Uploads uploads = new Uploads(context.root(), head.counter() + 1, loop.random().nextLong());
-      long nowMs = loop.wallMs();
+      long nowMs = context.clock().wallMs();
       Merger.Merges merges = merger.merges();
       List<Change.Flushes> riders = hasFlushes() ? idleBuckets.ready() : List.of();
       Peer committer = head.visible().isPresent() ? successor : null;
@@ -187,6 +191,9 @@ final class Swapper {
       context
           .heads()
           .wrote(name, stored, next.definition(), next.newCheckpoint(), next.manifests());
+      if (next.newCheckpoint() != null) {
+        context.checkpointed().accept(name);
+      }
       if (hasFlushes() && next.definition() != null && next.manifests() != null) {
         Head.Table table = requireNonNull(next.head().table());
         merger.remember(next.appended(), next.manifests());

@@ -20,6 +20,7 @@ import dev.firth.tables.manifest.Manifest;
 import dev.firth.tables.manifest.ManifestBuilder;
 import dev.firth.tables.manifest.ManifestList;
 import dev.firth.tables.rules.Expiry;
+import dev.firth.tables.rules.ExpiryGuard;
 import dev.firth.tables.rules.NameMappings;
 import dev.firth.tables.rules.OutsideCommit;
 import dev.firth.tables.rules.StreamRules;
@@ -185,7 +186,8 @@ final class TableDraft {
     List<Manifest> current = requireNonNull(manifests);
     Replacement replacement = rewrite.manifests();
     if (!replacement.appliesTo(current, uploads.counter())
-        || Manifest.lastDeleteSequence(current) >= rewrite.oldestCopied()) {
+        || Manifest.lastDeleteSequence(current) >= rewrite.oldestCopied()
+        || (rewrite.agedOutBy() != null && !rewrite.agedOutBy().holdsIn(definition))) {
       throw new FirthException(ErrorCode.CONFLICT, "The table changed during the rewrite");
     }
     boolean drops = rewrite.addedBytes() == 0 && rewrite.removedBytes() > 0;
@@ -225,6 +227,15 @@ final class TableDraft {
       replaceMetadata(before, after);
     }
     return expired;
+  }
+
+  /** Tells whether the splice still applied. */
+  boolean thin(Splice splice) {
+    Metadata before = history().append(tail);
+    Set<Long> kept = Expiry.kept(before, definition.properties(), nowMs).all();
+    Optional<Metadata> after = splice.apply(before, kept, uploads.counter());
+    after.ifPresent(thinned -> replaceMetadata(before, thinned));
+    return after.isPresent();
   }
 
   /**
@@ -281,9 +292,16 @@ final class TableDraft {
   private void replaceMetadata(Metadata before, Metadata after) {
     Released.between(before, after)
         .ifPresent(note -> uploads.add(uploads.name(uuid(), Keys.RELEASED), Json.write(note)));
-    checkpoint = after;
+    checkpoint = ExpiryGuard.redate(ExpiryGuard.isMissing(before, after) ? guarded(after) : after);
     tail.clear();
     mustCheckpoint = true;
+  }
+
+  private Metadata guarded(Metadata metadata) {
+    long id = uploads.snapshotId();
+    String key = uploads.name(uuid(), Keys.MANIFEST_LIST);
+    uploads.add(key, ManifestList.write(uploads.root() + key, id, 0, List.of()));
+    return ExpiryGuard.add(metadata, id, uploads.root() + key, progress.buckets());
   }
 
   private void append(List<Entries> files, Merger.Merges merges) {
@@ -296,11 +314,13 @@ final class TableDraft {
       added.addAll(ready.added());
       removed.addAll(ready.removed());
     }
-    for (List<Entries> entries : Entries.split(files)) {
+    List<List<Entries>> runs = Entries.split(files);
+    for (List<Entries> entries : runs) {
       int specId = entries.getFirst().specId();
       ManifestBuilder builder = new ManifestBuilder(definition.spec(specId), snapshotId);
       List<Manifest> left = current.stream().filter(m -> !removed.contains(m.uri())).toList();
-      List<String> absorbed = merges.absorb(left, specId, builder);
+      // Spark's streams miss new files in a manifest that is listed after one with old files.
+      List<String> absorbed = runs.size() == 1 ? merges.absorb(left, specId, builder) : List.of();
       entries.forEach(builder::add);
       String key = uploads.name(uuid(), Keys.MANIFEST);
       ManifestBuilder.Built built = builder.build(uploads.root() + key);

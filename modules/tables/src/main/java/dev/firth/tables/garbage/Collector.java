@@ -9,6 +9,7 @@ import dev.firth.tables.head.Head;
 import dev.firth.tables.head.Metadata;
 import dev.firth.tables.head.NameList;
 import dev.firth.tables.head.Waves;
+import dev.firth.tables.history.Thinner;
 import dev.firth.tables.rules.Expiry;
 import dev.firth.wire.TableName;
 import java.util.HashMap;
@@ -25,6 +26,7 @@ public final class Collector {
 
   private final Context context;
   private final Commits commits;
+  private final Thinner thinner;
   private final NameList nameList;
   private final Purger purger;
   private final long graceMs;
@@ -36,7 +38,9 @@ public final class Collector {
   /** The counter of the head at a table's last pass, and what the pass left. */
   private record Swept(long counter, Sweep.Left left) {}
 
-  public Collector(Context context, Commits commits, NameList nameList, long graceMs) {
+  public Collector(
+      Context context, Commits commits, Thinner thinner, NameList nameList, long graceMs) {
+    this.thinner = thinner;
     this.context = context;
     this.commits = commits;
     this.nameList = nameList;
@@ -100,7 +104,6 @@ public final class Collector {
         context.heads().definition(name, table),
         context.heads().checkpoint(name, table),
         (definition, checkpoint) -> {
-          Map<String, String> properties = definition.properties();
           if (!definition.collectsGarbage()) {
             return Futures.done();
           }
@@ -110,15 +113,22 @@ public final class Collector {
             return sweep(name, head, table, metadata);
           }
           // What commits would bring about, an idle table has to be asked for.
-          Metadata retained = Expiry.apply(metadata, properties, context.loop().wallMs());
+          Map<String, String> properties = definition.properties();
+          Metadata retained = Expiry.apply(metadata, properties, context.clock().wallMs());
           if (retained.snapshots().size() < metadata.snapshots().size()) {
             return commits.submit(name, new Change.Expire(table.uuid())).thenAccept(_ -> {});
           }
-          if (last.left().unfenced()) {
-            return commits.submit(name, new Change.Fence(table.uuid())).thenAccept(_ -> {});
-          }
-          return last.left().waiting() ? sweep(name, head, table, metadata) : Futures.done();
+          return thinner.thin(name).thenCompose(_ -> finish(name, head, table, metadata, last));
         });
+  }
+
+  /** Goes on with what the last pass over an idle table left. */
+  private CompletableFuture<Void> finish(
+      TableName name, Head head, Head.Table table, Metadata metadata, Swept last) {
+    if (last.left().unfenced()) {
+      return commits.submit(name, new Change.Fence(table.uuid())).thenAccept(_ -> {});
+    }
+    return last.left().waiting() ? sweep(name, head, table, metadata) : Futures.done();
   }
 
   private CompletableFuture<Void> sweep(

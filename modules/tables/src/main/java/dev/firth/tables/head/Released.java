@@ -35,7 +35,12 @@ public record Released(int format, List<String> merged, List<String> changed, Li
         switch (kept.getOrDefault(snap.id(), Snap.Keeps.UNKNOWN)) {
           case UNKNOWN -> changed.add(snap.manifestList());
           case FILES -> merged.add(snap.manifestList());
-          case MANIFESTS -> {}
+          case MANIFESTS -> {
+            // No listing finds an engine's manifest list.
+            if (!Keys.isMeta(snap.manifestList())) {
+              merged.add(snap.manifestList());
+            }
+          }
         }
       }
     }

@@ -5,7 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.IntNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import com.fasterxml.jackson.databind.util.RawValue;
 import dev.firth.runtime.Json;
 import java.util.Map;
@@ -17,9 +19,22 @@ import org.jspecify.annotations.Nullable;
  * An Iceberg snapshot, kept as its JSON so that writing metadata is mostly copying.
  *
  * @param keeps what it is known to keep of its parent
+ * @param synthetic whether Firth made it to stand for versions that have expired
  */
 public record Snap(
-    long id, @Nullable Long parent, long sequence, long timestampMs, Keeps keeps, String json) {
+    long id,
+    @Nullable Long parent,
+    long sequence,
+    long timestampMs,
+    String operation,
+    Keeps keeps,
+    boolean synthetic,
+    String json) {
+  /** The field of a synthetic snapshot's summary that says what it is for. */
+  public static final String SYNTHETIC = "firth.synthetic";
+
+  /** The field that names the parent which a version had before that expired. */
+  private static final String FIRST_PARENT = "firth.first-parent-id";
 
   /** What a snapshot keeps of its parent, each more than the last. */
   public enum Keeps {
@@ -31,12 +46,16 @@ public record Snap(
   @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
   public static Snap of(JsonNode node) {
     JsonNode parent = node.path("parent-snapshot-id");
+    // Iceberg's Java library leaves out a sequence number of 0, and other readers require it.
+    ((ObjectNode) node).putIfAbsent("sequence-number", IntNode.valueOf(0));
     return new Snap(
         node.required("snapshot-id").asLong(),
         parent.isNumber() ? parent.asLong() : null,
         node.path("sequence-number").asLong(),
         node.required("timestamp-ms").asLong(),
+        node.path("summary").path("operation").asText().intern(),
         keeps(node),
+        isOwn(node) && node.path("summary").has(SYNTHETIC),
         node.toString());
   }
 
@@ -59,17 +78,40 @@ public record Snap(
     return of(node);
   }
 
+  public Snap withTimestamp(long ms) {
+    return of(tree().put("timestamp-ms", ms));
+  }
+
+  /** As the child of a synthetic snapshot, which has its parent's files in other manifests. */
+  public Snap withParent(long newParent) {
+    ObjectNode node = tree().put("parent-snapshot-id", newParent);
+    node.withObjectProperty("summary")
+        .putIfAbsent(FIRST_PARENT, TextNode.valueOf(String.valueOf(parent)));
+    return of(node);
+  }
+
+  public boolean appends() {
+    return operation.equals(DataOperations.APPEND);
+  }
+
   private ObjectNode tree() {
     return Json.read(json.getBytes(UTF_8), ObjectNode.class);
   }
 
   /** Only the summaries of Firth's own snapshots are trusted. */
+  private static boolean isOwn(JsonNode node) {
+    return Keys.isMeta(node.path("manifest-list").asText());
+  }
+
   private static Keeps keeps(JsonNode node) {
     JsonNode summary = node.path("summary");
-    if (!Keys.isMeta(node.path("manifest-list").asText())
-        || !summary.path("operation").asText().equals(DataOperations.APPEND)) {
+    if (!isOwn(node) || !summary.path("operation").asText().equals(DataOperations.APPEND)) {
       return Keeps.UNKNOWN;
     }
-    return summary.has(SnapshotSummary.REPLACED_MANIFESTS_COUNT) ? Keeps.FILES : Keeps.MANIFESTS;
+    return summary.has(SnapshotSummary.REPLACED_MANIFESTS_COUNT)
+            || summary.has(FIRST_PARENT)
+            || summary.has(SYNTHETIC)
+        ? Keeps.FILES
+        : Keeps.MANIFESTS;
   }
 }

@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.apache.avro.io.Encoder;
 import org.apache.iceberg.DataFile;
@@ -28,6 +29,7 @@ public final class EntryFormat {
   static final int ADDED = 1;
   static final int DELETED = 2;
 
+  private static final List<Status> STATUSES = List.of(Status.values());
   private static final NestedField STATUS =
       NestedField.required(0, "status", Types.IntegerType.get());
   private static final Schema PATHS =
@@ -37,24 +39,43 @@ public final class EntryFormat {
 
   private EntryFormat() {}
 
+  /** What a manifest's snapshot did with a file, in the order of the format's numbers. */
+  public enum Status {
+    EXISTING,
+    ADDED,
+    DELETED
+  }
+
   /** Passes on the live files of a data manifest. */
   public static void read(
       byte[] file, Manifest manifest, PartitionSpec spec, Consumer<Entry> action) {
+    readAll(
+        file,
+        manifest,
+        spec,
+        (status, entry) -> {
+          if (status != Status.DELETED) {
+            action.accept(entry);
+          }
+        });
+  }
+
+  /** Passes on all the entries of a data manifest. */
+  public static void readAll(
+      byte[] file, Manifest manifest, PartitionSpec spec, BiConsumer<Status, Entry> action) {
     // A new builder would derive an Avro schema from the spec, and its file would keep it.
     DataFiles.Builder builder = DataFiles.builder(spec);
     AvroFile.read(
         file,
         of(spec).schema(),
-        r -> {
-          if (isLive(r)) {
+        r ->
             action.accept(
+                STATUSES.get(r.get(0, Integer.class)),
                 new Entry(
                     requireNonNullElse(r.get(1, Long.class), manifest.snapshotId()),
                     requireNonNullElse(r.get(2, Long.class), manifest.sequence()),
                     requireNonNullElse(r.get(3, Long.class), manifest.sequence()),
-                    dataFile(r.get(4, StructLike.class), spec, builder)));
-          }
-        });
+                    dataFile(r.get(4, StructLike.class), spec, builder))));
   }
 
   /** The URIs of the live files of any manifest, of data or of deletes. */

@@ -78,6 +78,18 @@ public final class ManifestBuilder {
     minSequence = Math.min(minSequence, entry.sequence());
   }
 
+  /** Adds a file that an expired snapshot added. It keeps its sequence numbers. */
+  public void add(Entry entry) {
+    copy(EntryFormat.ADDED, snapshotId, entry);
+    added = added.plus(new Count(1, entry.file().recordCount()));
+    minSequence = Math.min(minSequence, entry.sequence());
+  }
+
+  /** How many entries it has so far. */
+  public int files() {
+    return added.files() + existing.files() + deleted.files();
+  }
+
   public void delete(Entry entry) {
     copy(EntryFormat.DELETED, snapshotId, entry);
     deleted = deleted.plus(new Count(1, entry.file().recordCount()));
@@ -92,7 +104,7 @@ public final class ManifestBuilder {
             spec.specId(),
             false,
             Manifest.UNASSIGNED,
-            existing.files() == 0 ? Manifest.UNASSIGNED : minSequence,
+            minSequence == Long.MAX_VALUE ? Manifest.UNASSIGNED : minSequence,
             snapshotId,
             added,
             existing,

@@ -1,18 +1,20 @@
 package dev.firth.tables.rules;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.firth.tables.head.Ancestry;
 import dev.firth.tables.head.Metadata;
 import dev.firth.tables.head.Snap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.TableProperties;
 
 /**
  * Which snapshots a table retains: an unbroken recent run for incremental readers, ever thinner
- * history for time travel, and whatever a branch or tag asks for.
+ * history for time travel, and whatever a branch or tag asks for. What lies between those is a
+ * {@link Gap}.
  */
 public final class Expiry {
   public static final String RECENT_PROPERTY = "firth.recent-snapshots";
@@ -24,6 +26,28 @@ public final class Expiry {
 
   private static final long MINUTE_MS = 60_000;
   private static final long HOUR_MS = 60 * MINUTE_MS;
+
+  private record Slots(long widthMs, long fromAgeMs) {}
+
+  /**
+   * Slots are ten minutes wide until they are old enough for these. Each width divides the last.
+   */
+  private static final List<Slots> SLOTS =
+      List.of(new Slots(6 * HOUR_MS, 24 * HOUR_MS), new Slots(HOUR_MS, 2 * HOUR_MS));
+
+  /**
+   * The age limit moves on in steps of this part of itself. Each step writes a new root, which
+   * lists all of the table's files.
+   */
+  private static final int STEPS_PER_MAX_AGE = 5;
+
+  /**
+   * The snapshots to retain as they are.
+   *
+   * @param lasting those that stay for another reason than being among the latest
+   * @param horizonMs the time before which a version is too old to keep
+   */
+  public record Kept(Set<Long> all, Set<Long> lasting, long horizonMs) {}
 
   private Expiry() {}
 
@@ -52,39 +76,69 @@ public final class Expiry {
     maxAgeMs(properties);
   }
 
+  /** Without the snapshots that can go at once: no retained version descends from them. */
   public static Metadata apply(Metadata metadata, Map<String, String> properties, long nowMs) {
+    return metadata.retain(
+        new Ancestry(metadata).withAncestors(kept(metadata, properties, nowMs).all()));
+  }
+
+  public static Kept kept(Metadata metadata, Map<String, String> properties, long nowMs) {
     JsonNode mainRef = metadata.refs().path(SnapshotRef.MAIN_BRANCH);
-    long oldestMs = nowMs - mainRef.path(REF_MAX_AGE).asLong(maxAgeMs(properties));
-    long oldestAsideMs = nowMs - maxAgeMs(properties);
-    int recent = recent(properties);
-    Set<Long> keep = keptByRefs(metadata, minimum(properties), nowMs);
-    Set<Long> main = metadata.lineage();
+    long oldestMs =
+        horizonMs(metadata, nowMs, mainRef.path(REF_MAX_AGE).asLong(maxAgeMs(properties)));
+    long oldestAsideMs = horizonMs(metadata, nowMs, maxAgeMs(properties));
+    Ancestry ancestry = new Ancestry(metadata);
+    Set<Long> cutOff = ancestry.cutOff();
+    Set<Long> lineage = metadata.lineage();
+    Set<Long> main = new HashSet<>(lineage);
+    Set<Long> lasting = metadata.referenced();
     Set<Long> slots = new HashSet<>();
     for (Metadata.Became entry : metadata.log()) {
       main.add(entry.snapshotId());
-      long slot = entry.timestampMs() - entry.timestampMs() % slotMs(nowMs - entry.timestampMs());
-      if (entry.timestampMs() >= oldestMs && slots.add(slot)) {
-        keep.add(entry.snapshotId());
+      if (entry.timestampMs() >= oldestMs
+          && !cutOff.contains(entry.snapshotId())
+          && slots.add(slot(entry.timestampMs(), nowMs))) {
+        lasting.add(entry.snapshotId());
       }
     }
+    Set<Long> all = keptByRefs(metadata, ancestry, minimum(properties), nowMs);
+    Set<String> writers = new HashSet<>();
+    int recent = recent(properties);
     int newer = 0;
     for (Snap snap : metadata.snapshots().reversed()) {
-      if (main.contains(snap.id())
-          ? newer++ < recent && snap.timestampMs() >= oldestMs
-          : snap.timestampMs() >= oldestAsideMs) {
-        keep.add(snap.id());
+      boolean onMain = main.contains(snap.id());
+      if (snap.synthetic()
+          || cutOff.contains(snap.id())
+          || snap.timestampMs() < (onMain ? oldestMs : oldestAsideMs)) {
+        continue;
+      }
+      if (!onMain || newer++ < recent) {
+        all.add(snap.id());
+      }
+      if (lineage.contains(snap.id())
+          && (Writers.of(snap).map(writers::add).orElse(false) || snap.parent() == null)) {
+        lasting.add(snap.id());
       }
     }
-    return metadata.retain(keep);
+    all.addAll(lasting);
+    lasting.addAll(ancestry.forks(ancestry.withAncestors(all)));
+    all.addAll(lasting);
+    return new Kept(all, lasting, oldestMs);
+  }
+
+  /** The time before which versions go. Tables take their steps at different times. */
+  private static long horizonMs(Metadata metadata, long nowMs, long maxAgeMs) {
+    long exactMs = Math.max(0, nowMs - maxAgeMs);
+    long stepMs = Math.max(1, maxAgeMs / STEPS_PER_MAX_AGE);
+    return exactMs - Math.floorMod(exactMs - metadata.uuid().hashCode(), stepMs);
   }
 
   /**
    * What each tag names, and as much of each branch as it asks for. The age limit of the main
    * branch is left to the thinning, since streams make too many versions to keep them all.
    */
-  private static Set<Long> keptByRefs(Metadata metadata, long tableMinimum, long nowMs) {
-    Map<Long, Snap> byId =
-        metadata.snapshots().stream().collect(Collectors.toMap(Snap::id, snap -> snap));
+  private static Set<Long> keptByRefs(
+      Metadata metadata, Ancestry ancestry, long tableMinimum, long nowMs) {
     Set<Long> keep = new HashSet<>();
     for (Map.Entry<String, JsonNode> named : metadata.refs().properties()) {
       JsonNode ref = named.getValue();
@@ -94,23 +148,29 @@ public final class Expiry {
           ref.has(REF_MAX_AGE) && !named.getKey().equals(SnapshotRef.MAIN_BRANCH)
               ? nowMs - ref.path(REF_MAX_AGE).asLong()
               : Long.MAX_VALUE;
-      Snap snap = byId.get(ref.path("snapshot-id").asLong());
+      Snap snap = ancestry.get(ref.path("snapshot-id").asLong());
       for (int newer = 0;
           snap != null && (newer < minimum || snap.timestampMs() >= oldestMs);
           newer++) {
         keep.add(snap.id());
-        snap = snap.parent() == null ? null : byId.get(snap.parent());
+        snap = ancestry.get(snap.parent());
       }
     }
     return keep;
   }
 
-  /** History keeps the first version of each slot of time. Each width divides the next. */
-  private static long slotMs(long ageMs) {
-    if (ageMs < 2 * HOUR_MS) {
-      return 10 * MINUTE_MS;
+  /**
+   * The start of the slot of time that a version lies in. History keeps the first of each. A wide
+   * slot takes the place of all its narrow ones at once, so that their files are listed again once.
+   */
+  private static long slot(long timestampMs, long nowMs) {
+    for (Slots slots : SLOTS) {
+      long startMs = timestampMs - timestampMs % slots.widthMs();
+      if (nowMs - (startMs + slots.widthMs()) >= slots.fromAgeMs()) {
+        return startMs;
+      }
     }
-    return ageMs < 24 * HOUR_MS ? HOUR_MS : 6 * HOUR_MS;
+    return timestampMs - timestampMs % (10 * MINUTE_MS);
   }
 
   private static long minimum(Map<String, String> properties) {

@@ -5,10 +5,12 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.firth.runtime.Json;
+import dev.firth.tables.head.Ancestry;
 import dev.firth.tables.head.Metadata;
 import dev.firth.tables.head.Progress;
 import dev.firth.tables.head.Snap;
 import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
 import dev.firth.wire.TableName;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -26,6 +28,9 @@ import org.apache.iceberg.rest.requests.UpdateTableRequestParser;
 
 /** A commit by an Iceberg engine: requirements on the table, and updates to its metadata. */
 public final class OutsideCommit {
+  /** How far apart two clocks may be that are both kept right. */
+  private static final long CLOCK_ERROR_MS = 1_000;
+
   private final UpdateTableRequest request;
 
   public OutsideCommit(String json) {
@@ -69,8 +74,10 @@ public final class OutsideCommit {
     if (progress.buckets() > 0 && oldTip.isPresent() && !lineage.contains(oldTip.get())) {
       throw StreamRules.refused("be rolled back or replaced: acknowledged rows would be lost");
     }
+    refuseCutOff(before, after);
     List<Snap> snapshots =
         after.snapshots().stream()
+            .map(snap -> snap.sequence() > before.sequence() ? notAfter(nowMs, snap) : snap)
             .map(
                 snap ->
                     snap.sequence() > before.sequence() && lineage.contains(snap.id())
@@ -78,6 +85,25 @@ public final class OutsideCommit {
                         : snap)
             .toList();
     return withLogs(before, after.withSnapshots(snapshots), nowMs);
+  }
+
+  /** Older versions would be left unreachable, and Firth would have to expire them unasked. */
+  private static void refuseCutOff(Metadata before, Metadata after) {
+    Set<Long> cutOff = new Ancestry(after).cutOff();
+    Set<Long> lineage = before.lineage();
+    for (Snap snap : after.snapshots()) {
+      if (cutOff.contains(snap.id()) && lineage.contains(snap.id()) && !snap.synthetic()) {
+        throw new FirthException(
+            ErrorCode.INVALID,
+            "This would cut snapshot %d off from its branch. Expire the older snapshots too, or tag the newest of them."
+                .formatted(snap.id()));
+      }
+    }
+  }
+
+  /** An engine's fast clock would hold all later versions in the future too. */
+  private static Snap notAfter(long nowMs, Snap snap) {
+    return snap.timestampMs() > nowMs + CLOCK_ERROR_MS ? snap.withTimestamp(nowMs) : snap;
   }
 
   private static Snap withProgress(Snap snap, Progress progress) {

@@ -1,5 +1,6 @@
 package dev.firth.tables.rules;
 
+import dev.firth.tables.Definition;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import java.util.Map;
@@ -23,7 +24,21 @@ public record UpkeepRules(boolean compacts, int compactAt, Optional<MaxAge> maxA
   private static final int MOST_FILES = 256;
 
   /** Rows may go once their value in a date or timestamp column is this old. */
-  public record MaxAge(NestedField column, long ms) {}
+  public record MaxAge(NestedField column, long ms) {
+    public Limit limit() {
+      return new Limit(column.fieldId(), ms);
+    }
+  }
+
+  /** A {@link MaxAge} as a commit carries it. */
+  public record Limit(int columnId, long ms) {
+    /** Whether a table still lets go of every row that is past this limit. */
+    public boolean holdsIn(Definition table) {
+      return maxAge(table.properties(), table.schema())
+          .filter(age -> age.column().fieldId() == columnId && age.ms() <= ms)
+          .isPresent();
+    }
+  }
 
   /** Throws INVALID for a property that makes no sense. */
   public static UpkeepRules of(Map<String, String> properties, Schema schema) {

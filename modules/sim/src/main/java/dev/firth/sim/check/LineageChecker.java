@@ -1,0 +1,97 @@
+package dev.firth.sim.check;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.firth.sim.world.World;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * Reads one table's history as an incremental reader would. From the oldest snapshot up to any
+ * other, the appends must give exactly that one's rows, each once. So they do between any two.
+ */
+final class LineageChecker {
+  private record Read(String list, Map<Integer, BitSet> appended, Map<Integer, BitSet> rows) {}
+
+  private final World world;
+  private final Versions versions;
+  private final Map<Long, Read> known = new HashMap<>();
+
+  LineageChecker(World world, Versions versions) {
+    this.world = world;
+    this.versions = versions;
+  }
+
+  static boolean synthetic(JsonNode snapshot) {
+    return snapshot.path("summary").has("firth.synthetic");
+  }
+
+  /** Takes the snapshots of a new checkpoint. */
+  void check(JsonNode metadata) {
+    Map<Long, JsonNode> byId = new TreeMap<>();
+    metadata.path("snapshots").forEach(snapshot -> byId.put(id(snapshot), snapshot));
+    Set<Long> reached = new HashSet<>();
+    for (JsonNode ref : metadata.path("refs")) {
+      List<JsonNode> lineage = new ArrayList<>();
+      for (JsonNode at = byId.get(id(ref));
+          at != null;
+          at = byId.get(at.path("parent-snapshot-id").asLong())) {
+        lineage.addFirst(at);
+        reached.add(id(at));
+      }
+      readAll(lineage);
+    }
+    if (!reached.equals(byId.keySet())) {
+      world.fail("history is connected", "no branch reaches some of " + byId.keySet());
+    }
+  }
+
+  private void readAll(List<JsonNode> lineage) {
+    Map<Integer, BitSet> seen = new TreeMap<>();
+    long sequence = -1;
+    for (JsonNode snapshot : lineage) {
+      Read read = known.computeIfAbsent(id(snapshot), _ -> read(snapshot));
+      read.appended()
+          .forEach(
+              (lane, rows) -> {
+                BitSet all = seen.computeIfAbsent(lane, _ -> new BitSet());
+                if (all.intersects(rows)) {
+                  world.fail("history is complete", snapshot + " appends rows again: " + rows);
+                }
+                all.or(rows);
+              });
+      if (!seen.equals(read.rows())) {
+        world.fail(
+            "history is complete",
+            "the appends up to %s give %s, but it has %s".formatted(snapshot, seen, read.rows()));
+      }
+      if (!read.list().equals(snapshot.path("manifest-list").asText())
+          || snapshot.path("sequence-number").asLong() <= sequence) {
+        world.fail("P5 forward", snapshot + " has changed, or is out of order");
+      }
+      sequence = snapshot.path("sequence-number").asLong();
+    }
+  }
+
+  private Read read(JsonNode snapshot) {
+    String list = snapshot.required("manifest-list").asText();
+    String operation = snapshot.path("summary").path("operation").asText();
+    if (synthetic(snapshot)) {
+      String kind = snapshot.path("summary").path("firth.synthetic").asText();
+      world.mark("history gets a " + kind + " " + operation);
+    }
+    return new Read(
+        list,
+        operation.equals("append") ? versions.appended(list, id(snapshot)) : Map.of(),
+        versions.read(list).rows());
+  }
+
+  private static long id(JsonNode snapshotOrRef) {
+    return snapshotOrRef.required("snapshot-id").asLong();
+  }
+}

@@ -1,0 +1,52 @@
+package dev.firth.tables.commit;
+
+import dev.firth.tables.head.Ancestry;
+import dev.firth.tables.head.Metadata;
+import dev.firth.tables.head.Snap;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Synthetic snapshots, written off the commit path, that take the place of a gap's.
+ *
+ * @param removed the IDs of the gap's snapshots, oldest first
+ * @param added oldest first
+ * @param after the snapshot whose parent the last of those becomes
+ * @param deadline the highest counter of a head that may make the change
+ */
+public record Splice(List<Long> removed, List<Snap> added, long after, long deadline) {
+
+  /**
+   * The metadata that follows, unless the gap has changed since this was prepared.
+   *
+   * @param kept the snapshots that the table has to retain now
+   */
+  public Optional<Metadata> apply(Metadata metadata, Set<Long> kept, long counter) {
+    Ancestry ancestry = new Ancestry(metadata);
+    Snap child = ancestry.get(after);
+    Long before = added.getFirst().parent();
+    if (counter > deadline
+        || child == null
+        || child.parent() == null
+        || (before != null && ancestry.get(before) == null)
+        || removed.stream().anyMatch(kept::contains)) {
+      return Optional.empty();
+    }
+    List<Snap> gap = ancestry.before(child, before == null ? Set.of() : Set.of(before));
+    if (!gap.stream().map(Snap::id).toList().equals(removed)) {
+      return Optional.empty();
+    }
+    Set<Long> retained = metadata.snapshotIds();
+    removed.forEach(retained::remove);
+    Metadata thinned = metadata.retain(retained);
+    List<Snap> snapshots = new ArrayList<>(added);
+    for (Snap snap : thinned.snapshots()) {
+      snapshots.add(snap.id() == after ? snap.withParent(added.getLast().id()) : snap);
+    }
+    snapshots.sort(Comparator.comparingLong(Snap::sequence));
+    return Optional.of(thinned.withSnapshots(snapshots));
+  }
+}

@@ -1,0 +1,250 @@
+package dev.firth.tables.history;
+
+import static dev.firth.tables.manifest.EntryFormat.Status.ADDED;
+import static dev.firth.tables.manifest.EntryFormat.Status.DELETED;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.firth.runtime.Futures;
+import dev.firth.tables.Definition;
+import dev.firth.tables.commit.Context;
+import dev.firth.tables.commit.Splice;
+import dev.firth.tables.head.Progress;
+import dev.firth.tables.head.Snap;
+import dev.firth.tables.head.Waves;
+import dev.firth.tables.history.NewSnapshot.Stored;
+import dev.firth.tables.manifest.EntryFormat;
+import dev.firth.tables.manifest.Manifest;
+import dev.firth.tables.manifest.ManifestList;
+import dev.firth.tables.rules.Gap;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.apache.iceberg.DataOperations;
+
+/**
+ * Writes the synthetic snapshots that close one gap. Readers of appends find in them every file
+ * that the gap appended, as it was before any compaction. Engines that validate a commit, or read a
+ * changelog, find every file that the gap removed.
+ *
+ * <p>They have new IDs. A reader remembers its place by a snapshot's ID, and would miss or repeat
+ * rows if that came to stand for other files.
+ */
+final class Joiner {
+  private final Context context;
+  private final Definition table;
+  private final long deadline;
+  private final List<Snap> made = new ArrayList<>();
+
+  Joiner(Context context, Definition table, long deadline) {
+    this.context = context;
+    this.table = table;
+    this.deadline = deadline;
+  }
+
+  CompletableFuture<Splice> close(Gap gap) {
+    CompletableFuture<Stored> last =
+        gap.before() == null
+            ? root(gap)
+            : read(gap.before())
+                .thenCompose(base -> joinAppends(base, gap.mixed()))
+                .thenCompose(base -> joinTheRest(base, gap.mixed()))
+                .thenCompose(base -> joinAppends(base, gap.lastAppends()));
+    List<Long> removed = gap.snapshots().stream().map(Snap::id).toList();
+    return last.thenApply(_ -> new Splice(removed, made, gap.after().id(), deadline));
+  }
+
+  /**
+   * An append of all the files that the oldest retained version has and does not append itself. It
+   * holds no file that the table has let go of.
+   */
+  private CompletableFuture<Stored> root(Gap gap) {
+    Snap after = gap.after();
+    NewSnapshot root = new NewSnapshot(context, table, deadline, after.sequence() - 1);
+    NewSnapshot.Copy copy =
+        (status, entry, into) -> {
+          if (status != DELETED && !(after.appends() && entry.snapshotId() == after.id())) {
+            into.add(entry);
+          }
+        };
+    boolean parentKnown = !gap.snapshots().isEmpty();
+    Snap like = after.appends() && parentKnown ? gap.snapshots().getLast() : after;
+    Map<String, String> summary = summary(DataOperations.APPEND, "root", like);
+    if (after.appends() && !parentKnown) {
+      summary.remove(Progress.OFFSETS);
+    }
+    return read(after)
+        .thenCompose(
+            from -> {
+              from.manifests().stream().filter(Manifest::deletes).forEach(root::share);
+              return copyAll(from, m -> m.liveFiles() > 0, root, copy);
+            })
+        .thenCompose(_ -> root.finish(null, like, summary))
+        .thenApply(this::made);
+  }
+
+  /** One append, on top of a base, of all the files that the appends among some snapshots added. */
+  private CompletableFuture<Stored> joinAppends(Stored base, List<Snap> snapshots) {
+    List<List<Snap>> series = series(snapshots);
+    if (series.isEmpty()) {
+      return completedFuture(base);
+    }
+    Snap last = series.getLast().getLast();
+    NewSnapshot joined = new NewSnapshot(context, table, deadline, last.sequence());
+    base.manifests().forEach(joined::share);
+    Map<String, String> summary = summary(DataOperations.APPEND, "joined", last);
+    return Waves.each(series, 1, appends -> copyAppended(appends, joined))
+        .thenCompose(_ -> joined.finish(base.snap().id(), last, summary))
+        .thenApply(this::made);
+  }
+
+  /**
+   * Groups the appends so that the last of each group still has all that the group added, under the
+   * same snapshot IDs. Its manifests then spare reading those of the others.
+   */
+  private static List<List<Snap>> series(List<Snap> snapshots) {
+    List<List<Snap>> series = new ArrayList<>();
+    boolean open = false;
+    for (Snap snap : snapshots) {
+      if (snap.appends()) {
+        if (!open || snap.synthetic() || snap.keeps() == Snap.Keeps.UNKNOWN) {
+          series.add(new ArrayList<>());
+        }
+        series.getLast().add(snap);
+      }
+      open = snap.appends() && !snap.synthetic();
+    }
+    return series;
+  }
+
+  private CompletableFuture<Void> copyAppended(List<Snap> appends, NewSnapshot joined) {
+    Set<Long> ids = appends.stream().map(Snap::id).collect(Collectors.toSet());
+    NewSnapshot.Copy copy =
+        (status, entry, into) -> {
+          if (status != DELETED && ids.contains(entry.snapshotId())) {
+            into.add(entry);
+          }
+        };
+    return read(appends.getLast())
+        .thenCompose(last -> copyAll(last, m -> ids.contains(m.snapshotId()), joined, copy));
+  }
+
+  /** One snapshot that takes a base, which has all the appends, to the last of some snapshots. */
+  private CompletableFuture<Stored> joinTheRest(Stored base, List<Snap> snapshots) {
+    List<Snap> changes = snapshots.stream().filter(snap -> !snap.appends()).toList();
+    if (changes.isEmpty()) {
+      return completedFuture(base);
+    }
+    Snap last = changes.getLast();
+    NewSnapshot joined = new NewSnapshot(context, table, deadline, last.sequence());
+    List<String> operations = changes.stream().map(Snap::operation).distinct().toList();
+    String operation = operations.size() == 1 ? operations.getFirst() : DataOperations.OVERWRITE;
+    Set<String> added = new HashSet<>();
+    return Waves.each(changes, 1, change -> copyDeleted(change, added, joined))
+        .thenCompose(_ -> read(last))
+        .thenCompose(end -> copyLive(base, end, added, joined))
+        .thenCompose(_ -> joined.finish(base.snap().id(), last, summary(operation, "joined", last)))
+        .thenApply(this::made);
+  }
+
+  /**
+   * Notes the files that a snapshot adds, and copies the entries of those that it deletes. A file
+   * that came and went within the gap is in neither.
+   */
+  private CompletableFuture<Void> copyDeleted(Snap change, Set<String> added, NewSnapshot joined) {
+    List<String> addedHere = new ArrayList<>();
+    NewSnapshot.Copy copy =
+        (status, entry, into) -> {
+          if (status == ADDED) {
+            addedHere.add(entry.file().location());
+          } else if (status == DELETED && !added.remove(entry.file().location())) {
+            into.delete(entry);
+          }
+        };
+    Predicate<Manifest> changed =
+        m -> m.snapshotId() == change.id() && m.added().files() + m.deleted().files() > 0;
+    return read(change)
+        .thenCompose(from -> copyAll(from, changed, joined, copy))
+        .thenRun(() -> added.addAll(addedHere));
+  }
+
+  /** Takes over the manifests of the gap's end, and writes again those that have added files. */
+  private CompletableFuture<Void> copyLive(
+      Stored base, Stored end, Set<String> added, NewSnapshot joined) {
+    Set<String> older = base.manifests().stream().map(Manifest::uri).collect(Collectors.toSet());
+    NewSnapshot.Copy copy =
+        (status, entry, into) -> {
+          if (status != DELETED && added.contains(entry.file().location())) {
+            into.add(entry);
+          } else if (status != DELETED) {
+            into.keep(entry);
+          }
+        };
+    List<Manifest> newer = new ArrayList<>();
+    for (Manifest manifest : end.manifests()) {
+      if (older.contains(manifest.uri()) || manifest.liveFiles() == 0) {
+        joined.share(manifest);
+      } else if (manifest.deletes()) {
+        joined.adopt(manifest);
+      } else {
+        newer.add(manifest);
+      }
+    }
+    return eachFile(
+        newer,
+        manifest ->
+            file ->
+                context
+                    .loop()
+                    .background(() -> EntryFormat.liveUris(file).stream().anyMatch(added::contains))
+                    .thenCompose(
+                        hasAdded ->
+                            hasAdded
+                                ? joined.copy(manifest, file, copy)
+                                : Futures.done().thenRun(() -> joined.share(manifest))));
+  }
+
+  /** Copies from those of a snapshot's data manifests that are wanted, the oldest first. */
+  private CompletableFuture<Void> copyAll(
+      Stored from, Predicate<Manifest> wanted, NewSnapshot into, NewSnapshot.Copy copy) {
+    return eachFile(
+        from.manifests().reversed().stream().filter(m -> !m.deletes() && wanted.test(m)).toList(),
+        manifest -> file -> into.copy(manifest, file, copy));
+  }
+
+  private CompletableFuture<Void> eachFile(
+      List<Manifest> manifests,
+      Function<Manifest, Function<byte[], CompletableFuture<Void>>> action) {
+    return Waves.each(
+        manifests, 1, m -> context.heads().bytes(m.uri()).thenCompose(action.apply(m)));
+  }
+
+  private CompletableFuture<Stored> read(Snap snap) {
+    return context
+        .heads()
+        .bytes(snap.manifestList())
+        .thenCompose(file -> context.loop().background(() -> ManifestList.read(file)))
+        .thenApply(manifests -> new Stored(snap, manifests));
+  }
+
+  private Stored made(Stored stored) {
+    made.add(stored.snap());
+    return stored;
+  }
+
+  private static Map<String, String> summary(String operation, String kind, Snap like) {
+    Map<String, String> summary = new HashMap<>();
+    summary.put("operation", operation);
+    summary.put(Snap.SYNTHETIC, kind);
+    if (like.summary().path(Progress.OFFSETS).textValue() instanceof String offsets) {
+      summary.put(Progress.OFFSETS, offsets);
+    }
+    return summary;
+  }
+}

@@ -1,0 +1,111 @@
+package dev.firth.tables.history;
+
+import dev.firth.runtime.Futures;
+import dev.firth.tables.Definition;
+import dev.firth.tables.commit.Change;
+import dev.firth.tables.commit.Commits;
+import dev.firth.tables.commit.Context;
+import dev.firth.tables.head.Head;
+import dev.firth.tables.head.Keys;
+import dev.firth.tables.head.Metadata;
+import dev.firth.tables.head.Snap;
+import dev.firth.tables.rules.Expiry;
+import dev.firth.tables.rules.Gap;
+import dev.firth.wire.TableName;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.apache.iceberg.SnapshotSummary;
+
+/**
+ * Closes the gaps in tables' histories, one after another and off the commit path. Until a gap is
+ * closed its snapshots stay, so a failure here costs only space.
+ */
+public final class Thinner {
+  /** A join gets one more lease for so many files, which take it a few seconds to copy. */
+  private static final long FILES_PER_LEASE = 50_000;
+
+  private final Context context;
+  private final Commits commits;
+  private final Map<TableName, CompletableFuture<Void>> running = new HashMap<>();
+
+  public Thinner(Context context, Commits commits) {
+    this.context = context;
+    this.commits = commits;
+  }
+
+  /** Works on a table until it has no gap left to try. It never fails, and logs what does. */
+  public CompletableFuture<Void> thin(TableName name) {
+    CompletableFuture<Void> done = running.get(name);
+    if (done != null) {
+      return done;
+    }
+    CompletableFuture<Void> started = new CompletableFuture<>();
+    running.put(name, started);
+    Head head = context.heads().cached(name).head();
+    Futures.pipe(
+        logged(name, Futures.done().thenCompose(_ -> next(name, head, new HashSet<>())))
+            .thenRun(() -> running.remove(name)),
+        started);
+    return started;
+  }
+
+  /** Tries each gap once, so that one with a damaged manifest does not hold up the others. */
+  private CompletableFuture<Void> next(TableName name, Head head, Set<List<Long>> tried) {
+    Head.Table table = head.visible().orElse(null);
+    if (table == null || table.history().manifestList() == null) {
+      return Futures.done();
+    }
+    long nowMs = context.clock().wallMs();
+    return Futures.both(
+        context.heads().definition(name, table),
+        context.heads().checkpoint(name, table),
+        (definition, checkpoint) ->
+            context
+                .loop()
+                .compute(() -> gaps(checkpoint.append(table.history().tail()), definition, nowMs))
+                .thenCompose(gaps -> closeFirst(head, definition, gaps, tried)));
+  }
+
+  private CompletableFuture<Void> closeFirst(
+      Head head, Definition table, List<Gap> gaps, Set<List<Long>> tried) {
+    TableName name = table.ref().name();
+    for (Gap gap : gaps) {
+      Stream<Snap> snapshots = Stream.concat(gap.snapshots().stream(), Stream.of(gap.after()));
+      if (tried.add(snapshots.map(Snap::id).toList())) {
+        long deadline = head.counter() + Keys.LEASE * (1 + files(gap) / FILES_PER_LEASE);
+        CompletableFuture<Head> closed =
+            new Joiner(context, table, deadline)
+                .close(gap)
+                .thenCompose(
+                    splice -> commits.submit(name, new Change.Thin(table.ref().uuid(), splice)));
+        return logged(name, closed)
+            .thenCompose(_ -> context.heads().read(name))
+            .thenCompose(stored -> next(name, stored.head(), tried));
+      }
+    }
+    return Futures.done();
+  }
+
+  private static List<Gap> gaps(Metadata metadata, Definition table, long nowMs) {
+    Map<String, String> properties = table.properties();
+    return Gap.find(metadata, Expiry.kept(metadata, properties, nowMs), Expiry.recent(properties));
+  }
+
+  /** About how many entries it takes to close a gap. */
+  private static long files(Gap gap) {
+    return gap.after().summary().path(SnapshotSummary.TOTAL_DATA_FILES_PROP).asLong()
+        + gap.snapshots().stream()
+            .mapToLong(snap -> snap.summary().path(SnapshotSummary.ADDED_FILES_PROP).asLong())
+            .sum();
+  }
+
+  private static CompletableFuture<Void> logged(TableName name, CompletableFuture<?> work) {
+    Futures.logFailure(work, "Thinning the history of " + name);
+    return work.handle((_, _) -> null);
+  }
+}

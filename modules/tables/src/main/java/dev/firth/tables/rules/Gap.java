@@ -1,0 +1,97 @@
+package dev.firth.tables.rules;
+
+import dev.firth.tables.head.Ancestry;
+import dev.firth.tables.head.Metadata;
+import dev.firth.tables.head.Snap;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Consecutive snapshots that the table need not retain. They cannot simply go, since incremental
+ * readers walk from parent to child, so fewer synthetic snapshots take their place.
+ *
+ * @param before the parent of the first. If it is null the history is to begin with {@code after},
+ *     behind one root that adds all the files from earlier times.
+ * @param snapshots oldest first. Before a root there are none if they have already gone.
+ * @param after the child of the last
+ */
+public record Gap(@Nullable Snap before, List<Snap> snapshots, Snap after) {
+  /**
+   * The versions that leave the recent ones are joined this many at a time. A join takes about
+   * eight puts, and the versions that wait for it make the metadata larger.
+   */
+  private static final int CHUNK = 64;
+
+  /** A join leaves up to three snapshots, so a smaller chunk would gain nothing. */
+  private static final int MIN_CHUNK = 4;
+
+  /** The gaps that are worth closing now, oldest first. Closing one may change the later ones. */
+  public static List<Gap> find(Metadata metadata, Expiry.Kept kept, int recent) {
+    Ancestry ancestry = new Ancestry(metadata);
+    List<Gap> gaps = new ArrayList<>();
+    for (Snap snap : metadata.snapshots()) {
+      if (!kept.all().contains(snap.id()) || snap.parent() == null) {
+        continue;
+      }
+      List<Snap> run = ancestry.before(snap, kept.all());
+      Snap first = run.isEmpty() ? snap : run.getFirst();
+      if (ancestry.get(first.parent()) == null) {
+        if (run.size() != 1 || !first.synthetic() || first.parent() != null) {
+          gaps.add(new Gap(null, run, snap));
+        }
+      } else if (kept.lasting().contains(snap.id())
+          || run.stream().filter(Snap::synthetic).count() > CHUNK) {
+        addJoin(ancestry, run, snap, gaps);
+      } else {
+        int size = Math.clamp(recent, MIN_CHUNK, CHUNK);
+        addChunks(ancestry, run, snap, size, kept.horizonMs(), gaps);
+      }
+    }
+    return gaps;
+  }
+
+  /**
+   * The snapshots up to the last one that is not an append. They become two: an append of all that
+   * they appended, and then one that does all the rest.
+   */
+  public List<Snap> mixed() {
+    int end = snapshots.size();
+    while (end > 0 && snapshots.get(end - 1).appends()) {
+      end--;
+    }
+    return snapshots.subList(0, end);
+  }
+
+  /** The appends after those. They become one. */
+  public List<Snap> lastAppends() {
+    return snapshots.subList(mixed().size(), snapshots.size());
+  }
+
+  /** A run that still grows at its end is joined in pieces, so that none is rewritten each time. */
+  private static void addChunks(
+      Ancestry ancestry, List<Snap> run, Snap after, int size, long horizonMs, List<Gap> gaps) {
+    int start = run.size();
+    while (start > 0 && !run.get(start - 1).synthetic()) {
+      start--;
+    }
+    for (; start + size <= run.size(); start += size) {
+      Snap next = start + size < run.size() ? run.get(start + size) : after;
+      addJoin(ancestry, run.subList(start, start + size), next, gaps);
+    }
+    if (start < run.size() && run.getLast().timestampMs() < horizonMs) {
+      addJoin(ancestry, run.subList(start, run.size()), after, gaps);
+    }
+  }
+
+  /** Leaves out either part of the run that is already as short as a join would make it. */
+  private static void addJoin(Ancestry ancestry, List<Snap> run, Snap after, List<Gap> gaps) {
+    int mixed = new Gap(null, run, after).mixed().size();
+    int from = mixed > 2 ? 0 : mixed;
+    int to = run.size() - mixed > 1 ? run.size() : mixed;
+    if (from < to) {
+      Snap next = to < run.size() ? run.get(to) : after;
+      gaps.add(new Gap(ancestry.get(run.get(from).parent()), run.subList(from, to), next));
+    }
+  }
+}
