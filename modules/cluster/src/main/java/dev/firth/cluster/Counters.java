@@ -19,6 +19,7 @@ public final class Counters {
     SEGMENTS,
     FLUSHED_FILES,
     FLUSHED_BYTES,
+    SHARED_FLUSHES,
     TAKEOVERS,
     BUCKETS_MOVED,
     INCARNATIONS

@@ -92,6 +92,7 @@ final class Incarnation {
               joined = true;
               heir.start();
               balancer.start();
+              ingest.backlog().sharedFlushes().serve();
             });
   }
 

@@ -1,6 +1,5 @@
 package dev.firth.cluster.flush;
 
-import static dev.firth.cluster.FlowLimits.DEBT_MS;
 import static dev.firth.cluster.FlowLimits.FLUSH_MS;
 import static dev.firth.cluster.FlowLimits.LATE_MS;
 import static dev.firth.cluster.FlowLimits.LOG_MS;
@@ -91,6 +90,7 @@ public final class Backlog {
   private final FlushQueue flushes;
   private final FileBacklog fileBacklog;
   private final Set<TableFlusher> active = new LinkedHashSet<>();
+  private final SharedFlushes shared;
   private long totalDebt;
   private long reserved;
   private long bytes;
@@ -105,7 +105,12 @@ public final class Backlog {
     this.window = new Window(context.loop());
     this.fileBacklog = new FileBacklog(context.loop());
     this.flushes = new FlushQueue(context.loop(), () -> Math.max(totalDebt, window.burst()) / 2);
+    this.shared = new SharedFlushes(context, this);
     this.lastCommitMs = context.loop().nowMs();
+  }
+
+  public SharedFlushes sharedFlushes() {
+    return shared;
   }
 
   Account openAccount() {
@@ -134,11 +139,6 @@ public final class Backlog {
   /** Whether work is queueing, so that the window is closing. */
   public boolean behind() {
     return window.lateness() > 1;
-  }
-
-  /** The cost that the node has lately paid each second. */
-  public long paidPerSecond() {
-    return window.paid() * 1_000 / DEBT_MS;
   }
 
   /**

@@ -211,6 +211,7 @@ public final class Ingest {
     double busy = Math.max(context.loop().busy(), admission.takeFullShare());
     usage = usage.then(new Usage(load, busy), nowMs - lastSampleMs);
     shortOfRoom = busy > Usage.SHORT_OF_ROOM;
+    backlog().sharedFlushes().setShortOfRoom(shortOfRoom);
     lastSampleMs = nowMs;
   }
 }

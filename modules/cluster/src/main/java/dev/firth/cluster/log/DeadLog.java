@@ -10,6 +10,7 @@ import dev.firth.store.Blob;
 import dev.firth.store.DamagedException;
 import dev.firth.store.Listed;
 import dev.firth.store.Storage;
+import dev.firth.wire.TableRef;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -19,7 +20,10 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 
-/** Another incarnation's log, as an heir reads and seals it. What it reads is kept for reuse. */
+/**
+ * Another incarnation's log, as an heir reads and seals it, or as a helper reads it. What it reads
+ * is kept for reuse.
+ */
 public final class DeadLog {
   /** Enough for the index of all but the busiest segments, and for the whole of a quiet one. */
   private static final int FIRST_READ_BYTES = 192 << 10;
@@ -113,6 +117,24 @@ public final class DeadLog {
     return bytes(part)
         .thenCompose(bytes -> loop.compute(() -> shares(part, bytes)))
         .whenComplete((_, error) -> storage.damage().report(part.table().name(), error));
+  }
+
+  /**
+   * Reads a table's shares in one segment of a live log. Its writer may have deleted that since, so
+   * a failure is no sign of damage.
+   */
+  public CompletableFuture<List<LoggedRows>> rows(TableRef table, long slot) {
+    return readSlot(slot)
+        .thenCompose(
+            _ -> {
+              Part part =
+                  Optional.ofNullable(slots.get(slot)).stream()
+                      .flatMap(read -> read.segment().parts().stream())
+                      .filter(found -> found.table().equals(table))
+                      .findAny()
+                      .orElseThrow(() -> DamagedException.missing(Segment.key(incarnation, slot)));
+              return bytes(part).thenCompose(bytes -> loop.bulk(() -> shares(part, bytes)));
+            });
   }
 
   /** The segments of all logs, without the seals. */

@@ -110,6 +110,15 @@ public final class Balancer {
     Survey survey =
         Survey.of(
             Capacity.of(Stream.concat(own, peers.stream().map(Capacity.Report::of)).toList()));
+    ingest
+        .backlog()
+        .sharedFlushes()
+        .setHelpers(
+            survey.others().stream()
+                .filter(node -> node.fullness(0) < Usage.SHORT_OF_ROOM)
+                .limit(SAMPLE / 2)
+                .map(Capacity::member)
+                .toList());
     boolean moving = !ingest.buckets().stream().allMatch(OwnedBucket::accepting);
     return mayMove && !moving && !peers.isEmpty() ? shed(survey) : Futures.done();
   }

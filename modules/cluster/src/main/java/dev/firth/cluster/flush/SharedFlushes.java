@@ -1,0 +1,143 @@
+package dev.firth.cluster.flush;
+
+import static dev.firth.cluster.FlowLimits.FLUSH_MS;
+
+import dev.firth.cluster.Context;
+import dev.firth.cluster.Counters;
+import dev.firth.cluster.KnownTables;
+import dev.firth.cluster.Member;
+import dev.firth.cluster.log.DeadLog;
+import dev.firth.cluster.log.Section;
+import dev.firth.runtime.Futures;
+import dev.firth.runtime.Json;
+import dev.firth.tables.Flush;
+import dev.firth.tables.StreamTable;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import dev.firth.wire.TableRef;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Lets other nodes write a hot table's flushes while its owner is short of room. They read the rows
+ * from the owner's log on the store, which spares the owner the encoding and half of its sending.
+ *
+ * <p>The owner names only segments of its durable prefix, keeps its own copy of the rows, and
+ * commits the files itself. So a helper that fails or is late costs only time.
+ */
+public final class SharedFlushes {
+  private static final String FLUSH = "flush";
+
+  /** With less than this in each segment, a table's reads would cost more than they save. */
+  private static final int HOT_SECTION_BYTES = 512 << 10;
+
+  /** The owner's sections of a table in these slots, and what {@link Flush} says of their times. */
+  record Request(
+      TableRef table,
+      String incarnation,
+      List<Long> slots,
+      long bytes,
+      long oldestAckMs,
+      long throughMs) {}
+
+  private final Context context;
+  private final Backlog backlog;
+  private final Backlog.Account account;
+  private final ArrayDeque<Member> helpers = new ArrayDeque<>();
+  private boolean shortOfRoom;
+
+  SharedFlushes(Context context, Backlog backlog) {
+    this.context = context;
+    this.backlog = backlog;
+    this.account = backlog.openAccount();
+  }
+
+  /** Starts to answer other nodes. */
+  public void serve() {
+    context
+        .peers()
+        .serve(FLUSH, body -> help(Json.read(body, Request.class)).thenApply(Json::write));
+  }
+
+  /** Sets the nodes that have room to help. */
+  public void setHelpers(List<Member> members) {
+    helpers.clear();
+    helpers.addAll(members);
+  }
+
+  public void setShortOfRoom(boolean isShort) {
+    shortOfRoom = isShort;
+  }
+
+  /**
+   * Has a helper write the flush of these sections, if that is worth it. An empty result leaves it
+   * to the caller.
+   */
+  CompletableFuture<Optional<Flush>> delegate(
+      List<Section> sections, long oldestAckMs, long throughMs) {
+    long bytes = sections.stream().mapToLong(Section::memoryBytes).sum();
+    boolean hot = bytes * context.loop().scale() > (long) sections.size() * HOT_SECTION_BYTES;
+    if (!shortOfRoom || !hot || helpers.isEmpty()) {
+      return CompletableFuture.completedFuture(Optional.empty());
+    }
+    Member helper = helpers.removeFirst();
+    helpers.addLast(helper);
+    List<Long> slots = sections.stream().map(Section::slot).toList();
+    Request request =
+        new Request(
+            sections.getFirst().table(), context.self().id(), slots, bytes, oldestAckMs, throughMs);
+    return context
+        .peers()
+        .call(helper.url(), FLUSH, Json.write(request), 2 * FLUSH_MS)
+        .thenApply(
+            answer -> {
+              context.counters().add(Counters.Name.SHARED_FLUSHES, 1);
+              return Optional.of(Json.read(answer, Flush.class));
+            })
+        .exceptionally(
+            _ -> {
+              helpers.remove(helper);
+              return Optional.empty();
+            });
+  }
+
+  /** The work is a debt like this node's own, so it takes room from new writes. */
+  private CompletableFuture<Flush> help(Request request) {
+    if (shortOfRoom || context.life().over() || backlog.room() < request.bytes()) {
+      throw new FirthException(ErrorCode.OVERLOADED, context.self().name() + " has no room");
+    }
+    account.hold(request.bytes());
+    account.owe(request.bytes());
+    return account
+        .pay(request.bytes(), context.loop().nowMs(), () -> flush(request))
+        .whenComplete(
+            (_, error) -> {
+              account.hold(-request.bytes());
+              account.owe(error == null ? 0 : -request.bytes());
+            });
+  }
+
+  /** The table is loaded afresh, since the rows may have a schema that this node has not seen. */
+  private CompletableFuture<Flush> flush(Request request) {
+    DeadLog log = new DeadLog(context.loop(), context.storage(), request.incarnation());
+    FlushWriter writer = new FlushWriter(context);
+    return Futures.both(
+        context.streams().load(request.table()),
+        Futures.map(request.slots(), slot -> log.rows(request.table(), slot)),
+        (found, parts) -> {
+          StreamTable table = found.orElseThrow(() -> KnownTables.gone(request.table()));
+          return writer
+              .encode(table.layout(), () -> parts.stream().flatMap(List::stream).toList())
+              .thenCompose(
+                  encoded ->
+                      writer.upload(
+                          table,
+                          request.incarnation(),
+                          encoded,
+                          request.oldestAckMs(),
+                          request.throughMs()));
+        });
+  }
+}
