@@ -8,6 +8,9 @@ import dev.firth.tables.Tables;
 
 /** A node's part in bulk imports. It holds no state that matters, and is used on the loop. */
 public final class Imports {
+  /** The property that names the import which created a table. */
+  public static final String CREATED_BY_PROPERTY = "firth.created-by-import";
+
   private final ImportsApi api;
   private final Collector collector;
 
@@ -18,7 +21,7 @@ public final class Imports {
    */
   public Imports(Loop loop, Storage storage, Tables tables, Owners owners, long graceMs) {
     Records records = new Records(storage);
-    Lifecycle lifecycle = new Lifecycle(loop, records, tables.imports());
+    Lifecycle lifecycle = new Lifecycle(loop, records, tables.imports(), new PartCheck(storage));
     Reports reports = new Reports(loop, storage, records, tables.imports());
     api = new ImportsApi(loop, storage, records, lifecycle, reports);
     collector = new Collector(loop, storage, records, lifecycle, owners, graceMs);

@@ -1,6 +1,7 @@
 package dev.firth.imports;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Loop;
@@ -38,8 +39,10 @@ final class Lifecycle {
   private final Loop loop;
   private final Records records;
   private final ImportTables tables;
+  private final PartCheck parts;
 
-  Lifecycle(Loop loop, Records records, ImportTables tables) {
+  Lifecycle(Loop loop, Records records, ImportTables tables, PartCheck parts) {
+    this.parts = parts;
     this.loop = loop;
     this.records = records;
     this.tables = tables;
@@ -76,10 +79,26 @@ final class Lifecycle {
 
   /** Commits if the import is open. The caller has read the progress after the request came. */
   CompletableFuture<Standing> commit(Standing now, Progress progress) {
+    if (!now.is(State.OPEN)) {
+      return completedFuture(now);
+    }
     Plan plan = now.plan();
-    return now.is(State.OPEN)
-        ? close(plan, tables.commit(plan.request().tableName(), plan.id(), progress.manifests()))
-        : completedFuture(now);
+    List<ImportTables.Part> manifests = progress.manifests();
+    return parts
+        .requireWhole(now, progress)
+        .thenApply(_ -> now)
+        // If another call has closed the import meanwhile, its objects may rightly be gone.
+        .exceptionallyCompose(
+            error ->
+                standing(plan)
+                    .thenCompose(
+                        later ->
+                            later.is(State.OPEN) ? failedFuture(error) : completedFuture(later)))
+        .thenCompose(
+            checked ->
+                checked.is(State.OPEN)
+                    ? close(plan, tables.commit(plan.request().tableName(), plan.id(), manifests))
+                    : completedFuture(checked));
   }
 
   CompletableFuture<Standing> abort(Standing now) {
@@ -105,7 +124,7 @@ final class Lifecycle {
   /** Refuses what could not be opened before it takes the ID, so that the planner can mend it. */
   private CompletableFuture<Plan> store(
       Plan plan, PinnedInputs.@Nullable Encoded inputs, Target head) {
-    ImportTables.NewTable create = plan.request().newTable();
+    ImportTables.NewTable create = plan.newTable();
     if (create != null && head.table() != null) {
       throw new FirthException(
           ErrorCode.CONFLICT,
@@ -154,7 +173,7 @@ final class Lifecycle {
               }
               return records
                   .markPending(plan)
-                  .thenCompose(_ -> tables.open(head, plan.id(), plan.request().newTable()))
+                  .thenCompose(_ -> tables.open(head, plan.id(), plan.newTable()))
                   .thenCompose(next -> open(plan, next, triesLeft - 1));
             });
   }

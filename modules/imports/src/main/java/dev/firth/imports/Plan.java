@@ -1,9 +1,12 @@
 package dev.firth.imports;
 
 import dev.firth.runtime.api.Access;
+import dev.firth.tables.ImportTables.NewTable;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import java.util.HexFormat;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +40,17 @@ record Plan(
   /** The ID of the snapshot that will hold the import, which its parts' manifests name. */
   long snapshotId() {
     return Math.max(1, HexFormat.fromHexDigitsToLong(nonce) >>> 1);
+  }
+
+  /** The table to create, which names this import, or null to import into one that exists. */
+  @Nullable NewTable newTable() {
+    NewTable asked = request.newTable();
+    if (asked == null) {
+      return null;
+    }
+    Map<String, String> properties = new TreeMap<>(asked.properties());
+    properties.put(Imports.CREATED_BY_PROPERTY, id);
+    return new NewTable(asked.schema(), asked.spec(), properties);
   }
 
   boolean visibleTo(Access access) {

@@ -75,8 +75,12 @@ record Report(String attempt, List<String> files, Map<String, Map<String, JsonNo
     return requireNonNullElse(partitions.get(file), Map.of());
   }
 
-  /** The same for the same files in any order. */
   String digest() {
+    return digest(files);
+  }
+
+  /** The same for the same files in any order. */
+  static String digest(List<String> files) {
     return UUID.nameUUIDFromBytes(Json.write(files.stream().sorted().toList())).toString();
   }
 }

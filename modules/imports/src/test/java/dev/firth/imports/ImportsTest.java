@@ -34,6 +34,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ImportsTest {
   private static final Schema SCHEMA =
@@ -85,6 +86,21 @@ class ImportsTest {
     Report shorter = new Report(first.attempt(), first.files().subList(0, 1), Map.of());
     refused(() -> accepted(a, "night", 0, shorter), ErrorCode.CONFLICT, "other files");
     refused(() -> a.ask("POST night/abort"), ErrorCode.CONFLICT, "has been committed");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {".avro", "1.parquet"})
+  void aCommitIsRefusedIfAnObjectOfAPartIsGone(String ending) {
+    a.ask("PUT night", creating(1));
+    Report report = upload("night", 0, 2);
+    assertThat(accepted(a, "night", 0, report)).isTrue();
+    put(report.files().getFirst() + ".stray");
+    String gone = keys("tables/").stream().filter(k -> k.endsWith(ending)).findAny().orElseThrow();
+    store.delete(List.of(gone)).join();
+
+    refused(() -> b.ask("POST night/commit"), ErrorCode.CONFLICT, gone + " of part 0");
+    assertThat(b.table("GET").has("error")).isTrue();
+    assertThat(b.ask("POST night/abort").path("state").asText()).isEqualTo("aborted");
   }
 
   @ParameterizedTest
