@@ -41,7 +41,8 @@ def import_frame(url: str, name: str, table: str, frame: DataFrame, parts: int) 
         if task.partitionId() in missing:
             part = f"{path}/parts/{task.partitionId()}"
             attempt = call("POST", f"{part}/attempts")
-            files = write(batches, f"{attempt['location']}/0.parquet", store)
+            numbered = (with_ids(batch, status["schema"]) for batch in batches)
+            files = write(numbered, f"{attempt['location']}/0.parquet", store)
             call("PUT", part, {"attempt": attempt["attempt"], "files": files})
         return iter(())
 
@@ -68,6 +69,27 @@ def write(batches: Iterator[pa.RecordBatch], uri: str, store: dict[str, str]) ->
         if group:
             file.write_table(pa.Table.from_batches(group))
     return [uri]
+
+
+def with_ids(batch: pa.RecordBatch, schema: Any) -> pa.RecordBatch:
+    """Gives the columns the table's field IDs, which Polars' own reader needs."""
+
+    def field(given: pa.Field, field_id: int, iceberg: Any) -> pa.Field:
+        kind = given.type
+        if pa.types.is_struct(kind):
+            kind = pa.struct(fields(kind, iceberg))
+        elif pa.types.is_map(kind):
+            key = field(kind.key_field, iceberg["key-id"], iceberg["key"])
+            kind = pa.map_(key, field(kind.item_field, iceberg["value-id"], iceberg["value"]))
+        elif pa.types.is_list(kind):
+            kind = pa.list_(field(kind.value_field, iceberg["element-id"], iceberg["element"]))
+        return given.with_type(kind).with_metadata({"PARQUET:field_id": str(field_id)})
+
+    def fields(given: Any, struct: Any) -> list[pa.Field]:
+        pairs = zip(given, struct["fields"], strict=True)
+        return [field(one, iceberg["id"], iceberg["type"]) for one, iceberg in pairs]
+
+    return batch.cast(pa.schema(fields(batch.schema, schema)))
 
 
 def iceberg_type(spark: Any, ids: Iterator[int]) -> Any:

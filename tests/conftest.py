@@ -1,10 +1,12 @@
 import os
 import re
 from collections.abc import Iterator
+from typing import Any
 
 import pytest
 
 from dev_cluster import DevCluster, dev_cluster
+from spark import spark_session, supported_java
 
 # These JVMs end before optimised code would pay for its compiling.
 os.environ.setdefault("FIRTH_JAVA_OPTS", "-XX:TieredStopAtLevel=1")
@@ -22,3 +24,11 @@ def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[DevCluster]:
 def table(request: pytest.FixtureRequest) -> str:
     """A table name that no other test uses."""
     return "test." + re.sub(r"\W+", "_", request.node.name.removeprefix("test_"))[:100]
+
+
+@pytest.fixture(scope="module")
+def spark(cluster: DevCluster) -> Iterator[Any]:
+    if not supported_java():
+        pytest.skip("Spark needs JDK 17 or 21 for this")
+    with spark_session(cluster) as session:
+        yield session

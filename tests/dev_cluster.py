@@ -14,6 +14,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, TypeVar
 
+import polars as pl
 import pyarrow as pa
 from pyarrow.fs import S3FileSystem
 from pyiceberg.catalog.rest import RestCatalog
@@ -134,6 +135,11 @@ class DevCluster:
             "s3.region": self.store["region"],
         }
         return RestCatalog("firth", uri=f"{self.url}/iceberg", **keys, **properties)
+
+    def polars(self, table: str, **options: Any) -> pl.LazyFrame:
+        catalog = self.catalog()
+        store = {key: value for key, value in catalog.properties.items() if key.startswith("s3.")}
+        return pl.scan_iceberg(catalog.load_table(table), storage_options=store, **options)
 
     def filesystem(self) -> Any:
         return S3FileSystem(

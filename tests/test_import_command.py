@@ -200,3 +200,27 @@ def test_write_takes_all_of_its_files_or_none_and_can_be_repeated(
     cluster.firth("write", table, str(last))
 
     assert sorted(cluster.read(table, 200_009)["n"].to_pylist()) == [-1] * 9 + [*range(200_000)]
+
+
+def test_a_second_import_must_say_that_it_appends(
+    cluster: DevCluster, table: str, tmp_path: Path
+) -> None:
+    (tmp_path / "rows.csv").write_text("robot,n\nr1,1\n")
+    job = ["import", table, str(tmp_path)]
+    cluster.firth(*job, "--id", table, "--key", "robot")
+
+    assert f"was made by import {table}. To add" in failure(cluster, *job)
+    cluster.firth(*job, "--append")
+    assert cluster.read(table, 0).num_rows == 2
+
+    # So it is with a table that an import made before tables named theirs.
+    loaded = cluster.catalog().create_table(f"{table}_old", pa.schema([("n", pa.int64())]))
+    loaded.append(pa.table({"n": [1]}))
+    assert "--append" in failure(cluster, "import", f"{table}_old", str(tmp_path))
+
+
+def test_a_row_of_units_can_be_left_out(cluster: DevCluster, table: str, tmp_path: Path) -> None:
+    (tmp_path / "rows.csv").write_text("robot,speed\n,m/s\nr1,1.5\n")
+
+    cluster.firth("import", table, str(tmp_path), "--skip-rows", "1")
+    assert cluster.read(table, 0).to_pylist() == [{"robot": "r1", "speed": 1.5}]

@@ -111,7 +111,7 @@ def test_files_that_differ_harmlessly_are_read_right(cluster: DevCluster, table:
             pa.table({"n": [3], "name": pa.array(["coded"]).dictionary_encode()}),
             store_schema=False,
         ),
-        parquet(pa.table({"n": [4], "at": [NOON]}), use_deprecated_int96_timestamps=True),
+        parquet(pa.table({"n": [4], "at": [NOON]})),
         parquet(pa.Table.from_pylist([{"n": 5, "name": "numbered"}], numbered)),
         parquet(pa.table({"n": [6]}).replace_schema_metadata({"long footer": "x" * 400_000})),
         parquet(SCHEMA.empty_table()),

@@ -1,16 +1,12 @@
 """Spark as an import's worker, and as the reader of files that have no field IDs."""
 
 import runpy
-from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
-
-import pytest
 
 import all_types
 from bulk import Bulk, parquet
 from dev_cluster import ROOT, DevCluster
-from spark import spark_session, supported_java
 
 HISTORY = """
     select id as n, cast(id % 3 as byte) as lane, timestamp_seconds(1800000000 + id) as at,
@@ -18,14 +14,6 @@ HISTORY = """
            map('k', string(id)) as labels
     from range(1000)
 """
-
-
-@pytest.fixture(scope="module")
-def spark(cluster: DevCluster) -> Iterator[Any]:
-    if not supported_java():
-        pytest.skip("Spark needs JDK 17 or 21 for this")
-    with spark_session(cluster) as session:
-        yield session
 
 
 def test_the_example_imports_a_frame(cluster: DevCluster, table: str, spark: Any) -> None:
@@ -38,12 +26,14 @@ def test_the_example_imports_a_frame(cluster: DevCluster, table: str, spark: Any
 
     assert spark.table(f"firth.{table}").sort("n").collect() == history.collect()
     assert cluster.read(table, 0).num_rows == 1000
+    assert cluster.polars(table).collect().height == 1000
 
 
 def test_sparks_own_files_are_taken_as_they_are(
     cluster: DevCluster, table: str, spark: Any, tmp_path: Path
 ) -> None:
     history = spark.sql(HISTORY)
+    spark.conf.set("spark.sql.parquet.outputTimestampType", "TIMESTAMP_MICROS")
     history.write.parquet(str(tmp_path / "out"))
     bulk = Bulk(cluster, table, 1, history.toArrow().schema)
     bulk.work(0, *(file.read_bytes() for file in tmp_path.glob("out/*.parquet")))

@@ -88,7 +88,7 @@ class BulkImport:
         filesystem, the store is reached with the standard AWS credential chain.
         """
         attempt = self.attempt(attempt) if isinstance(attempt, int) else attempt
-        schema = to_arrow(self._call("GET", "")["schema"])
+        schema = to_arrow(self._call("GET", "")["schema"], ids=True)
         groups = _row_groups(fit(table, schema) for table in _tables(data))
         return self.report(attempt, _upload(groups, attempt.location, filesystem or self._store()))
 
@@ -147,9 +147,27 @@ def _upload(groups: Iterator[pa.Table], folder: str, store: pyarrow.fs.FileSyste
         files.append(f"{folder}/{len(files):05d}.parquet")
         with (
             store.open_output_stream(files[-1].split("://", 1)[1]) as sink,
-            pq.ParquetWriter(sink, first.schema, compression="zstd") as parquet,
+            pq.ParquetWriter(
+                sink, first.schema, compression="zstd", write_statistics=_bounded(first.schema)
+            ) as parquet,
         ):
             parquet.write_table(first)
             while sink.tell() < _FILE_BYTES and (group := next(groups, None)) is not None:
                 parquet.write_table(group)
     return files
+
+
+def _bounded(fields: Iterable[pa.Field], prefix: str = "") -> list[str]:
+    """The columns that get statistics: all but UUIDs, by whose bounds Spark would miss rows."""
+    paths = []
+    for field in fields:
+        kind, path = field.type, prefix + field.name
+        if pa.types.is_struct(kind):
+            paths += _bounded(kind, f"{path}.")
+        elif pa.types.is_map(kind):
+            paths += _bounded([kind.key_field, kind.item_field], f"{path}.key_value.")
+        elif pa.types.is_list(kind):
+            paths += _bounded([kind.value_field], f"{path}.list.")
+        elif kind != pa.uuid():
+            paths.append(path)
+    return paths

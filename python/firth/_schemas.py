@@ -12,6 +12,7 @@ from firth._errors import invalid
 
 _ADDED_BY_FIRTH = ("_bucket", "_offset")
 _FORMER_NAMES = b"firth.former-names"
+_FIELD_ID = b"PARQUET:field_id"
 
 _ARROW_TYPES = {
     "boolean": pa.bool_(),
@@ -44,14 +45,19 @@ _ICEBERG_TYPES = [(arrow, iceberg) for iceberg, arrow in _ARROW_TYPES.items()] +
 ]
 
 
-def to_arrow(schema: Mapping[str, Any]) -> pa.Schema:
-    """The columns that a writer fills."""
-    return pa.schema(f for f in _arrow_fields(schema) if f.name not in _ADDED_BY_FIRTH)
+def to_arrow(schema: Mapping[str, Any], ids: bool = False) -> pa.Schema:
+    """The columns that a writer fills. With `ids`, pyarrow writes their field IDs to Parquet."""
+    return pa.schema(f for f in _arrow_fields(schema, ids) if f.name not in _ADDED_BY_FIRTH)
 
 
-def _arrow_fields(struct: Mapping[str, Any]) -> list[pa.Field]:
+def _arrow_fields(struct: Mapping[str, Any], ids: bool) -> list[pa.Field]:
     return [
-        pa.field(f["name"], _arrow_type(f["type"]), not f["required"], _metadata(f))
+        pa.field(
+            f["name"],
+            _arrow_type(f["type"], ids),
+            not f["required"],
+            {_FIELD_ID: str(f["id"])} if ids else _metadata(f),
+        )
         for f in struct["fields"]
     ]
 
@@ -66,21 +72,23 @@ def former_names(field: pa.Field) -> list[str]:
     return list(json.loads((field.metadata or {}).get(_FORMER_NAMES, "[]")))
 
 
-def _arrow_type(kind: str | Mapping[str, Any]) -> pa.DataType:
+def _arrow_type(kind: str | Mapping[str, Any], ids: bool) -> pa.DataType:
     if isinstance(kind, str):
         sizes = [int(digits) for digits in re.findall(r"\d+", kind)]
         if kind.startswith("decimal"):
             return pa.decimal128(*sizes)
         return pa.binary(*sizes) if kind.startswith("fixed") else _ARROW_TYPES[kind]
     if kind["type"] == "list":
-        return pa.list_(_arrow_member(kind, "element"))
+        return pa.list_(_arrow_member(kind, "element", ids))
     if kind["type"] == "map":
-        return pa.map_(_arrow_type(kind["key"]), _arrow_member(kind, "value"))
-    return pa.struct(_arrow_fields(kind))
+        return pa.map_(_arrow_member(kind, "key", ids), _arrow_member(kind, "value", ids))
+    return pa.struct(_arrow_fields(kind, ids))
 
 
-def _arrow_member(container: Mapping[str, Any], role: str) -> pa.Field:
-    return pa.field(role, _arrow_type(container[role]), not container[f"{role}-required"])
+def _arrow_member(container: Mapping[str, Any], role: str, ids: bool) -> pa.Field:
+    nullable = role != "key" and not container[f"{role}-required"]
+    metadata = {_FIELD_ID: str(container[f"{role}-id"])} if ids else None
+    return pa.field(role, _arrow_type(container[role], ids), nullable, metadata)
 
 
 def _is_list(kind: pa.DataType) -> bool:

@@ -67,6 +67,9 @@ final class JobArguments {
       description = "Refuse to commit any other number of rows.")
   @Nullable Long expectedRows;
 
+  @Option(names = "--append", description = "Add to a table that an earlier import made.")
+  boolean append;
+
   @Option(names = "--no-split", description = "Read each file in one piece.")
   boolean noSplit;
 
@@ -96,6 +99,7 @@ final class JobArguments {
         all,
         parts,
         expectedRows,
+        append,
         !noSplit,
         text.settings());
   }

@@ -23,6 +23,12 @@ final class TextOptions {
   boolean noHeader;
 
   @Option(
+      names = "--skip-rows",
+      paramLabel = "N",
+      description = "Rows under a CSV header that are not data, such as units (0).")
+  int skipRows;
+
+  @Option(
       names = "--null-text",
       paramLabel = "TEXT",
       description = "A CSV cell that means null, in string columns too.")
@@ -46,10 +52,14 @@ final class TextOptions {
       throw new IllegalArgumentException(
           "--delimiter must be one character, not '" + between + "'");
     }
+    if (skipRows < 0 || (skipRows > 0 && noHeader)) {
+      throw new IllegalArgumentException("--skip-rows is a number of rows under a header");
+    }
     return new ReadOptions(
         encoding == null ? null : encoding.name(),
         between == null ? null : between.charAt(0),
         noHeader,
+        skipRows,
         nullText,
         dateOrder,
         decimalMark,

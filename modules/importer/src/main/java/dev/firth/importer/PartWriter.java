@@ -7,8 +7,10 @@ import dev.firth.importer.input.Range;
 import dev.firth.importer.input.RowFeed;
 import dev.firth.importer.parquet.CopiedFile;
 import dev.firth.importer.parquet.ParquetSlice;
+import dev.firth.importer.parquet.StandardFile;
 import dev.firth.rows.EncodedFile;
 import dev.firth.rows.RowSchema;
+import dev.firth.rows.format.Field;
 import dev.firth.runtime.Json;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -87,12 +89,22 @@ final class PartWriter implements AutoCloseable {
   }
 
   private void write(ParquetSlice slice) throws IOException {
-    if (!slice.fits(spec)) {
+    StandardFile file = new StandardFile(slice, Field.row(spec.schema().columns(), spec));
+    if (!file.fits(spec)) {
       convert(slice.bytes(), 2 * slice.bytes(), feed -> readers.readParquet(slice, feed));
-      return;
+    } else if (file.convertsColumns()) {
+      try (var _ = memory.reserve(CONVERSION_COPIES * slice.bytes())) {
+        Parallel.compute(file, this::upload);
+      }
+    } else {
+      try (var _ = memory.reserve(slice.bytes())) {
+        upload(file);
+      }
     }
-    try (var _ = memory.reserve(slice.bytes());
-        CopiedFile copy = slice.copy()) {
+  }
+
+  private void upload(StandardFile file) throws IOException {
+    try (CopiedFile copy = file.write()) {
       upload(copy.bytes(), Map.of());
     }
   }

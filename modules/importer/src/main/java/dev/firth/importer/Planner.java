@@ -15,6 +15,8 @@ import dev.firth.importer.input.Range;
 import dev.firth.importer.schema.Partitioning;
 import dev.firth.importer.schema.TypeText;
 import dev.firth.importer.text.ReadOptions;
+import dev.firth.imports.Imports;
+import dev.firth.rows.StreamLayout;
 import dev.firth.runtime.Json;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
@@ -112,6 +114,9 @@ public final class Planner {
             "Table %s exists. Leave out the options that describe a new one"
                 .formatted(job.table()));
       }
+      if (!job.append()) {
+        requireNoEarlierImport(job.table());
+      }
       readers.tryOut(files, existing.get());
       return ImportPlan.into(job.table(), parts);
     }
@@ -127,6 +132,28 @@ public final class Planner {
     return ImportPlan.creating(job.table(), parts, SchemaParser.toJson(schema))
         .withPartitionSpec(PartitionSpecParser.toJson(spec))
         .withProperties(job.properties());
+  }
+
+  /**
+   * A job that is run again under another ID or from another path would double its table. Tables
+   * from before nodes named their imports are told by having versions, but no streams to make them.
+   */
+  private void requireNoEarlierImport(String table) {
+    String path = Catalog.pathOf(TableName.parse(table)) + "?snapshots=refs";
+    JsonNode metadata = client.api().get(path).path("metadata");
+    JsonNode properties = metadata.path("properties");
+    JsonNode creator = properties.path(Imports.CREATED_BY_PROPERTY);
+    if (creator.isTextual()
+        || (!properties.has(StreamLayout.KEY_PROPERTY) && !metadata.path("snapshots").isEmpty())) {
+      throw new FirthException(
+          ErrorCode.CONFLICT,
+          "Table %s %s. To add these rows to those that it has, give --append. To replace them, drop the table first"
+              .formatted(
+                  table,
+                  creator.isTextual()
+                      ? "was made by import " + creator.asText()
+                      : "has been loaded before"));
+    }
   }
 
   /** Spark and Hive move a partition column out of the files and into the folders' names. */
@@ -153,7 +180,7 @@ public final class Planner {
       String remedy =
           earlier.state() == ImportStatus.State.OPEN
               ? "To start afresh, first run: firth import abort " + earlier.id()
-              : "To import again, give a new --id";
+              : "To add all of these inputs to the table, also those that it has, give a new --id and --append. To replace its rows, drop the table first";
       throw new FirthException(
           ErrorCode.CONFLICT,
           "This is not the job that import %s planned. %s. %s"

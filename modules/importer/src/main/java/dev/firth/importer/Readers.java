@@ -28,13 +28,12 @@ import org.apache.iceberg.types.Types;
 
 /** Reads files of any format, which is told by their content and not by their names. */
 record Readers(Inputs inputs, ReadOptions options, Consumer<String> notes) {
-  private static final int MAGIC_BYTES = 4;
   private static final int SAMPLED_FILES = 16;
   private static final int TRIED_BYTES = 256 << 10;
 
   /** The range's row groups, or nothing if the file is text. */
   Optional<ParquetSlice> parquet(Range range) throws IOException {
-    return ParquetSlice.isParquet(inputs.read(range.file(), 0, MAGIC_BYTES))
+    return ParquetSlice.isParquet(inputs, range.file())
         ? Optional.of(new ParquetSlice(inputs, range))
         : Optional.empty();
   }

@@ -28,6 +28,8 @@ class InferenceTest {
           id/1234567890123456789.0 | id string
           x/1000000000000000000.0/0.10000000000000001/1.000000000000000056e-01 | x double
           x/0.5/0.12345678901234567890 | x string
+          n,code/1,A7/2,13 | n long, code string
+          n/1/2/x/4 | n string
           ip,n/192.168.100.200,1 | ip string, n long
           ,a,b/0,x,1 | column_1 long, a string, b long
           ,a/0,x/1,y | column_1 long, a string
@@ -48,6 +50,8 @@ class InferenceTest {
       textBlock =
           """
           a,b/1,x/a,b/2,y | line 3: this repeats the header
+          at,load/s,kg/1,2.5 | line 2: this looks like units or a second header, and its 's' would make column 'at' text. Give --skip-rows 1
+          at,load/,kg/,Avg/2027-01-05,2.5 | Give --skip-rows 2
           _offset,b/1,x | '_offset'
           {"id": 9007199254740993}/{"id": 0.5} | holds both large integer and double
           {"a.b": 1, "a": {"b": 2}} | multiple fields for name a.b
@@ -138,12 +142,25 @@ class InferenceTest {
   /** A job is known again by a digest of these. */
   @Test
   void theUsersOptionsAreWrittenAsTheFirstReleaseWroteThem() {
-    assertThat(new String(Json.write(ReadOptions.NONE), UTF_8)).doesNotContain("inferred");
+    assertThat(new String(Json.write(ReadOptions.NONE), UTF_8)).doesNotContain("inferred", "skip");
     ReadOptions planned = ReadOptions.NONE.forInferredColumns();
     for (ReadOptions options : new ReadOptions[] {ReadOptions.NONE, planned}) {
       assertThat(Json.MAPPER.convertValue(Json.MAPPER.valueToTree(options), ReadOptions.class))
           .isEqualTo(options);
     }
+  }
+
+  @Test
+  void rowsUnderTheHeaderCanBeLeftOut() throws IOException {
+    ReadOptions skipTwo = new ReadOptions(null, null, false, 2, null, null, null, false);
+    Sample sample = sample("at,load//s,kg/\"two/lines\",Avg/1,2.5", skipTwo);
+
+    assertThat(sample.inferred()).isEqualTo("at long, load double");
+    assertThat(sample.rows(sample.inferred()))
+        .isEqualTo(sample("at,load/1,2.5", ReadOptions.NONE).rows(sample.inferred()))
+        .isEqualTo(sample.piped(sample.inferred()));
+    assertThatThrownBy(sample("at,load/s,kg", skipTwo)::inferred)
+        .hasMessageContaining("--skip-rows");
   }
 
   @Test

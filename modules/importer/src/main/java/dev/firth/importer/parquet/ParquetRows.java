@@ -4,30 +4,30 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.util.TokenBuffer;
 import dev.firth.importer.input.RowFeed;
-import dev.firth.importer.schema.ColumnNames;
 import dev.firth.imports.footer.Misfit;
 import dev.firth.rows.format.BadValue;
 import dev.firth.rows.format.Field;
 import dev.firth.rows.format.Kind;
 import java.io.IOException;
 import java.util.Locale;
+import java.util.concurrent.Callable;
 import org.apache.parquet.ParquetReadOptions;
-import org.apache.parquet.ParquetRuntimeException;
 import org.apache.parquet.column.page.PageReadStore;
 import org.apache.parquet.conf.PlainParquetConfiguration;
 import org.apache.parquet.example.data.Group;
 import org.apache.parquet.example.data.simple.convert.GroupRecordConverter;
 import org.apache.parquet.hadoop.ParquetFileReader;
 import org.apache.parquet.io.ColumnIOFactory;
+import org.apache.parquet.io.MessageColumnIO;
 import org.apache.parquet.io.RecordReader;
-import org.apache.parquet.schema.GroupType;
 import org.apache.parquet.schema.LogicalTypeAnnotation.ListLogicalTypeAnnotation;
 import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.Type;
 
 /**
- * Decodes Parquet that does not fit its table as it stands. Each record goes on as JSON tokens, so
- * that its values are converted, and refused, by the same rules as everyone else's.
+ * Decodes Parquet that does not fit its table even as a {@link StandardFile}. Each record goes on
+ * as JSON tokens, so that its values are converted, and refused, by the same rules as everyone
+ * else's.
  */
 public final class ParquetRows {
   private ParquetRows() {}
@@ -36,29 +36,34 @@ public final class ParquetRows {
     ParquetReadOptions options =
         ParquetReadOptions.builder(new PlainParquetConfiguration()).build();
     long number = slice.rowsBefore();
-    try (CopiedFile file = slice.copy();
-        ParquetFileReader reader = ParquetFileReader.open(new BufferFile(file.bytes()), options)) {
+    try (CopiedFile file = new StandardFile(slice, feed.row()).write();
+        ParquetFileReader reader =
+            decode(() -> ParquetFileReader.open(new BufferFile(file.bytes()), options))) {
       MessageType schema = reader.getFileMetaData().getSchema();
-      for (PageReadStore pages; (pages = reader.readNextRowGroup()) != null; ) {
+      MessageColumnIO columns = new ColumnIOFactory().getColumnIO(schema);
+      for (int group = 0; group < reader.getRowGroups().size(); group++) {
+        PageReadStore pages = decode(reader::readNextRowGroup);
         RecordReader<Group> records =
-            new ColumnIOFactory()
-                .getColumnIO(schema)
-                .getRecordReader(pages, new GroupRecordConverter(schema));
+            decode(() -> columns.getRecordReader(pages, new GroupRecordConverter(schema)));
         for (long i = 0; i < pages.getRowCount(); i++) {
           number++;
-          add(records.read(), feed);
+          add(decode(records::read), feed);
         }
       }
     } catch (BadValue bad) {
       throw bad.in(slice.file().uri() + ", row " + number);
-    } catch (ParquetRuntimeException e) {
-      throw new Misfit("it cannot be decoded (%s)", e.getMessage()).of(slice.file().uri());
+    } catch (Misfit e) {
+      throw e.of(slice.file().uri());
     }
   }
 
-  /** Whether a list's repeated field is the standard wrapper, and not itself the element. */
-  static boolean wraps(String list, String repeated, int children) {
-    return children == 1 && !repeated.equals("array") && !repeated.equals(list + "_tuple");
+  /** Parquet's reader throws all kinds of exceptions at corrupt pages. The file is in memory. */
+  private static <T> T decode(Callable<T> step) {
+    try {
+      return step.call();
+    } catch (Exception e) {
+      throw new Misfit("it cannot be decoded (%s)", e.getMessage());
+    }
   }
 
   private static void add(Group record, RowFeed feed) throws IOException {
@@ -73,7 +78,7 @@ public final class ParquetRows {
     out.writeStartObject();
     for (int i = 0; i < group.getType().getFieldCount(); i++) {
       String name = group.getType().getFieldName(i);
-      int at = ColumnNames.indexOf(struct, name);
+      int at = struct.indexOf(name);
       if (at >= 0) {
         out.writeFieldName(struct.children[at].name);
         field(struct.children[at], group, i, out);
@@ -86,45 +91,26 @@ public final class ParquetRows {
 
   private static void field(Field target, Group parent, int field, JsonGenerator out)
       throws IOException {
-    int count = parent.getFieldRepetitionCount(field);
-    if (parent.getType().getType(field).isRepetition(Type.Repetition.REPEATED)) {
-      out.writeStartArray();
-      for (int i = 0; i < count; i++) {
-        single(require(target, Kind.LIST).children[0], parent, field, i, out);
-      }
-      out.writeEndArray();
-    } else if (count == 0) {
-      out.writeNull();
-    } else {
-      single(target, parent, field, 0, out);
-    }
-  }
-
-  private static void single(Field target, Group parent, int field, int index, JsonGenerator out)
-      throws IOException {
     Type type = parent.getType().getType(field);
-    if (type.isPrimitive()) {
-      switch (ParquetValues.read(target, parent, field, index)) {
+    if (parent.getFieldRepetitionCount(field) == 0) {
+      out.writeNull();
+    } else if (type.isPrimitive()) {
+      switch (ParquetValues.read(target, parent, field)) {
         case Boolean truth -> out.writeBoolean(truth);
         case Long integer -> out.writeNumber(integer);
         case Number number -> out.writeNumber(number.toString());
         case Object text -> out.writeString(text.toString());
       }
     } else if (type.getLogicalTypeAnnotation() == null) {
-      struct(require(target, Kind.STRUCT), parent.getGroup(field, index), out);
+      struct(require(target, Kind.STRUCT), parent.getGroup(field, 0), out);
     } else if (type.getLogicalTypeAnnotation() instanceof ListLogicalTypeAnnotation) {
-      list(require(target, Kind.LIST), parent.getGroup(field, index), out);
+      list(require(target, Kind.LIST), parent.getGroup(field, 0), out);
     } else {
-      map(require(target, Kind.MAP), parent.getGroup(field, index), out);
+      map(require(target, Kind.MAP), parent.getGroup(field, 0), out);
     }
   }
 
   private static void list(Field target, Group list, JsonGenerator out) throws IOException {
-    if (!(list.getType().getType(0) instanceof GroupType entry)
-        || !wraps(list.getType().getName(), entry.getName(), entry.getFieldCount())) {
-      field(target, list, 0, out);
-      return;
-    }
     out.writeStartArray();
     for (int i = 0; i < list.getFieldRepetitionCount(0); i++) {
       field(target.children[0], list.getGroup(0, i), 0, out);
@@ -138,8 +124,10 @@ public final class ParquetRows {
       Group entry = map.getGroup(0, i);
       if (!entry.getType().getType(0).isPrimitive()) {
         throw new BadValue(target, "a map whose keys are nested cannot be converted");
+      } else if (entry.getFieldRepetitionCount(0) == 0) {
+        throw new BadValue(target, "a map's key cannot be null");
       }
-      out.writeFieldName(ParquetValues.read(target.children[0], entry, 0, 0).toString());
+      out.writeFieldName(ParquetValues.read(target.children[0], entry, 0).toString());
       field(target.children[1], entry, 1, out);
     }
     out.writeEndObject();

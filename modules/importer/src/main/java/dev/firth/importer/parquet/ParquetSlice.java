@@ -1,34 +1,27 @@
 package dev.firth.importer.parquet;
 
-import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.firth.importer.input.InputFile;
 import dev.firth.importer.input.Inputs;
 import dev.firth.importer.input.Range;
-import dev.firth.imports.footer.FileCheck;
 import dev.firth.imports.footer.Footers;
 import dev.firth.imports.footer.Misfit;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import org.apache.iceberg.PartitionSpec;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.RowGroup;
-import org.apache.parquet.format.SchemaElement;
-import org.apache.parquet.format.Util;
 
 /** The row groups of a Parquet file whose middles lie in a range. */
 public final class ParquetSlice {
-  /** A copy is one buffer and one request. */
-  private static final long MAX_COPY_BYTES = (2L << 30) - (64 << 20);
+  /** Early versions of Parquet's Java writer left a dictionary's header out of a chunk's length. */
+  private static final int UNCOUNTED_BYTES = 100;
 
   private static final byte[] MAGIC = Footers.MAGIC.getBytes(US_ASCII);
+  private static final byte[] ENCRYPTED_MAGIC = Footers.ENCRYPTED_MAGIC.getBytes(US_ASCII);
 
   private final Inputs inputs;
   private final Range range;
@@ -40,7 +33,7 @@ public final class ParquetSlice {
   public ParquetSlice(Inputs inputs, Range range) throws IOException {
     this.inputs = inputs;
     this.range = range;
-    this.footer = footer(inputs, range.file());
+    this.footer = readFooter(inputs, range.file());
     List<RowGroup> groups = footer.getRow_groups().stream().filter(g -> holds(range, g)).toList();
     this.start = groups.stream().mapToLong(ParquetSlice::start).min().orElse(0);
     this.end = groups.stream().mapToLong(ParquetSlice::end).max().orElse(0);
@@ -51,17 +44,17 @@ public final class ParquetSlice {
             .sum();
     footer.setRow_groups(groups);
     footer.setNum_rows(groups.stream().mapToLong(RowGroup::getNum_rows).sum());
-    // Field IDs are those of some other table, and Arrow's stored schema repeats them.
-    footer.getSchema().forEach(SchemaElement::unsetField_id);
-    footer.unsetKey_value_metadata();
   }
 
-  /** Whether a file that starts with these bytes is Parquet. */
-  public static boolean isParquet(byte[] start) {
-    return Arrays.equals(start, MAGIC);
+  /** A CSV header may well start as an encrypted file does, but such a file also ends that way. */
+  public static boolean isParquet(Inputs inputs, InputFile file) throws IOException {
+    byte[] start = inputs.read(file, 0, MAGIC.length);
+    return Arrays.equals(start, MAGIC)
+        || (Arrays.equals(start, ENCRYPTED_MAGIC)
+            && Arrays.equals(tail(inputs, file, MAGIC.length), ENCRYPTED_MAGIC));
   }
 
-  static FileMetaData footer(Inputs inputs, InputFile file) throws IOException {
+  static FileMetaData readFooter(Inputs inputs, InputFile file) throws IOException {
     try {
       byte[] tail = tail(inputs, file, Footers.FIRST_READ_BYTES);
       int needed = Footers.tailBytes(tail, file.size());
@@ -88,52 +81,23 @@ public final class ParquetSlice {
     return end - start;
   }
 
-  /** Whether a node would take {@link #copy} as it is. If not, the rows must be decoded. */
-  public boolean fits(PartitionSpec spec) {
-    try {
-      FileCheck.entry(range.file().uri(), bytes(), footer, spec, Map.of());
-      return true;
-    } catch (Misfit _) {
-      return false;
-    }
+  /** The file's footer, with only these row groups. */
+  FileMetaData footer() {
+    return footer;
   }
 
-  /** A file of these row groups, byte for byte, under a new footer. */
-  public CopiedFile copy() throws IOException {
-    if (bytes() > MAX_COPY_BYTES) {
+  /** Reads the row groups into memory, for a new file to be made of them. */
+  CopiedFile read() throws IOException {
+    if (bytes() > CopiedFile.MAX_BYTES) {
       throw new Misfit("its row groups are too large to hold: %d bytes", bytes()).of(file().uri());
     }
-    ByteArrayOutputStream moved = new ByteArrayOutputStream();
-    Util.writeFileMetaData(movedFooter(), moved);
-    moved.write(
-        ByteBuffer.allocate(Integer.BYTES).order(LITTLE_ENDIAN).putInt(moved.size()).array());
-    moved.write(MAGIC);
-    return new CopiedFile(MAGIC, inputs, new Range(file(), start, end), moved.toByteArray());
+    long last = Math.min(end + UNCOUNTED_BYTES, file().size());
+    return new CopiedFile(inputs, new Range(file(), start, last));
   }
 
-  /** Page indexes and Bloom filters lie outside the row groups, and are left behind. */
-  private FileMetaData movedFooter() {
-    long shift = MAGIC.length - start;
-    FileMetaData moved = footer.deepCopy();
-    for (RowGroup group : moved.getRow_groups()) {
-      group.setFile_offset(start(group) + shift).unsetOrdinal();
-      for (ColumnChunk chunk : group.getColumns()) {
-        chunk.setFile_offset(0);
-        chunk.unsetColumn_index_offset();
-        chunk.unsetColumn_index_length();
-        chunk.unsetOffset_index_offset();
-        chunk.unsetOffset_index_length();
-        ColumnMetaData column = chunk.getMeta_data();
-        column.setData_page_offset(column.getData_page_offset() + shift);
-        if (column.getDictionary_page_offset() > 0) {
-          column.setDictionary_page_offset(column.getDictionary_page_offset() + shift);
-        }
-        column.unsetIndex_page_offset();
-        column.unsetBloom_filter_offset();
-        column.unsetBloom_filter_length();
-      }
-    }
-    return moved;
+  /** Where a chunk starts in what {@link #read} gives. */
+  int offsetOf(ColumnMetaData chunk) {
+    return Math.toIntExact(Footers.start(chunk) - start);
   }
 
   private static boolean holds(Range range, RowGroup group) {

@@ -35,28 +35,42 @@ final class CsvDialect implements Dialect {
   /** How many cells the first row has, or 0 if there is none. */
   private final int width;
 
+  /** Where the header or the last row skipped under it starts, or 0 if there is no header. */
+  private final long lastHeaderLine;
+
   CsvDialect(TextHead head, ReadOptions options) {
     this.head = head;
     this.options = options;
     this.syntax = CsvSyntax.detect(head, options);
     List<CsvRecord> records =
-        syntax.records(head.sample(), head.whole()).limit(PROBE_RECORDS + 1).toList();
+        syntax
+            .records(head.sample(), head.whole())
+            .limit(PROBE_RECORDS + 1L + options.skipRows())
+            .toList();
     this.header =
         options.noHeader() || records.isEmpty()
             ? null
             : CsvHeader.among(records.subList(0, Math.min(records.size(), PROBE_RECORDS)));
     this.width = firstRow() < records.size() ? records.get(firstRow()).getFieldCount() : 0;
+    if (header != null && firstRow() > records.size()) {
+      throw new BadLine(
+          header.line(), "the header is not followed by as many rows as --skip-rows leaves out");
+    }
+    this.lastHeaderLine = header == null ? 0 : records.get(firstRow() - 1).getStartingLineNumber();
     if (header != null && head.undecodableLine() <= header.line()) {
       throw new BadLine(head.undecodableLine(), BadLine.notIn(head.charset()));
     }
   }
 
   private int firstRow() {
-    return header == null ? 0 : header.titles().size() + 1;
+    return header == null ? 0 : header.titles().size() + 1 + options.skipRows();
   }
 
   private Stream<CsvRecord> sampledRows() {
-    return syntax.records(head.sample(), head.whole()).limit(SAMPLE_RECORDS).skip(firstRow());
+    return syntax
+        .records(head.sample(), head.whole())
+        .limit((long) SAMPLE_RECORDS + options.skipRows())
+        .skip(firstRow());
   }
 
   @Override
@@ -64,6 +78,7 @@ final class CsvDialect implements Dialect {
     List<CsvRecord> rows = sampledRows().toList();
     if (header != null) {
       header.requireFitToInferFrom(rows);
+      HeaderRows.requireNone(header.names(), rows, this::roughType, options.skipRows());
     }
     List<String> names =
         header == null
@@ -102,7 +117,7 @@ final class CsvDialect implements Dialect {
     CellText text = CellText.of(head.charset(), syntax.delimiter());
     CsvRows cells =
         new CsvRows(feed.row(), columns, spelling(types), text, options, syntax.padded());
-    long headerLine = header != null && body.isFirst() ? header.line() : 0;
+    long headerLine = body.isFirst() ? lastHeaderLine : 0;
     // The parser of padded cells gives copies, whose places in the text are not known.
     if (feed.takesColumns()
         && cells.isFlat()

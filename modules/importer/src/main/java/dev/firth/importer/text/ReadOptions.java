@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param encoding of files that have no byte-order mark; UTF-8 if null
  * @param noHeader whether CSV rows start at once, with the table's columns in order
+ * @param skipRows how many rows under a CSV header are not data, such as a row of units
  * @param nullText a CSV cell that stands for null in every column, strings included
  * @param inferred whether the columns came from a sample of the files, and not from the user
  */
@@ -16,15 +17,17 @@ public record ReadOptions(
     @Nullable String encoding,
     @Nullable Character delimiter,
     boolean noHeader,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) int skipRows,
     @Nullable String nullText,
     @Nullable DateOrder dateOrder,
     @Nullable DecimalMark decimalMark,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean inferred) {
   public static final ReadOptions NONE =
-      new ReadOptions(null, null, false, null, null, null, false);
+      new ReadOptions(null, null, false, 0, null, null, null, false);
 
   public ReadOptions forInferredColumns() {
-    return new ReadOptions(encoding, delimiter, noHeader, nullText, dateOrder, decimalMark, true);
+    return new ReadOptions(
+        encoding, delimiter, noHeader, skipRows, nullText, dateOrder, decimalMark, true);
   }
 
   /** Whether 01/02/2024 is in February or in January. */

@@ -9,7 +9,6 @@ import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -17,7 +16,6 @@ import org.apache.iceberg.types.Comparators;
 import org.apache.iceberg.types.Type.PrimitiveType;
 import org.apache.iceberg.types.Types;
 import org.apache.parquet.format.ColumnMetaData;
-import org.apache.parquet.format.ColumnOrder;
 import org.apache.parquet.format.Statistics;
 import org.apache.parquet.format.Type;
 import org.jspecify.annotations.Nullable;
@@ -36,16 +34,20 @@ record ColumnSummary(long bytes, long values, @Nullable Long nulls, @Nullable Bo
    */
   record Bounds(Object lower, Object upper, boolean exact) {}
 
-  /** The order is the one that the footer gives for the column's bounds, if any. */
-  static ColumnSummary of(
-      PrimitiveType type, @Nullable ColumnOrder order, List<ColumnMetaData> chunks) {
+  /** The chunks' bounds are used only if they are known to be in the order of the type. */
+  static ColumnSummary of(PrimitiveType type, boolean ordered, List<ColumnMetaData> chunks) {
     boolean counted =
-        chunks.stream().allMatch(c -> c.isSetStatistics() && c.getStatistics().isSetNull_count());
+        chunks.stream()
+            .allMatch(
+                c ->
+                    c.isSetStatistics()
+                        && c.getStatistics().isSetNull_count()
+                        && c.getStatistics().getNull_count() >= 0);
     return new ColumnSummary(
         chunks.stream().mapToLong(ColumnMetaData::getTotal_compressed_size).sum(),
         chunks.stream().mapToLong(ColumnMetaData::getNum_values).sum(),
         counted ? chunks.stream().mapToLong(c -> c.getStatistics().getNull_count()).sum() : null,
-        chunks.stream().allMatch(c -> inTypeOrder(order, c)) ? bounds(type, chunks) : null);
+        ordered ? bounds(type, chunks) : null);
   }
 
   boolean allNull() {
@@ -56,21 +58,12 @@ record ColumnSummary(long bytes, long values, @Nullable Long nulls, @Nullable Bo
     return nulls != null && nulls == 0;
   }
 
-  /** Older writers name no order, and differ in how they sort bytes. */
-  private static boolean inTypeOrder(@Nullable ColumnOrder order, ColumnMetaData chunk) {
-    boolean bytes =
-        chunk.getType() == Type.BYTE_ARRAY || chunk.getType() == Type.FIXED_LEN_BYTE_ARRAY;
-    Statistics stats = chunk.getStatistics();
-    return (order == null ? !bytes : order.isSetTYPE_ORDER())
-        || (stats != null && Arrays.equals(stats.getMin_value(), stats.getMax_value()));
-  }
-
   private static @Nullable Bounds bounds(PrimitiveType type, List<ColumnMetaData> chunks) {
     List<Object> ends = new ArrayList<>();
     boolean exact = true;
     for (ColumnMetaData chunk : chunks) {
       Statistics stats = chunk.getStatistics();
-      if (stats == null || chunk.getType() == Type.INT96) {
+      if (stats == null) {
         return null;
       }
       if (stats.getNull_count() == chunk.getNum_values()) {

@@ -2,19 +2,11 @@ package dev.firth.imports.footer;
 
 import static dev.firth.rows.StreamLayout.BUCKET_COLUMN;
 import static dev.firth.rows.StreamLayout.OFFSET_COLUMN;
-import static org.apache.parquet.format.CompressionCodec.GZIP;
-import static org.apache.parquet.format.CompressionCodec.LZ4_RAW;
-import static org.apache.parquet.format.CompressionCodec.SNAPPY;
-import static org.apache.parquet.format.CompressionCodec.UNCOMPRESSED;
-import static org.apache.parquet.format.CompressionCodec.ZSTD;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.firth.rows.parquet.ParquetFile;
 import java.nio.ByteBuffer;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
@@ -26,18 +18,12 @@ import org.apache.iceberg.types.Type;
 import org.apache.iceberg.util.BinaryUtil;
 import org.apache.iceberg.util.UnicodeUtil;
 import org.apache.parquet.format.ColumnMetaData;
-import org.apache.parquet.format.ColumnOrder;
-import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.RowGroup;
 import org.jspecify.annotations.Nullable;
 
 /** Judges from its footer whether a file can join a table, and makes its manifest entry. */
 public final class FileCheck {
-  /** The codecs that Iceberg's Java reader has without native Hadoop libraries. */
-  private static final Set<CompressionCodec> CODECS =
-      EnumSet.of(UNCOMPRESSED, SNAPPY, GZIP, ZSTD, LZ4_RAW);
-
   /** The length to which bounds of strings and bytes are cut, as Iceberg does by default. */
   private static final int BOUND_LENGTH = 16;
 
@@ -45,6 +31,7 @@ public final class FileCheck {
   private final FileMetaData footer;
   private final List<RowGroup> groups;
   private final SchemaMatch match;
+  private final ChunkCheck chunkCheck;
   private final Map<Integer, ColumnSummary> columns = new TreeMap<>();
 
   /**
@@ -59,6 +46,7 @@ public final class FileCheck {
     this.footer = footer;
     this.groups = footer.getRow_groups().stream().filter(g -> g.getNum_rows() > 0).toList();
     this.match = new SchemaMatch(footer.getSchema(), spec.schema());
+    this.chunkCheck = new ChunkCheck(footer);
   }
 
   /**
@@ -90,6 +78,9 @@ public final class FileCheck {
   }
 
   private void summarize() {
+    if (groups.stream().mapToLong(RowGroup::getNum_rows).sum() != footer.getNum_rows()) {
+      throw new Misfit("its footer is corrupt (the row counts disagree)");
+    }
     List<SchemaMatch.Leaf> leaves = match.leaves();
     if (leaves.isEmpty() || groups.stream().anyMatch(g -> g.getColumnsSize() != leaves.size())) {
       throw new Misfit("it has no columns, or not those of its own schema");
@@ -98,20 +89,34 @@ public final class FileCheck {
       SchemaMatch.Leaf leaf = leaves.get(i);
       List<ColumnMetaData> chunks = chunks(i);
       for (ColumnMetaData chunk : chunks) {
-        if (!CODECS.contains(chunk.getCodec())) {
-          throw new Misfit("it is compressed with %s. Use one of %s", chunk.getCodec(), CODECS);
-        }
+        check(leaf, chunk);
       }
       if (!leaf.repeated()) {
-        ColumnOrder order =
-            i < footer.getColumn_ordersSize() ? footer.getColumn_orders().get(i) : null;
+        int index = i;
+        boolean ordered =
+            chunks.stream().allMatch(c -> BoundsOrder.isOfType(footer, index, leaf.element(), c));
         ColumnSummary column =
-            ColumnSummary.of(leaf.field().type().asPrimitiveType(), order, chunks);
+            ColumnSummary.of(leaf.field().type().asPrimitiveType(), ordered, chunks);
         if (isStreamColumn(leaf.path()) && !column.allNull()) {
           throw new Misfit("column '%s' must be null in imported rows. Leave it out", leaf.path());
         }
         columns.put(leaf.field().fieldId(), column);
       }
+    }
+  }
+
+  private void check(SchemaMatch.Leaf leaf, ColumnMetaData chunk) {
+    String fault = chunkCheck.faultOfPages(leaf.element(), chunk);
+    if (fault != null) {
+      throw new Misfit("column '%s' %s", leaf.path(), fault);
+    }
+    // No engine skips row groups by what is inside a list or a map.
+    if (!leaf.repeated()
+        && BoundsOrder.misleads(footer, leaf.element(), leaf.field().type(), chunk)) {
+      throw new Misfit(
+          "column '%s' has bounds of %s values, by which engines would skip rows that they look for."
+              + " Write none (in pyarrow, leave the column out of write_statistics)",
+          leaf.path(), leaf.field().type());
     }
   }
 
@@ -174,13 +179,12 @@ public final class FileCheck {
   }
 
   /**
-   * Most writers leave NaN out of their bounds, and do not count it. Iceberg takes a missing count
-   * for none, so a delete whose condition covered the bounds would drop the file, NaN rows and all.
-   * Firth's own writer gives no bounds where there is a NaN.
+   * Iceberg takes a missing count of NaNs for none, so a delete whose condition covered the bounds
+   * would drop the file, NaN rows and all.
    */
   private boolean mayHideNan(Type type) {
     return (type.typeId() == Type.TypeID.FLOAT || type.typeId() == Type.TypeID.DOUBLE)
-        && !ParquetFile.CREATED_BY.equals(footer.getCreated_by());
+        && !BoundsOrder.coversNan(footer);
   }
 
   private static Object cutLower(Type type, Object value) {

@@ -1,9 +1,11 @@
 package dev.firth.imports.footer;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.DoubleNode;
 import dev.firth.rows.PartitionTransform;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.apache.iceberg.PartitionData;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpec;
@@ -21,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * agree with it.
  */
 final class FilePartition {
+  private static final Set<String> NOT_FINITE = Set.of("NaN", "Infinity", "-Infinity");
+
   private final PartitionSpec spec;
   private final Map<Integer, ColumnSummary> columns;
   private final Map<String, JsonNode> given;
@@ -58,10 +62,7 @@ final class FilePartition {
     ColumnSummary.Bounds bounds = column.bounds();
     Type source = spec.schema().findType(field.sourceId());
     // Bounds leave NaN out, so they prove nothing about a column of floats.
-    boolean provable =
-        column.noNulls()
-            && source.typeId() != Type.TypeID.FLOAT
-            && source.typeId() != Type.TypeID.DOUBLE;
+    boolean provable = column.noNulls() && !isFloating(source);
     if (bounds == null) {
       return stated(field);
     }
@@ -100,12 +101,20 @@ final class FilePartition {
               + " Give the value in the report, under 'partitions'",
           field.name());
     }
+    // JSON has no numbers for NaN and the infinities, so they come as text.
+    if (isFloating(type(field)) && NOT_FINITE.contains(value.asText())) {
+      value = DoubleNode.valueOf(Double.parseDouble(value.asText()));
+    }
     try {
       return SingleValueParser.fromJson(type(field), value);
     } catch (RuntimeException e) {
       throw new Misfit(
           "%s is no value of partition field '%s' (%s)", value, field.name(), type(field));
     }
+  }
+
+  private static boolean isFloating(Type type) {
+    return type.typeId() == Type.TypeID.FLOAT || type.typeId() == Type.TypeID.DOUBLE;
   }
 
   private String text(PartitionField field, @Nullable Object value) {

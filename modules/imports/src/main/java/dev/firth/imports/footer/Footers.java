@@ -18,6 +18,7 @@ public final class Footers {
   public static final int FIRST_READ_BYTES = 32 << 10;
 
   public static final String MAGIC = "PAR1";
+  public static final String ENCRYPTED_MAGIC = "PARE";
 
   private static final int MAX_BYTES = 16 << 20;
   private static final int TRAILER_BYTES = 8;
@@ -30,7 +31,7 @@ public final class Footers {
       throw new Misfit("it has only %d bytes, so it is not Parquet", fileSize);
     }
     String magic = new String(tail, tail.length - MAGIC.length(), MAGIC.length(), ISO_8859_1);
-    if (magic.equals("PARE")) {
+    if (magic.equals(ENCRYPTED_MAGIC)) {
       throw new Misfit("it is encrypted");
     }
     int length = ByteBuffer.wrap(tail).order(LITTLE_ENDIAN).getInt(tail.length - TRAILER_BYTES);
@@ -57,15 +58,14 @@ public final class Footers {
     if (footer.isSetEncryption_algorithm()) {
       throw new Misfit("it is encrypted");
     }
-    long rows = 0;
+    if (footer.getSchema().isEmpty()
+        || footer.getRow_groups().stream().anyMatch(g -> g.getNum_rows() < 0)) {
+      throw new Misfit("its footer is corrupt (it has no schema, or a negative count of rows)");
+    }
     for (RowGroup group : footer.getRow_groups()) {
-      rows += group.getNum_rows();
       if (group.getNum_rows() != 0) {
         group.getColumns().forEach(chunk -> checkExtent(chunk, fileSize - tailBytes));
       }
-    }
-    if (rows != footer.getNum_rows() || rows < 0 || footer.getSchema().isEmpty()) {
-      throw new Misfit("its footer is corrupt (the row counts disagree, or there is no schema)");
     }
     return footer;
   }

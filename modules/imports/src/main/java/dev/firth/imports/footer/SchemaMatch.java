@@ -121,7 +121,13 @@ final class SchemaMatch {
       throw legacy(path);
     }
     for (NestedField field : fields) {
-      field(next(), field, new Place(place.prefix(), place.level() + 1, true));
+      SchemaElement child = next();
+      // Arrow's readers refuse a map whose key is optional, though it has no nulls.
+      boolean key = fields.size() > 1 && field.equals(fields.getFirst());
+      if (key && child.getRepetition_type() == OPTIONAL) {
+        throw legacy(path);
+      }
+      field(child, field, new Place(place.prefix(), place.level() + 1, true));
     }
   }
 

@@ -1,0 +1,107 @@
+package dev.firth.importer.parquet;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Iterator;
+import org.apache.parquet.bytes.BytesInput;
+import org.apache.parquet.column.Encoding;
+import org.apache.parquet.column.page.DataPage;
+import org.apache.parquet.column.page.DataPageV1;
+import org.apache.parquet.column.page.DataPageV2;
+import org.apache.parquet.column.page.DictionaryPage;
+import org.apache.parquet.column.page.PageReader;
+import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.DataPageHeader;
+import org.apache.parquet.format.DataPageHeaderV2;
+import org.apache.parquet.format.DictionaryPageHeader;
+import org.jspecify.annotations.Nullable;
+
+/** Gives the pages of a chunk in memory to Parquet's column reader, one at a time. */
+final class ChunkReader implements PageReader {
+  private final ByteBuf bytes;
+  private final ColumnMetaData chunk;
+  private final Pages.Page first;
+  private final Iterator<Pages.Page> data;
+
+  ChunkReader(ByteBuf bytes, ColumnMetaData chunk, Pages pages) {
+    this.bytes = bytes;
+    this.chunk = chunk;
+    this.first = pages.all().getFirst();
+    this.data = pages.all().stream().filter(page -> page.values() > 0).iterator();
+  }
+
+  @Override
+  public long getTotalValueCount() {
+    return chunk.getNum_values();
+  }
+
+  @Override
+  public @Nullable DictionaryPage readDictionaryPage() {
+    DictionaryPageHeader header = first.header().getDictionary_page_header();
+    return header == null
+        ? null
+        : new DictionaryPage(
+            decompressed(first, 0), header.getNum_values(), encoding(header.getEncoding()));
+  }
+
+  @Override
+  public @Nullable DataPage readPage() {
+    if (!data.hasNext()) {
+      return null;
+    }
+    Pages.Page page = data.next();
+    return page.header().isSetData_page_header() ? version1(page) : version2(page);
+  }
+
+  private DataPage version1(Pages.Page page) {
+    DataPageHeader header = page.header().getData_page_header();
+    return new DataPageV1(
+        decompressed(page, 0),
+        header.getNum_values(),
+        page.header().getUncompressed_page_size(),
+        null,
+        encoding(header.getRepetition_level_encoding()),
+        encoding(header.getDefinition_level_encoding()),
+        encoding(header.getEncoding()));
+  }
+
+  /** The levels come first, and are never compressed. */
+  private DataPage version2(Pages.Page page) {
+    DataPageHeaderV2 header = page.header().getData_page_header_v2();
+    int repetitions = header.getRepetition_levels_byte_length();
+    int levels = repetitions + header.getDefinition_levels_byte_length();
+    return DataPageV2.uncompressed(
+        header.getNum_rows(),
+        header.getNum_nulls(),
+        header.getNum_values(),
+        BytesInput.from(stored(page.body(), page.body() + repetitions)),
+        BytesInput.from(stored(page.body() + repetitions, page.body() + levels)),
+        encoding(header.getEncoding()),
+        header.isIs_compressed()
+            ? decompressed(page, levels)
+            : BytesInput.from(stored(page.body() + levels, page.end())),
+        null);
+  }
+
+  private BytesInput decompressed(Pages.Page page, int skipped) {
+    try {
+      return BytesInput.from(
+          Codecs.decompress(
+              chunk.getCodec(),
+              stored(page.body() + skipped, page.end()),
+              page.header().getUncompressed_page_size() - skipped));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private byte[] stored(int start, int end) {
+    return ByteBufUtil.getBytes(bytes, start, end - start);
+  }
+
+  private static Encoding encoding(org.apache.parquet.format.Encoding stored) {
+    return Encoding.valueOf(stored.name());
+  }
+}

@@ -1,0 +1,159 @@
+package dev.firth.importer.parquet;
+
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import dev.firth.importer.parquet.StandardSchema.Column;
+import dev.firth.imports.footer.FileCheck;
+import dev.firth.imports.footer.Footers;
+import dev.firth.imports.footer.Misfit;
+import dev.firth.rows.format.Field;
+import io.netty.buffer.ByteBuf;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.parquet.format.ColumnChunk;
+import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.ColumnOrder;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.RowGroup;
+import org.apache.parquet.format.TypeDefinedOrder;
+import org.apache.parquet.format.Util;
+
+/**
+ * A slice as a file that every engine reads alike. It has a new footer, with the table's field IDs.
+ * A column chunk is copied byte for byte, unless an engine would misread its pages.
+ */
+public final class StandardFile {
+  private static final byte[] MAGIC = Footers.MAGIC.getBytes(US_ASCII);
+
+  private final ParquetSlice slice;
+  private final FileMetaData source;
+  private final StandardSchema schema;
+  private final StandardChunks chunks;
+
+  /** Refuses a slice with a column that the table could not hold, whatever its values. */
+  public StandardFile(ParquetSlice slice, Field row) {
+    this.slice = slice;
+    this.source = slice.footer();
+    try {
+      this.schema = new StandardSchema(source.getSchema(), row);
+      this.chunks = new StandardChunks(source, schema.columns());
+    } catch (Misfit e) {
+      throw e.of(slice.file().uri());
+    }
+  }
+
+  /** Whether any column must be decoded to write the file. */
+  public boolean convertsColumns() {
+    return source.getRow_groups().stream()
+        .anyMatch(group -> leaves().anyMatch(leaf -> chunks.mustConvert(group, leaf)));
+  }
+
+  /** Whether a node would take the file. If not, its rows must be decoded. */
+  public boolean fits(PartitionSpec spec) {
+    List<RowGroup> planned =
+        source.getRow_groups().stream()
+            .map(g -> group(g, leaves().mapToObj(leaf -> chunks.planned(g, leaf)).toList()))
+            .toList();
+    try {
+      FileCheck.entry(slice.file().uri(), slice.bytes(), footer(planned), spec, Map.of());
+      return true;
+    } catch (Misfit _) {
+      return false;
+    }
+  }
+
+  /** Page indexes and Bloom filters lie outside the chunks, and are left behind. */
+  public CopiedFile write() throws IOException {
+    CopiedFile file = slice.read();
+    boolean written = false;
+    try {
+      file.append(List.of(ByteBuffer.wrap(MAGIC)));
+      ChunkConverter converter = new ChunkConverter(slice.file().uri(), source);
+      List<RowGroup> groups = new ArrayList<>();
+      long rowsBefore = slice.rowsBefore();
+      for (RowGroup group : source.getRow_groups()) {
+        List<ColumnMetaData> columns = new ArrayList<>();
+        for (int leaf = 0; leaf < schema.columns().size(); leaf++) {
+          columns.add(writeChunk(group, leaf, rowsBefore, converter, file));
+        }
+        groups.add(group(group, columns));
+        rowsBefore += group.getNum_rows();
+      }
+      file.append(List.of(tail(footer(groups))));
+      written = true;
+      return file;
+    } catch (Misfit e) {
+      throw e.of(slice.file().uri());
+    } finally {
+      if (!written) {
+        file.close();
+      }
+    }
+  }
+
+  private ColumnMetaData writeChunk(
+      RowGroup group, int leaf, long rowsBefore, ChunkConverter converter, CopiedFile file) {
+    Column column = schema.columns().get(leaf);
+    ColumnMetaData from = group.getColumns().get(leaf).getMeta_data();
+    ByteBuf input = file.input();
+    Pages pages = Pages.at(input, slice.offsetOf(from), from.getNum_values(), column.name());
+    ColumnMetaData to = chunks.planned(group, leaf);
+    long start = file.length();
+    long dictionaryBytes;
+    if (chunks.mustConvert(group, leaf)) {
+      ChunkWriter converted =
+          converter.convert(
+              column, new ChunkReader(input, from, pages), rowsBefore, group.getNum_rows());
+      converted.describe(to);
+      chunks.dropMisleadingBounds(column, to);
+      file.append(converted.bytes());
+      dictionaryBytes = converted.dictionaryBytes();
+    } else {
+      file.append(List.of(input.nioBuffers(pages.start(), pages.length())));
+      dictionaryBytes = pages.dictionaryBytes();
+    }
+    to.setData_page_offset(start + dictionaryBytes).setTotal_compressed_size(file.length() - start);
+    return dictionaryBytes == 0 ? to : to.setDictionary_page_offset(start);
+  }
+
+  private IntStream leaves() {
+    return IntStream.range(0, schema.columns().size());
+  }
+
+  private static RowGroup group(RowGroup source, List<ColumnMetaData> columns) {
+    return new RowGroup(
+            columns.stream().map(column -> new ColumnChunk(0).setMeta_data(column)).toList(),
+            columns.stream().mapToLong(ColumnMetaData::getTotal_uncompressed_size).sum(),
+            source.getNum_rows())
+        .setFile_offset(Footers.start(columns.getFirst()))
+        .setTotal_compressed_size(
+            columns.stream().mapToLong(ColumnMetaData::getTotal_compressed_size).sum());
+  }
+
+  /**
+   * The writer's name stays, since readers work around the known faults of its pages. Its other
+   * metadata goes: it describes the old schema, and Arrow's readers would trust it over the new.
+   */
+  private FileMetaData footer(List<RowGroup> groups) {
+    ColumnOrder order = ColumnOrder.TYPE_ORDER(new TypeDefinedOrder());
+    return new FileMetaData(1, schema.elements(), source.getNum_rows(), groups)
+        .setCreated_by(source.getCreated_by())
+        .setColumn_orders(Collections.nCopies(schema.columns().size(), order));
+  }
+
+  private static ByteBuffer tail(FileMetaData footer) throws IOException {
+    ByteArrayOutputStream tail = new ByteArrayOutputStream();
+    Util.writeFileMetaData(footer, tail);
+    tail.write(ByteBuffer.allocate(Integer.BYTES).order(LITTLE_ENDIAN).putInt(tail.size()).array());
+    tail.write(MAGIC);
+    return ByteBuffer.wrap(tail.toByteArray());
+  }
+}

@@ -1,0 +1,72 @@
+package dev.firth.importer.text;
+
+import de.siegmar.fastcsv.reader.CsvRecord;
+import dev.firth.importer.schema.Widening;
+import dev.firth.rows.format.BadValue;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiFunction;
+import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.Types;
+
+/** Finds rows under a header that describe the columns, such as their units, and are not data. */
+final class HeaderRows {
+  /** Data loggers write up to three: units, how values were taken, and their types. */
+  private static final int MOST_ROWS = 3;
+
+  private HeaderRows() {}
+
+  /**
+   * Refuses first rows that alone would turn columns of numbers, dates or booleans into text. A row
+   * with as many such values as it has text in their place is data.
+   *
+   * @param typeOf the type that some rows suggest for the column at a position
+   * @param skipped how many rows under the header the user has already left out
+   */
+  static void requireNone(
+      List<String> names,
+      List<CsvRecord> rows,
+      BiFunction<List<CsvRecord>, Integer, Type> typeOf,
+      int skipped) {
+    for (int count = Math.min(MOST_ROWS, rows.size() - 1); count > 0; count--) {
+      List<CsvRecord> below = rows.subList(count, rows.size());
+      List<Integer> columns =
+          rows.subList(0, count).stream()
+              .map(row -> columnMadeText(row, names.size(), below, typeOf))
+              .toList();
+      if (!columns.contains(-1)) {
+        throw new BadLine(
+            rows.getFirst().getStartingLineNumber(),
+            ("this looks like units or a second header, and its '%s' would make column '%s' text."
+                    + " Give --skip-rows %d to leave it out, or a --schema if it is data")
+                .formatted(
+                    BadValue.shorten(rows.getFirst().getField(columns.getFirst())),
+                    names.get(columns.getFirst()),
+                    skipped + count));
+      }
+    }
+  }
+
+  /** The first typed column in which the row has text, or -1 if the row looks like data. */
+  private static int columnMadeText(
+      CsvRecord row,
+      int width,
+      List<CsvRecord> below,
+      BiFunction<List<CsvRecord>, Integer, Type> typeOf) {
+    List<Integer> text = new ArrayList<>();
+    int typed = 0;
+    for (int column = 0; column < width; column++) {
+      Type own = typeOf.apply(List.of(row), column);
+      if (isTyped(own)) {
+        typed++;
+      } else if (!own.equals(Widening.NOTHING) && isTyped(typeOf.apply(below, column))) {
+        text.add(column);
+      }
+    }
+    return text.size() > typed ? text.getFirst() : -1;
+  }
+
+  private static boolean isTyped(Type type) {
+    return !type.equals(Types.StringType.get()) && !type.equals(Widening.NOTHING);
+  }
+}

@@ -1,0 +1,84 @@
+package dev.firth.imports.footer;
+
+import dev.firth.rows.parquet.ParquetFile;
+import java.util.Arrays;
+import java.util.Objects;
+import org.apache.iceberg.types.Types;
+import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.LogicalType;
+import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.Statistics;
+import org.apache.parquet.format.Type;
+
+/** Which of a footer's bounds can be believed. */
+public final class BoundsOrder {
+  /** Arrow's writer before 4.0, which did not compare decimals as numbers. */
+  private static final String OLD_ARROW = "parquet-cpp version";
+
+  private BoundsOrder() {}
+
+  /**
+   * Whether a chunk's bounds were found in the order of its type. Older writers name no order, and
+   * differ in how they sort bytes.
+   *
+   * @param index the leaf's position among the file's leaves
+   */
+  public static boolean isOfType(
+      FileMetaData footer, int index, SchemaElement leaf, ColumnMetaData chunk) {
+    Statistics stats = chunk.getStatistics();
+    if (stats != null && Arrays.equals(stats.getMin_value(), stats.getMax_value())) {
+      return true;
+    }
+    if (isOldArrowDecimal(footer, leaf)) {
+      return false;
+    }
+    return index < footer.getColumn_ordersSize()
+        ? footer.getColumn_orders().get(index).isSetTYPE_ORDER()
+        : !isBytes(leaf);
+  }
+
+  /**
+   * Whether the bounds of floats in this file cover all their values. Most writers leave NaN out of
+   * their bounds, and do not count it. Firth's own writer gives no bounds where there is a NaN.
+   */
+  public static boolean coversNan(FileMetaData footer) {
+    return ParquetFile.CREATED_BY.equals(footer.getCreated_by());
+  }
+
+  /**
+   * Whether engines believe bounds by which they would skip rows that they look for. Parquet orders
+   * UUIDs as bytes, and Iceberg's Java reader as two signed numbers, so bounds whose signs differ
+   * mislead it.
+   */
+  static boolean misleads(
+      FileMetaData footer,
+      SchemaElement leaf,
+      org.apache.iceberg.types.Type column,
+      ColumnMetaData chunk) {
+    Statistics stats = chunk.getStatistics();
+    byte[] min = stats == null ? null : stats.getMin_value();
+    byte[] max = stats == null ? null : stats.getMax_value();
+    if (min == null || max == null || Arrays.equals(min, max)) {
+      return false;
+    } else if (!(column instanceof Types.UUIDType)) {
+      return isOldArrowDecimal(footer, leaf);
+    }
+    return min.length != 2 * Long.BYTES
+        || max.length != min.length
+        || (min[0] ^ max[0]) < 0
+        || (min[Long.BYTES] ^ max[Long.BYTES]) < 0;
+  }
+
+  private static boolean isOldArrowDecimal(FileMetaData footer, SchemaElement leaf) {
+    LogicalType logical = Annotations.of(leaf);
+    return isBytes(leaf)
+        && logical != null
+        && logical.isSetDECIMAL()
+        && Objects.toString(footer.getCreated_by(), "").startsWith(OLD_ARROW);
+  }
+
+  private static boolean isBytes(SchemaElement leaf) {
+    return leaf.getType() == Type.BYTE_ARRAY || leaf.getType() == Type.FIXED_LEN_BYTE_ARRAY;
+  }
+}
