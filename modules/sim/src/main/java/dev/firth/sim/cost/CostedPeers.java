@@ -1,5 +1,6 @@
 package dev.firth.sim.cost;
 
+import dev.firth.runtime.Futures;
 import dev.firth.runtime.Peers;
 import dev.firth.wire.Answer;
 import dev.firth.wire.Request;
@@ -26,12 +27,12 @@ final class CostedPeers implements Peers {
   @Override
   public CompletableFuture<byte[]> call(
       String url, String operation, byte[] request, long timeoutMs) {
-    return free.call(url, operation, charge(request), timeoutMs).thenApply(this::charge);
+    return free.call(url, operation, charge(request), timeoutMs).thenCompose(this::receive);
   }
 
   @Override
   public void serve(String operation, Function<byte[], CompletableFuture<byte[]>> handler) {
-    free.serve(operation, request -> handler.apply(charge(request)).thenApply(this::charge));
+    free.serve(operation, request -> receive(request).thenCompose(handler).thenApply(this::charge));
   }
 
   @Override
@@ -47,6 +48,12 @@ final class CostedPeers implements Peers {
   private ForwardLink linkTo(String url) {
     return links.computeIfAbsent(
         url, _ -> new ForwardLink(machine, datacenter, url, () -> links.remove(url)));
+  }
+
+  private CompletableFuture<byte[]> receive(byte[] message) {
+    long delayMs = machine.inbound.delayMs();
+    return (delayMs == 0 ? Futures.done() : machine.host.loop().sleep(delayMs))
+        .thenApply(_ -> charge(message));
   }
 
   private byte[] charge(byte[] message) {

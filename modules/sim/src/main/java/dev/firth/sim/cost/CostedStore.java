@@ -202,10 +202,11 @@ final class CostedStore implements Store {
       long serverMs = server.bytes().take(batch);
       if (bytes <= SMALL_BYTES) {
         link.pass(bytes, 1);
-        if (link.delayMs() == 0) {
+        long delayMs = link.delayMs();
+        if (delayMs == 0) {
           then.run();
         } else {
-          later(link.delayMs(), then);
+          later(delayMs, then);
         }
         return;
       }

@@ -15,6 +15,12 @@ final class Link {
   /** The longest queue that packets stand in. The rest of a backlog waits with its senders. */
   private static final long QUEUE_MS = 100;
 
+  /** The part of its packets that a full queue drops. This is a guess. */
+  private static final double LOSS = 0.25;
+
+  /** The least time after which Linux sends a lost packet again. */
+  private static final long FIRST_TIMEOUT_MS = 200;
+
   private record Message(long bytes, int count, Runnable arrived) {}
 
   private final SequencedMap<Object, Queue<Message>> queues = new LinkedHashMap<>();
@@ -65,9 +71,15 @@ final class Link {
     charge(bytes, messages);
   }
 
-  /** How long a small message now waits behind other packets. */
+  /** How long a small message now waits behind other packets, or for TCP to send it again. */
   long delayMs() {
-    return Math.min(QUEUE_MS, (long) (waitingUs / 1_000));
+    long delayMs = Math.min(QUEUE_MS, (long) (waitingUs / 1_000));
+    if (delayMs == QUEUE_MS) {
+      for (long timeoutMs = FIRST_TIMEOUT_MS; world.chance(LOSS); timeoutMs *= 2) {
+        delayMs += timeoutMs;
+      }
+    }
+    return delayMs;
   }
 
   /** Tells how long the wire is now busy for. */
