@@ -15,8 +15,11 @@ final class Link {
   /** The longest queue that packets stand in. The rest of a backlog waits with its senders. */
   private static final long QUEUE_MS = 100;
 
-  /** The part of its packets that a full queue drops. This is a guess. */
-  private static final double LOSS = 0.25;
+  /**
+   * The more that senders have waiting, the more packets a full queue drops: this part of them, once
+   * a second's worth waits. It is fitted to the runs on real machines, and was not measured there.
+   */
+  private static final double MOST_LOSS = 0.25;
 
   /** The least time after which Linux sends a lost packet again. */
   private static final long FIRST_TIMEOUT_MS = 200;
@@ -75,7 +78,8 @@ final class Link {
   long delayMs() {
     long delayMs = Math.min(QUEUE_MS, (long) (waitingUs / 1_000));
     if (delayMs == QUEUE_MS) {
-      for (long timeoutMs = FIRST_TIMEOUT_MS; world.chance(LOSS); timeoutMs *= 2) {
+      double loss = MOST_LOSS * Math.min(1, waitingUs / 1e6);
+      for (long timeoutMs = FIRST_TIMEOUT_MS; world.chance(loss); timeoutMs *= 2) {
         delayMs += timeoutMs;
       }
     }

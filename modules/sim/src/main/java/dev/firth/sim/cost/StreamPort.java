@@ -18,6 +18,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.function.Consumer;
+import dev.firth.wire.Share;
 
 /**
  * A model of one of the server's stream threads. It reads its connections in turn, hands their
@@ -163,17 +165,30 @@ final class StreamPort {
   }
 
   private void submit(Held held) {
+    long startMs = machine.world.nowMs();
+    Request request = held.request();
+    Consumer<Answer> callback =
+        given -> {
+          machine.world.trace(
+              () ->
+                  "%s %s %s/%d after %d ms: %s"
+                      .formatted(
+                          forwarded ? "answers a peer's" : "answers a client's",
+                          request instanceof Share share ? share.id() : "ask",
+                          request.table().name(),
+                          request.bucket(),
+                          machine.world.nowMs() - startMs,
+                          given));
+          answer(held.socket(), held.tag(), given);
+        };
     if (forwarded) {
-      writes().submitForwarded(held.request(), given -> answer(held.socket(), held.tag(), given));
+      writes().submitForwarded(request, callback);
     } else {
-      writes().submit(held.request(), given -> answer(held.socket(), held.tag(), given));
+      writes().submit(request, callback);
     }
   }
 
   private void answer(StreamSocket socket, int tag, Answer answer) {
-    if (answer instanceof Answer.Refusal) {
-      machine.world.trace(() -> "answers " + answer);
-    }
     if (socket.gather(tag, answer)) {
       thread.execute(
           () -> {

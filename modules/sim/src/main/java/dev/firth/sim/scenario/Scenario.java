@@ -16,7 +16,7 @@ public enum Scenario {
   PEAK(
       new Plan(
           new Site(70, Scenario::anySmallMachine, 8, Size.spread(64), 100, 60_000),
-          Workload.fleet(1, 4),
+          Workload.fleet(1, 16),
           new Limits(6_000, 8_000, 1_000, 0.01, 0),
           trial -> threeFaults(trial, 7))),
 
