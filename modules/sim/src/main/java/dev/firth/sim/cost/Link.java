@@ -16,8 +16,9 @@ final class Link {
   private static final long QUEUE_MS = 100;
 
   /**
-   * The more that senders have waiting, the more packets a full queue drops: this part of them, once
-   * a second's worth waits. It is fitted to the runs on real machines, and was not measured there.
+   * The more that senders have waiting, the more packets a full queue drops: this part of them,
+   * once a second's worth waits. It is fitted to the runs on real machines, and was not measured
+   * there.
    */
   private static final double MOST_LOSS = 0.25;
 

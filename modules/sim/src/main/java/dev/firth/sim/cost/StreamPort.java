@@ -8,6 +8,7 @@ import dev.firth.wire.Answer;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.Frames;
 import dev.firth.wire.Request;
+import dev.firth.wire.Share;
 import dev.firth.wire.TableName;
 import dev.firth.wire.Timeouts;
 import java.util.ArrayList;
@@ -19,7 +20,6 @@ import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Consumer;
-import dev.firth.wire.Share;
 
 /**
  * A model of one of the server's stream threads. It reads its connections in turn, hands their

@@ -118,6 +118,7 @@ final class Robots {
     String id = "r" + robot.key() + ":" + robot.numbers().merge(bucket.table.name(), 1L, Long::sum);
     Write write = new Write(id, 0, new Ending(bucket, bytes));
     write.add(requireNonNull(robot.process().routes().get(bucket)), 1, row(robot.key(), bytes));
+    world.trace(() -> "client makes " + id + " " + bucket);
     bucket.sent(id, world.nowMs());
     robot.session().submit(write);
   }
