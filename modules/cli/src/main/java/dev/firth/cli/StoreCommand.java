@@ -3,6 +3,7 @@ package dev.firth.cli;
 import dev.firth.standin.StandIn;
 import dev.firth.standin.StandInSettings;
 import dev.firth.standin.admin.Latency;
+import dev.firth.standin.s3.Throttle;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -70,6 +71,22 @@ final class StoreCommand implements Callable<Integer> {
       description = "Answer 503 past this many writes a second in one folder. S3 allows 3500.")
   int writesPerPrefix;
 
+  @Option(
+      names = "--bucket-writes",
+      description =
+          "Answer 503 past this many writes a second in all. A new S3 bucket allows 3500.")
+  int bucketWrites;
+
+  @Option(
+      names = "--bucket-reads",
+      description = "Answer 503 past this many reads a second in all. A new S3 bucket allows 5500.")
+  int bucketReads;
+
+  @Option(
+      names = "--connection-mb-per-s",
+      description = "Delay each request as if its body moved this fast. S3 gives about 90.")
+  int connectionMbPerS;
+
   @Option(names = "--tls-cert", description = "A PEM certificate chain, to serve https.")
   @Nullable Path certificate;
 
@@ -103,7 +120,7 @@ final class StoreCommand implements Callable<Integer> {
         peers,
         index,
         together,
-        writesPerPrefix,
+        new Throttle.Limits(writesPerPrefix, bucketWrites, bucketReads, connectionMbPerS),
         certificate == null || key == null ? null : new StandInSettings.Tls(certificate, key));
   }
 }

@@ -12,8 +12,8 @@ import dev.firth.standin.group.WholeBucket;
 import dev.firth.standin.s3.Dispatcher;
 import dev.firth.standin.s3.Listener;
 import dev.firth.standin.s3.LocalRequests;
-import dev.firth.standin.s3.PrefixLimit;
 import dev.firth.standin.s3.S3Api;
+import dev.firth.standin.s3.Throttle;
 import dev.firth.store.http.Connections;
 import dev.firth.store.http.Transport;
 import dev.firth.store.s3.Layout;
@@ -68,8 +68,7 @@ public final class StandIn implements AutoCloseable {
             group,
             admission,
             new AdminApi(group, controls, disk),
-            new LocalRequests(
-                api, disk, controls, new PrefixLimit(settings.writesPerPrefix(), layout)),
+            new LocalRequests(api, disk, controls, new Throttle(settings.limits(), layout)),
             connections);
     Channel port =
         Listener.listen(loops, settings.address(), serverTls(settings.tls()), dispatcher);

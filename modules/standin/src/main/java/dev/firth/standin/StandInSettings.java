@@ -1,6 +1,7 @@
 package dev.firth.standin;
 
 import dev.firth.standin.admin.Latency;
+import dev.firth.standin.s3.Throttle;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -16,7 +17,6 @@ import org.jspecify.annotations.Nullable;
  * @param peers every process's URL, in the same order for all; empty for a store of one process
  * @param index this process's place in {@code peers}
  * @param together see {@link Layout}
- * @param writesPerPrefix the writes a second that one prefix may take, or zero for any number
  */
 public record StandInSettings(
     Path directory,
@@ -27,7 +27,7 @@ public record StandInSettings(
     List<URI> peers,
     int index,
     Pattern together,
-    int writesPerPrefix,
+    Throttle.Limits limits,
     @Nullable Tls tls) {
   /** The folders that nodes list often. Logs, data and heads are too busy for one process. */
   public static final String TOGETHER =
@@ -41,7 +41,7 @@ public record StandInSettings(
     require(bucket.matches("[a-z0-9][a-z0-9.-]{1,61}[a-z0-9]"), bucket + " is not a bucket name");
     require(!secretKey.isBlank(), "The secret key must not be empty");
     require(index >= 0 && index < Math.max(1, peers.size()), "No peer has the index " + index);
-    require(writesPerPrefix >= 0, "The writes per prefix must not be negative");
+
     require(Set.copyOf(peers).size() == peers.size(), "A peer is named twice");
     String scheme = tls == null ? "http" : "https";
     for (URI peer : peers) {
@@ -63,7 +63,7 @@ public record StandInSettings(
         List.of(),
         0,
         Pattern.compile(TOGETHER),
-        0,
+        Throttle.Limits.NONE,
         null);
   }
 
@@ -71,7 +71,7 @@ public record StandInSettings(
   public StandInSettings asPeer(List<URI> all, int self) {
     InetSocketAddress own = new InetSocketAddress(all.get(self).getHost(), all.get(self).getPort());
     return new StandInSettings(
-        directory, own, bucket, secretKey, latency, all, self, together, writesPerPrefix, tls);
+        directory, own, bucket, secretKey, latency, all, self, together, limits, tls);
   }
 
   private static void require(boolean holds, String problem) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.firth.runtime.Futures;
 import dev.firth.standin.admin.StandInAdmin;
+import dev.firth.standin.s3.Throttle.Limits;
 import dev.firth.store.PutResult;
 import dev.firth.store.StoreException;
 import dev.firth.store.s3.S3Store;
@@ -67,13 +68,44 @@ class GuardsTest {
 
   @Test
   void slowsDownABusyPrefixAndNoOther() throws IOException {
-    try (StandIn server = StandIn.start(settings(5, null));
+    try (StandIn server = StandIn.start(settings(new Limits(5, 0, 0, 0), null));
         S3Store store = Stores.client(server)) {
       List<Integer> numbers = IntStream.range(0, 200).boxed().toList();
       assertThat(failure(Futures.each(numbers, n -> store.put("busy/" + n, body("")))))
           .hasMessageContaining("SlowDown")
           .matches(StoreException::retry);
       Futures.each(numbers, n -> store.put(n + "/calm", body(""))).join();
+    }
+  }
+
+  @Test
+  void limitsAWholeBucketsWritesAndReadsApart() throws IOException {
+    List<Integer> numbers = IntStream.range(0, 200).boxed().toList();
+    try (StandIn server = StandIn.start(settings(new Limits(0, 5, 0, 0), null));
+        S3Store store = Stores.client(server)) {
+      assertThat(failure(Futures.each(numbers, n -> store.put(n + "/key", body("")))))
+          .hasMessageContaining("SlowDown");
+      Futures.each(numbers, n -> store.get(n + "/key")).join();
+    }
+    try (StandIn server = StandIn.start(settings(new Limits(0, 0, 5, 0), null));
+        S3Store store = Stores.client(server)) {
+      Futures.each(numbers, n -> store.put(n + "/key", body(""))).join();
+      assertThat(failure(Futures.each(numbers, n -> store.get(n + "/key"))))
+          .hasMessageContaining("SlowDown");
+    }
+  }
+
+  @Test
+  void aBodyTakesAtLeastItsTimeOnTheConnection() throws IOException {
+    try (StandIn server = StandIn.start(settings(new Limits(0, 0, 0, 1), null));
+        S3Store store = Stores.client(server)) {
+      byte[] bytes = Stores.noise(1, 700_000);
+      long startNanos = System.nanoTime();
+      store.put("key", Unpooled.wrappedBuffer(bytes)).join();
+      long putNanos = System.nanoTime();
+      assertThat(store.get("key").join().orElseThrow().bytes()).isEqualTo(bytes);
+      assertThat(Math.min(putNanos - startNanos, System.nanoTime() - putNanos))
+          .isGreaterThan(700_000_000);
     }
   }
 
@@ -89,7 +121,7 @@ class GuardsTest {
         new StandInSettings.Tls(
             Files.writeString(directory.resolve("cert.pem"), identity.getCertificatePEM()),
             Files.writeString(directory.resolve("key.pem"), identity.getPrivateKeyPEM()));
-    try (StandIn server = StandIn.start(settings(0, tls))) {
+    try (StandIn server = StandIn.start(settings(Limits.NONE, tls))) {
       URI named = URI.create("https://localhost:" + server.endpoint().getPort());
       URI unnamed = URI.create("https://127.0.0.1:" + server.endpoint().getPort());
       try (S3Store untrusting = Stores.client(named, "s3://firth", "tester")) {
@@ -112,7 +144,7 @@ class GuardsTest {
     }
   }
 
-  private StandInSettings settings(int writesPerPrefix, StandInSettings.Tls tls) {
+  private StandInSettings settings(Limits limits, StandInSettings.Tls tls) {
     StandInSettings plain = StandInSettings.local(directory.resolve("store"), Stores.SECRET);
     return new StandInSettings(
         plain.directory(),
@@ -123,7 +155,7 @@ class GuardsTest {
         plain.peers(),
         plain.index(),
         plain.together(),
-        writesPerPrefix,
+        limits,
         tls);
   }
 

@@ -20,12 +20,15 @@ import java.util.function.Function;
 final class Delivery {
   private final Channel channel;
   private final Controls controls;
+  private final Throttle throttle;
   private final Visit visit;
   private final long effectMs;
   private final long replyMs;
   private final boolean replies;
 
-  Delivery(Channel channel, Controls controls, Visit visit, Optional<Fault> fault) {
+  Delivery(
+      Channel channel, Controls controls, Throttle throttle, Visit visit, Optional<Fault> fault) {
+    this.throttle = throttle;
     this.channel = channel;
     this.controls = controls;
     this.visit = visit;
@@ -61,6 +64,12 @@ final class Delivery {
     }
   }
 
+  /** As {@link #run(Function)}, once a body of this size has had the time to arrive. */
+  void run(long bodyBytes, Function<CompletableFuture<Void>, CompletableFuture<Response>> effect) {
+    Futures.logFailure(
+        after(throttle.transferMs(bodyBytes)).thenRun(() -> run(effect)), "An upload");
+  }
+
   private void hangUp() {
     var _ = channel.close();
   }
@@ -68,7 +77,9 @@ final class Delivery {
   private void reply(Response answer, long startNanos) {
     long tookMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
     controls.noteAnswer(visit, answer.status(), tookMs - replyMs);
-    answer.send(channel);
+    Futures.logFailure(
+        after(throttle.transferMs(answer.bodyBytes())).thenRun(() -> answer.send(channel)),
+        "A reply");
   }
 
   private CompletableFuture<Void> after(long delayMs) {

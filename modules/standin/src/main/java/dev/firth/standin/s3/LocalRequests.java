@@ -23,13 +23,13 @@ public final class LocalRequests {
   private final S3Api api;
   private final Disk disk;
   private final Controls controls;
-  private final PrefixLimit limit;
+  private final Throttle throttle;
 
-  public LocalRequests(S3Api api, Disk disk, Controls controls, PrefixLimit limit) {
+  public LocalRequests(S3Api api, Disk disk, Controls controls, Throttle throttle) {
     this.api = api;
     this.disk = disk;
     this.controls = controls;
-    this.limit = limit;
+    this.throttle = throttle;
   }
 
   Receiver receive(Channel channel, Request request, Signature signature) {
@@ -45,14 +45,14 @@ public final class LocalRequests {
             request.condition().isPresent());
     Optional<Fault> fault = controls.admit(visit);
     Fault.Kind kind = fault.map(Fault::kind).orElse(null);
-    Delivery delivery = new Delivery(channel, controls, visit, fault);
+    Delivery delivery = new Delivery(channel, controls, throttle, visit, fault);
     if (kind == Fault.Kind.CUT) {
       return Receiver.discarding(() -> closeWhenHealed(channel, fault.orElseThrow()));
     }
     if (kind == Fault.Kind.CONFLICT) {
       return refuse(delivery, new S3Error(409, "ConditionalRequestConflict", "Try again."));
     }
-    if (kind == Fault.Kind.SLOW_DOWN || (operation.writes && !limit.allowsWrite(key))) {
+    if (kind == Fault.Kind.SLOW_DOWN || !throttle.allows(key, operation.writes)) {
       return refuse(delivery, new S3Error(503, "SlowDown", "Reduce your request rate."));
     }
     if (operation.storesBody()) {
@@ -72,7 +72,9 @@ public final class LocalRequests {
         body,
         disk.upload(body.length()),
         request,
-        durable -> delivery.run(due -> durable.thenCompose(entry -> commit.apply(due, entry))));
+        durable ->
+            delivery.run(
+                body.length(), due -> durable.thenCompose(entry -> commit.apply(due, entry))));
   }
 
   private static Receiver refuse(Delivery delivery, S3Error error) {

@@ -68,6 +68,10 @@ final class Response {
     return head.status().code();
   }
 
+  long bodyBytes() {
+    return download == null ? bytes.length : download.length();
+  }
+
   Response header(String name, Object value) {
     head.headers().set(name, value);
     return this;
