@@ -9,7 +9,7 @@ groups:
           summary: An acknowledged write has waited more than 10 s for a version. Check the store.
 
       - alert: FirthStoreDamaged
-        expr: max by (object, table) (max_over_time(firth_damage[5m])) > 0
+        expr: max by (object, table) (max_over_time(firth_damaged_objects[5m])) > 0
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.object }} is missing, corrupt or out of date (table: {{ $labels.table }}). Run firth status, and restore it."

@@ -6,6 +6,7 @@ import dev.firth.runtime.Futures;
 import dev.firth.runtime.Gate;
 import dev.firth.runtime.Json;
 import dev.firth.store.Blob;
+import dev.firth.store.DamagedException;
 import dev.firth.store.Listed;
 import dev.firth.store.Storage;
 import dev.firth.store.Swap;
@@ -19,6 +20,7 @@ import java.util.SequencedMap;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /**
  * The objects under {@code imports/}. Plans, part records and outcomes are created once and never
@@ -48,7 +50,7 @@ final class Records {
   }
 
   CompletableFuture<Optional<Plan>> findPlan(String id) {
-    return read(PLANS + id, Plan.class);
+    return read(PLANS + id, Plan.class, storage::find);
   }
 
   CompletableFuture<Plan> plan(String id) {
@@ -72,11 +74,14 @@ final class Records {
   CompletableFuture<byte[]> inputs(PinnedInputs inputs, int start, int length) {
     return storage
         .getRange(INPUTS + inputs.digest(), start, length)
-        .thenApply(blob -> blob.orElseThrow().bytes());
+        .thenApply(
+            blob ->
+                blob.orElseThrow(() -> DamagedException.missing(INPUTS + inputs.digest())).bytes());
   }
 
   CompletableFuture<Optional<PartRecord>> part(Plan plan, int part) {
-    return read(partsOf(plan) + part, PartRecord.class);
+    // A part that wrongly seems missing only loses the put that would create it.
+    return read(partsOf(plan) + part, PartRecord.class, storage::get);
   }
 
   CompletableFuture<PartRecord> createPart(Plan plan, int part, PartRecord record) {
@@ -96,12 +101,19 @@ final class Records {
                     number ->
                         partReads
                             .run(1, () -> part(plan, number))
-                            .thenAccept(record -> parts.put(number, record.orElseThrow()))))
+                            .thenAccept(
+                                record ->
+                                    parts.put(
+                                        number,
+                                        record.orElseThrow(
+                                            () ->
+                                                DamagedException.missing(
+                                                    partsOf(plan) + number))))))
         .thenApply(_ -> new Progress(plan, parts));
   }
 
   CompletableFuture<Optional<Outcome>> outcome(Plan plan) {
-    return read(OUTCOMES + plan.id(), Outcome.class);
+    return read(OUTCOMES + plan.id(), Outcome.class, storage::find);
   }
 
   CompletableFuture<Outcome> createOutcome(Plan plan, Outcome outcome) {
@@ -132,18 +144,20 @@ final class Records {
     return object.key().substring(prefix.length());
   }
 
-  private <T extends Versioned> CompletableFuture<Optional<T>> read(String key, Class<T> type) {
+  private <T extends Versioned> CompletableFuture<Optional<T>> read(
+      String key, Class<T> type, Function<String, CompletableFuture<Optional<Blob>>> source) {
     Remembered known = remembered.get(key);
     return known != null
         ? completedFuture(Optional.of(type.cast(known.record())))
-        : storage.get(key).thenApply(found -> found.map(blob -> remember(key, blob, type)));
+        : source.apply(key).thenApply(found -> found.map(blob -> remember(key, blob, type)));
   }
 
   private <T extends Versioned> CompletableFuture<T> create(String key, T record, Class<T> type) {
     return storage
         .swap(key, null, Json.write(record))
         .thenApply(Swap::current)
-        .thenApply(first -> remember(key, first.orElseThrow(), type));
+        .thenApply(
+            first -> remember(key, first.orElseThrow(() -> DamagedException.missing(key)), type));
   }
 
   private <T extends Versioned> T remember(String key, Blob blob, Class<T> type) {

@@ -47,6 +47,22 @@ class DamageStoriesTest {
   }
 
   @Stories
+  void aDeadNodeIsTakenOverOnceItsCorruptRecordIsRestored(long seed) {
+    Story story = new Story(seed, 1);
+    Write write = story.write(story.stream(0));
+    String key = "nodes/" + story.owner(0).node().status().self().id();
+    story.faults.hold(at(story.owner(0), Step.HEAD), FOREVER);
+    story.faults.pause(story.owner(0), FOREVER);
+    story.world.run(500);
+    Runnable restore = change(story, key, "LIVE", "LIFE");
+    story.world.run(A_WHILE_MS);
+    assertThat(damage(story)).anyMatch(found -> found.object().equals(key));
+    restore.run();
+    story.until(write::visible);
+    endWith(story, write);
+  }
+
+  @Stories
   void aLostHeadStopsOnlyItsTableAndDeposesNobody(long seed) {
     Story story = new Story(seed, 1);
     Stream other = story.another("other");
@@ -157,6 +173,29 @@ class DamageStoriesTest {
     assertServed(story, other);
     restore.run();
     endWith(story, write, refused);
+  }
+
+  @Stories
+  void aMissingManifestThatOneNodeFindsStopsItsTableOnAll(long seed) {
+    Story story = new Story(seed, 1, 600_000);
+    Stream stream = story.stream(0);
+    settle(story, stream);
+    String manifest =
+        store(story).keysUnder("tables/").stream()
+            .filter(key -> key.endsWith(Keys.MANIFEST))
+            .findAny()
+            .orElseThrow();
+    story.faults.hide(manifest::equals, FOREVER);
+    for (int i = 0; i < 60 && damage(story).isEmpty(); i++) {
+      story.send(stream);
+      story.world.run(2_000);
+    }
+    story.world.run(5_000);
+    for (Host host : story.rig.running()) {
+      assertThat(host.node().status().damage()).anyMatch(isOurs());
+    }
+    Write refused = assertStopped(story, manifest, "is missing");
+    endWith(story, refused);
   }
 
   @Stories

@@ -134,6 +134,27 @@ class ImportStoriesTest {
   }
 
   @Stories
+  void aFinishedImportIsNotReopenedWhenItsOutcomeSeemsMissing(long seed) {
+    Story story = new Story(seed, 1);
+    Bulk bulk = story.rig.ledger().newImport(Worker.PART_ROWS);
+    String plan = Planner.plan(Story.TABLE, 1, false);
+    Worker worker =
+        new Worker(story.rig.clients(), bulk, 0, story.imports("PUT", bulk.id(), plan).body());
+    String report = story.await(worker::write);
+    story.<Reply>await(then -> worker.report(report, then));
+    assertThat(story.imports("POST", bulk.id() + "/commit", "").ok()).isTrue();
+    story.world.run(8_000);
+    story.rig.running().forEach(host -> story.faults.crash(host, 0));
+    story.faults.hide(key -> key.startsWith("imports/outcomes/"), 20_000);
+
+    assertThat(story.imports("PUT", bulk.id(), plan).body().path("state").asText())
+        .isEqualTo("committed");
+    assertThat(story.imports("POST", bulk.id() + "/commit", "").ok()).isTrue();
+    assertThat(story.rig.ledger().version(story.table.ref().uuid())).isOne();
+    story.end();
+  }
+
+  @Stories
   void aSlowOpenLandsAfterTheImportHasClosed(long seed) {
     Story story = new Story(seed, 1);
     Bulk bulk = story.rig.ledger().newImport(Worker.PART_ROWS);

@@ -68,6 +68,16 @@ public final class Storage {
         .thenApply(found -> verified(key, found));
   }
 
+  /**
+   * As {@link #get}, for a key that is never deleted and whose absence would be acted on. A store
+   * may answer 404 for a while for a key that it has, as S3 does after versioning is switched on,
+   * so an absence is believed only if a list agrees.
+   */
+  public CompletableFuture<Optional<Blob>> find(String key) {
+    return get(key)
+        .thenCompose(found -> found.isPresent() ? completedFuture(found) : confirmAbsent(key));
+  }
+
   /** See {@link Store#getRange}. */
   public CompletableFuture<Optional<Blob>> getRange(String key, long offset, int length) {
     return transfer("read " + key, length, () -> store.getRange(key, offset, length)).run();
@@ -152,6 +162,21 @@ public final class Storage {
     return uri.startsWith(store.root())
         ? Optional.of(uri.substring(store.root().length()))
         : Optional.empty();
+  }
+
+  /** A key that is listed may have been created since the read, so it is read once more. */
+  private CompletableFuture<Optional<Blob>> confirmAbsent(String key) {
+    return listPage(key, "")
+        .thenCompose(
+            listed ->
+                listed.isEmpty() || !listed.getFirst().key().equals(key)
+                    ? completedFuture(Optional.<Blob>empty())
+                    : get(key)
+                        .thenApply(
+                            found ->
+                                Optional.of(
+                                    found.orElseThrow(() -> DamagedException.missing(key)))))
+        .whenComplete((_, error) -> damage.report(null, error));
   }
 
   private Optional<Blob> verified(String key, Optional<Blob> found) {

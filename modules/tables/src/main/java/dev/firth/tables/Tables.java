@@ -10,6 +10,7 @@ import dev.firth.tables.catalog.RestCatalog;
 import dev.firth.tables.commit.Commits;
 import dev.firth.tables.commit.Context;
 import dev.firth.tables.commit.Counters;
+import dev.firth.tables.commit.DamagedManifests;
 import dev.firth.tables.commit.Rewrites;
 import dev.firth.tables.commit.Streams;
 import dev.firth.tables.garbage.Collector;
@@ -35,6 +36,7 @@ public final class Tables {
   private final TableFiles files;
   private final CompactionPauses pauses;
   private final NameList names;
+  private final DamagedManifests damagedManifests;
   private final Thinner thinner;
   private final Collector collector;
   private Loop.Timer forgetting = () -> {};
@@ -71,6 +73,7 @@ public final class Tables {
     streams = new Streams(context, commits, pauses);
     imports = new ImportHeads(context, commits);
     files = new Rewrites(context, commits);
+    damagedManifests = new DamagedManifests(context, peers);
     names = new NameList(loop, storage, context.heads(), owners);
     thinner = new Thinner(context, commits);
     collector = new Collector(context, commits, thinner, names, graceMs);
@@ -120,11 +123,13 @@ public final class Tables {
   public void start() {
     context.clock().refresh();
     collector.start();
+    damagedManifests.start();
     forgetIdle();
   }
 
   public void stop() {
     collector.stop();
+    damagedManifests.stop();
     forgetting.cancel();
   }
 

@@ -66,7 +66,12 @@ public record NodeRecord(
     return storage
         .swap(key(old.member.id()), from.etag(), Json.write(next))
         .thenApply(swap -> Stored.require(key(old.member.id()), swap.current(), NodeRecord.class))
-        .thenApply(found -> atLeast(found, next.counter));
+        .thenCompose(
+            found ->
+                // A record that has been restored may be the same under a new ETag.
+                found.value().equals(old) && !found.etag().equals(from.etag())
+                    ? move(loop, storage, found, state, progress)
+                    : CompletableFuture.completedFuture(atLeast(found, next.counter)));
   }
 
   private static Stored<NodeRecord> atLeast(Stored<NodeRecord> found, long counter) {

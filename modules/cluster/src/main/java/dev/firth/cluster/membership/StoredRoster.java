@@ -205,7 +205,8 @@ public final class StoredRoster {
     if (read.counter() < floor) {
       throw DamagedException.wentBack(KEY, floor, read.counter());
     }
-    if (read.counter() > body.counter()) {
+    // A roster that has been restored may have its old counter under a new ETag.
+    if (read.counter() >= body.counter()) {
       blob = found;
       body = read;
       roster.learn(read.counter(), read.members());

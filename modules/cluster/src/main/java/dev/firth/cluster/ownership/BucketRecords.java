@@ -93,7 +93,14 @@ public final class BucketRecords {
     return context
         .storage()
         .swap(key(from.table(), from.bucket()), from.etag(), Json.write(next))
-        .thenApply(swap -> parse(from.table(), from.bucket(), swap.current(), epoch));
+        .thenApply(
+            swap -> parse(from.table(), from.bucket(), swap.current(), Math.max(1, epoch - 1)))
+        // A record that has been restored may be the same under a new ETag.
+        .thenCompose(
+            now ->
+                now.record().epoch() < epoch
+                    ? swap(now, owner, closed, ids)
+                    : CompletableFuture.completedFuture(now));
   }
 
   private Read parse(TableRef table, int bucket, Optional<Blob> found, long floor) {

@@ -67,10 +67,6 @@ public final class Metrics {
             "connections_fullness",
             "How near they are to their limit, from 0 to 1.",
             connections.fullness()),
-        gauge(
-            "damaged_objects",
-            "Objects on the store that are not what this node knows them to be.",
-            status.damage().size()),
         damage(status),
         perTable(
             "table_oldest_invisible_write_seconds",
@@ -112,8 +108,11 @@ public final class Metrics {
   private static MetricSnapshot damage(NodeStatus status) {
     GaugeSnapshot.Builder gauge =
         GaugeSnapshot.builder()
-            .name(PREFIX + "damage")
+            .name(PREFIX + "damaged_objects")
             .help("1 for each damaged object, with the table that it stops, if known.");
+    if (status.damage().isEmpty()) {
+      gauge.dataPoint(point(0, Labels.EMPTY));
+    }
     status.damage().stream()
         .limit(NAMED_DAMAGE)
         .map(d -> Labels.of("object", d.object(), "table", requireNonNullElse(d.table(), "")))

@@ -94,7 +94,15 @@ public final class SimStore {
     Map<String, Item> copy = new HashMap<>(items);
     copy.keySet().removeIf(key -> !key.startsWith(prefix));
     return () -> {
-      items.putAll(copy);
+      // As after an upload in parts, the same bytes have another ETag.
+      copy.forEach(
+          (key, item) ->
+              items.put(
+                  key,
+                  new Item(
+                      new Blob(
+                          item.blob().bytes(), item.blob().etag() + "-1", item.blob().objectSize()),
+                      item.modifiedMs())));
       keys.addAll(copy.keySet());
     };
   }

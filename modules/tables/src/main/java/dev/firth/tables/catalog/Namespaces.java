@@ -140,7 +140,7 @@ final class Namespaces {
     return Keys.isNamespace(name)
         ? context
             .storage()
-            .get(Keys.namespace(name))
+            .find(Keys.namespace(name))
             .thenApply(blob -> parse(blob).map(Stored::properties))
         : completedFuture(Optional.empty());
   }

@@ -17,6 +17,7 @@ import dev.firth.wire.TableRef;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -296,30 +297,16 @@ public final class Heads {
     Blob blob = cached(name).blob();
     String key = Keys.head(name);
     long floor = checks.floor(name);
-    return (blob == null ? storage.get(key) : storage.refresh(key, blob))
-        .thenCompose(
+    return (blob == null ? storage.find(key) : storage.refresh(key, blob))
+        .thenApply(
             found -> {
               StoredHead stored = HeadChecks.parse(name, found, cached(name));
               HeadChecks.requireAtLeast(name, stored.head(), floor);
-              return found.isEmpty() ? confirmAbsent(name) : completedFuture(keep(name, stored));
-            });
-  }
-
-  /** A store may answer 404 for a while for a key that it lists, so one read proves no absence. */
-  private CompletableFuture<StoredHead> confirmAbsent(TableName name) {
-    String key = Keys.head(name);
-    return storage
-        .listPage(key, "")
-        .thenCompose(
-            listed -> {
-              if (!listed.isEmpty() && listed.getFirst().key().equals(key)) {
-                checks.exists(name);
-                return fetch(name);
-              }
-              if (cached(name).blob() == null) {
+              if (found.isEmpty() && cached(name).blob() == null) {
                 known.forget(name);
+                return stored;
               }
-              return completedFuture(cached(name));
+              return keep(name, stored);
             });
   }
 
@@ -331,7 +318,9 @@ public final class Heads {
   private StoredHead keep(TableName name, StoredHead stored) {
     checks.saw(name, stored.head());
     Known table = known(name);
-    if (stored.head().counter() > table.stored.head().counter()) {
+    // A head that has been restored may have its old counter under a new ETag.
+    if (stored.head().counter() >= table.stored.head().counter()
+        && !Objects.equals(stored.etag(), table.stored.etag())) {
       table.stored = stored;
       weigh(name);
     }

@@ -1,0 +1,89 @@
+"""Damage on the store stops its table, is shown everywhere, and ends when it is repaired."""
+
+import shutil
+import urllib.request
+from pathlib import Path
+from typing import Any
+
+import pyarrow as pa
+from pyarrow import fs
+
+from browser import browser
+from dev_cluster import DevCluster, dev_cluster, eventually
+
+HEAD = "catalog/tables/test/hurt"
+
+
+def create(cluster: DevCluster, table: str) -> None:
+    schema = pa.schema([pa.field("robot", pa.string(), nullable=False)])
+    cluster.catalog().create_namespace_if_not_exists("test")
+    cluster.catalog().create_table(table, schema, properties={"firth.bucket-key": "robot"})
+
+
+def write(cluster: DevCluster, table: str, write_id: str) -> tuple[int, Any]:
+    path = f"/api/tables/{table}/writes"
+    return cluster.request("POST", path, {"robot": "r"}, {"Idempotency-Key": write_id})
+
+
+def put(cluster: DevCluster, key: str, content: bytes) -> None:
+    with cluster.filesystem().open_output_stream(f"{cluster.store['bucket']}/{key}") as out:
+        out.write(content)
+
+
+def get(cluster: DevCluster, key: str) -> bytes:
+    with cluster.filesystem().open_input_stream(f"{cluster.store['bucket']}/{key}") as source:
+        return bytes(source.read())
+
+
+def damage(cluster: DevCluster) -> list[Any]:
+    return list(cluster.request("GET", "/api/cluster")[1]["damage"])
+
+
+def test_a_damaged_head_is_shown_stops_only_its_table_and_heals(tmp_path: Path) -> None:
+    with dev_cluster(tmp_path, nodes=1) as cluster:
+        for table in ["test.hurt", "test.well"]:
+            create(cluster, table)
+        assert write(cluster, "test.hurt", "w:1")[0] == 200
+        cluster.read("test.hurt", 1)
+
+        good = get(cluster, HEAD)
+        put(cluster, HEAD, good.replace(b'"generation":1', b'"generation":3'))
+        assert cluster.request("GET", "/iceberg/v1/namespaces/test/tables/hurt")[0] == 503
+        status, answer = write(cluster, "test.hurt", "w:2")
+        assert (status, answer["error"]["retry"]) == (503, True)
+        assert HEAD in answer["error"]["message"]
+        assert write(cluster, "test.well", "w:1")[0] == 200
+
+        line = cluster.firth("status").stdout.splitlines()[1]
+        assert line.split()[:2] == [HEAD, "test.hurt"]
+        metrics = urllib.request.urlopen(f"{cluster.url}/metrics").read().decode()
+        assert f'firth_damaged_objects{{object="{HEAD}",table="test.hurt"}} 1' in metrics
+        if shutil.which("chromedriver"):
+            with browser() as page:
+                page.open(cluster.url)
+                eventually(lambda: page.texts("#damage code") == [HEAD] or None, "the damage")
+
+        put(cluster, HEAD, good)
+        eventually(lambda: not damage(cluster) or None, "the repair to be noticed")
+        assert write(cluster, "test.hurt", "w:2")[0] == 200
+        assert cluster.read("test.hurt", 2).num_rows == 2
+
+
+def test_a_copy_under_another_prefix_takes_no_writes(tmp_path: Path) -> None:
+    with dev_cluster(tmp_path, nodes=1) as cluster:
+        create(cluster, "test.copied")
+        assert write(cluster, "test.copied", "w:1")[0] == 200
+        original = cluster.nodes[0]
+        original.stop()
+        bucket = cluster.store["bucket"]
+        for found in cluster.filesystem().get_file_info(fs.FileSelector(bucket, recursive=True)):
+            if found.is_file:
+                key = found.path.removeprefix(f"{bucket}/")
+                put(cluster, f"copy/{key}", get(cluster, key))
+
+        cluster.store["bucket"] += "/copy"
+        with cluster.serving(original.name, int(original.http.rpartition(":")[2])):
+            status, answer = write(cluster, "test.copied", "w:2")
+            assert status == 503
+            assert "is a copy" in answer["error"]["message"]
+            assert [found["table"] for found in damage(cluster)] == ["test.copied"]
