@@ -16,6 +16,6 @@ The rule became "accept what every reader reads alike". What shaped it:
   tables, where the mix is certain; refusing them everywhere would turn away every pandas categorical, though such a table reads well.
 - **Milliseconds.** These are refused as a precaution: we believe that Iceberg's Java reader compares their row-group statistics with
   microsecond literals, and so would skip matching rows. That is not confirmed by a run. `firth import` converts them.
-- **INT96**, Spark's default, has no usable bounds but reads right in Spark and PyIceberg, so it is accepted.
+- **INT96**, Spark's default, has no usable bounds but reads right in Spark and PyIceberg, so it was accepted. That was wrong for far dates: see [parquet-in-every-engine.md](parquet-in-every-engine.md).
 - **`bucket` partitions** cannot be proved from bounds. Reading the column on the node was the alternative. The worker states the value, and
   only the two ends are checked.

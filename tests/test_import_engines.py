@@ -117,6 +117,7 @@ def test_the_python_client_writes_field_ids_and_no_bounds_of_uuids(
         job.commit()
 
     assert cluster.polars(table).collect()["pose"].to_list() == rows["pose"].to_pylist()
+    assert len(cluster.catalog().load_table(table).scan(f"id = '{IDS[0]}'").to_arrow()) == 1
     read = spark.table(f"firth.{table}")
     assert [read.where(f"id = '{one}'").count() for one in IDS] == [1, 1, 1]
 

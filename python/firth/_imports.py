@@ -147,8 +147,13 @@ def _upload(groups: Iterator[pa.Table], folder: str, store: pyarrow.fs.FileSyste
         files.append(f"{folder}/{len(files):05d}.parquet")
         with (
             store.open_output_stream(files[-1].split("://", 1)[1]) as sink,
+            # With Arrow's own schema in the footer, PyIceberg cannot filter by a UUID.
             pq.ParquetWriter(
-                sink, first.schema, compression="zstd", write_statistics=_bounded(first.schema)
+                sink,
+                first.schema,
+                compression="zstd",
+                store_schema=False,
+                write_statistics=_bounded(first.schema),
             ) as parquet,
         ):
             parquet.write_table(first)
