@@ -20,7 +20,6 @@ from pyiceberg.types import LongType
 import all_types
 import firth
 from dev_cluster import ROOT, DevCluster, clean_environment, dev_cluster, eventually
-from firth._pipeline import patience_s
 
 EVENTS = pa.schema([("robot", pa.string()), ("n", pa.int64())])
 
@@ -281,12 +280,6 @@ def test_order_survives_a_paused_owner_and_a_killed_one(tmp_path: Path) -> None:
         own.url = next(node.http for node in own.nodes if node != killed)
         assert epochs[0] < epochs[1] < last.parts[0].epoch
         assert own.read("test.events", 0).sort_by("_offset")["n"].to_pylist() == sent
-
-
-def test_only_a_large_write_waits_long_on_a_silent_node() -> None:
-    after_five_timeouts_s = 56
-    assert patience_s(after_five_timeouts_s, 1_000) < 7.5
-    assert patience_s(after_five_timeouts_s, 8 << 20) == after_five_timeouts_s
 
 
 def test_an_unreachable_cluster_fails_at_once() -> None:

@@ -1,4 +1,5 @@
 import queue
+import random
 import threading
 import time
 from collections import Counter, deque
@@ -8,30 +9,20 @@ from typing import Any
 
 import pyarrow as pa
 
-from firth._cluster import backoff_s
 from firth._errors import FirthError, from_json, unavailable
 from firth._receipt import Part, Receipt
 from firth._stream import Stream
 from firth._table import Table
+from firth._timeouts import HANDOFF_S, OVERDUE_S, SILENT_S, backoff_s
 
 _TICK_S = 0.05
-_PATIENCE_S = 1.75
-_MOST_PATIENCE_S = 60.0
-
-# A sound node answers within this, even during a handoff, once it has the write.
-_ANSWER_S = 7.0
-_SLOWEST_BYTES_PER_S = 20_000
-
-
-def patience_s(wanted_s: float, write_bytes: int) -> float:
-    """Only a large write waits long, or one bad spell would slow the next failover."""
-    return min(wanted_s, _ANSWER_S + write_bytes / _SLOWEST_BYTES_PER_S)
 
 
 @dataclass(slots=True)
 class Write:
     id: str
     batch: pa.RecordBatch
+    size: int
     from_dicts: bool
     end: Callable[[Receipt | FirthError], None]
     submitted_at: float = field(default_factory=time.monotonic)
@@ -42,6 +33,10 @@ class Pipeline:
 
     A node answers a stream's batches in order, and takes none that follows a refused one. So every
     trouble has one cure: open another stream, and send everything unanswered again.
+
+    A fresh write to a calm table is simply sent. For anything else the pipeline first asks for
+    room, and sends only what is granted. A node that keeps it waiting says that it is alive, so it
+    leaves only a node that is silent.
     """
 
     def __init__(self, table: Table) -> None:
@@ -52,7 +47,12 @@ class Pipeline:
         self._stream: Stream | None = None
         self._heard_at = 0.0
         self._open_at = 0.0
-        self._patience_s = _PATIENCE_S
+        self._patience_s = SILENT_S
+        self._watched_at = 0.0
+        self._has_answered = False
+        self._must_ask = False
+        self._asking = False
+        self._granted = 0
         self._failures = 0
         self._last_trouble = "no answer"
         self._rows_by_bucket: Counter[int] = Counter()
@@ -85,7 +85,7 @@ class Pipeline:
         stream = self._stream
         self._fail_all(unavailable("The writer was closed"))
         if stream:
-            stream.join(_PATIENCE_S)
+            stream.join(SILENT_S)
 
     def _take_event(self) -> bool:
         try:
@@ -100,15 +100,19 @@ class Pipeline:
 
     def _take_answer(self, answer: Any) -> None:
         if isinstance(answer, FirthError):
-            if not self._sent:
-                self._rewind()
-            elif answer.code == "invalid":
-                # The node refused this stream's Arrow schema, or a batch that it could not read.
-                self._sent.popleft().end(answer)
-                self._rewind()
-            else:
-                self._shun()
-                self._recover(answer)
+            self._ended(answer)
+            return
+        now = time.monotonic()
+        if not self._has_answered:
+            # The first answer shows how slow the link is.
+            self._has_answered = True
+            self._patience_s = min(max(SILENT_S, 2 * (now - self._heard_at)), HANDOFF_S)
+        self._heard_at = now
+        if "alive" in answer:
+            return
+        if "grant" in answer:
+            self._asking = False
+            self._granted = answer["grant"]
         elif "error" not in answer:
             self._acknowledge(answer)
         elif (error := from_json(answer["error"])).retry:
@@ -117,6 +121,18 @@ class Pipeline:
             self._recover(error)
         else:
             self._refused(error)
+
+    def _ended(self, error: FirthError) -> None:
+        if not (self._sent or self._asking):
+            self._rewind()
+        elif error.code == "invalid" and self._stream and self._stream.is_open:
+            # The node refused this stream's Arrow schema, or a batch that it could not read.
+            self._rewind()
+            self._waiting.popleft().end(error)
+        else:
+            if not self._has_answered:
+                self._shun()
+            self._recover(error)
 
     def _refused(self, error: FirthError) -> None:
         """Dicts are sent with every column, so even those that lack a dropped one are refused."""
@@ -131,7 +147,6 @@ class Pipeline:
                 self._rewind()
                 self._convert_again()
                 return
-        self._heard_at = time.monotonic()
         self._sent.popleft().end(error)
 
     def _convert_again(self) -> None:
@@ -154,36 +169,33 @@ class Pipeline:
             is_news = self._epochs.get(part.bucket) != part.epoch
             self._may_move |= is_news and (part.bucket in self._epochs or not self._epochs)
             self._epochs[part.bucket] = part.epoch
-        now = time.monotonic()
-        self._patience_s = min(max(_PATIENCE_S, 2 * (now - self._heard_at)), _MOST_PATIENCE_S)
-        self._heard_at = now
+        self._must_ask = answer.get("crowded", False)
         self._failures = 0
         write = self._sent.popleft()
         write.end(Receipt(write.id, parts))
 
     def _watch(self) -> None:
         now = time.monotonic()
+        if now - self._watched_at > OVERDUE_S:
+            # This process was idle, paused or busy, and answers may be waiting in the socket.
+            self._heard_at = now
+        self._watched_at = now
         oldest = self._sent or self._waiting
         limit_s = self._table.cluster.give_up_after_s
         if oldest and now - oldest[0].submitted_at > limit_s:
             self._fail_all(unavailable(f"Gave up after {limit_s:g} s: {self._last_trouble}"))
-        elif self._stream and self._sent and self._is_overdue(now):
-            self._patience_s = min(2 * self._patience_s, _MOST_PATIENCE_S)
+        elif self._stream and oldest and now - self._heard_at > self._patience_s:
+            self._patience_s = min(2 * self._patience_s, HANDOFF_S)
             self._shun()
             self._recover(unavailable(f"{self._stream.url} did not answer in time"))
         elif self._stream and self._may_move and not oldest:
             self._may_move = False
-            if self._table.best_node(self._rows_by_bucket, ask=False)[0] != self._stream.url:
+            url = self._stream.url
+            if self._table.best_node(self._rows_by_bucket, ask=False, current=url) != url:
                 self._rewind()
 
-    def _is_overdue(self, now: float) -> bool:
-        silent_s = now - self._heard_at
-        return silent_s > _PATIENCE_S and silent_s > patience_s(
-            self._patience_s, self._sent[0].batch.nbytes
-        )
-
     def _send(self) -> None:
-        while self._waiting:
+        while self._waiting and not self._asking:
             schema = self._waiting[0].batch.schema
             if self._stream and self._stream.schema != schema:
                 # A stream has one Arrow schema, and the next must not overtake it.
@@ -197,9 +209,33 @@ class Pipeline:
                 self._stream = Stream(self._table, node, schema, self._deliver)
             if not self._sent:
                 self._heard_at = time.monotonic()
-            write = self._waiting.popleft()
-            self._sent.append(write)
+            write = self._waiting[0]
+            if write.size <= self._granted:
+                self._granted -= write.size
+            elif self._must_ask or self._waited_s((self._sent or self._waiting)[0]) > OVERDUE_S:
+                self._ask(self._stream)
+                return
+            self._sent.append(self._waiting.popleft())
             self._stream.send(write.id, write.batch)
+        self._granted = 0
+
+    def _ask(self, stream: Stream) -> None:
+        self._asking = True
+        self._granted = 0
+        usual = self._rows_by_bucket.most_common(1)
+        stream.ask(
+            {
+                "bucket": usual[0][0] if usual else random.getrandbits(16),
+                "writes": len(self._waiting),
+                "bytes": sum(write.size for write in self._waiting),
+                "first_bytes": self._waiting[0].size,
+                "waited_ms": int(1000 * self._waited_s(self._waiting[0])),
+            }
+        )
+
+    @staticmethod
+    def _waited_s(write: Write) -> float:
+        return time.monotonic() - write.submitted_at
 
     def _deliver(self, stream: Stream, answer: Any) -> None:
         self._events.put((stream, answer))
@@ -215,13 +251,15 @@ class Pipeline:
         self._rewind()
         self._failures += 1
         self._last_trouble = error.message
-        longest_s = 2 if error.code == "overloaded" else 0.4
-        self._open_at = time.monotonic() + backoff_s(self._failures, longest_s)
+        self._must_ask = True
+        self._open_at = time.monotonic() + backoff_s(self._failures, SILENT_S)
 
     def _rewind(self) -> None:
         if self._stream:
             self._stream.close()
         self._stream = None
+        self._has_answered = self._asking = False
+        self._granted = 0
         self._waiting.extendleft(reversed(self._sent))
         self._sent.clear()
 

@@ -1,111 +1,110 @@
 import contextlib
-import json
-import queue
+import http.client
+import selectors
+import socket
 import ssl
 import threading
-from collections.abc import Callable
-from pathlib import Path
+from collections import deque
+from collections.abc import Callable, Iterable, Mapping
 from typing import Any
 
 import pyarrow as pa
-from pyarrow import flight
 
-from firth._errors import FirthError, invalid, unavailable
+from firth import _messages
+from firth._errors import FirthError, unavailable
 from firth._table import Table
 
-# pyarrow cannot cancel a DoPut. Pings are what ends one whose node has stopped answering.
-_CHANNEL_OPTIONS = [
-    ("grpc.keepalive_time_ms", 10_000),
-    ("grpc.keepalive_timeout_ms", 10_000),
-    ("grpc.http2.ping_timeout_ms", 10_000),
-    ("grpc.http2.max_pings_without_data", 0),
-    ("grpc.enable_http_proxy", 0),
-]
+_PROTOCOL = "firth-arrow/1"
+_READ_BYTES = 64 << 10
+_WOULD_BLOCK = (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError)
 
 
 class Stream:
-    """One DoPut call, with a thread for each direction so that its user never blocks.
+    """One connection to a node, on a thread of its own so that its user never blocks.
 
-    `deliver` gets each batch's result in order, and then a FirthError when the call ends.
+    `deliver` gets the JSON of each of the node's messages, and then a FirthError when it ends.
     """
 
     def __init__(
-        self,
-        table: Table,
-        urls: tuple[str, str],
-        schema: pa.Schema,
-        deliver: Callable[["Stream", Any], None],
+        self, table: Table, url: str, schema: pa.Schema, deliver: Callable[["Stream", Any], None]
     ) -> None:
-        self.url, self._flight_url = urls
+        self.url = url
         self.schema = schema
+        self.is_open = False
         self._table = table
         self._deliver = deliver
-        self._batches: queue.SimpleQueue[tuple[str, pa.RecordBatch] | None] = queue.SimpleQueue()
+        # A batch is encoded only when the socket has taken all before it.
+        self._queued: deque[Iterable[bytes | memoryview]] = deque()
+        self._pieces = deque([memoryview(_messages.opening(table.name, schema))])
         self._closed = False
-        self._sender = threading.Thread(target=self._run, name="firth-send", daemon=True)
-        self._sender.start()
+        self._bell, self._ringer = socket.socketpair()
+        self._ringer.setblocking(False)
+        self._thread = threading.Thread(target=self._run, name="firth-stream", daemon=True)
+        self._thread.start()
 
     def send(self, write_id: str, batch: pa.RecordBatch) -> None:
-        self._batches.put((write_id, batch))
+        self._queued.append(_messages.batch(write_id, batch))
+        self._ring()
+
+    def ask(self, fields: Mapping[str, int]) -> None:
+        self._queued.append([_messages.ask(fields)])
+        self._ring()
 
     def close(self) -> None:
-        """Sends nothing more."""
         self._closed = True
-        self._batches.put(None)
+        self._ring()
+        self._ringer.close()
 
     def join(self, timeout_s: float) -> None:
-        self._sender.join(timeout_s)
+        self._thread.join(timeout_s)
+
+    def _ring(self) -> None:
+        # If the bell is full it has been rung already, and if it is gone the thread has ended.
+        with contextlib.suppress(OSError):
+            self._ringer.send(b".")
 
     def _run(self) -> None:
         try:
-            self._put()
-            failure = unavailable(f"{self._flight_url} ended the stream")
+            with self._bell, self._table.cluster.upgrade(self.url, _PROTOCOL) as connection:
+                self._serve(connection)
         except FirthError as error:
-            failure = error
-        except (pa.ArrowException, flight.FlightError, OSError) as error:
-            failure = self._explain(error)
-        self._deliver(self, failure)
+            self._deliver(self, error)
+        except (OSError, http.client.HTTPException) as error:
+            self._deliver(self, unavailable(f"Cannot reach {self.url}: {error}"))
+        except Exception as error:
+            # Such as from the caller's token function. Trying again would not help.
+            self._deliver(self, FirthError("unavailable", f"The client failed: {error!r}"))
 
-    def _put(self) -> None:
-        cluster = self._table.cluster
-        headers = [(k.encode(), v.encode()) for k, v in cluster.authorization().items()]
-        trusted = (cluster.trusted or _system_certificates()) if cluster.tls else None
-        with flight.FlightClient(
-            self._flight_url, tls_root_certs=trusted, generic_options=_CHANNEL_OPTIONS
-        ) as client:
-            path = flight.FlightDescriptor.for_path(*self._table.name.rsplit(".", 1))
-            writer, results = client.do_put(
-                path, self.schema, flight.FlightCallOptions(headers=headers)
-            )
-            reader = threading.Thread(
-                target=self._read, args=(results,), name="firth-read", daemon=True
-            )
-            reader.start()
-            try:
-                while (item := self._batches.get()) and not self._closed:
-                    writer.write_with_metadata(item[1], item[0].encode())
-                writer.done_writing()
-            finally:
-                reader.join()
-                # This raises the status with which the node ended the call.
-                writer.close()
+    def _serve(self, connection: socket.socket) -> None:
+        self.is_open = True
+        connection.setblocking(False)
+        received = bytearray()
+        with selectors.DefaultSelector() as selector:
+            selector.register(self._bell, selectors.EVENT_READ)
+            selector.register(connection, selectors.EVENT_READ)
+            while not self._closed:
+                self._read(connection, received)
+                self._write(connection)
+                blocked = selectors.EVENT_WRITE if self._pieces else 0
+                selector.modify(connection, selectors.EVENT_READ | blocked)
+                if any(key.fileobj is self._bell for key, _ in selector.select()):
+                    self._bell.recv(_READ_BYTES)
 
-    def _read(self, results: flight.FlightMetadataReader) -> None:
-        with contextlib.suppress(pa.ArrowException, flight.FlightError, OSError):
-            while (result := results.read()) is not None:
-                self._deliver(self, json.loads(result.to_pybytes()))
-        self.close()
+    def _read(self, connection: socket.socket, received: bytearray) -> None:
+        with contextlib.suppress(*_WOULD_BLOCK):
+            while more := connection.recv(_READ_BYTES):
+                received += more
+                for answer in _messages.take_answers(received):
+                    self._deliver(self, answer)
+            raise ConnectionError("it closed the connection")
 
-    def _explain(self, error: Exception) -> FirthError:
-        message = str(error).split(". gRPC client debug context")[0].split("with message: ")[-1]
-        if isinstance(error, flight.FlightUnauthorizedError):
-            return FirthError("forbidden", message)
-        if isinstance(error, pa.ArrowInvalid):
-            return invalid(message)
-        return unavailable(f"{self._flight_url}: {message}")
-
-
-def _system_certificates() -> bytes | None:
-    """What the HTTP calls trust, since gRPC has a list of its own."""
-    bundle = ssl.get_default_verify_paths().cafile
-    return Path(bundle).read_bytes() if bundle else None
+    def _write(self, connection: socket.socket) -> None:
+        """Sends about one batch, so that answers are read in between however fast the link is."""
+        with contextlib.suppress(*_WOULD_BLOCK):
+            while self._pieces:
+                piece = self._pieces[0]
+                self._pieces[0] = piece[connection.send(piece) if piece else 0 :]
+                if not self._pieces[0]:
+                    self._pieces.popleft()
+        if not self._pieces and self._queued:
+            self._pieces.extend(map(memoryview, self._queued.popleft()))

@@ -2,11 +2,10 @@ from collections import Counter
 from typing import Any
 
 from firth._cluster import Cluster, segment
-from firth._errors import FirthError, unavailable
+from firth._errors import FirthError
 from firth._rows import DictConverter
 from firth._schemas import to_arrow
-
-_LOOKUP_TIMEOUT_S = 2.0
+from firth._timeouts import SILENT_S
 
 
 class Table:
@@ -22,7 +21,7 @@ class Table:
 
     def reload(self) -> None:
         """A writer waits for this, so it leaves a silent node early."""
-        self._take(self.cluster.call("GET", self.path, timeout_s=_LOOKUP_TIMEOUT_S))
+        self._take(self.cluster.call("GET", self.path, timeout_s=SILENT_S))
 
     def reload_once(self) -> None:
         """As `reload`, but with one short try."""
@@ -33,37 +32,30 @@ class Table:
         answer = self._same(self.cluster.call("GET", f"{self.path}/buckets"))
         return {bucket["bucket"]: bucket["committed"] for bucket in answer["buckets"]}
 
-    def best_node(self, rows_by_bucket: Counter[int], ask: bool) -> tuple[str, str]:
-        """The HTTP and Flight URLs of the owner of most of these rows, or failing that any node.
+    def best_node(self, rows_by_bucket: Counter[int], ask: bool, current: str = "") -> str:
+        """The URL of the owner of most of these rows, or else `current` or any node.
 
-        Flight names a table only by name, so this also makes sure that it is still the same one.
+        A stream names a table only by name, so this also makes sure that it is still the same one.
         """
         if ask:
             self.reload_once()
         weights: Counter[str] = Counter()
         for bucket in self._same(self._look_up(f"{self.path}/buckets"))["buckets"]:
-            if bucket["url"] in self._flight_urls and not self.cluster.is_shunned(bucket["url"]):
-                weights[bucket["url"]] += rows_by_bucket[bucket["bucket"]] if rows_by_bucket else 1
-        if not self._flight_urls:
-            raise unavailable("The cluster names no node that this client may use")
+            url = bucket["url"]
+            if self.cluster.is_within_reach(url) and not self.cluster.is_shunned(url):
+                weights[url] += rows_by_bucket[bucket["bucket"]] if rows_by_bucket else 1
         owners = [url for url, _ in (+weights).most_common(1)]
-        url = self.cluster.pick(owners or list(self._flight_urls))
-        return url, self._flight_urls[url]
+        return owners[0] if owners else current or self.cluster.pick()
 
     def _look_up(self, path: str) -> Any:
         try:
-            return self.cluster.call_once("GET", path, None, _LOOKUP_TIMEOUT_S)
+            return self.cluster.call_once("GET", path, None, SILENT_S)
         except FirthError as error:
             raise self._gone() if error.code == "not_found" else error from None
 
     def _take(self, description: Any) -> None:
         self.converter = DictConverter(to_arrow(self._same(description)["schema"]))
         self.cluster.learn([node["url"] for node in description["nodes"]])
-        self._flight_urls: dict[str, str] = {
-            node["url"]: node["flight_url"]
-            for node in description["nodes"]
-            if node["flight_url"].startswith("grpc+tls:") == self.cluster.tls
-        }
 
     def _same(self, answer: Any) -> Any:
         if answer["uuid"] != self._uuid:

@@ -149,6 +149,7 @@ class Writer:
         write = Write(
             write_id,
             batches[0],
+            size - _OVERHEAD_BYTES,
             from_dicts,
             lambda outcome: self._end(write_id, size, result, outcome),
         )

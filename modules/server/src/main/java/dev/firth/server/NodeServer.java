@@ -116,21 +116,23 @@ public final class NodeServer implements AutoCloseable {
 
   private void listen(Node served) throws IOException {
     Gate gate = new Gate(settings.tokens(), settings.http().getAddress().isLoopbackAddress());
-    BodyBudget bodies = new BodyBudget(settings.bodyBytes());
-    Connections connections = new Connections(settings.connections());
+    BodyBudget bodies = new BodyBudget(settings.bodyBytes(), loop::nowMs);
+    Connections connections = new Connections(settings.connections(), loop::nowMs);
     Metrics metrics = new Metrics(bodies, connections);
     Intake intake = onLoop(() -> new Intake(loop, served.writes(), threads.parsers(), bodies));
     Routes routes =
-        onLoop(() -> new Routes(loop, served, peers, intake, metrics, notice, this::drain));
-    Upgrades upgrades = onLoop(() -> upgrades(served, intake, bodies));
+        onLoop(
+            () ->
+                new Routes(
+                    loop, served, peers, intake, metrics, notice, threads::trouble, this::drain));
+    FlightServer puts = new FlightServer(threads, intake, gate, bodies, connections);
+    Upgrades upgrades = onLoop(() -> upgrades(served, intake, bodies, puts));
     new HttpServer(routes.router(), upgrades, gate, bodies, notice::given, settings.tls())
         .listen(settings.http(), threads.io(), connections);
-    flight =
-        new FlightServer(threads, intake, gate, bodies, connections)
-            .listen(settings.flight(), settings.tls());
+    flight = puts.listen(settings.flight(), settings.tls());
   }
 
-  private Upgrades upgrades(Node served, Intake intake, BodyBudget bodies) {
+  private Upgrades upgrades(Node served, Intake intake, BodyBudget bodies, FlightServer puts) {
     StreamServers streams =
         new StreamServers(threads.streams(), loop, served.writes(), intake.targets(), bodies);
     StreamServers forwarded =
@@ -140,7 +142,9 @@ public final class NodeServer implements AutoCloseable {
             Frames.PROTOCOL,
             streams.upgradeFor(Sender.CLIENT),
             Frames.FIRST_PROTOCOL,
-            streams.upgradeFor(Sender.FIRST_CLIENT)),
+            streams.upgradeFor(Sender.FIRST_CLIENT),
+            FlightServer.UPGRADE_PROTOCOL,
+            puts.upgrade()),
         Map.of(
             NettyPeers.PROTOCOL,
             new Upgrade(loop.events(), peers::accept),

@@ -7,6 +7,7 @@ import dev.firth.runtime.Json;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CancellationException;
@@ -38,12 +39,17 @@ final class FlightWriter implements AutoCloseable {
   FlightWriter(
       TestCluster cluster, int node, @Nullable String token, String table, String... columns)
       throws IOException {
-    int port = cluster.port(node) + 1;
+    this(cluster.port(node) + 1, cluster.authority, token, table, columns);
+  }
+
+  FlightWriter(
+      int port, @Nullable Path authority, @Nullable String token, String table, String... columns)
+      throws IOException {
     client =
-        cluster.authority == null
+        authority == null
             ? FlightClient.builder(ALLOCATOR, Location.forGrpcInsecure("127.0.0.1", port)).build()
             : FlightClient.builder(ALLOCATOR, Location.forGrpcTls("127.0.0.1", port))
-                .trustedCertificates(Files.newInputStream(cluster.authority))
+                .trustedCertificates(Files.newInputStream(authority))
                 .build();
     FlightCallHeaders headers = new FlightCallHeaders();
     if (token != null) {

@@ -171,19 +171,25 @@ class HttpTest {
   }
 
   @Test
-  void shedsLargeBodiesWhileMemoryIsFullButStillTakesSmallOnes() throws Exception {
+  void takesMemoryBackFromAnUploadThatHasStalled() throws Exception {
     String large = row("r", 1) + " ".repeat(8 << 20);
     try (Socket hog = connect()) {
       hog.getOutputStream()
           .write((head("w:0", Limits.WRITE_BYTES) + " ".repeat(30 << 20)).getBytes(UTF_8));
       cluster.awaitBodyBytes(bytes -> bytes >= 30 << 20);
-
-      assertThat(cluster.write(0, table, "w:1", large).status()).isEqualTo(429);
       assertThat(cluster.write(0, table, "w:2", row("r", 2)).status()).isEqualTo(200);
+
+      int status = 429;
+      for (int tries = 0; status == 429 && tries < 20; tries++) {
+        hog.getOutputStream().write(' ');
+        Thread.sleep(500);
+        status = cluster.write(0, table, "w:1", large).status();
+      }
+
+      assertThat(status).isEqualTo(200);
+      assertThat(hog.getInputStream().read()).isEqualTo(-1);
     }
     cluster.awaitBodyBytes(bytes -> bytes == 0);
-
-    assertThat(cluster.write(0, table, "w:1", large).status()).isEqualTo(200);
   }
 
   @Test

@@ -8,6 +8,7 @@ import dev.firth.wire.Answer;
 import dev.firth.wire.Ask;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.Timeouts;
+import dev.firth.wire.UnaskedWindow;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Iterator;
@@ -24,12 +25,6 @@ import org.jspecify.annotations.Nullable;
  * node.
  */
 final class Lane {
-  /**
-   * What a lane may have out unasked before any ack has come. From there the window grows with the
-   * acks, to twice what is in use, as TCP's does.
-   */
-  private static final long LEAST_WINDOW = 1 << 20;
-
   final Route route;
 
   /** Every part whose write has not ended. */
@@ -44,9 +39,8 @@ final class Lane {
   private final Deque<Part> sent = new ArrayDeque<>(2);
 
   private final Deque<Part> waiting = new ArrayDeque<>(2);
-  private long sentCost;
+  private final UnaskedWindow window = new UnaskedWindow();
   private long waitingBytes;
-  private long window = LEAST_WINDOW;
   private @Nullable Attempt ask;
   private long grantedBytes;
   private long grantedAtMs;
@@ -96,7 +90,7 @@ final class Lane {
         && !rewound
         && (owner == null || !owner.isLost())
         && nowMs - requireNonNull(oldest()).write.submittedAtMs < Timeouts.OVERDUE_MS
-        && sentCost + waiting.getFirst().cost() <= window;
+        && window.fits(waiting.getFirst().cost());
   }
 
   private void sendNext(Connection connection, boolean granted) {
@@ -104,7 +98,7 @@ final class Lane {
     Part part = waiting.remove();
     sent.add(part);
     waitingBytes -= part.bytes();
-    sentCost += part.cost();
+    window.sent(part.cost());
     connection.send(part, part.share(after, granted));
   }
 
@@ -139,8 +133,6 @@ final class Lane {
 
   void acknowledged(Part part, Answer.Ack ack) {
     crowded = ack.crowded();
-    long grown = Math.min(window + part.cost(), 2 * sentCost);
-    window = crowded ? LEAST_WINDOW : Math.max(LEAST_WINDOW, grown);
     settle(part, ack);
   }
 
@@ -193,7 +185,7 @@ final class Lane {
 
   private void settle(Part part, Answer outcome) {
     part.outcome = outcome;
-    sentCost -= part.cost();
+    window.ended(part.cost(), !crowded);
     while (!sent.isEmpty() && sent.getFirst().outcome != null) {
       sent.removeFirst();
     }
@@ -210,7 +202,6 @@ final class Lane {
 
   private void rewindTo(Part first) {
     rewound = true;
-    window = LEAST_WINDOW;
     withdrawAsk();
     Part part;
     do {
@@ -218,7 +209,7 @@ final class Lane {
       if (part.outcome == null) {
         part.abandon();
         waiting.addFirst(part);
-        sentCost -= part.cost();
+        window.ended(part.cost(), false);
         waitingBytes += part.bytes();
       }
     } while (part != first);

@@ -4,9 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import dev.firth.client.route.Route;
 import dev.firth.wire.Answer;
-import dev.firth.wire.Limits;
 import dev.firth.wire.Place;
 import dev.firth.wire.Share;
+import dev.firth.wire.UnaskedWindow;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +42,7 @@ final class Part extends Attempt {
   }
 
   long cost() {
-    return (long) bytes() + Limits.SHARE_COST_BYTES;
+    return UnaskedWindow.costOf(bytes(), 1);
   }
 
   Share share(@Nullable Part after, boolean granted) {

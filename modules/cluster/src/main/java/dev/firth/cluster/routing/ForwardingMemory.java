@@ -2,13 +2,16 @@ package dev.firth.cluster.routing;
 
 import dev.firth.wire.Answer;
 import dev.firth.wire.Request;
+import dev.firth.wire.TableRef;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The memory of the requests that a node holds for other owners. No owner's may take more than is
- * left free, so one that is silent or full leaves half to the rest, and two leave a third.
+ * The memory of the requests that a node holds for other owners. The more that an owner's or a
+ * table's hold, the more they must leave free. So one that is silent or full always leaves room for
+ * the rest: alone, it can take two thirds.
  */
 final class ForwardingMemory {
   /** What a request takes beyond its rows. */
@@ -16,6 +19,7 @@ final class ForwardingMemory {
 
   private final long limitBytes;
   private final Map<String, Long> byOwner = new HashMap<>();
+  private final Map<TableRef, Long> byTable = new HashMap<>();
   private long usedBytes;
 
   ForwardingMemory(long limitBytes) {
@@ -30,23 +34,30 @@ final class ForwardingMemory {
     return usedBytes >= limitBytes;
   }
 
-  /** How much more may be held for this owner. */
-  long room(String owner) {
-    return (limitBytes - usedBytes - byOwner.getOrDefault(owner, 0L)) / 2;
+  /** How much more may be held for this owner and table. */
+  long room(String owner, TableRef table) {
+    long theirs = byOwner.getOrDefault(owner, 0L) + byTable.getOrDefault(table, 0L);
+    return (limitBytes - usedBytes - theirs / 4) * 2 / 3;
   }
 
   /** Charges for a request until the callback that this returns has been given its answer. */
   Consumer<Answer> hold(String owner, Request request, Consumer<Answer> callback) {
     long bytes = OVERHEAD_BYTES + request.rows().remaining();
-    charge(owner, bytes);
+    TableRef table = request.table();
+    charge(owner, table, bytes);
     return answer -> {
-      charge(owner, -bytes);
+      charge(owner, table, -bytes);
       callback.accept(answer);
     };
   }
 
-  private void charge(String owner, long bytes) {
+  private void charge(String owner, TableRef table, long bytes) {
     usedBytes += bytes;
-    byOwner.merge(owner, bytes, (held, more) -> held + more == 0 ? null : held + more);
+    byOwner.merge(owner, bytes, ForwardingMemory::sumOrNone);
+    byTable.merge(table, bytes, ForwardingMemory::sumOrNone);
+  }
+
+  private static @Nullable Long sumOrNone(long held, long more) {
+    return held + more == 0 ? null : held + more;
   }
 }

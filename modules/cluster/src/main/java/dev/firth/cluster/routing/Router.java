@@ -104,7 +104,7 @@ public final class Router {
 
   private void passOn(Share share, boolean mayForward, Consumer<Answer> callback) {
     Route route = route(share);
-    if (memory.room(route.ownerUrl()) <= 0) {
+    if (memory.room(route.ownerUrl(), share.table()) <= 0) {
       refuseForMemory(callback);
     } else {
       route.add(share.detached(), memory.hold(route.ownerUrl(), share, callback), mayForward);
@@ -116,7 +116,7 @@ public final class Router {
    */
   private void passOn(Ask ask, boolean mayForward, Consumer<Answer> callback) {
     Route route = route(ask);
-    long room = memory.room(route.ownerUrl());
+    long room = memory.room(route.ownerUrl(), ask.table());
     // During a handoff an ask waits all the same, since the new owner will have room of its own.
     if (memory.isFull() || (room <= 0 && !route.stalled())) {
       refuseForMemory(callback);

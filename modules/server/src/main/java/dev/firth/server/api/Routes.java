@@ -20,6 +20,7 @@ import dev.firth.server.status.StatusPage;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
@@ -31,6 +32,8 @@ public final class Routes {
   private final Node node;
   private final NodeReports reports;
   private final Notice notice;
+  private final Supplier<Optional<String>> trouble;
+  private final Reads reads;
 
   /** Call it on the loop. */
   public Routes(
@@ -40,10 +43,13 @@ public final class Routes {
       Intake intake,
       Metrics metrics,
       Notice notice,
+      Supplier<Optional<String>> trouble,
       Supplier<CompletableFuture<Void>> drain) {
     this.loop = loop;
     this.node = node;
     this.notice = notice;
+    this.trouble = trouble;
+    reads = new Reads(loop);
     reports = new NodeReports(loop, peers, node::status);
     addTables(intake);
     mount("/iceberg/**", node::catalog);
@@ -74,9 +80,7 @@ public final class Routes {
 
   private void addStatus(ClusterSurvey survey, Metrics metrics) {
     StatusPage.addTo(router);
-    router.addPublic(
-        "/health",
-        (_, _, _) -> Futures.callOn(loop, () -> ApiResponse.json(200, Map.of("alive", true))));
+    router.addPublic("/health", (_, _, _) -> Futures.callOn(loop, this::health));
     router.addPublic("/ready", (_, _, _) -> Futures.callOn(loop, this::readiness));
     router.add(
         "GET",
@@ -98,13 +102,22 @@ public final class Routes {
         "/api/cluster",
         (request, caller) -> {
           caller.require(Scope.READ, null);
-          return survey.take(
-              node.status(), firstNode(request), request.query().getOrDefault("filter", ""));
+          int from = firstNode(request);
+          String filter = request.query().getOrDefault("filter", "");
+          return reads.run(() -> survey.take(node.status(), from, filter));
         });
   }
 
+  /** It runs on the loop, so a node whose loop has hung gives no answer. */
+  private ApiResponse health() {
+    return trouble
+        .get()
+        .map(why -> ApiResponse.json(503, Map.of("alive", false, "reason", why)))
+        .orElseGet(() -> ApiResponse.json(200, Map.of("alive", true)));
+  }
+
   private ApiResponse readiness() {
-    boolean ready = notice.answerProbe(reports.latest().ready());
+    boolean ready = notice.answerProbe(reports.latest().ready() && trouble.get().isEmpty());
     return ApiResponse.json(ready ? 200 : 503, Map.of("ready", ready));
   }
 
@@ -118,7 +131,13 @@ public final class Routes {
 
   private void mount(String pattern, Supplier<ApiHandler> handler) {
     router.add(
-        "*", pattern, (request, _, _) -> Futures.enter(loop, () -> handler.get().handle(request)));
+        "*",
+        pattern,
+        (request, _, _) -> {
+          Supplier<CompletableFuture<ApiResponse>> work = () -> handler.get().handle(request);
+          boolean isRead = request.method().equals("GET") || request.method().equals("HEAD");
+          return isRead ? reads.run(work) : Futures.enter(loop, work);
+        });
   }
 
   /** Adds an action that runs on the loop, and whose result is sent as JSON. */

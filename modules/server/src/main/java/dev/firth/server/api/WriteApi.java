@@ -13,23 +13,32 @@ import dev.firth.server.auth.Caller;
 import dev.firth.server.http.Router;
 import dev.firth.server.ingest.Intake;
 import dev.firth.server.ingest.Receipt;
+import dev.firth.server.ingest.Spread;
 import dev.firth.server.ingest.Target;
 import dev.firth.server.ingest.Write;
 import dev.firth.server.net.Refusals;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.Place;
+import dev.firth.wire.Share;
 import dev.firth.wire.TableName;
+import io.netty.handler.codec.http.HttpHeaders;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 
-/** Writes over HTTP. */
-public final class WriteApi implements Router.Endpoint {
+/**
+ * Writes over HTTP. While a table is crowded, a body is read only once it has been granted room.
+ */
+public final class WriteApi implements Router.Upload {
+  private static final String ID_HEADER = "idempotency-key";
+
   private final Intake intake;
+  private final Crowds crowds = new Crowds();
 
   public WriteApi(Intake intake) {
     this.intake = intake;
@@ -37,15 +46,52 @@ public final class WriteApi implements Router.Endpoint {
 
   @Override
   public CompletableFuture<ApiResponse> handle(ApiRequest request, Caller caller, Executor io) {
-    String id = idOf(request);
+    return write(request, caller, io, false);
+  }
+
+  @Override
+  public @Nullable CompletableFuture<Router.Endpoint> awaitTurn(
+      List<String> path, HttpHeaders headers, long bytes, Caller caller, Executor io) {
+    if (crowds.isEmpty()) {
+      return null;
+    }
+    TableName table = TableName.parse(path.getFirst());
+    String id = idOf(headers.get(ID_HEADER));
+    Spread spread = crowds.expect(table, id, intake.nowMs()).orElse(null);
+    if (spread == null) {
+      return null;
+    }
+    caller.requireWrite(table, id);
+    if (!intake.budget().hasRoomToWait()) {
+      throw crowded(table);
+    }
+    long expected = bytes < 0 ? spread.sentBytes() : bytes;
+    return intake
+        .ask(spread, 1, expected, expected, 0, io)
+        .thenApply(
+            granted -> {
+              if (granted == 0) {
+                crowds.note(table, id, spread, intake.nowMs());
+                throw crowded(table);
+              }
+              return (request, _, _) -> write(request, caller, io, true);
+            });
+  }
+
+  private static FirthException crowded(TableName table) {
+    return new FirthException(ErrorCode.OVERLOADED, table + " has no room for this write yet");
+  }
+
+  private CompletableFuture<ApiResponse> write(
+      ApiRequest request, Caller caller, Executor io, boolean granted) {
+    String id = idOf(request.headers().get(ID_HEADER));
     return Futures.done()
-        .thenCompose(_ -> new Attempt(request, id, caller, io).run())
+        .thenCompose(_ -> new Attempt(request, id, caller, io, granted).run())
         .exceptionally(error -> Receipt.refused(id, Refusals.of(error)))
         .thenApply(receipt -> ApiResponse.json(receipt.httpStatus(), receipt));
   }
 
-  private static String idOf(ApiRequest request) {
-    String header = request.headers().get("idempotency-key");
+  private static String idOf(@Nullable String header) {
     if (header == null) {
       throw new FirthException(
           ErrorCode.INVALID,
@@ -76,8 +122,10 @@ public final class WriteApi implements Router.Endpoint {
     private final byte[] body;
     private final BiFunction<RowSchema, byte[], List<BucketRows>> parser;
     private final Executor io;
+    private final boolean granted;
 
-    Attempt(ApiRequest request, String id, Caller caller, Executor io) {
+    Attempt(ApiRequest request, String id, Caller caller, Executor io, boolean granted) {
+      this.granted = granted;
       this.id = id;
       this.caller = caller;
       this.io = io;
@@ -121,16 +169,25 @@ public final class WriteApi implements Router.Endpoint {
               body.length,
               () -> Write.checked(target, id, parser.apply(target.schema(), body), caller),
               io)
-          .thenCompose(
-              write ->
-                  intake.submit(
-                      write.parts().stream().map(part -> write.share(part, Place.ALONE)).toList(),
-                      io))
-          .handle(
-              (answers, error) ->
-                  error == null
-                      ? Receipt.of(id, answers)
-                      : Receipt.refused(id, Refusals.of(error)));
+          .thenCompose(this::submit)
+          .exceptionally(error -> Receipt.refused(id, Refusals.of(error)));
+    }
+
+    private CompletableFuture<Receipt> submit(Write write) {
+      List<Share> shares =
+          write.parts().stream()
+              .map(part -> write.share(part, Place.ALONE))
+              .map(share -> granted ? share.asGranted() : share)
+              .toList();
+      Spread spread = Spread.of(write, body.length);
+      return intake
+          .submit(shares, io)
+          .thenApply(
+              answers -> {
+                Receipt receipt = Receipt.of(id, answers);
+                crowds.note(table, id, receipt.callsForAsking() ? spread : null, intake.nowMs());
+                return receipt;
+              });
     }
   }
 }

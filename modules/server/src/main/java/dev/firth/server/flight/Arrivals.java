@@ -1,6 +1,7 @@
 package dev.firth.server.flight;
 
 import dev.firth.server.net.BodyBudget;
+import dev.firth.server.net.Connections;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http2.Http2ConnectionAdapter;
@@ -56,7 +57,8 @@ final class Arrivals extends Http2FrameListenerDecorator {
       int padding,
       boolean last)
       throws Http2Exception {
-    ScopedValue.where(STARTING, inboxes.computeIfAbsent(stream, _ -> new Inbox(budget.open())))
+    ScopedValue.where(
+            STARTING, inboxes.computeIfAbsent(stream, _ -> new Inbox(budget, context.executor())))
         .call(
             () -> {
               listener.onHeadersRead(
@@ -72,6 +74,9 @@ final class Arrivals extends Http2FrameListenerDecorator {
     Inbox inbox = inboxes.get(stream);
     if (inbox != null) {
       inbox.arrived(data.readableBytes());
+      if (inbox.isOpen()) {
+        Connections.used(context.channel());
+      }
     }
     return super.onDataRead(context, stream, data, padding, last);
   }

@@ -8,6 +8,7 @@ import dev.firth.server.net.Connections;
 import dev.firth.server.net.Refusals;
 import dev.firth.server.net.Threads;
 import dev.firth.server.net.Tls;
+import dev.firth.server.net.Upgrade;
 import dev.firth.store.http.Transport;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.Limits;
@@ -25,19 +26,25 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.ReflectiveChannelFactory;
 import io.netty.channel.ServerChannel;
 import io.netty.util.AsciiString;
+import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** A node's Arrow Flight port. It serves DoPut alone, on the I/O threads. */
+/**
+ * A node's Arrow Flight port, and the same over an HTTP upgrade. It serves DoPut alone, on the I/O
+ * threads.
+ */
 public final class FlightServer {
+  public static final String UPGRADE_PROTOCOL = "firth-arrow/1";
+
   private static final Metadata.Key<String> AUTHORIZATION =
       Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
 
   /** A batch up to this size is refused by itself. A larger one can only end its stream. */
-  private static final int MESSAGE_BYTES = 2 * Limits.WRITE_BYTES + (1 << 20);
+  static final int MESSAGE_BYTES = 2 * Limits.WRITE_BYTES + (1 << 20);
 
   private static final int WINDOW_BYTES = 1 << 20;
   private static final int STREAMS_PER_CONNECTION = 4_096;
@@ -128,17 +135,42 @@ public final class FlightServer {
   private ServerCall.Listener<byte[]> startPut(ServerCall<byte[], byte[]> call, Metadata headers) {
     Caller caller;
     Connections.Seat seat;
+    EventExecutor home = threads.currentIo();
+    Inbox inbox = Arrivals.STARTING.get();
     try {
       caller = gate.identify(headers.get(AUTHORIZATION));
-      seat = connections.seatCall(CALL_BYTES);
+      seat =
+          connections.seatCall(
+              CALL_BYTES, () -> home.execute(() -> inbox.abort(Connections.full())));
     } catch (FirthException e) {
       call.close(Results.statusOf(e), new Metadata());
       return new ServerCall.Listener<>() {};
     }
-    Results results = new Results(call, budget.open());
-    Inbox inbox = Arrivals.STARTING.get();
+    return serve(call, caller, inbox, seat, false);
+  }
+
+  /** Serves {@link #UPGRADE_PROTOCOL}: one call, with {@link Notes}. */
+  public Upgrade upgrade() {
+    return new Upgrade(
+        threads.io(),
+        (channel, caller) -> {
+          Inbox inbox = new Inbox(budget, channel.eventLoop());
+          UpgradedCall call = new UpgradedCall(channel, inbox);
+          call.start(serve(call, caller, inbox, null, true));
+        });
+  }
+
+  private PutStream serve(
+      ServerCall<byte[], byte[]> call,
+      Caller caller,
+      Inbox inbox,
+      Connections.@Nullable Seat seat,
+      boolean withNotes) {
+    EventExecutor home = threads.currentIo();
+    Results results = new Results(call, budget, home);
     inbox.open(results, seat);
-    PutStream stream = new PutStream(results, intake, caller, threads.currentIo(), inbox);
+    Notes notes = withNotes ? new Notes(results, intake, home, inbox) : null;
+    PutStream stream = new PutStream(results, intake, caller, home, inbox, notes);
     results.pace();
     return stream;
   }

@@ -3,6 +3,7 @@ package dev.firth.server.flight;
 import dev.firth.server.net.BodyBudget;
 import dev.firth.server.net.Connections;
 import dev.firth.wire.FirthException;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,32 +12,71 @@ import org.jspecify.annotations.Nullable;
  */
 final class Inbox {
   /** gRPC's flag and length before each message. */
-  private static final int PREFIX_BYTES = 5;
+  static final int PREFIX_BYTES = 5;
 
+  private final BodyBudget budget;
   private final BodyBudget.Claim claim;
   private @Nullable Results results;
   private Connections.@Nullable Seat seat;
   private long waitingBytes;
   private long keptBytes;
+  private boolean arrivals;
+  private boolean awaitsRoom;
 
-  Inbox(BodyBudget.Claim claim) {
-    this.claim = claim;
+  Inbox(BodyBudget budget, Executor home) {
+    this.budget = budget;
+    claim = budget.openFor(() -> home.execute(() -> abort(BodyBudget.full())));
   }
 
   /** Begins to count. gRPC keeps nothing for a call that was refused before this. */
-  void open(Results call, Connections.Seat taken) {
+  void open(Results call, Connections.@Nullable Seat taken) {
     results = call;
     seat = taken;
   }
 
   void arrived(int bytes) {
     waitingBytes += bytes;
+    arrivals = true;
+    claim.moved(bytes);
+    if (seat != null) {
+      seat.used();
+    }
+    if (awaitsRoom && !budget.hasRoomToWait()) {
+      abort(BodyBudget.full());
+    }
     charge();
+  }
+
+  /** Whether bytes have arrived since the last call of this. */
+  boolean takeArrivals() {
+    boolean were = arrivals;
+    arrivals = false;
+    return were;
+  }
+
+  boolean isOpen() {
+    return results != null && !results.isClosed();
+  }
+
+  long waitingBytes() {
+    return waitingBytes;
+  }
+
+  /** Notes that a whole message is here, so that it is for the node to free the memory. */
+  void begun() {
+    claim.awaitClient(false);
+  }
+
+  /** Notes that the message that was begun must wait for a grant. */
+  void awaitRoom() {
+    awaitsRoom = true;
   }
 
   void finished(int messageBytes) {
     waitingBytes -= PREFIX_BYTES + messageBytes;
+    awaitsRoom = false;
     charge();
+    claim.awaitClient(true);
   }
 
   void keep(long totalBytes) {
@@ -45,11 +85,19 @@ final class Inbox {
   }
 
   void close() {
-    if (results != null && seat != null) {
+    if (results != null) {
       results.cancelled();
+    }
+    if (seat != null) {
       seat.giveUp();
     }
     claim.release();
+  }
+
+  void abort(FirthException why) {
+    if (results != null) {
+      results.abort(why);
+    }
   }
 
   private void charge() {

@@ -9,15 +9,20 @@ import dev.firth.server.auth.Caller;
 import dev.firth.server.flight.FlightMessages.Data;
 import dev.firth.server.ingest.Intake;
 import dev.firth.server.ingest.Receipt;
+import dev.firth.server.ingest.Spread;
 import dev.firth.server.ingest.Target;
 import dev.firth.server.ingest.Write;
 import dev.firth.server.net.Refusals;
+import dev.firth.tables.StreamTable;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
+import dev.firth.wire.Share;
 import dev.firth.wire.TableName;
+import dev.firth.wire.UnaskedWindow;
 import io.grpc.ServerCall;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -45,15 +50,26 @@ final class PutStream extends ServerCall.Listener<byte[]> {
   private final Executor home;
   private final Inbox inbox;
   private final Results results;
+  private final Allowance allowance;
+  private final @Nullable Notes notes;
   private final StreamOrder order = new StreamOrder();
   private @Nullable TableName table;
   private @Nullable ByteBuffer schemaMessage;
   private @Nullable BatchReader reader;
+  private @Nullable Spread spread;
   private int messageBytes;
   private int reloads;
   private long reloadedAtNs;
 
-  PutStream(Results results, Intake intake, Caller caller, Executor home, Inbox inbox) {
+  PutStream(
+      Results results,
+      Intake intake,
+      Caller caller,
+      Executor home,
+      Inbox inbox,
+      @Nullable Notes notes) {
+    this.notes = notes;
+    allowance = new Allowance(intake, home);
     this.results = results;
     this.intake = intake;
     this.caller = caller;
@@ -67,6 +83,7 @@ final class PutStream extends ServerCall.Listener<byte[]> {
       return;
     }
     results.beginMessage();
+    inbox.begun();
     messageBytes = message.length;
     try {
       take(FlightMessages.data(message));
@@ -81,11 +98,29 @@ final class PutStream extends ServerCall.Listener<byte[]> {
     }
     caller.require(Scope.WRITE, table);
     switch (data.type()) {
-      case MessageHeader.NONE -> next();
+      case MessageHeader.NONE -> takeNote(data);
       case MessageHeader.Schema -> takeSchema(data, table);
       case MessageHeader.DictionaryBatch -> takeDictionary(data);
       default -> takeBatch(data);
     }
+  }
+
+  private void takeNote(Data data) {
+    if (notes == null || !data.metadata().hasRemaining()) {
+      next();
+      return;
+    }
+    Notes.Ask ask = Notes.Ask.parse(data.metadata());
+    StreamTable target = reader().target().table();
+    int guess = ask.bucket() % target.layout().buckets();
+    Spread expected = spread != null ? spread : new Spread(target.ref(), Map.of(guess, 1), 1);
+    then(
+        allowance.ask(expected, ask.writes(), ask.bytes(), ask.firstBytes(), ask.waitedMs()),
+        granted -> {
+          notes.grant(granted);
+          next();
+        },
+        this::fail);
   }
 
   private void takeSchema(Data data, TableName name) {
@@ -136,7 +171,7 @@ final class PutStream extends ServerCall.Listener<byte[]> {
     BatchReader current = reader();
     then(
         intake.convert(data.body().remaining(), () -> current.read(id, data), home),
-        this::submit,
+        write -> submitInTurn(write, intake.nowMs()),
         error -> {
           FirthException refusal = Refusals.of(error);
           if (refusal.code().retry()) {
@@ -174,7 +209,24 @@ final class PutStream extends ServerCall.Listener<byte[]> {
         this::fail);
   }
 
-  private void submit(Write write) {
+  /** Asks for what has arrived behind this write too, so that one grant serves them all. */
+  private void submitInTurn(Write write, long sinceMs) {
+    spread = write.parts().isEmpty() ? spread : Spread.of(write, messageBytes);
+    long cost = UnaskedWindow.costOf(write.bytes(), write.parts().size());
+    if (spread == null || write.parts().isEmpty() || allowance.permits(cost)) {
+      submit(write, cost);
+      return;
+    }
+    inbox.awaitRoom();
+    long bytes = inbox.waitingBytes();
+    int writes = Math.clamp(bytes / messageBytes, 1, Integer.MAX_VALUE);
+    then(
+        allowance.ask(spread, writes, bytes, messageBytes, intake.nowMs() - sinceMs),
+        _ -> submitInTurn(write, sinceMs),
+        this::fail);
+  }
+
+  private void submit(Write write, long cost) {
     if (order.size() > UNSETTLED_SHARES) {
       fail(
           new FirthException(
@@ -183,7 +235,10 @@ final class PutStream extends ServerCall.Listener<byte[]> {
     }
     String id = write.id();
     try {
-      var answers = intake.submit(order.send(write), home);
+      List<Share> shares = order.send(write);
+      boolean granted = allowance.spend(cost, messageBytes);
+      var answers =
+          intake.submit(granted ? shares.stream().map(Share::asGranted).toList() : shares, home);
       List<Integer> buckets = write.parts().stream().map(BucketRows::bucket).toList();
       Results.Slot slot = results.reserve(write.bytes(), buckets.size());
       then(
@@ -191,6 +246,7 @@ final class PutStream extends ServerCall.Listener<byte[]> {
           all -> {
             Receipt receipt = Receipt.of(id, all);
             order.answered(id, buckets, all, receipt.asksForRetry());
+            allowance.answered(cost, receipt);
             slot.fill(receipt);
             if (receipt.isRefused(ErrorCode.STALE_TABLE)) {
               results.end(tableChanged());

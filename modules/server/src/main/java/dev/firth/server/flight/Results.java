@@ -12,6 +12,7 @@ import io.grpc.ServerCall;
 import io.grpc.Status;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,8 +23,10 @@ final class Results {
   private static final int WINDOW_SHARES = 8_192;
   private static final long WINDOW_BYTES = 32 << 20;
 
-  /** What a waiting result takes. Those beyond the window's worth are charged to the budget. */
+  /** What a result takes while its sender does not read it. */
   private static final long SLOT_BYTES = 400;
+
+  private static final int UNCHARGED_BYTES = 4 << 10;
 
   /** The place of one batch's result. */
   final class Slot {
@@ -53,15 +56,19 @@ final class Results {
   private final ServerCall<byte[], byte[]> call;
   private final BodyBudget.Claim unread;
   private final Queue<Slot> slots = new ArrayDeque<>(2);
+  private final Queue<Object> notes = new ArrayDeque<>(0);
   private long bytesInFlight;
   private int sharesInFlight;
   private Input input = Input.IDLE;
   private @Nullable Status ending;
   private boolean closed;
+  private boolean spoken;
 
-  Results(ServerCall<byte[], byte[]> call, BodyBudget.Claim unread) {
+  Results(ServerCall<byte[], byte[]> call, BodyBudget budget, Executor home) {
     this.call = call;
-    this.unread = unread;
+    unread = budget.openFor(() -> home.execute(this::closeAsUnread));
+    // gRPC keeps this much for a sender that does not read, and it is not charged to the budget.
+    call.setOnReadyThreshold(UNCHARGED_BYTES);
     call.sendHeaders(new Metadata());
   }
 
@@ -71,6 +78,24 @@ final class Results {
     bytesInFlight += slot.bytes;
     sharesInFlight += slot.shares;
     return slot;
+  }
+
+  /** Sends something that is no batch's result, ahead of those that are still owed. */
+  void note(Object json) {
+    notes.add(json);
+    sendReady();
+  }
+
+  /** Whether the sender is waiting for the node. */
+  boolean isOwing() {
+    return input == Input.BUSY || !slots.isEmpty();
+  }
+
+  /** Whether a result has been sent since the last call of this. */
+  boolean takeSpoken() {
+    boolean was = spoken;
+    spoken = false;
+    return was;
   }
 
   void beginMessage() {
@@ -133,17 +158,26 @@ final class Results {
 
   /** Many senders read no result until they have sent everything, and waiting would hang them. */
   private void sendReady() {
+    while (!closed && !notes.isEmpty() && call.isReady()) {
+      call.sendMessage(FlightMessages.putResult(Json.write(notes.remove())));
+    }
     while (!closed && !slots.isEmpty() && slots.element().receipt != null && call.isReady()) {
       Receipt receipt = requireNonNull(slots.remove().receipt);
       call.sendMessage(FlightMessages.putResult(Json.write(receipt)));
+      spoken = true;
+      unread.moved(SLOT_BYTES);
     }
     try {
-      unread.resize(SLOT_BYTES * Math.max(0, slots.size() - WINDOW_SHARES));
+      boolean blocked = !closed && !call.isReady();
+      unread.resize(blocked ? SLOT_BYTES * ((long) slots.size() + notes.size()) : 0);
     } catch (FirthException _) {
-      close(
-          Status.UNAVAILABLE.withDescription(
-              "Too many results are unread; read them while sending"));
+      closeAsUnread();
     }
+  }
+
+  private void closeAsUnread() {
+    close(
+        Status.UNAVAILABLE.withDescription("Too many results are unread; read them while sending"));
   }
 
   private void close(Status status) {

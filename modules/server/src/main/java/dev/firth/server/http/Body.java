@@ -17,10 +17,10 @@ final class Body {
   private int size;
 
   /** {@code announced} is the Content-Length, or negative if there is none. */
-  Body(BodyBudget budget, long announced) {
+  Body(BodyBudget.Claim claim, long announced) {
     requireSize(announced);
     this.announced = announced;
-    claim = budget.open();
+    this.claim = claim;
   }
 
   void append(ByteBuf chunk) {
@@ -34,9 +34,12 @@ final class Body {
     }
     chunk.readBytes(bytes, size, count);
     size += count;
+    claim.moved(count);
   }
 
+  /** The whole body, which is the node's to free from now on. */
   byte[] bytes() {
+    claim.awaitClient(false);
     if (size < bytes.length) {
       bytes = Arrays.copyOf(bytes, size);
     }

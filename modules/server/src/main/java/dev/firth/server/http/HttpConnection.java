@@ -32,7 +32,8 @@ import org.jspecify.annotations.Nullable;
 /** Reads one connection's requests. Whatever the headers can refuse is refused before the body. */
 final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   /** A request whose body is arriving. */
-  private record Incoming(HttpRequest head, Router.Match route, Caller caller, Body body) {}
+  private record Incoming(
+      HttpRequest head, Router.Match route, Router.Endpoint endpoint, Caller caller, Body body) {}
 
   private final Router router;
   private final Upgrades upgrades;
@@ -73,16 +74,20 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     try {
       read(context, message);
     } catch (RuntimeException e) {
-      dropIncoming();
-      FullHttpResponse refusal = Responses.error(head, e);
-      // A sender that waits for leave may or may not send its body, so the next byte is ambiguous.
-      if (message.decoderResult().isFailure()
-          || HttpUtil.is100ContinueExpected(head)
-          || refusal.status().code() == ErrorCode.TOO_LARGE.httpStatus()) {
-        HttpUtil.setKeepAlive(refusal, false);
-      }
-      responses.reserve().fill(refusal);
+      refuse(head, e, message.decoderResult().isFailure());
     }
+  }
+
+  private void refuse(HttpRequest head, Throwable error, boolean garbled) {
+    dropIncoming();
+    FullHttpResponse refusal = Responses.error(head, error);
+    // A sender that waits for leave may or may not send its body, so the next byte is ambiguous.
+    if (garbled
+        || HttpUtil.is100ContinueExpected(head)
+        || refusal.status().code() == ErrorCode.TOO_LARGE.httpStatus()) {
+      HttpUtil.setKeepAlive(refusal, false);
+    }
+    responses.reserve().fill(refusal);
   }
 
   private void read(ChannelHandlerContext context, HttpObject message) {
@@ -96,6 +101,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     Incoming request = incoming;
     if (request != null && message instanceof HttpContent chunk) {
       request.body().append(chunk.content());
+      if (request.route().needsToken() && chunk.content().isReadable()) {
+        Connections.used(context.channel());
+      }
       if (message instanceof LastHttpContent) {
         dispatch(context, request);
       }
@@ -132,7 +140,45 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     if (length != 0 && !route.needsToken()) {
       throw new FirthException(ErrorCode.INVALID, "This request takes no body");
     }
-    incoming = new Incoming(head, route, caller, new Body(budget, length));
+    if (route.needsToken()) {
+      Connections.used(context.channel());
+    }
+    Body body = new Body(budget.openFor(Refusals.closer(context.channel())), length);
+    Incoming request = new Incoming(head, route, route.endpoint(), caller, body);
+    incoming = request;
+    CompletableFuture<Router.Endpoint> turn =
+        length != 0 && route.endpoint() instanceof Router.Upload upload
+            ? upload.awaitTurn(route.arguments(), headers, length, caller, context.executor())
+            : null;
+    if (turn == null) {
+      invite(head);
+    } else {
+      await(turn, request);
+    }
+  }
+
+  private void await(CompletableFuture<Router.Endpoint> turn, Incoming request) {
+    HttpRequest head = request.head();
+    responses.hold(true);
+    Futures.on(
+        turn,
+        endpoint -> {
+          if (request.equals(incoming)) {
+            incoming =
+                new Incoming(head, request.route(), endpoint, request.caller(), request.body());
+            invite(head);
+          }
+          responses.hold(false);
+        },
+        error -> {
+          if (request.equals(incoming)) {
+            refuse(head, error, false);
+          }
+          responses.hold(false);
+        });
+  }
+
+  private void invite(HttpRequest head) {
     if (HttpUtil.is100ContinueExpected(head)) {
       responses.reserve().fill(Responses.interim(HttpResponseStatus.CONTINUE));
     }
@@ -152,9 +198,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             request.body().bytes(),
             request.caller());
     CompletableFuture<ApiResponse> answer =
-        request.route().endpoint().handle(parsed, request.caller(), context.executor());
+        request.endpoint().handle(parsed, request.caller(), context.executor());
     incoming = null;
-    ResponseQueue.Slot slot = responses.reserve();
+    ResponseQueue.Slot slot =
+        request.route().endpoint() instanceof Router.Upload
+            ? responses.reserve()
+            : responses.reserveAlone();
     Futures.logFailure(
         answer
             .handleAsync(

@@ -100,13 +100,19 @@ public final class HttpServer extends ChannelInitializer<SocketChannel> {
     if (tls != null) {
       channel.pipeline().addLast(tls.http().newHandler(channel.alloc()));
     }
+    RequestDecoder decoder = new RequestDecoder(channel, budget);
     channel
         .pipeline()
         .addLast(
             new IdleStateHandler(0, 0, IDLE_S),
             new HttpResponseEncoder(),
-            new RequestDecoder(budget),
+            decoder,
             new HttpConnection(
-                router, upgrades, gate, budget, leaving, new ResponseQueue(channel)));
+                router,
+                upgrades,
+                gate,
+                budget,
+                leaving,
+                new ResponseQueue(channel, decoder, budget)));
   }
 }

@@ -7,6 +7,7 @@ import dev.firth.server.ingest.Receipt;
 import dev.firth.server.net.Refusals;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
+import dev.firth.wire.Timeouts;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
@@ -35,6 +36,9 @@ final class Responses {
     headers.setInt(HttpHeaderNames.CONTENT_LENGTH, answer.body().length);
     if (answer.status() == ErrorCode.UNAUTHENTICATED.httpStatus()) {
       headers.set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
+    }
+    if (answer.status() == ErrorCode.OVERLOADED.httpStatus()) {
+      headers.set(HttpHeaderNames.RETRY_AFTER, Timeouts.OVERDUE_MS / 1000);
     }
     answer.headers().forEach(headers::set);
     HttpUtil.setKeepAlive(headers, request.protocolVersion(), HttpUtil.isKeepAlive(request));

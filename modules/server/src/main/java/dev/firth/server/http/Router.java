@@ -5,10 +5,12 @@ import dev.firth.runtime.api.ApiResponse;
 import dev.firth.server.auth.Caller;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
+import io.netty.handler.codec.http.HttpHeaders;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /** Finds what serves a method and a path. It is filled before the server starts. */
 public final class Router {
@@ -20,6 +22,18 @@ public final class Router {
   public interface Endpoint {
     /** Called on {@code io}. The request's path holds the segments that wildcards matched. */
     CompletableFuture<ApiResponse> handle(ApiRequest request, Caller caller, Executor io);
+  }
+
+  /** An endpoint whose answers are short, and whose senders may have to wait for their turn. */
+  public interface Upload extends Endpoint {
+    /**
+     * Called on {@code io} before a body is read. Null means that it may be read at once. Otherwise
+     * the future completes on {@code io}, with what is to handle the request or with a refusal.
+     *
+     * @param bytes the body's length, or negative if the sender has not said
+     */
+    @Nullable CompletableFuture<Endpoint> awaitTurn(
+        List<String> path, HttpHeaders headers, long bytes, Caller caller, Executor io);
   }
 
   /** A route that a request matched, with the segments that its wildcards took. */

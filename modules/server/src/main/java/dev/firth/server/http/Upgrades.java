@@ -2,6 +2,7 @@ package dev.firth.server.http;
 
 import dev.firth.server.auth.Caller;
 import dev.firth.server.net.Connections;
+import dev.firth.server.net.Refusals;
 import dev.firth.server.net.Upgrade;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
@@ -26,6 +27,8 @@ import java.util.Map;
  * @param forNodes protocols that only another node may enter
  */
 public record Upgrades(Map<String, Upgrade> forAll, Map<String, Upgrade> forNodes) {
+
+  private static final String BETWEEN = "between-protocols";
 
   static boolean isFor(HttpRequest request) {
     return request.uri().equals(Frames.PATH);
@@ -66,7 +69,7 @@ public record Upgrades(Map<String, Upgrade> forAll, Map<String, Upgrade> forNode
 
   private static void move(Channel channel, Upgrade upgrade, Runnable then) {
     ChannelPipeline pipeline = channel.pipeline();
-    pipeline.remove(HttpConnection.class);
+    pipeline.replace(HttpConnection.class, BETWEEN, Refusals.hangUpOnFailure());
     pipeline.remove(RequestDecoder.class);
     pipeline.remove(IdleStateHandler.class);
     ChannelFutureListener whenMoved =
@@ -92,6 +95,9 @@ public record Upgrades(Map<String, Upgrade> forAll, Map<String, Upgrade> forNode
       channel.pipeline().remove(HttpResponseEncoder.class);
       channel.config().setAutoRead(true);
       upgrade.accept().accept(channel, caller);
+      if (channel.isActive()) {
+        channel.pipeline().addLast(Refusals.hangUpOnFailure()).remove(BETWEEN);
+      }
     }
   }
 }

@@ -6,13 +6,15 @@ import dev.firth.runtime.Loop;
 import dev.firth.server.net.BodyBudget;
 import dev.firth.server.net.Refusals;
 import dev.firth.wire.Answer;
-import dev.firth.wire.Share;
+import dev.firth.wire.Ask;
+import dev.firth.wire.Request;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 
 /**
  * What HTTP and Flight share: finding the table, converting a body, and handing in the shares.
@@ -53,39 +55,93 @@ public final class Intake {
   public CompletableFuture<Write> convert(int bodyBytes, Callable<Write> conversion, Executor io) {
     return bodyBytes <= INLINE_BYTES
         ? Futures.callOn(Runnable::run, conversion)
-        : Futures.callOn(parsers, conversion).whenCompleteAsync((_, _) -> {}, io);
+        : Futures.callOn(this::parse, conversion).whenCompleteAsync((_, _) -> {}, io);
+  }
+
+  private void parse(Runnable conversion) {
+    long queuedAtMs = loop.nowMs();
+    parsers.execute(
+        () -> {
+          long lateMs = loop.nowMs() - queuedAtMs;
+          loop.execute(() -> writes.readLate(lateMs));
+          conversion.run();
+        });
+  }
+
+  /**
+   * Asks each bucket's owner for its part of the room for some writes. The future never fails, and
+   * gives how many of their bytes all have granted: at least the first's, or none if it is not yet
+   * their turn. An owner that refuses holds nothing back here, as the write will hear why itself.
+   */
+  public CompletableFuture<Long> ask(
+      Spread spread, int count, long bytes, long firstBytes, long waitedMs, Executor io) {
+    List<Ask> asks = spread.asks(count, bytes, firstBytes, waitedMs);
+    return submit(asks, io)
+        .thenApply(
+            answers -> {
+              double part = 1;
+              for (int i = 0; i < asks.size(); i++) {
+                if (answers.get(i) instanceof Answer.Grant grant) {
+                  part = Math.min(part, (double) grant.bytes() / asks.get(i).bytes());
+                }
+              }
+              return part == 0 ? 0 : Math.max(firstBytes, (long) (bytes * part));
+            });
+  }
+
+  /** Gives {@link Writes#ping}'s answer on the I/O thread. */
+  public void ping(Consumer<Answer> callback, Executor io) {
+    loop.admit(
+        () -> {
+          Answer answer = writes.ping();
+          io.execute(() -> callback.accept(answer));
+        });
+  }
+
+  public BodyBudget budget() {
+    return budget;
+  }
+
+  public long nowMs() {
+    return loop.nowMs();
   }
 
   /**
    * Submits shares, in the order of the thread's calls. The future never fails, and completes with
    * every share's answer, in order.
    */
-  public CompletableFuture<List<Answer>> submit(List<Share> shares, Executor io) {
+  public CompletableFuture<List<Answer>> submit(List<? extends Request> shares, Executor io) {
     if (shares.isEmpty()) {
       return CompletableFuture.completedFuture(List.of());
     }
     List<Submission> batch = turn.get();
     if (batch.isEmpty()) {
-      io.execute(this::endTurn);
+      long startMs = loop.nowMs();
+      io.execute(() -> endTurn(startMs));
     }
     batch.add(new Submission(shares, io));
     return batch.getLast().result;
   }
 
   /** Runs once the thread has read every connection that was ready. */
-  private void endTurn() {
+  private void endTurn(long startMs) {
     List<Submission> batch = turn.get();
     turn.set(new ArrayList<>());
     long bytes = 0;
     for (Submission submission : batch) {
-      for (Share share : submission.shares) {
+      for (Request share : submission.shares) {
         bytes += share.rows().remaining();
       }
     }
     BodyBudget.Claim waiting = budget.open();
     waiting.force(bytes);
     batch.forEach(submission -> loop.admit(submission::handIn));
-    loop.admit(waiting::release);
+    long lateMs = loop.nowMs() - startMs;
+    loop.admit(
+        () -> {
+          waiting.release();
+          writes.readLate(lateMs);
+        });
     if (bytes < LIGHT_TURN_BYTES) {
       LockSupport.parkNanos(NAP_NS);
     }
@@ -95,10 +151,10 @@ public final class Intake {
     final CompletableFuture<List<Answer>> result = new CompletableFuture<>();
     private final Executor io;
     private final Answer[] answers;
-    List<Share> shares;
+    List<? extends Request> shares;
     private int missing;
 
-    Submission(List<Share> shares, Executor io) {
+    Submission(List<? extends Request> shares, Executor io) {
       this.shares = shares;
       this.io = io;
       answers = new Answer[shares.size()];

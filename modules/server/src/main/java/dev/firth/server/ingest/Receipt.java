@@ -8,9 +8,17 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The JSON that answers a write. With only an error, it answers any refused request. */
+/**
+ * The JSON that answers a write. With only an error, it answers any refused request.
+ *
+ * @param crowded true if others wait for room in one of its buckets, and otherwise absent
+ */
 @JsonInclude(JsonInclude.Include.NON_NULL)
-public record Receipt(@Nullable String id, @Nullable List<Part> parts, @Nullable Problem error) {
+public record Receipt(
+    @Nullable String id,
+    @Nullable List<Part> parts,
+    @Nullable Problem error,
+    @Nullable Boolean crowded) {
   /** One acknowledged share. */
   @JsonInclude(JsonInclude.Include.NON_NULL)
   public record Part(int bucket, long epoch, @Nullable Long offset, int rows, boolean duplicate) {}
@@ -35,7 +43,9 @@ public record Receipt(@Nullable String id, @Nullable List<Part> parts, @Nullable
       }
     }
     if (worst == null) {
-      return new Receipt(id, parts, null);
+      boolean crowded =
+          answers.stream().anyMatch(a -> a instanceof Answer.Ack ack && ack.crowded());
+      return new Receipt(id, parts, null, crowded ? true : null);
     }
     List<Integer> added = parts.stream().filter(p -> !p.duplicate()).map(Part::bucket).toList();
     String caveat =
@@ -53,12 +63,17 @@ public record Receipt(@Nullable String id, @Nullable List<Part> parts, @Nullable
     return error != null && error.retry();
   }
 
+  /** Whether the sender's next write should wait for a grant. */
+  public boolean callsForAsking() {
+    return crowded != null || isRefused(ErrorCode.OVERLOADED) || isRefused(ErrorCode.UNAVAILABLE);
+  }
+
   public int httpStatus() {
     return error == null ? 200 : ErrorCode.parse(error.code()).httpStatus();
   }
 
   private static Receipt refused(@Nullable String id, ErrorCode code, String message) {
-    return new Receipt(id, null, new Problem(code.text(), code.retry(), message));
+    return new Receipt(id, null, new Problem(code.text(), code.retry(), message), null);
   }
 
   private static Part partOf(Answer.Ack ack) {

@@ -4,6 +4,7 @@ import static dev.firth.wire.Limits.BLOCK_BYTES;
 import static dev.firth.wire.Limits.LEAST_BLOCK_BYTES;
 import static java.util.Comparator.comparingInt;
 
+import dev.firth.wire.Limits;
 import io.netty.buffer.AbstractByteBufAllocator;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -93,6 +94,11 @@ public final class BlockPool extends AbstractByteBufAllocator {
   synchronized void shrink() {
     freeDownTo(idleBytes - unneededBytes);
     unneededBytes = idleBytes;
+  }
+
+  /** Whether the process has too little direct memory left to read or answer a large request. */
+  synchronized boolean isExhausted() {
+    return usedBytes.getAsLong() - idleBytes > limitBytes - Limits.WRITE_BYTES / 4;
   }
 
   synchronized long idleBytes() {

@@ -2,16 +2,23 @@ package dev.firth.server.net;
 
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
+import dev.firth.wire.Timeouts;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.util.AttributeKey;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps clients' connections within their share of the node's memory and open files, so that they
- * cannot cut it off from the store. Any thread may call.
+ * cannot cut it off from the store. When that is used up, those that have long been unused make way
+ * for new ones. Any thread may call.
  */
 public final class Connections {
   /**
@@ -35,9 +42,12 @@ public final class Connections {
     private final long ownBytes;
     private final int ownFiles;
     private final boolean inLobby;
+    private final Runnable hangUp;
+    private volatile long usedAtMs = clock.getAsLong();
     private boolean given;
 
-    private Seat(long ownBytes, int ownFiles, boolean inLobby) {
+    private Seat(long ownBytes, int ownFiles, boolean inLobby, Runnable hangUp) {
+      this.hangUp = hangUp;
       this.ownBytes = ownBytes;
       this.ownFiles = ownFiles;
       this.inLobby = inLobby;
@@ -48,10 +58,16 @@ public final class Connections {
       return inLobby && !given;
     }
 
+    /** Notes that its holder has made a request that it had the right to make. */
+    public void used() {
+      usedAtMs = clock.getAsLong();
+    }
+
     public void giveUp() {
       synchronized (Connections.this) {
         if (!given) {
           given = true;
+          seats.remove(this);
           bytes -= ownBytes;
           files -= ownFiles;
           waiting -= inLobby ? 1 : 0;
@@ -61,11 +77,15 @@ public final class Connections {
   }
 
   private final Limits limits;
+  private final LongSupplier clock;
+  private final Set<Seat> seats = new HashSet<>();
+  private long searchAtMs = Long.MIN_VALUE;
   private long bytes;
   private long files;
   private int waiting;
 
-  public Connections(Limits limits) {
+  public Connections(Limits limits, LongSupplier clockMs) {
+    this.clock = clockMs;
     this.limits = limits;
   }
 
@@ -79,6 +99,13 @@ public final class Connections {
     return channel.attr(SEAT).get();
   }
 
+  /** See {@link Seat#used}. Channels that no acceptor let in have no seat to keep. */
+  public static void used(Channel channel) {
+    if (channel.attr(SEAT).get() instanceof Seat seat) {
+      seat.used();
+    }
+  }
+
   public synchronized long open() {
     return files;
   }
@@ -89,8 +116,8 @@ public final class Connections {
   }
 
   /** A seat for a call on a connection that has one. Throws {@link #full} if there is no room. */
-  public Seat seatCall(long callBytes) {
-    Seat seat = seat(callBytes, 0, false);
+  public Seat seatCall(long callBytes, Runnable hangUp) {
+    Seat seat = seat(callBytes, 0, false, hangUp);
     if (seat == null) {
       throw full();
     }
@@ -103,7 +130,7 @@ public final class Connections {
       @Override
       public void channelRead(ChannelHandlerContext context, Object accepted) {
         Channel channel = (Channel) accepted;
-        Seat seat = seat(bytesEach, 1, withLobby);
+        Seat seat = seat(bytesEach, 1, withLobby, Refusals.closer(channel));
         if (seat == null) {
           channel.unsafe().closeForcibly(); // It has no thread yet, which close() needs.
           return;
@@ -115,14 +142,45 @@ public final class Connections {
     };
   }
 
-  private synchronized @Nullable Seat seat(long moreBytes, int moreFiles, boolean withLobby) {
-    if (bytes + moreBytes <= limits.bytes() && files + moreFiles <= limits.files()) {
+  private boolean fits(long moreBytes, int moreFiles) {
+    return bytes + moreBytes <= limits.bytes() && files + moreFiles <= limits.files();
+  }
+
+  /** The search visits every seat, so it is made at most once a second, and frees several. */
+  private void evictUnused() {
+    long nowMs = clock.getAsLong();
+    if (nowMs < searchAtMs) {
+      return;
+    }
+    searchAtMs = nowMs + Timeouts.OVERDUE_MS;
+    record Unused(Seat seat, long sinceMs) {}
+    List<Unused> oldest =
+        seats.stream()
+            .map(seat -> new Unused(seat, seat.usedAtMs))
+            .filter(unused -> nowMs - unused.sinceMs() > Timeouts.HANDOFF_MS)
+            .sorted(Comparator.comparingLong(Unused::sinceMs))
+            .limit(1 + seats.size() / 16)
+            .toList();
+    for (Unused unused : oldest) {
+      unused.seat().giveUp();
+      unused.seat().hangUp.run();
+    }
+  }
+
+  private synchronized @Nullable Seat seat(
+      long moreBytes, int moreFiles, boolean withLobby, Runnable hangUp) {
+    if (!fits(moreBytes, moreFiles)) {
+      evictUnused();
+    }
+    if (fits(moreBytes, moreFiles)) {
       bytes += moreBytes;
       files += moreFiles;
-      return new Seat(moreBytes, moreFiles, false);
+      Seat seat = new Seat(moreBytes, moreFiles, false, hangUp);
+      seats.add(seat);
+      return seat;
     } else if (withLobby && waiting < LOBBY) {
       waiting++;
-      return new Seat(0, 0, true);
+      return new Seat(0, 0, true, hangUp);
     }
     return null;
   }

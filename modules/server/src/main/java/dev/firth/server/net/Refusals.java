@@ -4,7 +4,10 @@ import dev.firth.runtime.Futures;
 import dev.firth.wire.Answer;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.DecoderException;
 import io.netty.util.NetUtil;
 import java.io.IOException;
@@ -35,6 +38,27 @@ public final class Refusals {
       LOG.error("A connection failed", error);
     }
     var _ = context.close();
+  }
+
+  /** Closes a channel from any thread, and never within the caller's own turn. */
+  public static Runnable closer(Channel channel) {
+    return () ->
+        channel
+            .eventLoop()
+            .execute(
+                () -> {
+                  var _ = channel.close();
+                });
+  }
+
+  /** A last handler for a channel that is between protocols, where Netty would log each reset. */
+  public static ChannelHandler hangUpOnFailure() {
+    return new ChannelInboundHandlerAdapter() {
+      @Override
+      public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
+        hangUp(context, error);
+      }
+    };
   }
 
   /** The failure itself if it was written for users. Any other is logged, and not shown. */

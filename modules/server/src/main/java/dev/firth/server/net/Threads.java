@@ -5,6 +5,7 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -94,6 +95,20 @@ public final class Threads implements AutoCloseable {
       }
     }
     throw new IllegalStateException(Thread.currentThread() + " is not an I/O thread");
+  }
+
+  /** Why this process can no longer serve, and should be restarted, if that is so. */
+  public Optional<String> trouble() {
+    for (EventLoopGroup group : List.of(io, streams, forwarded, pulseGroup, store)) {
+      for (EventExecutor thread : group) {
+        if (thread.isShuttingDown()) {
+          return Optional.of("One of its threads has ended");
+        }
+      }
+    }
+    return BlockPool.SHARED.isExhausted()
+        ? Optional.of("Its direct memory is used up")
+        : Optional.empty();
   }
 
   @Override

@@ -1,7 +1,9 @@
 package dev.firth.server.stream;
 
+import dev.firth.server.net.BodyBudget;
 import dev.firth.wire.Answer;
 import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
 import dev.firth.wire.Frames;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
@@ -21,12 +23,15 @@ final class Answers {
 
   private final StreamServer server;
   private final Link link;
+  private final BodyBudget.Claim unread;
+  private boolean charged;
   final boolean firstProtocol;
   private @Nullable Gathered first;
   private @Nullable Gathered last;
   private String lastOwner = "";
 
-  Answers(StreamServer server, Link link, boolean firstProtocol) {
+  Answers(StreamServer server, Link link, BodyBudget.Claim unread, boolean firstProtocol) {
+    this.unread = unread;
     this.firstProtocol = firstProtocol;
     this.server = server;
     this.link = link;
@@ -62,6 +67,20 @@ final class Answers {
       }
       last = first == null ? null : last;
       link.write(out.flip());
+    }
+    charge();
+  }
+
+  /** Charges the budget for what the other end has not taken, and hangs up if it is spent. */
+  void charge() {
+    long bytes = link.isOpen() ? link.backlogBytes() : 0;
+    if (charged || bytes > 0) {
+      charged = bytes > 0;
+      try {
+        unread.resize(bytes);
+      } catch (FirthException _) {
+        link.close();
+      }
     }
   }
 }

@@ -5,6 +5,8 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.WriteBufferWaterMark;
+import java.io.Reader;
 import java.nio.ByteBuffer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,6 +23,8 @@ final class ChannelLink extends ChannelInboundHandlerAdapter implements Link {
     this.channel = channel;
     this.reader = reader;
     this.slabs = slabs;
+    // Less than this is not charged to the budget, so it must be little for each connection.
+    channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(1 << 10, 2 << 10));
     channel.pipeline().addLast(this);
   }
 
@@ -34,8 +38,10 @@ final class ChannelLink extends ChannelInboundHandlerAdapter implements Link {
   }
 
   @Override
-  public boolean isBackedUp() {
-    return !channel.isWritable();
+  public long backlogBytes() {
+    return channel.isWritable()
+        ? 0
+        : channel.config().getWriteBufferLowWaterMark() + channel.bytesBeforeWritable();
   }
 
   @Override
@@ -53,6 +59,9 @@ final class ChannelLink extends ChannelInboundHandlerAdapter implements Link {
     ByteBuf bytes = (ByteBuf) message;
     try {
       reader.read(bytes);
+      if (reader.hasHadItsTurn()) {
+        channel.config().setAutoRead(false);
+      }
     } finally {
       slabs.retire(bytes);
     }
@@ -60,12 +69,18 @@ final class ChannelLink extends ChannelInboundHandlerAdapter implements Link {
 
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
+    if (reader.hasHadItsTurn()) {
+      channel.eventLoop().execute(() -> channel.config().setAutoRead(channel.isWritable()));
+    }
     reader.turnEnded();
   }
 
   @Override
   public void channelWritabilityChanged(ChannelHandlerContext context) {
     channel.config().setAutoRead(channel.isWritable());
+    if (channel.isWritable()) {
+      reader.drained();
+    }
   }
 
   @Override

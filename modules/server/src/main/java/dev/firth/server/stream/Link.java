@@ -15,6 +15,16 @@ sealed interface Link permits ChannelLink, SocketLink {
     /** Views of the bytes stay valid until {@link Slabs#retire} has dealt with their buffer. */
     void read(ByteBuf bytes);
 
+    /**
+     * Whether it has had its share of this turn, so that other connections should be read first.
+     */
+    default boolean hasHadItsTurn() {
+      return false;
+    }
+
+    /** Some of what was written and had to wait has now been sent. */
+    default void drained() {}
+
     /** Nothing more will be read in this turn. */
     void turnEnded();
 
@@ -32,8 +42,12 @@ sealed interface Link permits ChannelLink, SocketLink {
   /** The buffer must be direct, and is free again on return. */
   void write(ByteBuffer bytes);
 
-  /** Whether written bytes wait here because the other end does not take them. */
-  boolean isBackedUp();
+  /** The memory of the written bytes that wait here because the other end does not take them. */
+  long backlogBytes();
+
+  default boolean isBackedUp() {
+    return backlogBytes() > 0;
+  }
 
   boolean isOpen();
 

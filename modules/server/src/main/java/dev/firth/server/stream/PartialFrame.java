@@ -23,9 +23,9 @@ final class PartialFrame {
   private int seen;
   private @Nullable FirthException refusal;
 
-  PartialFrame(BodyBudget budget) {
+  PartialFrame(BodyBudget.Claim memory) {
     bytes = ByteBufAllocator.DEFAULT.directBuffer(PREFIX_BYTES);
-    memory = budget.open();
+    this.memory = memory;
   }
 
   /** The size, with its length, of the frame that starts at the buffer's reader index. */
@@ -55,6 +55,7 @@ final class PartialFrame {
     int size = sizeAt(bytes);
     int count = Math.min(size - seen, in.readableBytes());
     seen += count;
+    memory.moved(count);
     if (refusal == null && seen > bytes.capacity()) {
       grow(Math.min(size, Math.max(FIRST_BYTES, 2 * seen)));
     }

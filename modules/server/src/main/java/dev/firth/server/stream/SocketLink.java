@@ -18,6 +18,7 @@ import io.netty.channel.unix.Buffer;
 import io.netty.channel.unix.Socket;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
+import java.io.Reader;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -114,6 +115,9 @@ final class SocketLink implements Link, EpollIoHandle {
         reader.read(slab.writerIndex(from + bytes));
       }
       more = bytes > 0 && (hungUp || from + bytes == slab.capacity());
+      if (reader.hasHadItsTurn()) {
+        break;
+      }
     }
     reader.turnEnded();
     if (more) {
@@ -148,6 +152,7 @@ final class SocketLink implements Link, EpollIoHandle {
     if (!waiting.isReadable()) {
       dropBacklog();
       watch();
+      reader.drained();
     }
   }
 
@@ -163,8 +168,8 @@ final class SocketLink implements Link, EpollIoHandle {
   }
 
   @Override
-  public boolean isBackedUp() {
-    return backlog != null;
+  public long backlogBytes() {
+    return backlog == null ? 0 : backlog.capacity();
   }
 
   @Override

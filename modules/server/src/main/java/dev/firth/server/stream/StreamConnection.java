@@ -1,6 +1,8 @@
 package dev.firth.server.stream;
 
 import dev.firth.server.auth.Caller;
+import dev.firth.server.net.BodyBudget;
+import dev.firth.server.net.Connections;
 import dev.firth.server.net.Refusals;
 import dev.firth.wire.Answer;
 import dev.firth.wire.FirthException;
@@ -16,7 +18,6 @@ import org.jspecify.annotations.Nullable;
  * alone; bytes that are not frames end the connection.
  */
 final class StreamConnection implements Link.Reader {
-  private static final long STALLED_MS = 30_000;
   private static final long IDLE_MS = 600_000;
 
   /** This much in one turn means that the socket's buffer may be what limits the sender. */
@@ -25,22 +26,32 @@ final class StreamConnection implements Link.Reader {
   /** As does this much, if it ends inside a frame: a new socket takes only about 64 kB. */
   private static final int CUT_OFF_BYTES = 32 << 10;
 
+  /** A client that has sent this many frames in one turn lets the thread's others be read first. */
+  private static final int FRAMES_PER_TURN = 2_048;
+
   final Answers answers;
 
   private final StreamServer server;
   private final Link link;
+  private final Channel channel;
+  private final boolean isPeer;
   private final Admission admission;
   private @Nullable PartialFrame partial;
   private long reassureAtMs;
   private long turnBytes;
+  private int turnFrames;
+  private boolean pingedThisTurn;
+  private boolean usedLately = true;
   private long sinceBytesMs;
   private long sinceFrameMs;
 
   StreamConnection(StreamServer server, Channel channel, Caller caller, Sender sender) {
     this.server = server;
+    this.channel = channel;
+    isPeer = sender == Sender.PEER;
     link = Link.of(channel, this, server.slabs);
-    answers = new Answers(server, link, sender == Sender.FIRST_CLIENT);
-    admission = new Admission(server, caller, answers, sender == Sender.PEER);
+    answers = new Answers(server, link, claim(), sender == Sender.FIRST_CLIENT);
+    admission = new Admission(server, caller, answers, isPeer);
   }
 
   @Override
@@ -60,8 +71,28 @@ final class StreamConnection implements Link.Reader {
     server.relay.count(bytes);
   }
 
+  private BodyBudget.Claim claim() {
+    return server.budget.openFor(Refusals.closer(channel));
+  }
+
+  @Override
+  public boolean hasHadItsTurn() {
+    return turnFrames >= FRAMES_PER_TURN && !isPeer;
+  }
+
+  @Override
+  public void drained() {
+    answers.charge();
+  }
+
   @Override
   public void turnEnded() {
+    turnFrames = 0;
+    pingedThisTurn = false;
+    if (!usedLately && sinceFrameMs == 0) {
+      usedLately = true;
+      Connections.used(channel);
+    }
     if (turnBytes >= (partial == null ? BULK_BYTES : CUT_OFF_BYTES)) {
       server.relay.hurry();
     }
@@ -83,7 +114,7 @@ final class StreamConnection implements Link.Reader {
       }
     }
     if (partial == null) {
-      partial = new PartialFrame(server.budget);
+      partial = new PartialFrame(claim());
       reassureAtMs = server.loop.nowMs() + Timeouts.REASSURE_MS / 2;
     }
     PartialFrame frame = partial;
@@ -98,18 +129,27 @@ final class StreamConnection implements Link.Reader {
 
   private void serve(ByteBuffer frame, @Nullable FirthException refusal) {
     sinceFrameMs = 0;
+    turnFrames++;
     int tag = Frames.tag(frame);
     try {
       if (refusal != null) {
         throw refusal;
       }
       switch (Frames.type(frame)) {
-        case Frames.PING -> server.relay.ping(answers);
+        case Frames.PING -> ping();
         case Frames.ASK -> admission.admit(Frames.getAsk(frame, server.tables), tag);
         default -> admission.admit(Frames.getShare(frame, server.tables), tag);
       }
     } catch (RuntimeException e) {
       answers.send(tag, Refusals.answer(e));
+    }
+  }
+
+  /** One pong answers all the pings of a turn. */
+  private void ping() {
+    if (!pingedThisTurn) {
+      pingedThisTurn = true;
+      server.relay.ping(answers);
     }
   }
 
@@ -122,10 +162,11 @@ final class StreamConnection implements Link.Reader {
 
   /** Closes the connection if it holds memory for a sender that has stopped, or is long unused. */
   void age(long elapsedMs) {
+    usedLately = false;
     sinceBytesMs += elapsedMs;
     sinceFrameMs += elapsedMs;
     boolean holdsMemory = partial != null || link.isBackedUp();
-    if (sinceFrameMs > IDLE_MS || (holdsMemory && sinceBytesMs > STALLED_MS)) {
+    if (sinceFrameMs > IDLE_MS || (holdsMemory && sinceBytesMs > BodyBudget.STALLED_MS)) {
       link.close();
     }
   }
@@ -133,6 +174,7 @@ final class StreamConnection implements Link.Reader {
   @Override
   public void closed() {
     server.closed(this);
+    answers.charge();
     if (partial != null) {
       partial.release();
       partial = null;

@@ -25,6 +25,8 @@ import dev.firth.wire.Timeouts;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -39,6 +41,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.types.Types;
@@ -52,7 +55,7 @@ class StreamServerTest {
   private static final long RELOAD_MS = 100;
 
   private final ManualLoop loop = new ManualLoop(1);
-  private final BodyBudget budget = new BodyBudget(1 << 20);
+  private final BodyBudget budget = new BodyBudget(1 << 20, loop::nowMs);
   private final List<String> submitted = new ArrayList<>();
   private Answer pingAnswer = Answer.PONG;
   private final Writes writes = new FakeWrites();
@@ -246,6 +249,27 @@ class StreamServerTest {
 
     assertThat(channel.isOpen()).isFalse();
     assertThat(budget.used()).isZero();
+  }
+
+  @Test
+  void answersThatAreNotReadAreChargedAndTakenBackWhenMemoryIsShort() {
+    channel
+        .pipeline()
+        .addFirst(
+            new ChannelOutboundHandlerAdapter() {
+              @Override
+              public void flush(ChannelHandlerContext context) {}
+            });
+    ByteBuf bad = Unpooled.directBuffer();
+    IntStream.rangeClosed(1, 2_000).forEach(n -> bad.writeBytes(frame(n, share("i".repeat(257)))));
+    send(channel, bad);
+    assertThat(budget.used()).isGreaterThan(100_000);
+
+    loop.advance(Timeouts.SILENT_MS + 1);
+    budget.open().grow(800_000);
+    channel.runPendingTasks();
+
+    assertThat(channel.isOpen()).isFalse();
   }
 
   @Test

@@ -1,0 +1,62 @@
+package dev.firth.server.flight;
+
+import dev.firth.server.ingest.Intake;
+import dev.firth.server.ingest.Receipt;
+import dev.firth.server.ingest.Spread;
+import dev.firth.wire.Timeouts;
+import dev.firth.wire.UnaskedWindow;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/**
+ * What one call may submit now. While its buckets are crowded, or it has much out, it takes no
+ * message that has not been granted room, so HTTP/2's window holds its sender back.
+ */
+final class Allowance {
+  private final UnaskedWindow window = new UnaskedWindow();
+  private final Intake intake;
+  private final Executor home;
+  private boolean crowded;
+  private long grantedBytes;
+  private long grantedAtMs;
+
+  Allowance(Intake intake, Executor home) {
+    this.intake = intake;
+    this.home = home;
+  }
+
+  boolean permits(long cost) {
+    return hasGrant() || (!crowded && window.fits(cost));
+  }
+
+  /** As {@link Intake#ask}, and keeps what is granted for the next messages. */
+  CompletableFuture<Long> ask(Spread spread, int writes, long bytes, long first, long waitedMs) {
+    return intake
+        .ask(spread, writes, bytes, first, waitedMs, home)
+        .thenApply(
+            granted -> {
+              grantedBytes = granted;
+              grantedAtMs = intake.nowMs();
+              crowded |= granted == 0;
+              return granted;
+            });
+  }
+
+  /** Notes that a message is being submitted, and tells whether that is on a grant. */
+  boolean spend(long cost, int messageBytes) {
+    boolean granted = hasGrant();
+    grantedBytes -= messageBytes;
+    window.sent(cost);
+    return granted;
+  }
+
+  void answered(long cost, Receipt receipt) {
+    crowded = receipt.callsForAsking();
+    window.ended(cost, !crowded);
+  }
+
+  /** An owner keeps the room for only so long. */
+  private boolean hasGrant() {
+    return grantedBytes > 0 && intake.nowMs() - grantedAtMs < Timeouts.OVERDUE_MS;
+  }
+}

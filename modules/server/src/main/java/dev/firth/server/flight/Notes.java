@@ -1,0 +1,73 @@
+package dev.firth.server.flight;
+
+import dev.firth.runtime.Json;
+import dev.firth.server.ingest.Intake;
+import dev.firth.wire.Answer;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import dev.firth.wire.Timeouts;
+import io.netty.util.concurrent.EventExecutor;
+import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * What an {@link UpgradedCall} carries besides batches and their results: asks and grants, as in
+ * the stream protocol, and signs of life. Each is JSON in {@code app_metadata}.
+ */
+final class Notes {
+  /** A sender's {@link dev.firth.wire.Ask}. The bucket is its guess, for a call that is new. */
+  record Ask(int bucket, int writes, long bytes, int firstBytes, int waitedMs) {
+    static Ask parse(ByteBuffer metadata) {
+      byte[] json = new byte[metadata.remaining()];
+      metadata.duplicate().get(json);
+      Ask ask;
+      try {
+        ask = Json.read(json, Ask.class);
+      } catch (RuntimeException e) {
+        throw new FirthException(ErrorCode.INVALID, "A message without a batch must be an ask", e);
+      }
+      if (ask.bucket < 0 || ask.waitedMs < 0 || ask.writes < 1 || ask.firstBytes < 1) {
+        throw new FirthException(ErrorCode.INVALID, "An ask needs a bucket and a first write");
+      }
+      return ask;
+    }
+  }
+
+  private final Results results;
+  private final Intake intake;
+  private final EventExecutor home;
+  private final Inbox inbox;
+
+  Notes(Results results, Intake intake, EventExecutor home, Inbox inbox) {
+    this.results = results;
+    this.intake = intake;
+    this.home = home;
+    this.inbox = inbox;
+    watch();
+  }
+
+  void grant(long bytes) {
+    results.note(Map.of("grant", bytes));
+  }
+
+  /** A sender cannot ping within a call, so the node speaks whenever it may be kept waiting. */
+  private void watch() {
+    if (results.isClosed()) {
+      return;
+    }
+    boolean awaited = inbox.takeArrivals() || results.isOwing();
+    if (!results.takeSpoken() && awaited) {
+      intake.ping(this::reassure, home);
+    }
+    var _ = home.schedule(this::watch, Timeouts.REASSURE_MS, TimeUnit.MILLISECONDS);
+  }
+
+  private void reassure(Answer answer) {
+    if (answer instanceof Answer.Refusal refusal) {
+      results.abort(new FirthException(refusal.code(), refusal.message()));
+    } else {
+      results.note(Map.of("alive", true));
+    }
+  }
+}

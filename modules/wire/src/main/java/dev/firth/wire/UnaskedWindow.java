@@ -1,0 +1,31 @@
+package dev.firth.wire;
+
+/**
+ * How much a sender may have out without an {@link Ask}. It starts small and, as TCP's does, grows
+ * with the acks to twice what is in use. So a steady flow never asks, and a burst does.
+ */
+public final class UnaskedWindow {
+  /** Enough for a robot's largest usual write, or for about a hundred small ones. */
+  private static final long LEAST_COST = 1 << 20;
+
+  private long limit = LEAST_COST;
+  private long out;
+
+  public static long costOf(long bytes, int shares) {
+    return bytes + (long) shares * Limits.SHARE_COST_BYTES;
+  }
+
+  public boolean fits(long cost) {
+    return out + cost <= limit;
+  }
+
+  public void sent(long cost) {
+    out += cost;
+  }
+
+  /** Takes an answer, or the loss of one. Only an ack from a calm bucket keeps the window open. */
+  public void ended(long cost, boolean calm) {
+    limit = calm ? Math.max(LEAST_COST, Math.min(limit + cost, 2 * out)) : LEAST_COST;
+    out -= cost;
+  }
+}

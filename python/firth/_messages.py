@@ -1,0 +1,75 @@
+"""The frames of `firth-arrow/1`: Arrow Flight's messages, each behind a flag and a length."""
+
+import json
+import struct
+from collections.abc import Iterator, Mapping
+from typing import Any
+
+import pyarrow as pa
+
+from firth._errors import FirthError, invalid, unavailable
+
+_PREFIX = struct.Struct(">BI")
+
+# Protobuf field numbers of FlightData, and of the path in its descriptor.
+_DESCRIPTOR, _HEADER, _METADATA, _BODY = 1, 2, 3, 1000
+_PATH = 3
+
+
+def opening(table: str, schema: pa.Schema) -> bytes:
+    path = b"".join(_field(_PATH, name.encode()) for name in table.rsplit(".", 1))
+    header = pa.ipc.read_message(schema.serialize()).metadata.to_pybytes()
+    return _frame(_field(_DESCRIPTOR, path) + _field(_HEADER, header))
+
+
+def ask(fields: Mapping[str, int]) -> bytes:
+    return _frame(_field(_METADATA, json.dumps(fields).encode()))
+
+
+def batch(write_id: str, rows: pa.RecordBatch) -> Iterator[bytes | memoryview]:
+    """A write's frames, in pieces: its dictionaries, if it has any, and then its rows."""
+    sink = pa.BufferOutputStream()
+    with pa.ipc.new_stream(sink, rows.schema) as writer:
+        writer.write_batch(rows)
+    for message in list(pa.ipc.MessageReader.open_stream(sink.getvalue()))[1:]:
+        head = _field(_HEADER, message.metadata.to_pybytes())
+        if message.type == "record batch":
+            head += _field(_METADATA, write_id.encode())
+        body = memoryview(message.body or b"").cast("B")
+        head += _varint(_BODY << 3 | 2) + _varint(len(body))
+        yield _PREFIX.pack(0, len(head) + len(body)) + head
+        yield body
+
+
+def take_answers(received: bytearray) -> Iterator[Any]:
+    """Removes each whole frame, and gives its JSON. Raises the failure that ends the call."""
+    while len(received) >= _PREFIX.size:
+        is_end, size = _PREFIX.unpack_from(received)
+        end = _PREFIX.size + size
+        if len(received) < end:
+            return
+        frame = bytes(received[_PREFIX.size : end])
+        del received[:end]
+        if is_end:
+            raise _failure(*frame.decode().split(" ", 1))
+        # A PutResult is one field: a tag, a length that ends at its first byte under 128, the JSON.
+        start = next(n for n in range(1, size) if frame[n] < 128) + 1
+        yield json.loads(frame[start:])
+
+
+def _failure(status: str, message: str) -> FirthError:
+    if status == "PERMISSION_DENIED":
+        return FirthError("forbidden", message)
+    return invalid(message) if status == "INVALID_ARGUMENT" else unavailable(message)
+
+
+def _frame(message: bytes) -> bytes:
+    return _PREFIX.pack(0, len(message)) + message
+
+
+def _field(number: int, value: bytes) -> bytes:
+    return _varint(number << 3 | 2) + _varint(len(value)) + value
+
+
+def _varint(value: int) -> bytes:
+    return bytes([value]) if value < 128 else bytes([value & 127 | 128]) + _varint(value >> 7)
