@@ -47,6 +47,6 @@ public final class FlowLimits {
   /** A grant covers a sender's writes up to this much younger than the next sender's oldest. */
   public static final long TURN_MS = 500;
 
-  /** A flush is cut into this many parts of the window while the window is nearly used up. */
+  /** A full node cuts flushes, and grants room, in this many parts of its window. */
   public static final int WINDOW_PARTS = 32;
 }

@@ -95,6 +95,7 @@ public final class Backlog {
   private long reserved;
   private long bytes;
   private long replayUse;
+  private double idle = 1;
   private long lastCommitMs;
 
   /** {@code roomMade} is run after each payment. */
@@ -121,6 +122,25 @@ public final class Backlog {
   public long room() {
     long memory = context.bufferBytes() / 4 * 3 - memoryUsed();
     return Math.min(window.size() - totalDebt, memory) - reserved;
+  }
+
+  /**
+   * Whether more may be granted before what has been granted arrives. Receiving is most of a
+   * write's cost, so on a node without idle CPU more would only queue in the senders' connections,
+   * unseen, and ahead of their writes to other tables.
+   */
+  public boolean hasRoomInTransit() {
+    return reserved < part() + idle * (window.paid() + window.burst());
+  }
+
+  /** The most for one sender. Room that is granted is lost for a while if nothing is then sent. */
+  public long largestGrant() {
+    return Math.max(part(), (long) (room() * idle / 2));
+  }
+
+  /** Sets the part of its CPU that the node has lately needed. */
+  public void setBusy(double busy) {
+    idle = 1 - busy;
   }
 
   /**
@@ -186,9 +206,9 @@ public final class Backlog {
     long buffer = context.bufferBytes();
     long size = window.size();
     boolean tight = totalDebt + reserved > size / 4 * 3 || bytes > buffer / 2;
-    long part = Math.min(window.paid() + window.burst(), buffer) / WINDOW_PARTS;
+
     return memoryBytes >= Math.min(FlushWriter.FLUSH_BYTES / context.loop().scale(), buffer / 8)
-        || (tight && cost >= part);
+        || (tight && cost >= part());
   }
 
   boolean inDoubt() {
@@ -210,6 +230,11 @@ public final class Backlog {
 
   void committed() {
     lastCommitMs = context.loop().nowMs();
+  }
+
+  /** The step by which a full node moves: about a tenth of a second of its work. */
+  private long part() {
+    return Math.min(window.paid() + window.burst(), context.bufferBytes()) / WINDOW_PARTS;
   }
 
   /** The fuller of the buffer and of what an heir may replay, in bytes of the buffer. */

@@ -65,6 +65,9 @@ final class Admission {
   void submit(OwnedBucket bucket, Share share, Consumer<Answer> callback) {
     Backlog.Account account = bucket.table().account();
     boolean hasGrant = share.granted() && bucket.table().grants.redeem(cost(share));
+    if (hasGrant) {
+      serveSoon();
+    }
     boolean inTurn =
         hasGrant
             ? bucket.shares.isEmpty() || bucket.tookPrevious(share)
@@ -158,7 +161,16 @@ final class Admission {
 
   private boolean eligible(OwnedTable table) {
     Backlog.Account account = table.account();
-    return account.stopReason() == null && (backlog.room() > 0 || account.withinShare());
+    return account.stopReason() == null
+        && (backlog.room() > 0 || account.withinShare())
+        && linesByTable.get(table) instanceof FairQueue<Line> ofTable
+        && ofTable.has(this::eligible);
+  }
+
+  private boolean eligible(Line line) {
+    return line == line.bucket.shares
+        || backlog.hasRoomInTransit()
+        || line.bucket.table().account().withinShare();
   }
 
   private void serveSoon() {
@@ -176,7 +188,7 @@ final class Admission {
         return;
       }
       FairQueue<Line> ofTable = requireNonNull(linesByTable.get(table));
-      Line line = requireNonNull(ofTable.first(_ -> true));
+      Line line = requireNonNull(ofTable.first(this::eligible));
       Waiter waiter = line.waiters.first();
       remove(waiter);
       long cost = waiter.ask == null ? admit(waiter) : grant(waiter, waiter.ask);
@@ -194,17 +206,18 @@ final class Admission {
 
   /**
    * A sender's writes were made at about even times since its oldest. It gets room for those that
-   * are older than the next sender's, and a few more, so all backlogs are taken about in order. It
-   * gets at most half of the room, which is lost for a while if it then sends nothing.
+   * are older than the next sender's, and for a turn more, so all backlogs are taken about in
+   * order. Turns grow with the wait, as larger grants cost fewer frames.
    */
   private long grant(Waiter waiter, Ask ask) {
     Line line = waiter.line;
     double part = 1;
     if (!line.isEmpty()) {
-      part = (line.waiters.first().madeMs - waiter.madeMs + TURN_MS) / (ask.waitedMs() + 1.0);
+      long turnMs = TURN_MS + ask.waitedMs() / 5;
+      part = (line.waiters.first().madeMs - waiter.madeMs + turnMs) / (ask.waitedMs() + 1.0);
     }
     double askedCost = ask.bytes() + (double) ask.shares() * SHARE_COST;
-    part = Math.min(Math.min(part, 1), Math.max(0, backlog.room()) / 2.0 / askedCost);
+    part = Math.min(Math.min(part, 1), backlog.largestGrant() / askedCost);
     long bytes = Math.max(ask.firstBytes(), (long) (ask.bytes() * part));
     long cost = bytes + Math.max(1, (long) (ask.shares() * part)) * SHARE_COST;
     Grants grants = line.bucket.table().grants;

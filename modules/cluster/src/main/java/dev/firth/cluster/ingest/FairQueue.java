@@ -62,6 +62,10 @@ final class FairQueue<T> {
     return null;
   }
 
+  boolean has(Predicate<T> eligible) {
+    return turns.stream().anyMatch(turn -> eligible.test(turn.member()));
+  }
+
   boolean isEmpty() {
     return turns.isEmpty();
   }

@@ -208,7 +208,9 @@ public final class Ingest {
       bucket.sample(Math.max(1, nowMs - lastSampleMs));
       load += bucket.load();
     }
-    double busy = Math.max(context.loop().busy(), admission.takeFullShare());
+    double cpu = context.loop().busy();
+    backlog().setBusy(cpu);
+    double busy = Math.max(cpu, admission.takeFullShare());
     usage = usage.then(new Usage(load, busy), nowMs - lastSampleMs);
     shortOfRoom = busy > Usage.SHORT_OF_ROOM;
     backlog().sharedFlushes().setShortOfRoom(shortOfRoom);

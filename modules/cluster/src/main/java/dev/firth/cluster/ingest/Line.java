@@ -52,6 +52,10 @@ final class Line {
     this.bucket = bucket;
   }
 
+  boolean hasOlderThan(long sinceMs) {
+    return !waiters.isEmpty() && waiters.first().madeMs < sinceMs;
+  }
+
   boolean isEmpty() {
     return waiters.isEmpty();
   }

@@ -220,7 +220,9 @@ public final class OwnedBucket {
   }
 
   private Answer ack(long offset, int rowCount, boolean duplicate) {
-    boolean crowded = !(asks.isEmpty() && shares.isEmpty());
+    // Asking costs two frames, so a short wait is better spent here.
+    long sinceMs = table.context().loop().nowMs() - FlowLimits.TURN_MS;
+    boolean crowded = asks.hasOlderThan(sinceMs) || shares.hasOlderThan(sinceMs);
     return new Answer.Ack(
         number, epoch, offset, rowCount, duplicate, table.context().self().url(), crowded);
   }
