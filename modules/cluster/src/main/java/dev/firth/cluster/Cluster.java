@@ -194,6 +194,11 @@ public final class Cluster implements Writes, Owners {
   }
 
   @Override
+  public boolean hasRoomForUpkeep() {
+    return !current.ingest.full();
+  }
+
+  @Override
   public CompletableFuture<byte[]> callByLetter(
       String incarnation, String operation, byte[] request) {
     return current.router.letterCalls().call(incarnation, operation, request);

@@ -13,6 +13,9 @@ public record Usage(long load, double busy) {
   /** A node that is busier than this is short of room: a burst or a failure would fill it. */
   public static final double SHORT_OF_ROOM = 0.75;
 
+  /** A node that is busier than this has no room: its queues grow with any burst. */
+  public static final double FULL = 0.85;
+
   /** Long enough that a burst or a compiler's spell moves no buckets. */
   private static final double MEMORY_MS = 12_000;
 

@@ -17,6 +17,11 @@ public interface Owners {
   /** Whether this node is short of room, or is leaving, so that another had better commit. */
   boolean full();
 
+  /** Whether work that can wait would now take nothing from writes. */
+  default boolean hasRoomForUpkeep() {
+    return true;
+  }
+
   /** Calls a handler that an incarnation registered with {@link #serveLetters}, by the store. */
   CompletableFuture<byte[]> callByLetter(String incarnation, String operation, byte[] request);
 

@@ -22,7 +22,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Compacts small files, drops rows that are too old, and finds orphaned files, in the tables that
- * this node tends. Nothing here is on the path of a write. Used on the loop.
+ * this node tends. Nothing here is on the path of a write, and all of it waits while the node is
+ * full. Used on the loop.
  */
 public final class Upkeep {
   private static final Logger LOG = LoggerFactory.getLogger(Upkeep.class);
@@ -115,7 +116,12 @@ public final class Upkeep {
       return;
     }
     Futures.on(
-        visits.run(1, () -> stopped ? completedFuture(0L) : table.visit()),
+        visits.run(
+            1,
+            () ->
+                stopped || !context.owners().hasRoomForUpkeep()
+                    ? completedFuture(Pace.SHORTEST_MS)
+                    : table.visit()),
         waitMs -> after(waitMs, () -> visit(name, table)),
         error -> {
           LOG.warn("Upkeep of {} failed, and will be tried again: {}", name, error.toString());

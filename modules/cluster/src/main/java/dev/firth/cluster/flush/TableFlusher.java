@@ -1,7 +1,6 @@
 package dev.firth.cluster.flush;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.cluster.Context;
 import dev.firth.cluster.FlowLimits;

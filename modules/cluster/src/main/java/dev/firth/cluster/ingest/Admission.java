@@ -213,7 +213,7 @@ final class Admission {
     Line line = waiter.line;
     double part = 1;
     if (!line.isEmpty()) {
-      long turnMs = TURN_MS + ask.waitedMs() / 5;
+      long turnMs = TURN_MS + ask.waitedMs() / 2;
       part = (line.waiters.first().madeMs - waiter.madeMs + turnMs) / (ask.waitedMs() + 1.0);
     }
     double askedCost = ask.bytes() + (double) ask.shares() * SHARE_COST;

@@ -43,7 +43,7 @@ public final class Ingest {
   private long lastSampleMs;
   private long load;
   private Usage usage = Usage.NONE;
-  private boolean shortOfRoom;
+  private double busy;
   private boolean draining;
 
   public Ingest(Context context, WriteIds ids, BooleanSupplier heartbeatsLand) {
@@ -187,7 +187,12 @@ public final class Ingest {
 
   /** Whether the node was nearly full in the last second. */
   public boolean shortOfRoom() {
-    return shortOfRoom;
+    return busy > Usage.SHORT_OF_ROOM;
+  }
+
+  /** Whether the node has no room at all, so that whatever can wait or go elsewhere should. */
+  public boolean full() {
+    return busy > Usage.FULL || backlog().behind();
   }
 
   private boolean mayAdopt(KnownTable known, int number, long epoch) {
@@ -210,10 +215,10 @@ public final class Ingest {
     }
     double cpu = context.loop().busy();
     backlog().setBusy(cpu);
-    double busy = Math.max(cpu, admission.takeFullShare());
+    busy = Math.max(cpu, admission.takeFullShare());
     usage = usage.then(new Usage(load, busy), nowMs - lastSampleMs);
-    shortOfRoom = busy > Usage.SHORT_OF_ROOM;
-    backlog().sharedFlushes().setShortOfRoom(shortOfRoom);
+
+    backlog().sharedFlushes().setShortOfRoom(shortOfRoom());
     lastSampleMs = nowMs;
   }
 }

@@ -174,8 +174,7 @@ public final class Balancer {
     }
     Capacity fastest = Collections.max(others, comparingDouble(Capacity::most));
     boolean worthIt =
-        ingest.usage().busy() > Usage.SHORT_OF_ROOM * TOLERANCE_AT_REST
-            && fastest.most() > survey.own().most() * TOLERANCE;
+        ingest.usage().busy() > Usage.FULL && fastest.most() > survey.own().most() * TOLERANCE;
     return worthIt
         ? give(lightest, fastest.member(), (long) fastest.most(), lightLoad)
         : Futures.done();

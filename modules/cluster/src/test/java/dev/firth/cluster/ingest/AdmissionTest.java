@@ -88,7 +88,7 @@ class AdmissionTest {
     loop.advance(100);
 
     assertThat(granted.keySet()).containsExactly("old", "middle", "young");
-    assertThat(granted).containsEntry("old", 100_000L).containsEntry("young", 1_000_000L);
+    assertThat(granted).containsEntry("old", 599_900L).containsEntry("young", 1_000_000L);
   }
 
   @Test
@@ -116,16 +116,30 @@ class AdmissionTest {
     ask(bucket, "first", 0);
     ask(bucket, "second", 0);
     loop.advance(100);
-    assertThat(granted).isEqualTo(Map.of("first", 100L));
+    assertThat(granted).containsOnlyKeys("first");
     loop.advance(FlowLimits.GRANT_MS);
     assertThat(granted).containsOnlyKeys("first", "second");
 
     send("unasked", null);
-    submit(bucket, share(bucket, "asked", null, SMALL).asGranted());
+    submit(bucket, share(bucket, "asked", null, ByteBuffer.allocate(2 * MB)).asGranted());
     submit(bucket, share(bucket, "false claim", null, SMALL).asGranted());
 
     assertThat(bucket.knows("asked")).isCompletedWithValue(true);
     assertThat(bucket.nextOffset()).isOne();
+  }
+
+  @Test
+  void aNodeWithoutIdleCpuGrantsMoreOnlyAsGrantsArrive() {
+    setRoom(32 * MB);
+    ingest.backlog().setBusy(1);
+    IntStream.range(0, 10).forEach(n -> ask(bucket, "sender " + n, 0));
+    loop.advance(100);
+    assertThat(granted).hasSize(2);
+
+    submit(bucket, share(bucket, "asked", null, ByteBuffer.allocate(MB)).asGranted());
+    loop.advance(1);
+
+    assertThat(granted).hasSize(3);
   }
 
   @Test
