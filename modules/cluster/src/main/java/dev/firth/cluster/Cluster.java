@@ -210,8 +210,8 @@ public final class Cluster implements Writes, Owners {
   }
 
   @Override
-  public CompletableFuture<List<End>> ends(TableRef table, List<Integer> buckets) {
-    return current.ends.find(table, buckets);
+  public CompletableFuture<Ends> ends(TableRef table, List<Integer> buckets, long cutMs) {
+    return current.ends.find(table, buckets, cutMs);
   }
 
   @Override
@@ -233,11 +233,6 @@ public final class Cluster implements Writes, Owners {
   @Override
   public void doubt(String incarnation) {
     current.roster.member(incarnation).ifPresent(current.health::doubt);
-  }
-
-  @Override
-  public boolean soleOwner(TableRef table) {
-    return current.ingest.ownsAll(table);
   }
 
   @Override

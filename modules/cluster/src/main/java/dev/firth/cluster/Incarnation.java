@@ -71,7 +71,7 @@ final class Incarnation {
     balancer = new Balancer(context, ingest, health, mover);
     closer = new Closer(context, tables, ingest, directory);
     router = new Router(context, tables, owners, ingest, directory, health);
-    ends = new StreamEnds(context, ingest, directory);
+    ends = new StreamEnds(context, ingest, directory, pulse::provenMs);
     atlas = new Atlas(context, directory);
     IdCollector.start(context, owners, settings.graceMs());
     context.life().onEnd(_ -> ids.close());

@@ -119,17 +119,12 @@ final class TestNode implements Peers, Owners {
   public void serveLetters(String operation, Function<byte[], CompletableFuture<byte[]>> handler) {}
 
   @Override
-  public CompletableFuture<List<End>> ends(TableRef table, List<Integer> buckets) {
+  public CompletableFuture<Ends> ends(TableRef table, List<Integer> buckets, long cutMs) {
     throw new UnsupportedOperationException();
   }
 
   @Override
   public boolean reachesStore() {
-    return true;
-  }
-
-  @Override
-  public boolean soleOwner(TableRef table) {
     return true;
   }
 

@@ -12,7 +12,7 @@ final class ClockStoriesTest {
     Story story = new Story(seed, 1);
     Stream stream = story.stream(0);
     story.writeFor(stream, 3_000);
-    story.rig.checks().wallClocksAreWrong();
+    story.rig.checks().wallClocksAreWrong(3_600_000);
     story.rig.running().forEach(host -> host.setWallError(3_600_000));
     story.writeFor(stream, 5_000);
     story.end();

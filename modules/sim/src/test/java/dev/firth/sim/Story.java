@@ -107,8 +107,17 @@ final class Story {
     return host(Json.read(record, BucketRecord.class).owner().name());
   }
 
+  /** The ID of the incarnation that owns a bucket. */
+  String incarnation(int bucket) {
+    return owner(bucket).node().status().self().id();
+  }
+
+  Head head() {
+    return Json.read(rig.store().peek(Keys.head(TABLE)), Head.class);
+  }
+
   Host committer() {
-    return host(Json.read(rig.store().peek(Keys.head(TABLE)), Head.class).committer().name());
+    return host(head().committer().name());
   }
 
   private Host host(String name) {

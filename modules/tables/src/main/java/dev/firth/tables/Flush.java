@@ -2,16 +2,43 @@ package dev.firth.tables;
 
 import dev.firth.tables.manifest.Entries;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Uploaded files that hold exactly the rows of some offset ranges. A version takes a flush whole,
  * and only if every range starts at the head's offset for its bucket.
  *
- * @param oldestAckMs the wall time at which the oldest of the rows was logged
- * @param throughMs the wall time before which everything acknowledged for these buckets is in this
- *     flush or an earlier one
+ * <p>Each share has a time of day that lies between its sending and its acknowledgement.
+ *
+ * @param ranges an empty one says where an idle bucket of the same owner ends
+ * @param oldestAckMs the time of the first share
+ * @param throughMs no share in the flush is later than this, and no later share of these buckets is
+ *     earlier
  */
 public record Flush(List<Range> ranges, List<Entries> files, long oldestAckMs, long throughMs) {
   /** The offsets {@code from} up to, but not including, {@code to}. */
-  public record Range(int bucket, long from, long to) {}
+  public record Range(int bucket, long from, long to) {
+    public boolean idle() {
+      return from == to;
+    }
+  }
+
+  /** The ranges that have rows. An idle bucket may move on without making the flush stale. */
+  public Stream<Range> rows() {
+    return ranges.stream().filter(range -> !range.idle());
+  }
+
+  public boolean continues(List<Long> offsets) {
+    return rows().allMatch(range -> offsets.get(range.bucket()) == range.from());
+  }
+
+  public boolean isBelow(List<Long> offsets) {
+    return rows().allMatch(range -> offsets.get(range.bucket()) >= range.to());
+  }
+
+  /** Whether some of its rows lie below the offsets and some do not, so it can never be taken. */
+  public boolean isSplitBy(List<Long> offsets) {
+    return !isBelow(offsets)
+        && rows().anyMatch(range -> offsets.get(range.bucket()) > range.from());
+  }
 }

@@ -30,11 +30,11 @@ public interface Owners {
   /** A bucket's owner, by its record. A bucket that has none is given one. */
   CompletableFuture<Peer> locate(TableRef table, int bucket);
 
-  /** Where the buckets' streams end. A bucket whose owner does not answer is left out. */
-  CompletableFuture<List<End>> ends(TableRef table, List<Integer> buckets);
-
-  /** Whether this node owns every bucket of the table, so that no other has flushes to wait for. */
-  boolean soleOwner(TableRef table);
+  /**
+   * Has this node flush a table's rows up to a time, and tells where those of these buckets that it
+   * owns then end. If that takes too long, it tells how far it has come.
+   */
+  CompletableFuture<Ends> ends(TableRef table, List<Integer> buckets, long cutMs);
 
   /** Whether this node's heartbeats are landing. If not, its commits are unlikely to. */
   boolean reachesStore();
@@ -78,6 +78,13 @@ public interface Owners {
     UNWELL
   }
 
-  /** An offset past every row of a bucket that was acknowledged before it was asked for. */
+  /**
+   * Where buckets end: below each offset lie all the shares of that bucket before a time of day.
+   *
+   * @param flushing whether some of those are on offer, and not yet committed
+   */
+  record Ends(List<End> ends, long throughMs, boolean flushing) {}
+
+  /** One bucket's offset. */
   record End(int bucket, long offset) {}
 }

@@ -28,16 +28,16 @@ public interface StreamTables {
   CompletableFuture<Optional<StreamTable>> find(TableRef table);
 
   /**
-   * Offers flushes, in order, and answers with a head that is on the store and in which each of
-   * them is either taken or can never be; empty if the table has been dropped. The caller judges by
-   * the offsets. Offering a flush twice is harmless.
+   * Offers flushes, in order, and answers with a head that is on the store and in which all of them
+   * are taken, or one can never be, or they follow a flush that has not come in time; empty if the
+   * table has been dropped. The caller judges by the offsets. Offering a flush twice is harmless.
    *
    * <p>The flushes go to the table's committer, which is replaced if it fails. So this fails only
    * when the store does.
    */
   CompletableFuture<Optional<StreamTable>> commit(TableRef table, List<Flush> flushes);
 
-  /** As {@link #commit}, but the committer does not wait for other flushes: writers are waiting. */
+  /** As {@link #commit}, but without waiting for the next tick, as writers are waiting. */
   CompletableFuture<Optional<StreamTable>> commitUrgently(TableRef table, List<Flush> flushes);
 
   /** As {@link #commitUrgently}, for the last rows of an incarnation whose log is sealed. */

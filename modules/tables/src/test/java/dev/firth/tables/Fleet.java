@@ -1,5 +1,6 @@
 package dev.firth.tables;
 
+import static dev.firth.tables.Ticks.TICK_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.firth.runtime.Futures;
@@ -13,11 +14,8 @@ import java.util.stream.IntStream;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.Snapshot;
 
-/**
- * Every node of a cluster owns one bucket of a table, and flushes it on a shared two-second tick.
- */
+/** Every node of a cluster owns one bucket of a table, and flushes it on the table's ticks. */
 final class Fleet {
-  private static final long TICK_MS = 2_000;
 
   final TestCluster cluster;
   final StreamTable table;
@@ -29,6 +27,7 @@ final class Fleet {
 
   Fleet(TestCluster cluster) {
     this.cluster = cluster;
+    cluster.streaming = true;
     table = cluster.create(cluster.nodes.size());
     cluster.nodes.forEach(node -> cluster.loop.await(node.tables.streams().load(table.ref())));
   }
@@ -70,10 +69,11 @@ final class Fleet {
       return Futures.done();
     }
     long uploadMs = loop.random().nextLong(50, 201);
-    return loop.sleep(TICK_MS - loop.wallMs() % TICK_MS + uploadMs)
+    long tickMs = Ticks.from(table.ref(), loop.wallMs());
+    return loop.sleep(tickMs - loop.wallMs() + uploadMs)
         .thenCompose(
             _ -> {
-              Flush flush = cluster.flush(table, bucket, offset, offset + 1);
+              Flush flush = cluster.flush(table, bucket, offset, offset + 1, tickMs);
               flushed.add(TestCluster.uri(table, flush));
               long startMs = loop.nowMs();
               return cluster

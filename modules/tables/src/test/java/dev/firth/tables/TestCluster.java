@@ -49,11 +49,14 @@ final class TestCluster {
   final List<TableRef> closed = new ArrayList<>();
   final Set<String> frozen = new HashSet<>();
 
-  /** For some buckets, the offset that their owners have reached. The others' owners are silent. */
+  /** The offsets that the buckets' owners have reached. */
   final Map<Integer, Long> ends = new HashMap<>();
 
   /** For each node that is added from now on. */
   long memoryBytes = 16 << 20;
+
+  /** Whether more rows are always on their way, so that no bucket is ever idle. */
+  boolean streaming;
 
   boolean linksCut;
   boolean closeFails;
@@ -138,11 +141,17 @@ final class TestCluster {
   }
 
   Flush flush(StreamTable table, int bucket, long from, long to) {
+    return flush(table, bucket, from, to, loop.wallMs());
+  }
+
+  /** A flush of rows that were all logged at one time of day. */
+  Flush flush(StreamTable table, int bucket, long from, long to, long wallMs) {
+    ends.merge(bucket, to, Math::max);
     return new Flush(
         List.of(new Flush.Range(bucket, from, to)),
         List.of(Entries.of(table.layout().spec(), List.of(file(table, to - from)))),
-        loop.wallMs(),
-        loop.wallMs());
+        wallMs,
+        wallMs);
   }
 
   List<Long> commit(int node, StreamTable table, Flush... flushes) {

@@ -16,8 +16,10 @@ import dev.firth.wire.FirthException;
 import dev.firth.wire.Request;
 import dev.firth.wire.TableRef;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -32,6 +34,7 @@ final class TestNode implements Peers, Owners {
   CompletableFuture<Void> awake = Futures.done();
 
   private final Map<String, Function<byte[], CompletableFuture<byte[]>>> byLetter = new HashMap<>();
+  private final Set<String> doubted = new HashSet<>();
   private final TestCluster cluster;
   private final int index;
   private final Map<String, Function<byte[], CompletableFuture<byte[]>>> handlers = new HashMap<>();
@@ -103,7 +106,21 @@ final class TestNode implements Peers, Owners {
 
   @Override
   public CompletableFuture<Peer> locate(TableRef table, int bucket) {
-    return completedFuture(cluster.node(bucket % cluster.nodes.size()).self());
+    // A paused node's buckets have been taken over.
+    List<TestNode> running = cluster.nodes.stream().filter(node -> !node.paused).toList();
+    return completedFuture(running.get(bucket % running.size()).self());
+  }
+
+  @Override
+  public void doubt(String incarnation) {
+    doubted.add(incarnation);
+  }
+
+  @Override
+  public Condition condition(String incarnation) {
+    return cluster.linksCut && doubted.contains(incarnation)
+        ? Condition.OUT_OF_REACH
+        : Condition.WELL;
   }
 
   @Override
@@ -132,22 +149,15 @@ final class TestNode implements Peers, Owners {
   }
 
   @Override
-  public CompletableFuture<List<End>> ends(TableRef table, List<Integer> buckets) {
-    return completedFuture(
-        buckets.stream()
-            .filter(cluster.ends::containsKey)
-            .map(bucket -> new End(bucket, cluster.ends.get(bucket)))
-            .toList());
+  public CompletableFuture<Ends> ends(TableRef table, List<Integer> buckets, long cutMs) {
+    List<End> ends =
+        buckets.stream().map(b -> new End(b, cluster.ends.getOrDefault(b, 0L))).toList();
+    return completedFuture(new Ends(ends, cluster.streaming ? Long.MIN_VALUE : cutMs, false));
   }
 
   @Override
   public boolean reachesStore() {
     return true;
-  }
-
-  @Override
-  public boolean soleOwner(TableRef table) {
-    return cluster.nodes.size() == 1;
   }
 
   @Override

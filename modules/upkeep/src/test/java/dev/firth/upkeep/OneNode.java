@@ -171,17 +171,12 @@ final class OneNode implements Owners, Peers {
   public void serveLetters(String operation, Function<byte[], CompletableFuture<byte[]>> handler) {}
 
   @Override
-  public CompletableFuture<List<End>> ends(TableRef table, List<Integer> buckets) {
-    return completedFuture(List.of());
+  public CompletableFuture<Ends> ends(TableRef table, List<Integer> buckets, long cutMs) {
+    return completedFuture(new Ends(List.of(), cutMs, false));
   }
 
   @Override
   public boolean reachesStore() {
-    return true;
-  }
-
-  @Override
-  public boolean soleOwner(TableRef table) {
     return true;
   }
 

@@ -8,8 +8,11 @@ import dev.firth.cluster.KnownTable;
 import dev.firth.cluster.log.Section;
 import dev.firth.rows.PartitionLimits;
 import dev.firth.runtime.Futures;
+import dev.firth.runtime.Loop;
 import dev.firth.tables.Flush;
+import dev.firth.tables.Owners;
 import dev.firth.tables.StreamTable;
+import dev.firth.tables.Ticks;
 import dev.firth.tables.manifest.Entries;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
@@ -25,22 +28,17 @@ import org.slf4j.LoggerFactory;
  * Takes one table's durable rows on this node to a committed version: it cuts them into flushes,
  * uploads those side by side, and offers them in order.
  *
- * <p>All of a table's owners cut on the same wall-clock ticks, so that one commit takes the flushes
- * of all. A flush cut early for its size is uploaded at once, and offered with the tick's.
+ * <p>A share's time is that at which it became durable, and was acknowledged. All owners cut on the
+ * table's {@link Ticks}, and no flush reaches across one, so a version can hold exactly the shares
+ * before a tick. A flush cut early for its size is uploaded at once, and offered with the tick's.
  */
 public final class TableFlusher {
   private static final Logger LOG = LoggerFactory.getLogger(TableFlusher.class);
 
-  private static final long INTERVAL_MS = 1_500;
-
-  /** On a node with many active tables, whose commits are most of its requests. */
-  private static final long BUSY_INTERVAL_MS = 1_800;
-
-  private static final long QUIET_INTERVAL_MS = 2 * BUSY_INTERVAL_MS;
-
   /** Until its rows are this old, a flush waits for later ones of the same tick to be uploaded. */
   private static final long GATHER_MS = 3_000;
 
+  /** A table that takes less than this may be flushed on every other tick. */
   private static final long BUSY_BYTES_PER_MS = 1_000;
 
   /** So many files take seconds to store, and have no time to wait for their tick. */
@@ -48,8 +46,8 @@ public final class TableFlusher {
       PartitionLimits.PARTITIONS / 2L * FlowLimits.FILE_COST;
 
   private static final long RETRY_MS = 500;
-  private static final long DOUBT_MS = 50;
   private static final long SLOW_MS = 7_500;
+  private static final long NO_CUT = Long.MAX_VALUE;
 
   private static final class Job {
     final List<Section> sections = new ArrayList<>();
@@ -58,6 +56,8 @@ public final class TableFlusher {
     final long firstSlot;
     final long sinceMs;
     final long oldestAckWallMs;
+    long newestAckWallMs;
+    long throughMs;
     long bytes;
     long cost;
     long cutMs;
@@ -65,6 +65,8 @@ public final class TableFlusher {
     long uploadedMs;
     boolean due;
     boolean urgent;
+    boolean offered;
+    boolean covered;
     @Nullable Flush uploaded;
 
     Job(long firstSlot, long sinceMs, long oldestAckWallMs, FileAccount.Debt files) {
@@ -82,6 +84,7 @@ public final class TableFlusher {
   private final Backlog backlog;
   private final Backlog.Account account;
   private final FlushWriter writer;
+  private final FlushOffers offers;
   private final ArrayDeque<Job> jobs = new ArrayDeque<>();
   private @Nullable Job filling;
 
@@ -89,8 +92,13 @@ public final class TableFlusher {
   private long lastTickMs;
   private boolean busy;
 
-  private boolean tickSet;
-  private boolean committing;
+  /** The time of day of the next cut, while any rows wait for one. */
+  private long cutWallMs = NO_CUT;
+
+  /** The last time of day at which the committer has asked for a cut. */
+  private long askedWallMs = Long.MIN_VALUE;
+
+  private Loop.Timer timer = () -> {};
   private boolean closed;
 
   public TableFlusher(Context context, KnownTable table, Backlog backlog) {
@@ -99,11 +107,22 @@ public final class TableFlusher {
     this.backlog = backlog;
     this.account = backlog.openAccount();
     this.writer = new FlushWriter(context);
+    this.offers = new FlushOffers(context, table, backlog);
     this.lastTickMs = context.loop().nowMs();
   }
 
   public Backlog.Account account() {
     return account;
+  }
+
+  /** Starts to speak for a bucket, whose rows so far end at an offset. */
+  public void hold(int bucket, long offset) {
+    offers.hold(bucket, offset);
+  }
+
+  /** Stops speaking for a bucket. This must come before anything lets another node write to it. */
+  public void release(int bucket) {
+    offers.release(bucket);
   }
 
   /** Takes over a section that has become durable. */
@@ -114,43 +133,69 @@ public final class TableFlusher {
       account.owe(-section.cost());
       return;
     }
+    long wallMs = context.loop().wallMs();
+    if (wallMs > cutWallMs) {
+      // The timer is late, and this section belongs to the next version.
+      tick();
+    }
     Job job = filling;
     if (job == null) {
-      job =
-          new Job(
-              section.slot(),
-              context.loop().nowMs(),
-              section.loggedWallMs(),
-              account.files.openDebt());
+      job = new Job(section.slot(), context.loop().nowMs(), wallMs, account.files.openDebt());
       filling = job;
       jobs.addLast(job);
       backlog.setActive(this, true);
     }
     job.sections.add(section);
+    job.newestAckWallMs = wallMs;
     job.bytes += section.memoryBytes();
     job.cost += section.cost();
     job.files.addThrough(section.slot());
     bytesSinceTick += section.memoryBytes();
     if (backlog.flushEarly(job.bytes, job.cost) || job.files.cost() >= EARLY_FILES_COST) {
-      cut();
+      cut(wallMs);
     }
-    if (!tickSet) {
-      tickSet = true;
-      context.life().after(untilTickMs(), this::tick);
+    if (cutWallMs == NO_CUT) {
+      long tickMs = Ticks.from(table.ref(), wallMs, quiet() ? 2 : 1);
+      setCut(askedWallMs >= wallMs ? Math.min(askedWallMs, tickMs) : tickMs);
     }
+  }
+
+  /** Cuts at a time of day that the committer asks for, unless rows on both sides are one flush. */
+  public void cutAt(long wallMs) {
+    askedWallMs = wallMs;
+    if (cutWallMs != NO_CUT && wallMs < cutWallMs) {
+      boolean possible = requireNonNull(jobs.peekLast()).newestAckWallMs <= wallMs;
+      setCut(
+          possible
+              ? wallMs
+              : Math.min(cutWallMs, Ticks.from(table.ref(), context.loop().wallMs())));
+    }
+  }
+
+  /** Where this node's buckets end with the flushes on offer, and until when, at the latest. */
+  public Owners.Ends ends(long latestWallMs) {
+    long throughMs =
+        jobs.stream()
+            .filter(job -> !job.offered)
+            .mapToLong(job -> job.oldestAckWallMs)
+            .reduce(latestWallMs, Math::min);
+    return new Owners.Ends(offers.ends(), throughMs, !jobs.isEmpty());
   }
 
   /** Flushes without waiting for the tick. Completes when a head covers all rows added so far. */
   public CompletableFuture<Void> flushNow() {
     CompletableFuture<Void> all = jobs.isEmpty() ? Futures.done() : jobs.getLast().committed;
     jobs.forEach(job -> job.urgent = true);
-    flush();
+    flush(context.loop().wallMs());
     return all;
   }
 
   /** Drops everything, because the table is gone or the log now belongs to an heir. */
   public void close() {
     closed = true;
+    offers.close();
+    timer.cancel();
+    cutWallMs = NO_CUT;
     account.files.close();
     if (filling != null) {
       discard(filling);
@@ -163,6 +208,19 @@ public final class TableFlusher {
     dropped.forEach(job -> job.committed.completeExceptionally(stopped));
   }
 
+  /**
+   * The age of the oldest row that this node has yet to upload and offer. From then on a row waits
+   * only for other nodes.
+   */
+  public long oldestOwedMs() {
+    long nowMs = context.loop().nowMs();
+    return jobs.stream()
+        .filter(job -> !job.offered)
+        .mapToLong(job -> nowMs - job.sinceMs)
+        .max()
+        .orElse(0);
+  }
+
   public long oldestInvisibleMs() {
     return jobs.isEmpty() ? 0 : context.loop().nowMs() - jobs.getFirst().sinceMs;
   }
@@ -171,13 +229,18 @@ public final class TableFlusher {
     return jobs.isEmpty() ? Long.MAX_VALUE : jobs.getFirst().firstSlot;
   }
 
-  private long untilTickMs() {
-    // A spread table's rows may also have to wait out the death of a committer on another node.
-    boolean brisk = busy || table.buckets() >= KnownTable.SPREAD_FROM_BUCKETS;
-    long intervalMs =
-        !backlog.manyTables() ? INTERVAL_MS : brisk ? BUSY_INTERVAL_MS : QUIET_INTERVAL_MS;
-    long phaseMs = context.loop().wallMs() + table.ref().hashCode();
-    return intervalMs - Math.floorMod(phaseMs, intervalMs);
+  /**
+   * Whether to skip every other tick, on a node whose commits are most of its requests. A spread
+   * table's rows may not, as they may also have to wait out the death of another node.
+   */
+  private boolean quiet() {
+    return !busy && backlog.manyTables() && table.buckets() < KnownTable.SPREAD_FROM_BUCKETS;
+  }
+
+  private void setCut(long wallMs) {
+    cutWallMs = wallMs;
+    timer.cancel();
+    timer = context.loop().schedule(Math.max(0, wallMs + 1 - context.loop().wallMs()), this::tick);
   }
 
   private void tick() {
@@ -185,30 +248,36 @@ public final class TableFlusher {
     busy = bytesSinceTick * context.loop().scale() > BUSY_BYTES_PER_MS * (nowMs - lastTickMs);
     bytesSinceTick = 0;
     lastTickMs = nowMs;
-    tickSet = false;
-    flush();
+    flush(cutWallMs);
   }
 
-  private void flush() {
-    cut();
+  /** Makes all rows so far due. None of them is later than the time, and no other is earlier. */
+  private void flush(long throughMs) {
+    timer.cancel();
+    cutWallMs = NO_CUT;
+    cut(throughMs);
+    if (jobs.peekLast() instanceof Job last && !last.due) {
+      last.throughMs = throughMs;
+    }
     jobs.forEach(job -> job.due = true);
-    maybeCommit();
+    maybeOffer();
   }
 
-  private void cut() {
+  private void cut(long throughMs) {
     if (filling != null) {
       Job job = filling;
       filling = null;
       account.files.flushWasCut();
       job.cutMs = context.loop().nowMs();
-      write(job, context.loop().wallMs());
+      job.throughMs = throughMs;
+      write(job);
     }
   }
 
-  private void write(Job job, long throughMs) {
+  private void write(Job job) {
     Futures.on(
         account
-            .pay(job.cost, job.sinceMs, () -> encodeAndUpload(job, throughMs))
+            .pay(job.cost, job.sinceMs, () -> encodeAndUpload(job))
             .thenCompose(Uploading::flush),
         flush -> {
           account.hold(-job.bytes);
@@ -216,7 +285,7 @@ public final class TableFlusher {
           maybePause(flush);
           job.uploaded = flush;
           job.uploadedMs = context.loop().nowMs();
-          maybeCommit();
+          maybeOffer();
         },
         error -> {
           if (job.sections.isEmpty()) {
@@ -225,15 +294,13 @@ public final class TableFlusher {
             context.life().end("a flush of " + table + " failed: " + error.getMessage());
           } else {
             LOG.error("Could not encode rows of {}; they stay in the log", table, error);
-            context
-                .loop()
-                .schedule(RETRY_MS, closed ? () -> discard(job) : () -> write(job, throughMs));
+            context.loop().schedule(RETRY_MS, closed ? () -> discard(job) : () -> write(job));
           }
         });
   }
 
   /** A flush of very many files leaves the queue of flushes early, as it would block it. */
-  private CompletableFuture<Uploading> encodeAndUpload(Job job, long throughMs) {
+  private CompletableFuture<Uploading> encodeAndUpload(Job job) {
     StreamTable current = table.current();
     List<Section> sections = List.copyOf(job.sections);
     return writer
@@ -246,7 +313,7 @@ public final class TableFlusher {
               encoded.afterEachFile(job.files::payOne);
               CompletableFuture<Flush> upload =
                   writer.upload(
-                      current, context.self().id(), encoded, job.oldestAckWallMs, throughMs);
+                      current, context.self().id(), encoded, job.oldestAckWallMs, job.throughMs);
               return encoded.leadingFilesStored().thenApply(_ -> new Uploading(upload));
             });
   }
@@ -267,74 +334,43 @@ public final class TableFlusher {
     job.files.close();
   }
 
-  private void maybeCommit() {
-    List<Job> due = jobs.stream().takeWhile(job -> job.due).toList();
+  private void maybeOffer() {
+    List<Job> due = jobs.stream().dropWhile(job -> job.offered).takeWhile(job -> job.due).toList();
     List<Job> ready = due.stream().takeWhile(job -> job.uploaded != null).toList();
-    boolean worthWaiting = ready.size() < due.size() && oldestInvisibleMs() < GATHER_MS;
-    if (committing || ready.isEmpty() || worthWaiting) {
+    if (ready.isEmpty() || (ready.size() < due.size() && oldestOwedMs() < GATHER_MS)) {
       return;
     }
-    committing = true;
-    if (backlog.inDoubt()) {
-      // Heirs may be rescuing these rows, and a commit of some would make them start again.
-      commitAfter(DOUBT_MS);
-      return;
+    List<Flush> flushes = new ArrayList<>();
+    for (Job job : ready) {
+      job.offered = true;
+      Flush flush = requireNonNull(job.uploaded);
+      flushes.add(new Flush(flush.ranges(), flush.files(), job.oldestAckWallMs, job.throughMs));
     }
-    List<Flush> flushes = ready.stream().map(job -> requireNonNull(job.uploaded)).toList();
-    Futures.on(
-        ready.getFirst().urgent
-            ? context.streams().commitUrgently(table.ref(), flushes)
-            : context.streams().commit(table.ref(), flushes),
-        head -> {
-          committing = false;
-          table.learn(head);
-          if (!closed && head.isPresent()) {
-            settle(ready, head.get());
-          }
-        },
-        error -> {
-          LOG.warn("Could not commit to {}; trying again: {}", table, error.toString());
-          commitAfter(RETRY_MS);
-        });
+    Futures.logFailure(
+        offers.offer(flushes, ready.getLast().urgent).thenRun(() -> settle(ready)),
+        "Committing to " + table);
   }
 
-  private void commitAfter(long delayMs) {
-    context
-        .life()
-        .after(
-            delayMs,
-            () -> {
-              committing = false;
-              maybeCommit();
-            });
-  }
-
-  private void settle(List<Job> offered, StreamTable head) {
-    if (!offered.stream().allMatch(job -> covers(head, requireNonNull(job.uploaded)))) {
-      context.life().end("an heir has committed some of its rows of " + table);
-      return;
-    }
+  private void settle(List<Job> offered) {
     reportIfSlow(offered.getFirst());
-    offered.forEach(_ -> jobs.removeFirst());
+    offered.forEach(job -> job.covered = true);
+    List<Job> done = jobs.stream().takeWhile(job -> job.covered).toList();
+    done.forEach(_ -> jobs.removeFirst());
     backlog.committed();
     backlog.setActive(this, !jobs.isEmpty());
-    offered.forEach(job -> job.committed.complete(null));
-    maybeCommit();
+    done.forEach(job -> job.committed.complete(null));
   }
 
   private void reportIfSlow(Job job) {
-    if (oldestInvisibleMs() > SLOW_MS) {
+    long tookMs = context.loop().nowMs() - job.sinceMs;
+    if (tookMs > SLOW_MS) {
       LOG.warn(
           "Rows of {} took {} ms to become visible: {} to encode, {} to upload and {} to commit",
           table,
-          oldestInvisibleMs(),
+          tookMs,
           job.encodedMs - job.cutMs,
           job.uploadedMs - job.encodedMs,
           context.loop().nowMs() - job.uploadedMs);
     }
-  }
-
-  private static boolean covers(StreamTable head, Flush flush) {
-    return flush.ranges().stream().allMatch(r -> head.committed().get(r.bucket()) >= r.to());
   }
 }

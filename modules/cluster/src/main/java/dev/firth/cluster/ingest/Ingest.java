@@ -7,6 +7,7 @@ import dev.firth.cluster.KnownTable;
 import dev.firth.cluster.Usage;
 import dev.firth.cluster.Writes;
 import dev.firth.cluster.flush.Backlog;
+import dev.firth.cluster.flush.TableFlusher;
 import dev.firth.cluster.log.LogWriter;
 import dev.firth.cluster.log.Section;
 import dev.firth.ids.IdSnapshot;
@@ -17,6 +18,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -141,9 +143,8 @@ public final class Ingest {
     return draining;
   }
 
-  public boolean ownsAll(TableRef ref) {
-    return tables.get(ref) instanceof OwnedTable table
-        && table.buckets().size() == table.known().buckets();
+  public Optional<TableFlusher> flusher(TableRef ref) {
+    return Optional.ofNullable(tables.get(ref)).map(OwnedTable::flusher);
   }
 
   public List<OwnedTable> tables() {

@@ -76,12 +76,14 @@ public final class OwnedTable {
     }
     spentEpochs[bucket.number()] = bucket.epoch();
     buckets[bucket.number()] = bucket;
+    flusher.hold(bucket.number(), bucket.nextOffset());
   }
 
   /** Forgets a bucket whose record has moved on, or whose table or incarnation has ended. */
   public void remove(OwnedBucket bucket) {
     if (buckets[bucket.number()] == bucket) {
       bucket.stopAccepting();
+      flusher.release(bucket.number());
       bucket.ids().close();
       buckets[bucket.number()] = null;
     }

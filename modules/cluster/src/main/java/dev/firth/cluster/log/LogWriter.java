@@ -92,7 +92,7 @@ public final class LogWriter {
     }
     Section section = open.sections.get(table);
     if (section == null) {
-      section = new Section(table, open.slot, context.loop().wallMs());
+      section = new Section(table, open.slot);
       open.sections.put(table, section);
     }
     open.bytes += entry.length();
@@ -189,7 +189,11 @@ public final class LogWriter {
       return;
     }
     ByteBuf body =
-        Segment.encode(batch.slot, List.copyOf(batch.sections.values()), context.allocator());
+        Segment.encode(
+            batch.slot,
+            context.loop().wallMs(),
+            List.copyOf(batch.sections.values()),
+            context.allocator());
     open = new Batch(batch.slot + 1);
     replayBytesBefore.put(open.slot, replayBytes);
     inFlight.addLast(batch);

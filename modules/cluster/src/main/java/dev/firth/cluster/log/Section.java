@@ -19,7 +19,6 @@ import java.util.List;
 public final class Section {
   private final TableRef table;
   private final long slot;
-  private final long loggedWallMs;
   private final List<ByteBuf> chunks = new ArrayList<>();
   private ByteBuffer entries = ByteBuffer.allocate(Entry.MAX_BYTES);
   private int rowBytes;
@@ -27,10 +26,9 @@ public final class Section {
   private int memoryBytes;
   private long cost;
 
-  Section(TableRef table, long slot, long loggedWallMs) {
+  Section(TableRef table, long slot) {
     this.table = table;
     this.slot = slot;
-    this.loggedWallMs = loggedWallMs;
   }
 
   /** Adds a share, and returns how much more memory the section now holds. */
@@ -93,10 +91,6 @@ public final class Section {
 
   public long slot() {
     return slot;
-  }
-
-  public long loggedWallMs() {
-    return loggedWallMs;
   }
 
   void addCost(long more) {

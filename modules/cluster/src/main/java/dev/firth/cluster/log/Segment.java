@@ -49,8 +49,13 @@ record Segment(boolean seal, List<Part> parts) {
     return Unpooled.wrappedBuffer(finish(header(SEAL, slot, 0)));
   }
 
-  /** Encodes a segment that shares the sections' chunks. The caller releases it. */
-  static ByteBuf encode(long slot, List<Section> sections, ByteBufAllocator allocator) {
+  /**
+   * Encodes a segment that shares the sections' chunks. The caller releases it.
+   *
+   * @param wallMs the time now, which is after each share was sent and before it is acknowledged
+   */
+  static ByteBuf encode(
+      long slot, long wallMs, List<Section> sections, ByteBufAllocator allocator) {
     // Small sections go first and together, so that an heir reads them all in one request.
     List<Section> bySize =
         sections.stream().sorted(Comparator.comparingInt(Section::rowBytes)).toList();
@@ -64,7 +69,7 @@ record Segment(boolean seal, List<Part> parts) {
       UUID uuid = section.table().uuid();
       front.putLong(uuid.getMostSignificantBits()).putLong(uuid.getLeastSignificantBits());
       putText(front, section.table().name().toString());
-      front.putLong(section.loggedWallMs()).putInt(section.rowBytes());
+      front.putLong(wallMs).putInt(section.rowBytes());
       front.putInt(section.entries().remaining()).put(section.entries());
     }
     SummedBody body = new SummedBody(allocator);

@@ -123,6 +123,7 @@ public final class Mover {
 
   private CompletableFuture<BucketRecords.Read> handOver(
       OwnedBucket bucket, Function<OwnedBucket, Optional<Member>> to, IdSnapshot ids) {
+    bucket.table().flusher().release(bucket.number());
     return directory
         .records()
         .handOver(BucketRecords.of(bucket), to.apply(bucket).orElse(null), ids)

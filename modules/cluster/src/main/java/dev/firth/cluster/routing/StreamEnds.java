@@ -3,96 +3,64 @@ package dev.firth.cluster.routing;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.cluster.Context;
-import dev.firth.cluster.Member;
+import dev.firth.cluster.flush.TableFlusher;
 import dev.firth.cluster.ingest.Ingest;
-import dev.firth.cluster.ingest.OwnedBucket;
-import dev.firth.cluster.ownership.BucketRecords;
 import dev.firth.cluster.ownership.Directory;
 import dev.firth.runtime.Futures;
-import dev.firth.runtime.Json;
+import dev.firth.runtime.Loop;
 import dev.firth.tables.Owners;
-import dev.firth.tables.Owners.End;
 import dev.firth.wire.TableRef;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 
 /**
- * Answers {@link Owners#ends}. Each bucket's record is read first, so an owner that has since been
- * fenced still knows of every write that was acknowledged before the call.
+ * Answers {@link Owners#ends}. A node that has been frozen may not know it yet, while its buckets
+ * take writes elsewhere. So it speaks for them only up to its last proof of life.
  */
 public final class StreamEnds {
-  private static final String OPERATION = "ends";
-  private static final long TIMEOUT_MS = 1_000;
+  /** A heartbeat is sent and lands within this time, and so does a flush. */
+  private static final long PATIENCE_MS = 700;
 
-  /** A question for an owner, with the epoch at which it should hold each bucket. */
-  private record Question(TableRef table, Map<Integer, Long> epochs) {}
+  private static final long LOOK_EVERY_MS = 25;
 
-  private record Ends(List<End> ends) {}
-
-  private final Context context;
+  private final Loop loop;
   private final Ingest ingest;
   private final Directory directory;
+  private final LongSupplier provenMs;
 
-  public StreamEnds(Context context, Ingest ingest, Directory directory) {
-    this.context = context;
+  /** {@code provenMs} is a time on the loop's clock before which this node had not been frozen. */
+  public StreamEnds(Context context, Ingest ingest, Directory directory, LongSupplier provenMs) {
+    this.loop = context.loop();
     this.ingest = ingest;
     this.directory = directory;
-    context
-        .peers()
-        .serve(
-            OPERATION,
-            request ->
-                completedFuture(Json.write(new Ends(answer(Json.read(request, Question.class))))));
+    this.provenMs = provenMs;
   }
 
-  public CompletableFuture<List<End>> find(TableRef table, List<Integer> buckets) {
-    return Futures.map(buckets, bucket -> directory.peek(table, bucket))
+  public CompletableFuture<Owners.Ends> find(TableRef table, List<Integer> buckets, long cutMs) {
+    long untilMs = loop.nowMs() + PATIENCE_MS;
+    // A node may have been given a bucket without hearing of it, and adopts it by looking.
+    CompletableFuture<Void> adopted =
+        Futures.each(
+            buckets.stream().filter(bucket -> !ingest.holds(table, bucket)).toList(),
+            bucket -> directory.locate(table, bucket));
+    return Futures.within(loop, PATIENCE_MS, "Adopting buckets", adopted)
+        .handle((_, _) -> ingest.flusher(table))
         .thenCompose(
-            reads -> {
-              List<End> ends = new ArrayList<>();
-              Map<Member, Question> questions = new LinkedHashMap<>();
-              for (BucketRecords.Read read : reads) {
-                Member owner = read.record().owner();
-                if (owner == null) {
-                  ends.add(new End(read.bucket(), read.record().ids().through()));
-                } else {
-                  questions
-                      .computeIfAbsent(owner, _ -> new Question(table, new LinkedHashMap<>()))
-                      .epochs()
-                      .put(read.bucket(), read.record().epoch());
-                }
+            flusher -> {
+              if (flusher.isEmpty()) {
+                return completedFuture(new Owners.Ends(List.of(), cutMs, false));
               }
-              return Futures.each(
-                      questions.entrySet(),
-                      e -> ask(e.getKey(), e.getValue()).thenAccept(ends::addAll))
-                  .thenApply(_ -> ends);
+              flusher.get().cutAt(cutMs);
+              return once(flusher.get(), cutMs, untilMs);
             });
   }
 
-  private CompletableFuture<List<End>> ask(Member owner, Question question) {
-    return context.isSelf(owner)
-        ? completedFuture(answer(question))
-        : context
-            .peers()
-            .call(owner.url(), OPERATION, Json.write(question), TIMEOUT_MS)
-            .thenApply(reply -> Json.read(reply, Ends.class).ends())
-            .exceptionally(_ -> List.of());
-  }
-
-  private List<End> answer(Question question) {
-    List<End> ends = new ArrayList<>();
-    question
-        .epochs()
-        .forEach(
-            (number, epoch) -> {
-              OwnedBucket bucket = ingest.accepting(question.table(), number);
-              if (bucket != null && bucket.epoch() >= epoch) {
-                ends.add(new End(number, bucket.nextOffset()));
-              }
-            });
-    return ends;
+  private CompletableFuture<Owners.Ends> once(TableFlusher flusher, long cutMs, long untilMs) {
+    long provenWallMs = loop.wallMs() - (loop.nowMs() - provenMs.getAsLong());
+    Owners.Ends ends = flusher.ends(provenWallMs);
+    return ends.throughMs() >= cutMs || loop.nowMs() >= untilMs
+        ? completedFuture(ends)
+        : loop.sleep(LOOK_EVERY_MS).thenCompose(_ -> once(flusher, cutMs, untilMs));
   }
 }

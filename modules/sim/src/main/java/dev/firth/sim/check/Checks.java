@@ -49,9 +49,9 @@ public final class Checks {
     return ledger;
   }
 
-  /** The grace period is measured on wall clocks, so it is no longer checked. */
-  public void wallClocksAreWrong() {
-    tables.ignoreGrace();
+  /** A cut in time may now be off by as much, and the grace period is no longer checked. */
+  public void wallClocksAreWrong(long byMs) {
+    tables.allowClockError(byMs);
   }
 
   /** Runs until all writes are visible and nothing is left half done, or fails. */

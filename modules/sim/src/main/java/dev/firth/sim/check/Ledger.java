@@ -46,6 +46,7 @@ public final class Ledger {
   public void sending(Write write) {
     if (write.sentMs < 0) {
       write.sentMs = world.nowMs();
+      write.sentWallMs = world.wallMs();
       write.sentAfterReplacement = replaced.contains(write.history.table);
       deadlines.sent(write);
     }
@@ -72,6 +73,7 @@ public final class Ledger {
     }
     if (!write.acknowledged()) {
       write.ackedMs = world.nowMs();
+      write.ackedWallMs = world.wallMs();
       deadlines.acknowledged(write);
     }
   }

@@ -51,6 +51,7 @@ final class TableChecker {
   private final World world;
   private final SimStore store;
   private final Ledger ledger;
+  private final CutChecker cuts;
   private final Map<TableName, HeadView> heads = new HashMap<>();
   private final Map<UUID, Table> tables = new HashMap<>();
   private long graceMs;
@@ -59,11 +60,13 @@ final class TableChecker {
     this.world = world;
     this.store = store;
     this.ledger = ledger;
+    this.cuts = new CutChecker(world, ledger);
     this.graceMs = graceMs;
   }
 
-  void ignoreGrace() {
+  void allowClockError(long ms) {
     graceMs = 0;
+    cuts.allowClockError(ms);
   }
 
   void headChanged(String key, byte[] bytes) {
@@ -137,6 +140,7 @@ final class TableChecker {
         }
         if (!synthetic) {
           requireWhole(uuid, table, head.offsets().size(), contents.rows());
+          cuts.check(uuid, head.offsets().size(), snapshot.path("summary"));
         }
       } else if (known.releasedMs != RETAINED || !known.manifestList.equals(manifestList)) {
         world.fail("P5 forward", "version " + number + " of " + head.name() + " was made twice");

@@ -12,9 +12,11 @@ public final class Write {
   final int rowCount;
   final @Nullable Write previous;
   long sentMs = -1;
+  long sentWallMs;
   boolean loggedAfterDrop;
   boolean sentAfterReplacement;
   long ackedMs = -1;
+  long ackedWallMs;
   long offset = -1;
   long epoch;
 

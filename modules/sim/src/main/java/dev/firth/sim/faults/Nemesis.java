@@ -192,7 +192,7 @@ public final class Nemesis {
 
   private void jumpClock(Host host) {
     long reachMs = world.oneOf(2_000L, 3_600_000L, 400 * DAY_MS);
-    rig.checks().wallClocksAreWrong();
+    rig.checks().wallClocksAreWrong(reachMs);
     host.setWallError(world.between(-reachMs, reachMs));
   }
 

@@ -10,6 +10,8 @@ import java.util.function.Function;
 
 /** Calls that must get through even when the network between two live nodes is cut. */
 final class Calls {
+  private static final long SILENCE_MS = Timing.REPLY_MS + Timing.CALL_MS;
+
   private final Loop loop;
   private final Owners owners;
   private final Peers peers;
@@ -29,16 +31,19 @@ final class Calls {
     return owners.condition(peer.id()) == Owners.Condition.OUT_OF_REACH;
   }
 
-  CompletableFuture<byte[]> direct(Peer peer, String operation, byte[] request, long timeoutMs) {
-    CompletableFuture<byte[]> answer = peers.call(peer.url(), operation, request, timeoutMs);
-    Futures.on(answer, _ -> {}, _ -> owners.doubt(peer.id()));
+  CompletableFuture<byte[]> direct(Peer peer, String operation, byte[] request) {
+    CompletableFuture<byte[]> answer = peers.call(peer.url(), operation, request, SILENCE_MS);
+    // Doubting a node as soon as it is late tells sooner whether it is dead or only out of reach.
+    Loop.Timer late =
+        loop.schedule(Timing.REPLY_MS + Timing.TRIP_MS, () -> owners.doubt(peer.id()));
+    Futures.on(answer.whenComplete((_, _) -> late.cancel()), _ -> {}, _ -> owners.doubt(peer.id()));
     return answer;
   }
 
   /** Calls through the store as well as directly, and gives the first answer. */
-  CompletableFuture<byte[]> bothWays(Peer peer, String operation, byte[] request, long timeoutMs) {
+  CompletableFuture<byte[]> bothWays(Peer peer, String operation, byte[] request) {
     CompletableFuture<byte[]> first = new CompletableFuture<>();
-    Futures.on(direct(peer, operation, request, timeoutMs), first::complete, _ -> {});
+    Futures.on(direct(peer, operation, request), first::complete, _ -> {});
     Futures.pipe(
         Futures.within(
             loop,

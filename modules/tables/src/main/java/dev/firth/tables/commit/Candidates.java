@@ -100,6 +100,11 @@ final class Candidates {
         ? completedFuture(new Answer(owners.full()))
         : peers
             .call(peer.url(), PROBE, new byte[0], Timing.CALL_MS)
-            .thenApply(reply -> Json.read(reply, Answer.class));
+            .thenApply(reply -> Json.read(reply, Answer.class))
+            .exceptionallyCompose(
+                error -> {
+                  owners.doubt(peer.id());
+                  return failedFuture(error);
+                });
   }
 }

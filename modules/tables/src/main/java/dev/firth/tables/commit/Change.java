@@ -2,9 +2,13 @@ package dev.firth.tables.commit;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.firth.tables.Flush;
 import dev.firth.tables.ImportTables;
+import dev.firth.tables.Peer;
+import dev.firth.tables.head.Head;
 import dev.firth.tables.rules.UpkeepRules;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -33,12 +37,46 @@ public sealed interface Change {
   record Once(String id, long since) {}
 
   /**
-   * Adds each flush that continues the head's offsets.
+   * Offers flushes for the next {@link Cut}.
    *
    * @param sealed for a rescue, the incarnation whose sealed log ends with these flushes
    */
-  record Flushes(UUID table, List<PackedFlush> flushes, @Nullable String sealed)
-      implements Change {}
+  record Flushes(UUID table, List<Flush> flushes, Peer sender, @Nullable String sealed)
+      implements Change {
+    boolean isBelow(List<Long> offsets) {
+      return flushes.stream().allMatch(flush -> flush.isBelow(offsets));
+    }
+
+    /** Whether the head holds all their rows. */
+    boolean madeIn(Head head) {
+      return offsets(head).filter(this::isBelow).isPresent();
+    }
+
+    /** Whether the head lacks some of them, and has not taken part of any from another node. */
+    boolean openIn(Head head) {
+      return offsets(head)
+          .filter(at -> !isBelow(at) && flushes.stream().noneMatch(flush -> flush.isSplitBy(at)))
+          .isPresent();
+    }
+
+    boolean continues(Head head) {
+      return offsets(head)
+          .filter(at -> flushes.stream().anyMatch(flush -> flush.continues(at)))
+          .isPresent();
+    }
+
+    /** Whether the sender owns every bucket, so that it had better commit for itself. */
+    boolean fromSoleOwner(Head head) {
+      return sealed == null
+          && offsets(head)
+              .filter(at -> flushes.stream().anyMatch(flush -> flush.ranges().size() == at.size()))
+              .isPresent();
+    }
+
+    private Optional<List<Long>> offsets(Head head) {
+      return head.visible(table).map(found -> found.progress().offsets());
+    }
+  }
 
   /** Creates a table, if the name is free and has had so many tables. */
   record Create(String metadata, long generation) implements Change {}

@@ -41,6 +41,15 @@ public final class Commits {
     this.calls = new Calls(context, peers);
     this.candidates = new Candidates(context, peers);
     calls.serve(Offer.OPERATION, request -> answer(Json.read(request, Offer.class)));
+    calls.serve(
+        Stragglers.OPERATION,
+        request -> {
+          Stragglers.Question asked = Json.read(request, Stragglers.Question.class);
+          return context
+              .owners()
+              .ends(asked.table(), asked.buckets(), asked.cutMs())
+              .thenApply(Json::write);
+        });
     peers.serve(
         WATCH,
         request -> {
@@ -82,7 +91,7 @@ public final class Commits {
   }
 
   private Role role(TableName name) {
-    return roles.computeIfAbsent(name, _ -> new Role(context, candidates, name));
+    return roles.computeIfAbsent(name, _ -> new Role(context, calls, candidates, name));
   }
 
   private CompletableFuture<byte[]> answer(Offer offer) {

@@ -5,20 +5,20 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Loop;
 import dev.firth.tables.Peer;
+import dev.firth.tables.StreamTable;
 import dev.firth.tables.head.Head;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.TableName;
-import dev.firth.wire.TableRef;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One table's queue on one node. It decides when to swap, and gives each swap all that waits.
+ * Flushes wait in a {@link FlushGathering} until they make a version.
  *
  * <p>Outside commits go in batches of their own, in turns with the rest. When one is refused as
  * stale, flushes and rewrites are held back for a moment so that its retry can get in.
@@ -26,12 +26,10 @@ import org.jspecify.annotations.Nullable;
 final class Committer {
   private static final int MAX_WAITING = 4096;
 
-  /** How long a flush waits for those of the other owners, which flush on the same tick. */
-  private static final long LINGER_MS = 250;
+  /** How often changes that are held back are looked at, when nothing else happens. */
+  private static final long REVIEW_MS = 100;
 
-  /** The least time from one commit of flushes to the next, a little under the shortest tick. */
-  private static final long PACE_MS = 900;
-
+  /** How long an outside writer has for its retry. */
   private static final long HOLD_MS = 4_000;
 
   /** The longest that one change is held, whatever the owners' clocks say. */
@@ -39,17 +37,11 @@ final class Committer {
 
   private static final long WATCH_MS = 2 * Commits.WATCH_EVERY_MS;
 
-  private record Waiting(
-      Change change,
-      long arrivedMs,
-      long holdLimitMs,
-      boolean urgent,
-      CompletableFuture<Outcome> outcome) {}
-
   private final Context context;
   private final Loop loop;
   private final TableName name;
   private final Swapper swapper;
+  private final FlushGathering flushes;
   private List<Waiting> outside = new ArrayList<>();
   private List<Waiting> others = new ArrayList<>();
   private Loop.Timer timer = () -> {};
@@ -63,28 +55,31 @@ final class Committer {
   private @Nullable Peer successor;
 
   private boolean outsideWentLast;
-  private long pacedUntilMs = Long.MIN_VALUE;
   private long heldUntilMs = Long.MIN_VALUE;
   private long usedMs;
 
-  Committer(Context context, TableName name) {
+  Committer(Context context, Calls calls, TableName name) {
     this.context = context;
     this.loop = context.loop();
     this.name = name;
     this.swapper = new Swapper(context, name);
+    this.flushes = new FlushGathering(context, calls, name, this::review);
   }
 
-  /** Queues a change. An urgent one waits for nothing but the swap that is under way. */
+  /** Queues a change. An urgent one waits neither for a tick nor for an outside writer. */
   CompletableFuture<Outcome> submit(Change change, boolean urgent) {
-    if (outside.size() + others.size() >= MAX_WAITING) {
+    if (size() >= MAX_WAITING) {
       return failedFuture(
           new FirthException(ErrorCode.OVERLOADED, "Too many commits are waiting for " + name));
     }
     usedMs = loop.nowMs();
     Waiting waiting =
-        new Waiting(change, usedMs, usedMs + holdableMs(change), urgent, new CompletableFuture<>());
-    boolean alone = change instanceof Change.Outside || change instanceof Change.Create;
-    (alone ? outside : others).add(waiting);
+        new Waiting(change, usedMs + holdableMs(change), urgent, new CompletableFuture<>());
+    switch (change) {
+      case Change.Flushes _ -> flushes.add(waiting);
+      case Change.Outside _, Change.Create _ -> outside.add(waiting);
+      default -> others.add(waiting);
+    }
     review();
     return waiting.outcome();
   }
@@ -95,7 +90,7 @@ final class Committer {
     swapper.watchUntil(usedMs + WATCH_MS);
   }
 
-  /** Queues a change, and names this node in the head at once, so that all others come here. */
+  /** Queues a change, and has the next swap name this node as the committer. */
   CompletableFuture<Outcome> takeOver(String last, Change change, boolean urgent) {
     replacing = last;
     return submit(change, urgent);
@@ -111,7 +106,11 @@ final class Committer {
   }
 
   boolean idleFor(long ms) {
-    return !swapping && others.isEmpty() && loop.nowMs() - usedMs > ms;
+    return !swapping && size() == 0 && loop.nowMs() - usedMs > ms;
+  }
+
+  private int size() {
+    return outside.size() + others.size() + flushes.size();
   }
 
   private long holdableMs(Change change) {
@@ -137,63 +136,43 @@ final class Committer {
       redirect(head);
       return;
     }
-    long dueMs = dueMs();
-    boolean due = dueMs <= loop.nowMs();
+    boolean held = loop.nowMs() < heldUntilMs;
+    Optional<FlushGathering.Ready> ready = flushes.ready(head, held);
+    boolean due =
+        ready.isPresent() || others.stream().anyMatch(w -> !held || loop.nowMs() >= w.limitMs());
     if (!outside.isEmpty() && !(due && outsideWentLast)) {
       List<Waiting> batch = outside;
       outside = new ArrayList<>();
-      run(batch, true);
+      run(batch, null, true);
     } else if (due) {
       List<Waiting> batch = others;
       others = new ArrayList<>();
-      run(batch, false);
-    } else if (replacing != null) {
-      run(List.of(), false);
-    } else if (!others.isEmpty()) {
-      timer = loop.schedule(dueMs - loop.nowMs(), this::review);
+      ready.ifPresent(found -> batch.addAll(found.offers()));
+      run(batch, ready.map(FlushGathering.Ready::cut).orElse(null), false);
+    } else if (replacing != null && spread(head)) {
+      // Its many owners should not have to wait for the cut to learn where to go.
+      run(new ArrayList<>(), null, false);
+    } else if (size() > 0) {
+      timer = loop.schedule(REVIEW_MS, this::review);
     }
+  }
+
+  private static boolean spread(Head head) {
+    return head.table() instanceof Head.Table table
+        && table.progress().buckets() >= StreamTable.SPREAD_FROM_BUCKETS;
   }
 
   private void redirect(Head head) {
     List<Waiting> all = new ArrayList<>(outside);
     all.addAll(others);
+    all.addAll(flushes.removeAll());
     outside = new ArrayList<>();
     others = new ArrayList<>();
     successor = null;
     all.forEach(waiting -> waiting.outcome().complete(Outcome.redirect(head)));
   }
 
-  /** When the first of the changes that are not outside commits should go. */
-  private long dueMs() {
-    long dueMs = Long.MAX_VALUE;
-    boolean gathered = gathered();
-    for (Waiting waiting : others) {
-      long readyMs = waiting.arrivedMs();
-      if (!waiting.urgent()) {
-        if (waiting.change() instanceof Change.Flushes offer
-            && !context.owners().soleOwner(new TableRef(offer.table(), name))) {
-          readyMs = Math.max(readyMs + (gathered ? 0 : LINGER_MS), pacedUntilMs);
-        }
-        readyMs = Math.max(readyMs, Math.min(heldUntilMs, waiting.holdLimitMs()));
-      }
-      dueMs = Math.min(dueMs, readyMs);
-    }
-    return dueMs;
-  }
-
-  /** Whether every bucket has a flush waiting. */
-  private boolean gathered() {
-    Set<Integer> buckets = new HashSet<>();
-    for (Waiting waiting : others) {
-      if (waiting.change() instanceof Change.Flushes offer) {
-        offer.flushes().forEach(flush -> flush.ranges().forEach(r -> buckets.add(r.bucket())));
-      }
-    }
-    Head.Table table = context.heads().cached(name).head().table();
-    return table != null && buckets.size() == table.progress().buckets();
-  }
-
-  private void run(List<Waiting> batch, boolean ofOutside) {
+  private void run(List<Waiting> batch, @Nullable Cut cut, boolean ofOutside) {
     swapping = true;
     swappingSinceMs = loop.nowMs();
     String last = replacing;
@@ -202,21 +181,23 @@ final class Committer {
     successor = null;
     outsideWentLast = ofOutside;
     List<Change> changes = batch.stream().map(Waiting::change).toList();
-    if (changes.stream().anyMatch(Change.Flushes.class::isInstance)) {
-      pacedUntilMs = loop.nowMs() + PACE_MS;
-    }
     Futures.on(
-        Futures.done().thenCompose(_ -> swapper.swap(changes, last, next)),
+        Futures.done().thenCompose(_ -> swapper.swap(changes, cut, last, next)),
         outcomes -> {
           if (ofOutside) {
             holdFor(outcomes);
           }
           for (int i = 0; i < batch.size(); i++) {
-            batch.get(i).outcome().complete(outcomes.get(i));
+            if (batch.get(i).change() instanceof Change.Flushes) {
+              flushes.settle(batch.get(i), outcomes.get(i));
+            } else {
+              batch.get(i).outcome().complete(outcomes.get(i));
+            }
           }
           finished();
         },
         error -> {
+          batch.addAll(flushes.removeAll());
           batch.forEach(waiting -> waiting.outcome().completeExceptionally(error));
           finished();
         });

@@ -12,12 +12,12 @@ import dev.firth.tables.StreamTable;
 import dev.firth.tables.head.Head;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
-import dev.firth.wire.TableRef;
 import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,27 +25,18 @@ import org.slf4j.LoggerFactory;
 /**
  * Takes one change to the committer that its table's head names.
  *
- * <p>When that node is silent or stalls, the head tells why. If the head names another by now, the
- * change goes there. If the head has moved, the committer is at work but out of reach, and the
- * change goes to it by letter. Otherwise it goes to the first of the {@link Candidates}, which is
- * asked to take the role over.
+ * <p>A committer that is silent here but alive on the store gets the change by letter. When it is
+ * gone, or stalls and the head stands still, the change goes to the first of the {@link
+ * Candidates}, which is asked to take the role over.
  */
 final class Delivery {
   private static final Logger LOG = LoggerFactory.getLogger(Delivery.class);
-
-  private static final long SILENCE_MS = Timing.REPLY_MS + Timing.CALL_MS;
 
   /** By now every promise is broken, and the caller may as well start again. */
   private static final long GIVE_UP_MS = 15_000;
 
   /** A larger change would not arrive in time. Its node takes the role over instead. */
   private static final int MAX_CALL_BYTES = 8 << 20;
-
-  private enum Fault {
-    SLOW,
-    SILENT,
-    SILENT_BY_LETTER
-  }
 
   private final Context context;
   private final Loop loop;
@@ -58,17 +49,11 @@ final class Delivery {
   private final long giveUpMs;
   private final Set<String> passedOver = new HashSet<>();
 
-  /** The committers that are at work, but have left a call unanswered. */
-  private final Set<String> byLetter = new HashSet<>();
-
   /** Lets a node know an offer again. One that was redirected must be made anew. */
   private String ticket;
 
   /** It doubles with each node that stalls, so that a commit that is slow anywhere gets made. */
   private long patienceMs = Timing.STALLED_MS;
-
-  /** The counter of a head from about when the change set out. A later head shows progress. */
-  private long startCounter;
 
   Delivery(
       Context context,
@@ -90,14 +75,9 @@ final class Delivery {
   }
 
   CompletableFuture<Outcome> start() {
-    // An heir has just read the head.
-    CompletableFuture<Head> known =
-        sealed() != null ? completedFuture(role.head()) : role.recentHead();
-    return known.thenCompose(
-        head -> {
-          startCounter = head.counter();
-          return toCommitter();
-        });
+    return role.head().visible().isPresent()
+        ? toCommitter()
+        : role.read().thenCompose(_ -> toCommitter());
   }
 
   private CompletableFuture<Outcome> toCommitter() {
@@ -116,9 +96,7 @@ final class Delivery {
   private CompletableFuture<Outcome> toCandidate(String replacing) {
     passedOver.add(replacing);
     CompletableFuture<Peer> chosen =
-        alone(replacing)
-            ? completedFuture(owners.self())
-            : candidates.successor(role.table(), passedOver);
+        alone() ? completedFuture(owners.self()) : candidates.successor(role.table(), passedOver);
     return chosen.thenCompose(candidate -> offer(candidate, replacing));
   }
 
@@ -128,19 +106,14 @@ final class Delivery {
 
   /**
    * Whether no other node is likely to have flushes for the table, so that there is nobody to agree
-   * with. A table of few buckets starts on one node, and has one heir.
+   * with. A table of few buckets lies on one node, and has one heir.
    */
-  private boolean alone(String replacing) {
+  private boolean alone() {
     boolean few =
         role.head().table() instanceof Head.Table table
             && table.progress().buckets() < StreamTable.SPREAD_FROM_BUCKETS;
-    boolean first = change instanceof Change.Flushes && replacing.equals(Offer.NOBODY);
-    return soleOwner() || (few && (first || sealed() != null));
-  }
-
-  private boolean soleOwner() {
-    return change instanceof Change.Flushes flushes
-        && owners.soleOwner(new TableRef(flushes.table(), role.table()));
+    boolean sole = change instanceof Change.Flushes offer && offer.fromSoleOwner(role.head());
+    return sole || (few && sealed() != null);
   }
 
   private @Nullable String sealed() {
@@ -150,13 +123,7 @@ final class Delivery {
   private CompletableFuture<Outcome> offer(Peer to, @Nullable String replacing) {
     Offer offer =
         new Offer(
-            ticket + replacing,
-            role.table(),
-            change,
-            urgent,
-            role.head().counter(),
-            replacing,
-            soleOwner() ? owners.self() : null);
+            ticket + replacing, role.table(), change, urgent, role.head().counter(), replacing);
     if (to.equals(owners.self())) {
       return role.accept(offer).thenCompose(outcome -> answered(to, offer, outcome));
     }
@@ -167,11 +134,11 @@ final class Delivery {
   }
 
   private CompletableFuture<Outcome> ask(Peer to, Offer offer, byte[] request, long limitMs) {
-    boolean letter = byLetter.contains(to.id()) || calls.outOfReach(to);
+    boolean letter = calls.outOfReach(to);
     CompletableFuture<byte[]> answer =
         letter
-            ? calls.bothWays(to, Offer.OPERATION, request, SILENCE_MS)
-            : calls.direct(to, Offer.OPERATION, request, SILENCE_MS);
+            ? calls.bothWays(to, Offer.OPERATION, request)
+            : calls.direct(to, Offer.OPERATION, request);
     watch(to, offer, answer, letter);
     Function<byte[], CompletableFuture<Outcome>> replied =
         bytes -> {
@@ -182,7 +149,7 @@ final class Delivery {
           if (reply.swappingMs() > Math.max(patienceMs, role.ownCommitMs())
               || loop.nowMs() > limitMs) {
             patienceMs *= 2;
-            return failed(to, offer, Fault.SLOW, "it is too slow");
+            return failed(to, offer, head -> head.counter() > offer.counter(), "it is too slow");
           }
           return replaced(to, offer) ? toCommitter() : ask(to, offer, request, limitMs);
         };
@@ -194,7 +161,7 @@ final class Delivery {
                     ? failed(
                         to,
                         offer,
-                        letter ? Fault.SILENT_BY_LETTER : Fault.SILENT,
+                        _ -> !letter && calls.outOfReach(to),
                         String.valueOf(error.get().getMessage()))
                     : replied.apply(answer.join()));
   }
@@ -219,11 +186,7 @@ final class Delivery {
   }
 
   private boolean madeIn(Head head) {
-    return change instanceof Change.Flushes offer
-        && head.visible(offer.table())
-            .map(table -> table.progress().offsets())
-            .filter(offsets -> offer.flushes().stream().allMatch(flush -> flush.isBelow(offsets)))
-            .isPresent();
+    return change instanceof Change.Flushes offer && offer.madeIn(head);
   }
 
   /** Whether the head now names a node that the offer neither went to nor asked to replace. */
@@ -238,18 +201,19 @@ final class Delivery {
       return completedFuture(outcome);
     }
     ticket = loop.nonce();
-    if (by.equals(owners.self()) && offer.replacing() != null) {
-      // This node may have chosen itself only because it can reach no other.
-      byLetter.add(Offer.idOf(role.head().committer()));
-    }
     // A node that the head names, and that says it is not the one, has started again since.
     return by.equals(role.head().committer()) && role.head().counter() == offer.counter()
         ? toCandidate(by.id())
         : toCommitter();
   }
 
-  /** Decides where to go after a node has failed the change. */
-  private CompletableFuture<Outcome> failed(Peer to, Offer offer, Fault fault, String why) {
+  /**
+   * Decides where to go after a node has failed the change.
+   *
+   * @param excused whether, given the head, the committer deserves another try
+   */
+  private CompletableFuture<Outcome> failed(
+      Peer to, Offer offer, Predicate<Head> excused, String why) {
     return role.read()
         .thenCompose(
             head -> {
@@ -260,14 +224,7 @@ final class Delivery {
                 // The silence may have been this node's own pause, and heirs may now be at work.
                 return failedFuture(Refusals.outOfTouch());
               }
-              boolean named = to.equals(head.committer());
-              boolean atWork =
-                  switch (fault) {
-                    case SLOW -> named && head.counter() > offer.counter();
-                    case SILENT -> named && head.counter() > startCounter && byLetter.add(to.id());
-                    case SILENT_BY_LETTER -> false;
-                  };
-              if (atWork || replaced(to, offer)) {
+              if (replaced(to, offer) || (to.equals(head.committer()) && excused.test(head))) {
                 return toCommitter();
               }
               LOG.warn("A commit to {} passes over {}: {}", role.table(), to.name(), why);

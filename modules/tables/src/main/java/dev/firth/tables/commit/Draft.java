@@ -20,7 +20,6 @@ import dev.firth.tables.rules.OutsideCommit;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.TableName;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -39,7 +38,6 @@ final class Draft {
   private final Uploads uploads;
   private final long nowMs;
   private final Map<String, Mark> imports;
-  private final List<PackedFlush> flushes = new ArrayList<>();
   private final @Nullable Peer named;
   private @Nullable TableDraft table;
   private Head.@Nullable Dropped dropped;
@@ -77,7 +75,7 @@ final class Draft {
   void apply(Change change) {
     changed |=
         switch (change) {
-          case Change.Flushes offer -> gather(offer);
+          case Change.Flushes _ -> false;
           case Change.Create create -> create(create, false);
           case Change.Drop drop -> dropVisible(drop);
           case Change.Outside outside ->
@@ -97,10 +95,11 @@ final class Draft {
         };
   }
 
-  /** Adds the flushes, as one version, and gives the next head if anything has changed. */
-  Optional<Next> finish(Merger.Merges merges, boolean publish, @Nullable Peer committer) {
-    if (table != null && !flushes.isEmpty()) {
-      changed |= table.addFlushes(flushes, merges);
+  /** Adds the cut, as one version, and gives the next head if anything has changed. */
+  Optional<Next> finish(
+      @Nullable Cut cut, Merger.Merges merges, boolean publish, @Nullable Peer committer) {
+    if (cut != null) {
+      changed |= find(cut.table()).map(found -> found.addFlushes(cut, merges)).orElse(false);
     }
     if (!changed && Objects.equals(committer, named)) {
       return Optional.empty();
@@ -132,13 +131,6 @@ final class Draft {
 
   private Optional<TableDraft> find(UUID uuid) {
     return Optional.ofNullable(table).filter(t -> !t.reserved() && t.uuid().equals(uuid));
-  }
-
-  private boolean gather(Change.Flushes offer) {
-    if (find(offer.table()).isPresent()) {
-      flushes.addAll(offer.flushes());
-    }
-    return false;
   }
 
   private boolean fence(UUID uuid) {
@@ -194,7 +186,6 @@ final class Draft {
         (_, mark) -> mark.state() == State.OPEN ? new Mark(State.ABORTED, mark.table(), 0) : mark);
     dropped = new Head.Dropped(gone.uuid(), gone.reserved() ? 0 : gone.buckets());
     table = null;
-    flushes.clear();
     return true;
   }
 

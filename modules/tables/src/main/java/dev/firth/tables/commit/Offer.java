@@ -12,7 +12,6 @@ import org.jspecify.annotations.Nullable;
  * @param counter that of the latest head that the sender knows of
  * @param replacing null for an offer to the committer. For one to a candidate, the incarnation that
  *     it should replace, or {@link #NOBODY}.
- * @param soleOwner the sender, if it owns every bucket and so had better commit for itself
  */
 record Offer(
     String ticket,
@@ -20,8 +19,7 @@ record Offer(
     Change change,
     boolean urgent,
     long counter,
-    @Nullable String replacing,
-    @Nullable Peer soleOwner) {
+    @Nullable String replacing) {
   static final String OPERATION = "tables.offer";
 
   /** Stands for the committer of a table that has yet to have one. */

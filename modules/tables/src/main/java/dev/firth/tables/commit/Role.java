@@ -38,14 +38,14 @@ final class Role {
 
   private record Rehearsal(long counter, long sinceMs, CompletableFuture<Head> headAfter) {}
 
-  Role(Context context, Candidates candidates, TableName table) {
+  Role(Context context, Calls calls, Candidates candidates, TableName table) {
     this.context = context;
     this.loop = context.loop();
     this.owners = context.owners();
     this.candidates = candidates;
     this.table = table;
-    this.committer = new Committer(context, table);
-    this.heardMs = loop.nowMs() - Timing.HOLD_MS;
+    this.committer = new Committer(context, calls, table);
+    this.heardMs = loop.nowMs();
   }
 
   TableName table() {
@@ -60,15 +60,6 @@ final class Role {
   Head head() {
     Head cached = cached();
     return heard.counter() > cached.counter() ? heard : cached;
-  }
-
-  /** As {@link #head}, but read anew if it may name a committer of long ago. */
-  CompletableFuture<Head> recentHead() {
-    Head known = head();
-    boolean recent =
-        owners.self().equals(known.committer())
-            || (known.committer() != null && loop.nowMs() < heardMs + Timing.HOLD_MS);
-    return recent ? completedFuture(known) : read();
   }
 
   void learn(Head head) {
@@ -133,7 +124,9 @@ final class Role {
 
   private CompletableFuture<Outcome> accept(Offer offer, Head head) {
     if (heldIn(head)) {
-      considerResigning(offer);
+      if (offer.change() instanceof Change.Flushes flushes) {
+        considerResigning(flushes, head);
+      }
       return committer.submit(offer.change(), offer.urgent());
     }
     String named = Offer.idOf(head.committer());
@@ -175,12 +168,10 @@ final class Role {
   }
 
   /** A sole owner commits best for itself, and a full node leaves the role to one with room. */
-  private void considerResigning(Offer offer) {
-    if (offer.soleOwner() != null) {
-      committer.handTo(offer.soleOwner());
-    } else if (offer.change() instanceof Change.Flushes
-        && owners.full()
-        && loop.nowMs() >= resignMs) {
+  private void considerResigning(Change.Flushes offer, Head head) {
+    if (offer.fromSoleOwner(head)) {
+      committer.handTo(offer.sender());
+    } else if (owners.full() && loop.nowMs() >= resignMs) {
       resignMs = loop.nowMs() + RESIGN_EVERY_MS;
       Futures.logFailure(
           candidates.withRoom(table).thenAccept(found -> found.ifPresent(committer::handTo)),

@@ -3,12 +3,12 @@ package dev.firth.tables.commit;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.runtime.Futures;
-import dev.firth.runtime.Loop;
 import dev.firth.store.Damage;
 import dev.firth.store.DamagedException;
 import dev.firth.tables.CompactionPauses;
 import dev.firth.tables.Definition;
 import dev.firth.tables.Flush;
+import dev.firth.tables.Owners;
 import dev.firth.tables.StreamTable;
 import dev.firth.tables.StreamTables;
 import dev.firth.tables.head.Head;
@@ -29,8 +29,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Tables as ingest sees them. */
 public final class Streams implements StreamTables {
-  private final Loop loop;
   private final Heads heads;
+  private final Owners owners;
   private final Commits commits;
   private final CompactionPauses pauses;
   private final Damage damage;
@@ -38,8 +38,8 @@ public final class Streams implements StreamTables {
 
   public Streams(Context context, Commits commits, CompactionPauses pauses) {
     this.pauses = pauses;
-    this.loop = context.loop();
     this.heads = context.heads();
+    this.owners = context.owners();
     this.commits = commits;
     this.damage = context.storage().damage();
   }
@@ -132,8 +132,8 @@ public final class Streams implements StreamTables {
             found ->
                 found.isEmpty()
                     ? completedFuture(Optional.empty())
-                    : loop.compute(() -> pack(flushes, found.get(), sealed))
-                        .thenCompose(change -> commits.submit(table.name(), change, urgent))
+                    : commits
+                        .submit(table.name(), change(flushes, found.get(), sealed), urgent)
                         .thenCompose(head -> view(table, head)));
   }
 
@@ -174,11 +174,10 @@ public final class Streams implements StreamTables {
     }
   }
 
-  private static Change pack(List<Flush> flushes, Definition table, @Nullable String sealed) {
-    return new Change.Flushes(
-        table.ref().uuid(),
-        flushes.stream().map(flush -> PackedFlush.of(flush, table)).toList(),
-        sealed);
+  private Change change(List<Flush> flushes, Definition table, @Nullable String sealed) {
+    // An unknown spec fails here, where it cannot fail the other owners' flushes too.
+    flushes.forEach(flush -> flush.files().forEach(entries -> table.spec(entries.specId())));
+    return new Change.Flushes(table.ref().uuid(), flushes, owners.self(), sealed);
   }
 
   private CompletableFuture<Optional<StreamTable>> view(TableRef table, Head head) {

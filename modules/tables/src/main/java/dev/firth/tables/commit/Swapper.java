@@ -33,7 +33,6 @@ final class Swapper {
   private final Loop loop;
   private final TableName name;
   private final Merger merger;
-  private final IdleBuckets idleBuckets;
   private long watchedUntilMs = Long.MIN_VALUE;
 
   private record Drafted(Optional<Draft.Next> next, List<Answer.@Nullable Refusal> refusals) {
@@ -47,7 +46,6 @@ final class Swapper {
     this.loop = context.loop();
     this.name = name;
     this.merger = new Merger(context, name);
-    this.idleBuckets = new IdleBuckets(context);
   }
 
   /** Until then, writes each version's metadata file with the version: somebody will load it. */
@@ -58,23 +56,26 @@ final class Swapper {
   /**
    * The outcomes, in the order of the changes.
    *
+   * @param cut what to take of the flushes on offer, if anything
    * @param replacing the committer whose role this node takes over with the swap, if any
    * @param successor whom the new head names as committer
    */
   CompletableFuture<List<Outcome>> swap(
-      List<Change> changes, @Nullable String replacing, Peer successor) {
-    return new Batch(changes, replacing, successor).start();
+      List<Change> changes, @Nullable Cut cut, @Nullable String replacing, Peer successor) {
+    return new Batch(changes, cut, replacing, successor).start();
   }
 
   private final class Batch {
     private final List<Change> changes;
+    private final @Nullable Cut cut;
     private final @Nullable String replacing;
     private final Peer successor;
     private final Peer self = context.owners().self();
     private int losses;
 
-    Batch(List<Change> changes, @Nullable String replacing, Peer successor) {
+    Batch(List<Change> changes, @Nullable Cut cut, @Nullable String replacing, Peer successor) {
       this.changes = changes;
+      this.cut = cut;
       this.replacing = replacing;
       this.successor = successor;
     }
@@ -84,10 +85,6 @@ final class Swapper {
       return context.owners().reachesStore()
           ? attempt(context.heads().cached(name), false)
           : readAndAttempt();
-    }
-
-    private boolean hasFlushes() {
-      return changes.stream().anyMatch(Change.Flushes.class::isInstance);
     }
 
     private CompletableFuture<List<Outcome>> readAndAttempt() {
@@ -155,15 +152,13 @@ final class Swapper {
       Uploads uploads = new Uploads(context.root(), head.counter() + 1, loop.random().nextLong());
       long nowMs = context.clock().wallMs();
       Merger.Merges merges = merger.merges();
-      List<Change.Flushes> riders = hasFlushes() ? idleBuckets.ready() : List.of();
       Peer committer = head.visible().isPresent() ? successor : null;
       return loop.compute(
           () -> {
             Draft draft = new Draft(name, head, contents, uploads, nowMs);
             List<Answer.@Nullable Refusal> refusals = new ArrayList<>();
             changes.forEach(change -> refusals.add(apply(draft, change)));
-            riders.forEach(draft::apply);
-            return new Drafted(draft.finish(merges, publish, committer), refusals);
+            return new Drafted(draft.finish(cut, merges, publish, committer), refusals);
           });
     }
 
@@ -194,11 +189,11 @@ final class Swapper {
       if (next.newCheckpoint() != null) {
         context.checkpointed().accept(name);
       }
-      if (hasFlushes() && next.definition() != null && next.manifests() != null) {
+      if (cut != null && next.definition() != null && next.manifests() != null) {
         Head.Table table = requireNonNull(next.head().table());
         merger.remember(next.appended(), next.manifests());
         merger.consider(next.definition(), next.manifests(), next.head().counter());
-        idleBuckets.consider(next.definition().ref(), table.progress());
+        context.counters().add(Counters.Event.UNCUT_VERSIONS, cut.to().cutInTime() ? 0 : 1);
         if (TableDraft.checkpointDue(table.history().tail(), next.definition())) {
           // Read ahead, so that the next commit need not wait. If this fails, it reads again.
           var _ = context.heads().checkpoint(name, table);

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.firth.runtime.Json;
 import dev.firth.tables.Definition;
-import dev.firth.tables.Flush;
 import dev.firth.tables.ImportTables;
 import dev.firth.tables.Peer;
 import dev.firth.tables.head.Contents;
@@ -34,7 +33,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataOperations;
 import org.jspecify.annotations.Nullable;
@@ -140,36 +138,17 @@ final class TableDraft {
   }
 
   /**
-   * Makes one version of all the flushes that continue the offsets, and tells whether any did.
+   * Makes one version of a cut's flushes if they continue the offsets, and tells whether they did.
    *
    * @param merges ride along, as far as they still apply
    */
-  boolean addFlushes(List<PackedFlush> offered, Merger.Merges merges) {
-    List<Long> offsets = new ArrayList<>(progress.offsets());
-    List<Long> throughMs = new ArrayList<>(progress.throughMs());
-    List<Entries> files = new ArrayList<>();
-    List<PackedFlush> waiting = new ArrayList<>(offered);
-    Predicate<PackedFlush> take =
-        flush -> {
-          if (!flush.continues(offsets)) {
-            return false;
-          }
-          for (Flush.Range range : flush.ranges()) {
-            offsets.set(range.bucket(), range.to());
-            throughMs.set(
-                range.bucket(), Math.max(throughMs.get(range.bucket()), flush.throughMs()));
-          }
-          files.addAll(flush.files());
-          return true;
-        };
-    // One flush can make way for another that was offered before it.
-    while (waiting.removeIf(take)) {}
-    Progress before = progress;
-    progress = new Progress(offsets, throughMs);
-    if (!offsets.equals(before.offsets())) {
-      append(files, merges);
+  boolean addFlushes(Cut cut, Merger.Merges merges) {
+    if (!cut.from().equals(progress.offsets())) {
+      return false;
     }
-    return !progress.equals(before);
+    progress = cut.to();
+    append(cut.flushes().stream().flatMap(flush -> flush.files().stream()).toList(), merges);
+    return true;
   }
 
   /** Adds an import's manifests, shows a reserved table, and returns the version's number. */

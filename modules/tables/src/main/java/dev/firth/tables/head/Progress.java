@@ -10,11 +10,13 @@ import java.util.stream.Collectors;
  * How far each bucket's stream is in the table. Both lists are empty if it takes no streams.
  *
  * @param offsets for each bucket, the first offset that the table does not hold
- * @param throughMs for each bucket, a wall time before which all that was acknowledged is held
+ * @param throughMs for each bucket, a wall time before which all that was acknowledged is held. No
+ *     row is later than the latest of these, so if all are equal the table is a cut in time.
  */
 public record Progress(List<Long> offsets, List<Long> throughMs) {
   public static final String OFFSETS = "firth.offsets";
   public static final String COMPLETE_THROUGH = "firth.complete-through-ms";
+  public static final String CUT = "firth.cut";
 
   public static Progress start(int buckets, long nowMs) {
     return new Progress(Collections.nCopies(buckets, 0L), Collections.nCopies(buckets, nowMs));
@@ -24,12 +26,17 @@ public record Progress(List<Long> offsets, List<Long> throughMs) {
     return offsets.size();
   }
 
+  public boolean cutInTime() {
+    return throughMs.stream().distinct().count() == 1;
+  }
+
   /** What a snapshot's summary says of this progress. */
   public Map<String, String> summary() {
     Map<String, String> summary = new TreeMap<>();
     if (!offsets.isEmpty()) {
       summary.put(OFFSETS, offsets.stream().map(String::valueOf).collect(Collectors.joining(",")));
       summary.put(COMPLETE_THROUGH, Collections.min(throughMs).toString());
+      summary.put(CUT, Boolean.toString(cutInTime()));
     }
     return summary;
   }

@@ -1,0 +1,75 @@
+package dev.firth.sim.check;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.firth.sim.world.World;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds each version to its {@code firth.complete-through-ms}, by the times at which clients sent
+ * their writes and were answered.
+ */
+final class CutChecker {
+  /** The mark of a version that says {@code firth.cut=false}. */
+  private static final String UNCUT = "a version is no cut in time";
+
+  private static final class Table {
+    /** For each bucket, the rows that have been looked at. */
+    final Map<Integer, Long> seen = new HashMap<>();
+
+    @Nullable Write lastSent;
+  }
+
+  private final World world;
+  private final Ledger ledger;
+  private final Map<UUID, Table> tables = new HashMap<>();
+  private long clockErrorMs;
+
+  CutChecker(World world, Ledger ledger) {
+    this.world = world;
+    this.ledger = ledger;
+  }
+
+  /** From now on, some node's clock may have been off by this much. */
+  void allowClockError(long ms) {
+    clockErrorMs = Math.max(clockErrorMs, ms);
+  }
+
+  /** Checks a new version, whose rows the buckets' histories already count as committed. */
+  void check(UUID uuid, int buckets, JsonNode summary) {
+    if (buckets == 0) {
+      return;
+    }
+    long throughMs = Long.parseLong(summary.required("firth.complete-through-ms").asText());
+    boolean cut = !summary.path("firth.cut").asText().equals("false");
+    if (throughMs > world.wallMs() + clockErrorMs) {
+      world.fail("P5 cut", "a version is complete through " + throughMs + ", which is yet to come");
+    }
+    Table table = tables.computeIfAbsent(uuid, _ -> new Table());
+    for (int bucket = 0; bucket < buckets; bucket++) {
+      History history = ledger.history(uuid, bucket);
+      for (long row = table.seen.getOrDefault(bucket, 0L); row < history.rows.size(); row++) {
+        Write write = history.rows.get((int) row);
+        if (row < history.committed) {
+          if (table.lastSent == null || write.sentWallMs > table.lastSent.sentWallMs) {
+            table.lastSent = write;
+          }
+        } else if (write.acknowledged() && write.ackedWallMs < throughMs - clockErrorMs) {
+          fail(throughMs, "lacks " + write + ", acknowledged at " + write.ackedWallMs);
+        }
+      }
+      table.seen.put(bucket, history.committed);
+    }
+    if (!cut) {
+      world.mark(UNCUT);
+    } else if (table.lastSent instanceof Write last && last.sentWallMs > throughMs + clockErrorMs) {
+      fail(throughMs, "holds " + last + ", sent at " + last.sentWallMs);
+    }
+  }
+
+  private void fail(long throughMs, String what) {
+    world.fail("P5 cut", "a version that is complete through " + throughMs + " " + what);
+  }
+}

@@ -1,0 +1,158 @@
+package dev.firth.tables.commit;
+
+import static dev.firth.tables.Ticks.TICK_MS;
+
+import dev.firth.runtime.Loop;
+import dev.firth.tables.Ticks;
+import dev.firth.tables.head.Head;
+import dev.firth.wire.TableName;
+import dev.firth.wire.TableRef;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The flushes that wait at a committer until they make a cut in time. If a bucket holds the cut up
+ * until some rows have waited their limit, all flushes go on without it.
+ *
+ * <p>A move or a rescue keeps writers waiting. For those, the owners are asked for a cut between
+ * two ticks, at most once in a tick.
+ */
+final class FlushGathering {
+  /** How far ahead a cut between ticks is set, so that the owners hear of it in time. */
+  private static final long NOTICE_MS = 100;
+
+  /**
+   * What to swap.
+   *
+   * @param offers all that are waiting, as the new head may settle any of them
+   * @param cut null if some offer needs only an answer
+   */
+  record Ready(List<Waiting> offers, @Nullable Cut cut) {}
+
+  private final Context context;
+  private final Loop loop;
+  private final Calls calls;
+  private final TableName name;
+  private final Runnable heard;
+  private final List<Waiting> waiting = new ArrayList<>();
+  private @Nullable Stragglers stragglers;
+  private long extraCutMs = Long.MIN_VALUE;
+  private long nextExtraCutMs = Long.MIN_VALUE;
+  private long nextUncutMs = Long.MIN_VALUE;
+
+  /** {@code heard} is run when {@link #ready} may have a new answer. */
+  FlushGathering(Context context, Calls calls, TableName name, Runnable heard) {
+    this.context = context;
+    this.loop = context.loop();
+    this.calls = calls;
+    this.name = name;
+    this.heard = heard;
+  }
+
+  int size() {
+    return waiting.size();
+  }
+
+  void add(Waiting offer) {
+    waiting.add(offer);
+    stragglers(new TableRef(flushes(offer).table(), name)).offered(flushes(offer));
+  }
+
+  List<Waiting> removeAll() {
+    List<Waiting> all = List.copyOf(waiting);
+    waiting.clear();
+    return all;
+  }
+
+  /**
+   * What can be swapped now. If nothing can, this asks after the buckets that are missing.
+   *
+   * @param held whether flushes should leave the head to an outside writer, if they can wait
+   */
+  Optional<Ready> ready(Head head, boolean held) {
+    if (waiting.isEmpty()) {
+      return Optional.empty();
+    }
+    Head.Table table = head.visible().orElse(null);
+    if (table == null || waiting.stream().anyMatch(offer -> !flushes(offer).openIn(head))) {
+      return Optional.of(new Ready(List.copyOf(waiting), null));
+    }
+    Stragglers missing = stragglers(new TableRef(table.uuid(), name));
+    Cuts cuts =
+        new Cuts(
+            table,
+            waiting.stream().map(FlushGathering::flushes).toList(),
+            missing.marks(),
+            missing.records(),
+            loop.wallMs());
+    List<Waiting> overdue = waiting.stream().filter(this::overdue).toList();
+    Optional<Cut> cut = cuts.latest();
+    if (cut.isPresent()
+        && overdue.stream().allMatch(offer -> flushes(offer).isBelow(cut.get().to().offsets()))) {
+      boolean waits = held && overdue.isEmpty() && waiting.stream().noneMatch(Waiting::urgent);
+      if (!waits) {
+        return Optional.of(new Ready(List.copyOf(waiting), cut.get()));
+      }
+    } else if (!overdue.isEmpty() && loop.nowMs() >= nextUncutMs) {
+      // When many owners are late, each one's flush must not make a version of its own.
+      nextUncutMs = loop.nowMs() + TICK_MS / 2;
+      return Optional.of(new Ready(List.copyOf(waiting), cuts.everything().orElse(null)));
+    }
+    askAfter(cuts, missing);
+    return Optional.empty();
+  }
+
+  /** Answers an offer if the head has settled it. Otherwise it goes on waiting. */
+  void settle(Waiting offer, Outcome outcome) {
+    Change.Flushes flushes = flushes(offer);
+    // Flushes that follow a missing one are given back in the end, for their owner to offer again.
+    if (outcome.redirected()
+        || !flushes.openIn(outcome.head())
+        || (overdue(offer) && !flushes.continues(outcome.head()))) {
+      waiting.remove(offer);
+      offer.outcome().complete(outcome);
+    }
+  }
+
+  private void askAfter(Cuts cuts, Stragglers missing) {
+    TableRef table = missing.table();
+    long wallMs = loop.wallMs();
+    for (Waiting offer : waiting) {
+      long neededMs = cuts.earliestMs(flushes(offer));
+      boolean tickIsFar = Ticks.from(table, neededMs) > wallMs + 2 * Timing.TRIP_MS;
+      if (offer.urgent() && tickIsFar && neededMs > extraCutMs && loop.nowMs() >= nextExtraCutMs) {
+        extraCutMs = wallMs + NOTICE_MS;
+        nextExtraCutMs = loop.nowMs() + TICK_MS;
+      }
+    }
+    List<Long> wanted = cuts.times().stream().map(ms -> firstCutFrom(table, ms)).toList();
+    if (!wanted.isEmpty()) {
+      // A time that is still far off comes from a clock that is ahead.
+      long cutMs =
+          wanted.stream().filter(ms -> ms <= wallMs + TICK_MS).findFirst().orElse(wanted.getLast());
+      missing.ask(cuts.incomplete(cutMs), cutMs, cutMs != extraCutMs);
+    }
+  }
+
+  private long firstCutFrom(TableRef table, long wallMs) {
+    long tickMs = Ticks.from(table, wallMs);
+    return wallMs <= extraCutMs ? Math.min(extraCutMs, tickMs) : tickMs;
+  }
+
+  private boolean overdue(Waiting offer) {
+    return loop.nowMs() >= offer.limitMs();
+  }
+
+  private Stragglers stragglers(TableRef table) {
+    if (stragglers == null || !stragglers.table().equals(table)) {
+      stragglers = new Stragglers(context, calls, table, heard);
+    }
+    return stragglers;
+  }
+
+  private static Change.Flushes flushes(Waiting offer) {
+    return (Change.Flushes) offer.change();
+  }
+}

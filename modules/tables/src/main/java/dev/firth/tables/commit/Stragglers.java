@@ -1,0 +1,197 @@
+package dev.firth.tables.commit;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.firth.runtime.Futures;
+import dev.firth.runtime.Json;
+import dev.firth.runtime.Loop;
+import dev.firth.tables.Flush;
+import dev.firth.tables.Owners;
+import dev.firth.tables.Peer;
+import dev.firth.wire.TableRef;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Asks after the buckets that a version is waiting for. An owner without rows sends nothing of its
+ * own accord, which is why an idle table costs nothing. So while other buckets have rows, the
+ * committer asks it once for each tick where its buckets end.
+ */
+final class Stragglers {
+  static final String OPERATION = "tables.ends";
+
+  /** See {@link Owners#ends}. */
+  record Question(TableRef table, List<Integer> buckets, long cutMs) {}
+
+  /** How long after the first flush of a tick the other owners' are due: an upload, or two. */
+  private static final long GRACE_MS = 2 * Timing.TRIP_MS;
+
+  /** What is known of one bucket's owner. */
+  private static final class Bucket {
+    @Nullable Peer owner;
+
+    /** Whether the last word of it was a flush, so that another is likely to come unasked. */
+    boolean flushing;
+
+    /** Whether the owner is unknown or has failed to speak for it, so that its record is read. */
+    boolean doubted = true;
+
+    long readAgainMs = Long.MIN_VALUE;
+  }
+
+  /** The last question to one owner. */
+  private static final class Asked {
+    long cutMs = Long.MIN_VALUE;
+    long againMs = Long.MIN_VALUE;
+  }
+
+  private final Loop loop;
+  private final Owners owners;
+  private final Calls calls;
+  private final TableRef table;
+  private final Runnable heard;
+  private final Map<Integer, Bucket> buckets = new HashMap<>();
+  private final Map<Peer, Asked> asked = new HashMap<>();
+  private final Map<Integer, Cuts.Mark> marks = new HashMap<>();
+  private final Map<Integer, Cuts.Owner> records = new HashMap<>();
+  private long cutMs = Long.MIN_VALUE;
+  private long graceEndMs;
+
+  /** {@code heard} is run, from the loop, whenever there is news. */
+  Stragglers(Context context, Calls calls, TableRef table, Runnable heard) {
+    this.loop = context.loop();
+    this.owners = context.owners();
+    this.calls = calls;
+    this.table = table;
+    this.heard = () -> loop.execute(heard);
+  }
+
+  TableRef table() {
+    return table;
+  }
+
+  Map<Integer, Cuts.Mark> marks() {
+    return marks;
+  }
+
+  Map<Integer, Cuts.Owner> records() {
+    return records;
+  }
+
+  void offered(Change.Flushes offer) {
+    if (offer.sealed() != null) {
+      // Writers wait for the rescue, and it may wait for a look at the dead owner's records.
+      for (Bucket bucket : buckets.values()) {
+        if (bucket.owner != null && bucket.owner.id().equals(offer.sealed())) {
+          bucket.doubted = true;
+          bucket.readAgainMs = Long.MIN_VALUE;
+        }
+      }
+      return;
+    }
+    for (Flush flush : offer.flushes()) {
+      flush.ranges().forEach(range -> speaksFor(offer.sender(), range.bucket(), true));
+    }
+  }
+
+  /**
+   * Asks about these buckets, as far as it has not just done so.
+   *
+   * @param onTick whether owners that have rows flush for this cut without being asked
+   */
+  void ask(List<Integer> incomplete, long wantedMs, boolean onTick) {
+    long nowMs = loop.nowMs();
+    if (cutMs != wantedMs) {
+      cutMs = wantedMs;
+      graceEndMs = onTick ? nowMs + GRACE_MS : nowMs;
+      asked.keySet().retainAll(buckets.values().stream().map(bucket -> bucket.owner).toList());
+    }
+    Map<Peer, List<Integer>> byOwner = new LinkedHashMap<>();
+    for (int number : incomplete) {
+      Bucket bucket = bucket(number);
+      if (bucket.doubted && nowMs >= bucket.readAgainMs) {
+        locate(number, bucket);
+      }
+      if (bucket.owner != null && !(bucket.flushing && nowMs < graceEndMs)) {
+        byOwner.computeIfAbsent(bucket.owner, _ -> new ArrayList<>()).add(number);
+      }
+    }
+    byOwner.forEach(
+        (owner, theirs) -> {
+          Asked last = asked.computeIfAbsent(owner, _ -> new Asked());
+          if (last.cutMs != cutMs || nowMs >= last.againMs) {
+            ask(owner, last, new Question(table, theirs, cutMs));
+          }
+        });
+  }
+
+  private Bucket bucket(int number) {
+    return buckets.computeIfAbsent(number, _ -> new Bucket());
+  }
+
+  private void speaksFor(Peer owner, int number, boolean flushing) {
+    Bucket bucket = bucket(number);
+    bucket.owner = owner;
+    bucket.flushing = flushing;
+    bucket.doubted = false;
+  }
+
+  private void locate(int number, Bucket bucket) {
+    long readMs = loop.wallMs();
+    bucket.readAgainMs = Long.MAX_VALUE;
+    Futures.on(
+        Futures.done()
+            .thenCompose(_ -> owners.locate(table, number))
+            .whenComplete((_, _) -> bucket.readAgainMs = loop.nowMs() + GRACE_MS),
+        owner -> {
+          records.put(number, new Cuts.Owner(owner.id(), readMs));
+          if (!owner.equals(bucket.owner)) {
+            speaksFor(owner, number, false);
+          }
+          heard.run();
+        },
+        // The version goes on without the bucket in the end, and says so.
+        _ -> {});
+  }
+
+  private void ask(Peer owner, Asked last, Question question) {
+    long startMs = loop.nowMs();
+    last.cutMs = question.cutMs();
+    last.againMs = Long.MAX_VALUE;
+    Futures.on(
+        call(owner, question).whenComplete((_, _) -> last.againMs = startMs + Timing.TRIP_MS),
+        ends -> {
+          doubt(question);
+          for (Owners.End end : ends.ends()) {
+            marks.put(end.bucket(), new Cuts.Mark(end.offset(), ends.throughMs()));
+            speaksFor(owner, end.bucket(), ends.flushing());
+          }
+          heard.run();
+        },
+        _ -> doubt(question));
+  }
+
+  private void doubt(Question question) {
+    question.buckets().forEach(number -> bucket(number).doubted = true);
+  }
+
+  private CompletableFuture<Owners.Ends> call(Peer owner, Question question) {
+    if (owner.equals(owners.self())) {
+      return completedFuture(question).thenCompose(q -> owners.ends(table, q.buckets(), q.cutMs()));
+    }
+    byte[] request = Json.write(question);
+    if (owners.condition(owner.id()) == Owners.Condition.UNWELL) {
+      doubt(question);
+    }
+    CompletableFuture<byte[]> answer =
+        calls.outOfReach(owner)
+            ? calls.bothWays(owner, OPERATION, request)
+            : calls.direct(owner, OPERATION, request);
+    return answer.thenApply(bytes -> Json.read(bytes, Owners.Ends.class));
+  }
+}
