@@ -212,12 +212,12 @@ PLANTED: list[tuple[str, str, Changes]] = [
     ("W1", "a bad write is in the table", last_version_adds(Row("bad", 0, 60, 0, 4))),
     (
         "W2",
-        "other rows under a recent ID are not refused",
+        "other rows under a used ID are not refused",
         edit("try_reused", outcome="ack", code=""),
     ),
     (
         "W2",
-        "other rows under a recent ID are not refused after a handoff",
+        "other rows under a used ID are not refused after a handoff",
         {"try_reused": ack("reused", 4, Part(0, 2, 1, True))},
     ),
     ("W3", "a good write is refused", {"x": refusal("a", 9, "id_reused")}),

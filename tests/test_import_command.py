@@ -195,8 +195,11 @@ def test_write_takes_all_of_its_files_or_none_and_can_be_repeated(
     assert "keyless.csv, line 3, column 'robot'" in failure(
         cluster, "write", table, str(good), str(keyless)
     )
-    for _ in range(2):
-        cluster.firth("write", table, str(good), "--writer", "batch-1")
+    said = [cluster.firth("write", table, str(good), "--writer", "batch-1").stdout for _ in "ab"]
+    assert f"Wrote 0 row(s) to {table}. It already had the other 200000" in said[1]
+    assert "used for other rows" in failure(
+        cluster, "write", table, str(last), "--writer", "batch-1"
+    )
     cluster.firth("write", table, str(last))
 
     assert sorted(cluster.read(table, 200_009)["n"].to_pylist()) == [-1] * 9 + [*range(200_000)]

@@ -9,8 +9,6 @@ from audit.checks.facts import Facts, Violation, grouped
 from audit.record import Delivery, Flood, Owner, Passed, Try, Write
 
 HANDOFF_LIMIT = 15.0
-RECENT = 30.0
-"""Well inside the minute for which an ID is recent."""
 
 
 def check_answers(facts: Facts) -> Iterator[Violation]:
@@ -61,12 +59,12 @@ def _may_have_been_absent(facts: Facts, write: Write, answer: Try) -> bool:
 
 def _reused(facts: Facts, original: Write, answer: Try) -> Iterator[Violation]:
     age = answer.answered - facts.first_sent(original.tag)
-    if answer.code != "id_reused" and (age < RECENT or answer.outcome == "refused"):
+    if answer.code != "id_reused":
         first = next(each for each in facts.tries[original.tag] if each.outcome == "ack")
         epochs = [sorted((part.bucket, part.epoch) for part in x.parts) for x in (first, answer)]
         moved = " after a handoff" if answer.parts and epochs[0] != epochs[1] else ""
         detail = f"{facts.when(answer.sent)}, {age:.1f} s after {first}: {answer}"
-        yield Violation("W2", "other rows under a recent ID are not refused" + moved, detail)
+        yield Violation("W2", "other rows under a used ID are not refused" + moved, detail)
 
 
 def _names_the_cause(write: Write, answer: Try) -> bool:

@@ -138,8 +138,9 @@ class HttpWriter:
         self.deliver(batch)
 
     def _reuse(self) -> None:
-        """Other rows under a recent ID. They have the same keys, and so the same buckets."""
-        first, tag = self._draw.choice(self._acknowledged[-5:]), self._next_tag()
+        """Other rows under a used ID. They have the same keys, and so the same buckets."""
+        candidates = self._draw.choice([self._acknowledged, self._acknowledged[-5:]])
+        first, tag = self._draw.choice(candidates), self._next_tag()
         values = make_values(self._draw, tag, [row["robot"] for row in first.values])
         rows = sent_rows(self._table, values)
         self.submit(Batch(replace(first.write, tag=tag, kind="reused", rows=rows), values))

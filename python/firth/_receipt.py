@@ -18,3 +18,8 @@ class Receipt:
 
     id: str
     parts: tuple[Part, ...]
+
+    @property
+    def duplicate_rows(self) -> int:
+        """How many of its rows the table already had under this ID, from an earlier try or run."""
+        return sum(part.rows for part in self.parts if part.duplicate)

@@ -4,7 +4,6 @@ import dev.firth.client.FirthClient;
 import dev.firth.importer.FileWrites;
 import java.io.IOException;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -44,12 +43,19 @@ final class WriteCommand implements Callable<Integer> {
     }
     try (FirthClient client = access.connect()) {
       FileWrites writes = new FileWrites(client, table, writer);
-      long rows =
+      FileWrites.Written written =
           piped
               ? writes.pipe(System.in, text.settings(), access::note)
               : writes.files(inputs, access.stores(client), text.settings(), access::note);
-      output.print(Map.of("rows", rows), () -> "Wrote " + rows + " row(s) to " + table + ".");
+      output.print(written, () -> describe(written));
     }
     return 0;
+  }
+
+  private String describe(FileWrites.Written written) {
+    String added = "Wrote " + written.rows() + " row(s) to " + table + ".";
+    return written.duplicates() == 0
+        ? added
+        : added + " It already had the other " + written.duplicates() + " under the same IDs.";
   }
 }

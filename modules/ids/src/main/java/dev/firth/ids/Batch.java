@@ -111,8 +111,8 @@ final class Batch {
     }
   }
 
-  Cursor sorted() {
-    int[] order = order();
+  /** The keys of the IDs, given the {@link #order}. */
+  Cursor ids(int[] order) {
     return new Cursor() {
       private int passed;
 
@@ -131,8 +131,33 @@ final class Batch {
     };
   }
 
-  /** Hashes are evenly spread, so a counting sort on their top bits leaves little to compare. */
-  private int[] order() {
+  /** The keys of the digests, given the {@link #order}. */
+  Cursor digests(int[] order) {
+    return new Cursor() {
+      private int passed;
+
+      @Override
+      boolean next() {
+        while (passed < order.length) {
+          int at = order[passed++];
+          if (Digest.fits(entries[at + SCHEMA_AND_DIGEST])) {
+            high = Digest.high(entries[at + HIGH]);
+            low = Digest.low(entries[at + NUMBER]);
+            first = Digest.number(entries[at + NUMBER], entries[at + SCHEMA_AND_DIGEST]);
+            last = first;
+            return true;
+          }
+        }
+        return false;
+      }
+    };
+  }
+
+  /**
+   * The entries' positions, in the order of their IDs. Hashes are evenly spread, so a counting sort
+   * on their top bits leaves little to compare.
+   */
+  int[] order() {
     int shift = Long.numberOfLeadingZeros(size);
     int[] ends = new int[(1 << (64 - shift)) + 1];
     for (int at = 0; at < size * STRIDE; at += STRIDE) {

@@ -14,20 +14,23 @@ final class BlockCursor extends Cursor {
     this.blocks = blocks.iterator();
   }
 
-  static boolean contains(byte[] block, IdKey key) {
+  /** A cursor whose next range is the first of the last entry that starts at or before a key. */
+  static BlockCursor near(byte[] block, IdKey key) {
     BlockCursor cursor = new BlockCursor(List.of(block));
-    int candidate = -1;
+    int candidate = 0;
     for (int at = 0; cursor.next(); at = cursor.entryEnd, cursor.in.position(at)) {
       if (new IdKey(cursor.high, cursor.low, cursor.first).compareTo(key) > 0) {
         break;
       }
       candidate = at;
     }
-    if (candidate < 0) {
-      return false;
-    }
     cursor.in.position(candidate);
     cursor.entryEnd = candidate;
+    return cursor;
+  }
+
+  static boolean contains(byte[] block, IdKey key) {
+    BlockCursor cursor = near(block, key);
     do {
       cursor.next();
     } while (cursor.last < key.number() && cursor.in.position() < cursor.entryEnd);

@@ -4,6 +4,12 @@ package dev.firth.ids;
 public interface BucketIds {
   Sighting find(String id);
 
+  /**
+   * Like {@link #find}, but reads an old write's digest, so that it never answers {@link
+   * Sighting#LONG_AGO}. It can answer {@link Sighting.Pending} twice.
+   */
+  Sighting recall(String id);
+
   /** Adds an ID that {@link #find} has never seen. Calls come in offset order, with no gap. */
   void add(String id, Sighting.Recent write);
 

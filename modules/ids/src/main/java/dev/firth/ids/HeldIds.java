@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One open bucket: batches that are not yet stored, runs that are, and recent batches' details. */
-final class HeldIds implements BucketIds {
+final class HeldIds implements BucketIds, Runs {
   private static final long VERDICT_LIFE_MS = 5_000;
 
   /** All of the bucket's IDs below an offset, and no others. */
@@ -20,6 +20,7 @@ final class HeldIds implements BucketIds {
       long through,
       List<IdSnapshot.Run> stored,
       List<IdSnapshot.Details> recent,
+      List<IdSnapshot.Digests> digests,
       List<Batch> batches) {}
 
   private final Loop loop;
@@ -28,12 +29,16 @@ final class HeldIds implements BucketIds {
   private final Ceilings ceilings;
   private final long salt;
   private final Inheritance inherited;
+  private final HeldDigests digests;
   private final List<SortedRun> runs = new ArrayList<>();
   private final List<Batch> unstored = new ArrayList<>();
   private final List<Batch> recent = new ArrayList<>();
 
   /** What the store is being asked, or has just said. Eviction cannot take these answers back. */
   private final Map<IdKey, Sighting> verdicts = new HashMap<>();
+
+  /** The same for digests. */
+  private final Map<IdKey, Sighting> recalled = new HashMap<>();
 
   private @Nullable Batch filling;
   private int lastBatchSize;
@@ -48,7 +53,13 @@ final class HeldIds implements BucketIds {
   private IdKey newKey = IdKey.of("");
 
   HeldIds(
-      Loop loop, PackReader reader, Memory memory, IdSnapshot snapshot, List<SortedRun> stored) {
+      Loop loop,
+      PackReader reader,
+      Memory memory,
+      IdSnapshot snapshot,
+      List<SortedRun> stored,
+      HeldDigests digests) {
+    this.digests = digests;
     this.loop = loop;
     this.reader = reader;
     this.memory = memory;
@@ -81,10 +92,28 @@ final class HeldIds implements BucketIds {
     return sighting instanceof Sighting.LongAgo ? withDetails(key) : sighting;
   }
 
+  @Override
+  public Sighting recall(String id) {
+    requireOpen();
+    if (!recalled.isEmpty() && recalled.get(IdKey.of(id)) instanceof Sighting known) {
+      return known;
+    }
+    Sighting sighting = find(id);
+    if (sighting instanceof Sighting.Pending pending) {
+      // The caller may be slow to ask again, if this write waits behind others.
+      var _ = pending.ready().thenRun(() -> recall(id));
+    }
+    if (!(sighting instanceof Sighting.LongAgo)) {
+      return sighting;
+    }
+    IdKey key = IdKey.of(id);
+    return await(recalled, key, digests.find(key).thenApply(Sighting.Old::new));
+  }
+
   private Sighting withDetails(IdKey key) {
     Sighting.Pending pending = inherited.pending();
     return pending != null
-        ? await(key, pending.ready().thenApply(_ -> Sighting.LONG_AGO))
+        ? await(verdicts, key, pending.ready().thenApply(_ -> Sighting.LONG_AGO))
         : Objects.requireNonNullElse(findIn(recent, key), Sighting.LONG_AGO);
   }
 
@@ -109,6 +138,7 @@ final class HeldIds implements BucketIds {
   @Override
   public void close() {
     closed = true;
+    digests.close();
     List.copyOf(runs).forEach(this::removeRun);
     unstored.forEach(batch -> memory.pin(-batch.bytes()));
     unstored.clear();
@@ -116,11 +146,17 @@ final class HeldIds implements BucketIds {
     filling = null;
   }
 
-  boolean closed() {
+  HeldDigests digests() {
+    return digests;
+  }
+
+  @Override
+  public boolean closed() {
     return closed;
   }
 
-  List<SortedRun> runs() {
+  @Override
+  public List<SortedRun> runs() {
     return runs;
   }
 
@@ -134,11 +170,12 @@ final class HeldIds implements BucketIds {
       filling = null;
     }
     details = Inheritance.current(details, loop.wallMs());
-    return new Cut(through, runNames, details, List.copyOf(unstored));
+    return new Cut(through, runNames, details, digests.names(), List.copyOf(unstored));
   }
 
   /** Takes the run that holds a cut's batches, unless another checkpoint stored them first. */
-  void stored(Cut cut, SortedRun run, IdSnapshot.Details written) {
+  void stored(
+      Cut cut, SortedRun run, IdSnapshot.Details written, List<IdSnapshot.Digests> digested) {
     if (!unstored.contains(cut.batches().getLast())) {
       return;
     }
@@ -150,11 +187,13 @@ final class HeldIds implements BucketIds {
       }
     }
     details = Stream.concat(details.stream(), Stream.of(written)).toList();
+    digested.forEach(digests::add);
     memory.adopt(run.blocks());
     addRun(run);
   }
 
-  void merged(List<SortedRun> inputs, SortedRun output) {
+  @Override
+  public void merged(List<SortedRun> inputs, SortedRun output) {
     inputs.forEach(this::removeRun);
     addRun(output);
   }
@@ -209,22 +248,26 @@ final class HeldIds implements BucketIds {
   }
 
   private Sighting askStore(IdKey key, List<SortedRun> unread) {
-    return await(key, Futures.map(unread, run -> readAndFind(run, key)).thenCompose(this::verdict));
+    return await(
+        verdicts,
+        key,
+        Futures.map(unread, run -> readAndFind(run, key)).thenCompose(this::verdict));
   }
 
-  private Sighting await(IdKey key, CompletableFuture<Sighting> answer) {
+  private Sighting await(
+      Map<IdKey, Sighting> answers, IdKey key, CompletableFuture<Sighting> answer) {
     CompletableFuture<Void> ready = new CompletableFuture<>();
     Sighting pending = new Sighting.Pending(ready);
-    verdicts.put(key, pending);
+    answers.put(key, pending);
     Futures.on(
         answer,
         verdict -> {
-          verdicts.put(key, verdict);
-          loop.schedule(VERDICT_LIFE_MS, () -> verdicts.remove(key, verdict));
+          answers.put(key, verdict);
+          loop.schedule(VERDICT_LIFE_MS, () -> answers.remove(key, verdict));
           ready.complete(null);
         },
         error -> {
-          verdicts.remove(key);
+          answers.remove(key);
           ready.completeExceptionally(error);
         });
     return pending;

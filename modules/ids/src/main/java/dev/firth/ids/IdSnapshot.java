@@ -12,10 +12,14 @@ import java.util.stream.Stream;
  *
  * @param through the first offset whose write is not included
  * @param recent where the offsets and digests of the last minute's writes are
+ * @param digests those of all writes, except the ones that were stored before digests were
  */
 public record IdSnapshot(
-    long through, List<Run> runs, @JsonSetter(nulls = Nulls.AS_EMPTY) List<Details> recent) {
-  public static final IdSnapshot EMPTY = new IdSnapshot(0, List.of(), List.of());
+    long through,
+    List<Run> runs,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) List<Details> recent,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) List<Digests> digests) {
+  public static final IdSnapshot EMPTY = new IdSnapshot(0, List.of(), List.of(), List.of());
 
   /** The range of an object that holds the directory of one immutable set of IDs. */
   @JsonFormat(shape = JsonFormat.Shape.ARRAY)
@@ -25,8 +29,13 @@ public record IdSnapshot(
   @JsonFormat(shape = JsonFormat.Shape.ARRAY)
   public record Details(String key, int position, int length, int checksum, long wallMs) {}
 
+  /** A run of digests, and the size of its blocks. */
+  @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+  public record Digests(Run directory, long bytes) {}
+
   /** Every object that the snapshot names. */
   public Stream<String> keys() {
-    return Stream.concat(runs.stream().map(Run::key), recent.stream().map(Details::key));
+    Stream<Run> all = Stream.concat(runs.stream(), digests.stream().map(Digests::directory));
+    return Stream.concat(all.map(Run::key), recent.stream().map(Details::key));
   }
 }

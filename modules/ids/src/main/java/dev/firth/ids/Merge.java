@@ -11,15 +11,24 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Rewrites several packs as one, in which each bucket has one run. It works in rounds that each
- * read a bounded amount and write one part, so its memory does not depend on the packs' size.
+ * Rewrites several packs as one, in which each bucket has one run of a kind. It works in rounds
+ * that each read a bounded amount and write one part, so its memory does not depend on the packs'
+ * size.
  */
 final class Merge {
   /** One bucket's runs, and the blocks that have been made of them so far. */
-  record Job(HeldIds bucket, List<SortedRun> inputs, List<Block> output) {}
+  record Job(Runs bucket, List<SortedRun> inputs, List<Block> output) {
+    boolean ofDigests() {
+      return bucket instanceof HeldDigests;
+    }
+  }
+
+  /** One object of the new pack, and the blocks that it has for each slice. */
+  private record Output(PackPart part, List<List<Block>> blocks) {}
 
   private record Slice(Job job, IdKey from, @Nullable IdKey to, long bytes, int blockBytes) {}
 
@@ -27,11 +36,13 @@ final class Merge {
   private final Storage storage;
   private final PackReader reader;
   private final Memory memory;
+
   private final String pack;
   private final List<Job> jobs;
   private final Queue<Slice> slices = new ArrayDeque<>();
 
   Merge(Loop loop, Storage storage, PackReader reader, Memory memory, String pack, List<Job> jobs) {
+
     this.loop = loop;
     this.storage = storage;
     this.reader = reader;
@@ -54,8 +65,9 @@ final class Merge {
   }
 
   private void slice(Job job) {
-    int blockBytes =
-        memory.blockBytes(job.inputs().stream().mapToLong(SortedRun::storedBytes).sum());
+    long runBytes = job.inputs().stream().mapToLong(SortedRun::storedBytes).sum();
+    // A lookup of a digest reads a directory and a block, so neither should be much the larger.
+    int blockBytes = memory.blockBytes(job.ofDigests() ? runBytes / 64 : runBytes);
     List<Block> blocks = new ArrayList<>();
     job.inputs().forEach(run -> blocks.addAll(run.blocks()));
     blocks.sort(Comparator.comparing(block -> block.first));
@@ -84,11 +96,12 @@ final class Merge {
     return Futures.map(taken, slice -> Futures.map(slice.job().inputs(), run -> read(run, slice)))
         .thenCompose(read -> loop.background(() -> unite(number, taken, read)))
         .thenCompose(
-            part -> {
+            output -> {
               for (int i = 0; i < taken.size(); i++) {
-                taken.get(i).job().output().addAll(part.blocks().get(i));
-                memory.adopt(part.blocks().get(i));
+                taken.get(i).job().output().addAll(output.blocks().get(i));
+                memory.adopt(output.blocks().get(i));
               }
+              PackPart part = output.part();
               memory.trim(loop.nowMs());
               return slices.isEmpty()
                   ? finish(part)
@@ -108,13 +121,23 @@ final class Merge {
         .thenApply(BlockCursor::new);
   }
 
-  private PackPart unite(int number, List<Slice> taken, List<List<Cursor>> inputs) {
+  private Output unite(int number, List<Slice> taken, List<List<Cursor>> inputs) {
     List<List<byte[]>> encoded = new ArrayList<>();
     for (int i = 0; i < taken.size(); i++) {
       Slice slice = taken.get(i);
       encoded.add(BlockEncoder.unite(inputs.get(i), slice.from(), slice.to(), slice.blockBytes()));
     }
-    return new PackPart(pack, number, encoded);
+    List<List<byte[]>> ofIds =
+        IntStream.range(0, taken.size())
+            .mapToObj(i -> taken.get(i).job().ofDigests() ? List.<byte[]>of() : encoded.get(i))
+            .toList();
+    PackPart part = new PackPart(pack, number, ofIds);
+    List<List<Block>> blocks = new ArrayList<>();
+    for (int i = 0; i < taken.size(); i++) {
+      blocks.add(
+          taken.get(i).job().ofDigests() ? part.addDigests(encoded.get(i)) : part.blocks().get(i));
+    }
+    return new Output(part, blocks);
   }
 
   private CompletableFuture<Void> finish(PackPart part) {

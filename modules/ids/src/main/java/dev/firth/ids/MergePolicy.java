@@ -11,26 +11,32 @@ import java.util.TreeMap;
 
 /**
  * Chooses what to merge. It merges whole packs, never single buckets, so that all of a node's runs
- * stay in a few objects: three or fewer packs in each tier of size, with tiers a factor of four
- * apart. A pack's size is what this node's buckets use of it.
+ * stay in a few objects: fewer than the fan-in in each tier of size, with tiers that factor apart.
+ * A pack's size is what this node's buckets use of it.
  */
 final class MergePolicy {
-  private static final int MIN_INPUTS = 4;
+
+  /** The smallest packs cost their requests and names, not their bytes, so they never wait long. */
+  private static final int SMALL_FAN_IN = 4;
+
   private static final int MAX_INPUTS = 32;
 
-  /** A merge to run. Its tier is closed to others until it is passed to {@link #ended}. */
-  record Choice(int tier, Set<String> packs, List<Merge.Job> jobs) {}
+  /** A merge to run. Its tier is closed to others until {@code end} is run. */
+  record Choice(int tier, Set<String> packs, List<Merge.Job> jobs, Runnable end) {}
 
   private final long smallBytes;
+  private final int fanIn;
   private final Map<Integer, Choice> running = new TreeMap<>();
 
-  MergePolicy(long smallBytes) {
+  /** The fan-in is a power of two. */
+  MergePolicy(long smallBytes, int fanIn) {
+    this.fanIn = fanIn;
     this.smallBytes = smallBytes;
   }
 
-  List<Choice> choose(Collection<HeldIds> buckets) {
+  List<Choice> choose(Collection<? extends Runs> buckets) {
     Map<String, Long> sizes = new LinkedHashMap<>();
-    for (HeldIds bucket : buckets) {
+    for (Runs bucket : buckets) {
       bucket.runs().forEach(run -> sizes.merge(run.pack(), run.storedBytes(), Long::sum));
     }
     running.values().forEach(choice -> sizes.keySet().removeAll(choice.packs()));
@@ -40,10 +46,11 @@ final class MergePolicy {
     List<Choice> chosen = new ArrayList<>();
     tiers.forEach(
         (tier, packs) -> {
-          if (packs.size() >= MIN_INPUTS && !running.containsKey(tier)) {
+          if (packs.size() >= (tier == 0 ? SMALL_FAN_IN : fanIn) && !running.containsKey(tier)) {
             Set<String> inputs =
                 new HashSet<>(packs.subList(0, Math.min(packs.size(), MAX_INPUTS)));
-            Choice choice = new Choice(tier, inputs, jobs(buckets, inputs));
+            Choice choice =
+                new Choice(tier, inputs, jobs(buckets, inputs), () -> running.remove(tier));
             running.put(tier, choice);
             chosen.add(choice);
           }
@@ -51,17 +58,14 @@ final class MergePolicy {
     return chosen;
   }
 
-  void ended(Choice choice) {
-    running.remove(choice.tier());
-  }
-
   private int tier(long bytes) {
-    return (65 - Long.numberOfLeadingZeros(bytes / smallBytes)) / 2;
+    int bits = Long.SIZE - Long.numberOfLeadingZeros(bytes / smallBytes);
+    return Math.ceilDiv(bits, Integer.numberOfTrailingZeros(fanIn));
   }
 
-  private static List<Merge.Job> jobs(Collection<HeldIds> buckets, Set<String> packs) {
+  private static List<Merge.Job> jobs(Collection<? extends Runs> buckets, Set<String> packs) {
     List<Merge.Job> jobs = new ArrayList<>();
-    for (HeldIds bucket : buckets) {
+    for (Runs bucket : buckets) {
       List<SortedRun> inputs =
           bucket.runs().stream().filter(run -> packs.contains(run.pack())).toList();
       if (!inputs.isEmpty()) {

@@ -9,7 +9,10 @@ import java.util.List;
  * buckets then reads few ranges. It is built off the loop.
  */
 final class PackPart {
+  private static final Extent NO_FILTER = new Extent(0, 0, 0);
+
   private final String key;
+  private final int part;
   private final List<byte[]> pieces = new ArrayList<>();
   private final List<List<Block>> blocks = new ArrayList<>();
   private int size;
@@ -17,6 +20,7 @@ final class PackPart {
   /** Takes the encoded blocks of each of several runs. The blocks keep their bytes. */
   PackPart(String pack, int part, List<List<byte[]>> runs) {
     key = Packs.key(pack, part);
+    this.part = part;
     for (List<byte[]> run : runs) {
       run.forEach(data -> append(Filter.of(data)));
     }
@@ -45,6 +49,15 @@ final class PackPart {
   /** The blocks of each run that was given, in order. */
   List<List<Block>> blocks() {
     return blocks;
+  }
+
+  /** Adds blocks of digests. They have no filters, and do not keep their bytes. */
+  List<Block> addDigests(List<byte[]> encoded) {
+    List<Block> placed = new ArrayList<>(encoded.size());
+    for (byte[] data : encoded) {
+      placed.add(new Block(firstKey(data), part, NO_FILTER, extent(append(data), data)));
+    }
+    return placed;
   }
 
   /** Adds the directory of a run, whose blocks may lie in this part or in earlier ones. */

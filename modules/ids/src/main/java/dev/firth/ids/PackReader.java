@@ -97,7 +97,7 @@ final class PackReader {
         });
   }
 
-  private CompletableFuture<byte[]> range(String key, long position, int length) {
+  CompletableFuture<byte[]> range(String key, long position, int length) {
     return storage
         .getRange(key, position, length)
         .thenApply(blob -> blob.orElseThrow(() -> DamagedException.missing(key)).bytes());

@@ -1,5 +1,6 @@
 package dev.firth.ids;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** What a bucket knows of a write ID. */
@@ -10,8 +11,11 @@ public sealed interface Sighting {
   /** The bucket has not accepted it. */
   record Never() implements Sighting {}
 
-  /** The bucket accepted it, and has forgotten the details. */
+  /** The bucket accepted it, and has no details in memory. */
   record LongAgo() implements Sighting {}
+
+  /** The same, with what the store has of it: no digest if it was stored without, and else one. */
+  record Old(List<Digest> digests) implements Sighting {}
 
   /** The bucket accepted it lately; {@code digest} is the CRC32C of its rows in that schema. */
   record Recent(long offset, int rowCount, int schemaId, int digest) implements Sighting {}

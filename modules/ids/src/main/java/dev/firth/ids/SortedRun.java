@@ -4,7 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 
-/** An immutable sorted set of one bucket's IDs: a directory in memory, and blocks in one pack. */
+/** An immutable sorted set of one bucket's IDs or digests: a directory, and blocks in one pack. */
 final class SortedRun {
   private static final byte FORMAT = 1;
   private static final int ENTRY_BYTES = 28 + 2 * Extent.BYTES;
@@ -17,16 +17,24 @@ final class SortedRun {
   private final long storedBytes;
 
   SortedRun(IdSnapshot.Run name, List<Block> blocks) {
+    this(name, blocks, blocks.stream().mapToLong(block -> block.dataAt.length()).sum());
+  }
+
+  private SortedRun(IdSnapshot.Run name, List<Block> blocks, long storedBytes) {
     this.name = name;
     this.pack = Packs.of(name.key());
     this.blocks = List.copyOf(blocks);
     this.firstHighs = new long[blocks.size()];
-    long bytes = 0;
+
     for (int i = 0; i < firstHighs.length; i++) {
       firstHighs[i] = blocks.get(i).first.high();
-      bytes += blocks.get(i).dataAt.length();
     }
-    this.storedBytes = bytes;
+    this.storedBytes = storedBytes;
+  }
+
+  /** A run whose directory has not been read, and which so shows no blocks. */
+  static SortedRun unread(IdSnapshot.Run name, long storedBytes) {
+    return new SortedRun(name, List.of(), storedBytes);
   }
 
   static byte[] directory(List<Block> blocks) {

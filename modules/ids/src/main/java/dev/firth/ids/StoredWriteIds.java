@@ -17,8 +17,15 @@ import java.util.function.Function;
 
 /** Write IDs as sorted runs on the store, with their filters in memory. One for an incarnation. */
 public final class StoredWriteIds implements WriteIds, AutoCloseable {
-  /** What a pack holds for one cut. */
-  private record Added(SortedRun run, IdSnapshot.Details details) {}
+  /** A new ID may look at the filter of every run of IDs, so those are kept few. */
+  private static final int ID_FAN_IN = 4;
+
+  /** Digests are seldom read and take more bytes, so they are rewritten less often. */
+  private static final int DIGEST_FAN_IN = 8;
+
+  /** What a pack holds for one cut. It has one run of digests, or none if that would be empty. */
+  private record Added(
+      SortedRun run, IdSnapshot.Details details, List<IdSnapshot.Digests> digests) {}
 
   private record Built(String key, byte[] bytes, List<Added> runs) {}
 
@@ -27,7 +34,9 @@ public final class StoredWriteIds implements WriteIds, AutoCloseable {
   private final String incarnation;
   private final Memory memory;
   private final PackReader reader;
-  private final MergePolicy policy;
+  private final DigestReader digestReader;
+  private final MergePolicy idPolicy;
+  private final MergePolicy digestPolicy;
   private final List<HeldIds> held = new ArrayList<>();
   private final NavigableSet<Long> unsettled = new TreeSet<>();
   private long packs;
@@ -39,7 +48,9 @@ public final class StoredWriteIds implements WriteIds, AutoCloseable {
     this.incarnation = incarnation;
     this.memory = new Memory(budgetBytes);
     this.reader = new PackReader(loop, storage, budgetBytes / 4);
-    this.policy = new MergePolicy(memory.roundBytes() / 32);
+    this.digestReader = new DigestReader(loop, reader, budgetBytes / 16);
+    this.idPolicy = new MergePolicy(memory.roundBytes() / 32, ID_FAN_IN);
+    this.digestPolicy = new MergePolicy(memory.roundBytes() / 32, DIGEST_FAN_IN);
   }
 
   @Override
@@ -47,7 +58,8 @@ public final class StoredWriteIds implements WriteIds, AutoCloseable {
     return Futures.map(snapshot.runs(), this::readDirectory)
         .thenCompose(
             runs -> {
-              HeldIds ids = new HeldIds(loop, reader, memory, snapshot, runs);
+              HeldDigests digests = new HeldDigests(digestReader, snapshot.digests());
+              HeldIds ids = new HeldIds(loop, reader, memory, snapshot, runs, digests);
               return Futures.each(runs, run -> Futures.each(run.blocks(), b -> readFilter(run, b)))
                   .whenComplete(
                       (_, error) -> {
@@ -72,7 +84,7 @@ public final class StoredWriteIds implements WriteIds, AutoCloseable {
           for (int i = 0; i < cuts.size(); i++) {
             if (!cuts.get(i).batches().isEmpty()) {
               Added added = next.next();
-              open.get(i).stored(cuts.get(i), added.run(), added.details());
+              open.get(i).stored(cuts.get(i), added.run(), added.details(), added.digests());
             }
           }
           memory.trim(loop.nowMs());
@@ -153,11 +165,21 @@ public final class StoredWriteIds implements WriteIds, AutoCloseable {
 
   private static Built build(String pack, List<HeldIds.Cut> cuts, int blockBytes, long wallMs) {
     List<List<byte[]>> encoded = new ArrayList<>();
+    List<List<byte[]>> encodedDigests = new ArrayList<>();
     for (HeldIds.Cut cut : cuts) {
-      List<Cursor> sorted = cut.batches().stream().map(Batch::sorted).toList();
-      encoded.add(BlockEncoder.unite(sorted, IdKey.FIRST, null, blockBytes));
+      List<Cursor> ids = new ArrayList<>();
+      List<Cursor> digests = new ArrayList<>();
+      for (Batch batch : cut.batches()) {
+        int[] order = batch.order();
+        ids.add(batch.ids(order));
+        digests.add(batch.digests(order));
+      }
+      encoded.add(BlockEncoder.unite(ids, IdKey.FIRST, null, blockBytes));
+      encodedDigests.add(BlockEncoder.unite(digests, IdKey.FIRST, null, blockBytes));
     }
     PackPart part = new PackPart(pack, 0, encoded);
+    List<List<IdSnapshot.Digests>> digestRuns =
+        encodedDigests.stream().map(blocks -> addDigests(part, blocks)).toList();
     List<SortedRun> runs = part.blocks().stream().map(part::addDirectory).toList();
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     out.writeBytes(part.bytes());
@@ -168,10 +190,19 @@ public final class StoredWriteIds implements WriteIds, AutoCloseable {
       added.add(
           new Added(
               runs.get(i),
-              new IdSnapshot.Details(part.key(), out.size(), bytes.length, checksum, wallMs)));
+              new IdSnapshot.Details(part.key(), out.size(), bytes.length, checksum, wallMs),
+              digestRuns.get(i)));
       out.writeBytes(bytes);
     }
     return new Built(part.key(), out.toByteArray(), added);
+  }
+
+  private static List<IdSnapshot.Digests> addDigests(PackPart part, List<byte[]> blocks) {
+    if (blocks.isEmpty()) {
+      return List.of();
+    }
+    SortedRun run = part.addDirectory(part.addDigests(blocks));
+    return List.of(new IdSnapshot.Digests(run.name(), run.storedBytes()));
   }
 
   private static List<IdSnapshot> snapshots(List<HeldIds.Cut> cuts, List<Added> added) {
@@ -180,12 +211,14 @@ public final class StoredWriteIds implements WriteIds, AutoCloseable {
     for (HeldIds.Cut cut : cuts) {
       List<IdSnapshot.Run> runs = new ArrayList<>(cut.stored());
       List<IdSnapshot.Details> recent = new ArrayList<>(cut.recent());
+      List<IdSnapshot.Digests> digests = new ArrayList<>(cut.digests());
       if (!cut.batches().isEmpty()) {
         Added latest = next.next();
         runs.add(latest.run().name());
         recent.add(latest.details());
+        digests.addAll(latest.digests());
       }
-      snapshots.add(new IdSnapshot(cut.through(), runs, recent));
+      snapshots.add(new IdSnapshot(cut.through(), runs, recent, digests));
     }
     return snapshots;
   }
@@ -206,6 +239,7 @@ public final class StoredWriteIds implements WriteIds, AutoCloseable {
         through,
         tail.snapshot().runs(),
         tail.snapshot().recent(),
+        tail.snapshot().digests(),
         batch.size() == 0 ? List.of() : List.of(batch));
   }
 
@@ -214,12 +248,32 @@ public final class StoredWriteIds implements WriteIds, AutoCloseable {
       return;
     }
     held.removeIf(HeldIds::closed);
-    for (MergePolicy.Choice choice : policy.choose(held)) {
-      Futures.logFailure(
-          withNewPack(pack -> new Merge(loop, storage, reader, memory, pack, choice.jobs()).run())
-              .whenComplete((_, _) -> policy.ended(choice))
-              .thenRun(this::maybeMerge),
-          "Merging write IDs");
+    List<MergePolicy.Choice> chosen = new ArrayList<>(idPolicy.choose(held));
+    chosen.addAll(digestPolicy.choose(held.stream().map(HeldIds::digests).toList()));
+    // The smallest runs of both kinds go into one pack, which spares a quiet node a put each time.
+    merge(chosen.stream().filter(choice -> choice.tier() == 0).toList());
+    chosen.stream().filter(choice -> choice.tier() > 0).forEach(choice -> merge(List.of(choice)));
+  }
+
+  private void merge(List<MergePolicy.Choice> choices) {
+    if (choices.isEmpty()) {
+      return;
     }
+    List<Merge.Job> all = choices.stream().flatMap(choice -> choice.jobs().stream()).toList();
+    Futures.logFailure(
+        Futures.map(all, this::withDirectories)
+            .thenCompose(
+                jobs ->
+                    withNewPack(pack -> new Merge(loop, storage, reader, memory, pack, jobs).run()))
+            .whenComplete((_, _) -> choices.forEach(choice -> choice.end().run()))
+            .thenRun(this::maybeMerge),
+        "Merging write IDs");
+  }
+
+  private CompletableFuture<Merge.Job> withDirectories(Merge.Job job) {
+    return job.ofDigests()
+        ? Futures.map(job.inputs(), run -> readDirectory(run.name()))
+            .thenApply(inputs -> new Merge.Job(job.bucket(), inputs, job.output()))
+        : completedFuture(job);
   }
 }

@@ -78,19 +78,24 @@ class ModelTest {
   }
 
   private void write(Model model, String id) {
-    Sighting sighting = model.ids.find(id);
-    if (sighting instanceof Sighting.Pending pending) {
-      try {
+    Sighting sighting;
+    try {
+      if (model.ids.find(id) instanceof Sighting.Pending pending) {
         loop.await(pending.ready());
-      } catch (FirthException e) {
-        assertThat(e).hasMessageContaining("refused");
-        return;
+        assertThat(model.ids.find(id)).isNotInstanceOf(Sighting.Pending.class);
       }
-      sighting = model.ids.find(id);
+      if (model.ids.recall(id) instanceof Sighting.Pending pending) {
+        loop.await(pending.ready());
+      }
+      sighting = model.ids.recall(id);
+    } catch (FirthException e) {
+      assertThat(e).hasMessageContaining("refused");
+      return;
     }
     Sighting.Recent known = model.accepted.get(id);
     if (known != null) {
-      assertThat(sighting).as(id).isIn(known, Sighting.LONG_AGO);
+      Digest digest = new Digest(known.schemaId(), known.digest());
+      assertThat(sighting).as(id).isIn(known, new Sighting.Old(List.of(digest)));
       return;
     }
     assertThat(sighting).as(id).isEqualTo(Sighting.NEVER);

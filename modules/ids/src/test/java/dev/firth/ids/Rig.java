@@ -51,11 +51,22 @@ final class Rig {
     return sighting;
   }
 
+  Sighting recall(int bucket, String id) {
+    while (buckets.get(bucket).recall(id) instanceof Sighting.Pending pending) {
+      loop.await(pending.ready());
+    }
+    return buckets.get(bucket).recall(id);
+  }
+
   /** Adds the ID if it is new, and tells whether it was. */
   boolean write(int bucket, String id) {
+    return write(bucket, id, 0);
+  }
+
+  boolean write(int bucket, String id, int digest) {
     boolean isNew = find(bucket, id) instanceof Sighting.Never;
     if (isNew) {
-      buckets.get(bucket).add(id, new Sighting.Recent(offsets[bucket]++, 1, 0, 0));
+      buckets.get(bucket).add(id, new Sighting.Recent(offsets[bucket]++, 1, 0, digest));
     }
     return isNew;
   }

@@ -145,8 +145,8 @@ class StoredWriteIdsTest {
                 rig.find(0, "robot:1");
                 rig.loop.advance(60_000);
                 rig.takeOver(snapshots);
-                rig.find(0, "robot:1");
-                rig.find(0, "free");
+                rig.recall(0, "robot:1");
+                rig.recall(0, "free");
               })
           .isInstanceOf(FirthException.class)
           .hasMessageContaining(key);

@@ -6,6 +6,7 @@ import dev.firth.client.FirthClient;
 import dev.firth.client.Rows;
 import dev.firth.client.TableLayout;
 import dev.firth.client.TableWriter;
+import dev.firth.client.WriteResult;
 import dev.firth.importer.input.InputFile;
 import dev.firth.importer.input.Inputs;
 import dev.firth.importer.input.ObjectStores;
@@ -18,8 +19,12 @@ import dev.firth.rows.TextRows;
 import dev.firth.wire.FirthException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
@@ -37,7 +42,17 @@ public final class FileWrites {
   private final TableLayout layout;
   private final RowSchema schema;
   private final @Nullable String idPrefix;
+  private final Queue<CompletableFuture<WriteResult>> uncounted = new ArrayDeque<>();
   private long writes;
+  private long duplicates;
+
+  /**
+   * The rows that were acknowledged.
+   *
+   * @param rows how many were added
+   * @param duplicates how many the table already had under their IDs
+   */
+  public record Written(long rows, long duplicates) {}
 
   /**
    * Looks the table up.
@@ -66,12 +81,8 @@ public final class FileWrites {
             columns.schemaId());
   }
 
-  /**
-   * Reads the files through once, so that a bad row anywhere means that nothing is written.
-   *
-   * @return how many rows were acknowledged
-   */
-  public long files(
+  /** Reads the files through once, so that a bad row anywhere means that nothing is written. */
+  public Written files(
       List<String> places, ObjectStores stores, ReadOptions options, Consumer<String> notes)
       throws IOException {
     Inputs inputs = new Inputs(stores);
@@ -88,22 +99,24 @@ public final class FileWrites {
   }
 
   /** A pipe cannot be read twice, so the rows before a bad one are written. */
-  public long pipe(InputStream pipe, ReadOptions options, Consumer<String> notes)
+  public Written pipe(InputStream pipe, ReadOptions options, Consumer<String> notes)
       throws IOException {
     RowFeed feed = new RowFeed(schema, WRITE_BYTES, this::send);
     try {
       TextPipe.read("Standard input", pipe, options, feed, notes);
     } catch (FirthException e) {
-      String written = ". The %d row(s) before it were written".formatted(finish(feed));
+      String written = ". The %d row(s) before it were written".formatted(finish(feed).rows());
       throw new FirthException(e.code(), e.getMessage() + written, e);
     }
     return finish(feed);
   }
 
-  private long finish(RowFeed feed) throws IOException {
+  private Written finish(RowFeed feed) throws IOException {
     feed.flush();
     client.flush();
-    return feed.count();
+    uncounted.forEach(write -> duplicates += write.join().duplicateRows());
+    uncounted.clear();
+    return new Written(feed.count() - duplicates, duplicates);
   }
 
   private void send(TextRows rows) {
@@ -111,6 +124,13 @@ public final class FileWrites {
         rows.take().stream().map(r -> new Rows.Part(r.bucket(), r.rowCount(), r.bytes())).toList();
     String id = idPrefix == null ? table.nextId() : idPrefix + ":" + writes++;
     // A failure is thrown by the client's flush.
-    var _ = table.write(id, Rows.encoded(layout, parts));
+    CompletableFuture<WriteResult> write = table.write(id, Rows.encoded(layout, parts));
+    // Under a new ID, a duplicate is only this run's own retry.
+    if (idPrefix != null) {
+      uncounted.add(write);
+    }
+    while (!uncounted.isEmpty() && uncounted.element().state() == Future.State.SUCCESS) {
+      duplicates += uncounted.remove().join().duplicateRows();
+    }
   }
 }

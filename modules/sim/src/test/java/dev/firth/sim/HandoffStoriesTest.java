@@ -269,9 +269,11 @@ class HandoffStoriesTest {
       story.faults.crash(story.owner(0), 3_000);
     }
     story.writeFor(stream, 30_000);
-    // A minute of checkpoints is kept for their digests. About 40 packs have been written by now.
+    // A minute of checkpoints is kept for their offsets. About 40 packs have been written by now.
     int checkpointsInAMinute = 15;
-    assertThat(story.rig.store().keysUnder("ids/")).hasSizeLessThan(14 + checkpointsInAMinute);
+    // Digests outgrow the smallest tier sooner than IDs do, and then have packs of their own.
+    int ofRuns = 14 + 2;
+    assertThat(story.rig.store().keysUnder("ids/")).hasSizeLessThan(ofRuns + checkpointsInAMinute);
 
     // A handoff after a quiet minute leaves none of those named.
     story.world.run(61_000);
@@ -280,7 +282,7 @@ class HandoffStoriesTest {
     story.faults.crash(story.owner(0), 3_000);
     story.writeFor(stream, 20_000);
     assertThat(story.count("write IDs are collected")).isGreaterThan(20);
-    assertThat(story.rig.store().keysUnder("ids/")).hasSizeLessThan(14);
+    assertThat(story.rig.store().keysUnder("ids/")).hasSizeLessThan(ofRuns);
     story.end();
   }
 }

@@ -97,7 +97,7 @@ public final class OwnedBucket {
     CompletableFuture<Void> ahead = held.isEmpty() || !accepting ? null : heldAhead(share);
     if (ahead != null) {
       // Its lookup starts now, or a stream of cold IDs would move at one write for each trip.
-      ids.find(share.id());
+      ids.recall(share.id());
     }
     CompletableFuture<Void> wait = ahead != null ? ahead : decide(share, callback);
     if (wait != null) {
@@ -126,11 +126,11 @@ public final class OwnedBucket {
       callback.accept(new Answer.Refusal(found.code(), found.getMessage()));
       return null;
     }
-    Sighting seen = ids.find(share.id());
+    Sighting seen = ids.recall(share.id());
     if (seen instanceof Sighting.Pending pending) {
       return pending.ready();
     }
-    if (seen instanceof Sighting.Recent first && table.mayLackSchema(first.schemaId())) {
+    if (Repeats.needsNewer(table.known().current().layout(), seen)) {
       return table.reload();
     }
     Sighting previous = previous(share.place());
@@ -157,13 +157,7 @@ public final class OwnedBucket {
 
   private void answerRepeat(Share share, Sighting seen, Consumer<Answer> callback) {
     taken.add(share.place().ticket());
-    table
-        .log()
-        .answer(
-            seen instanceof Sighting.Recent first
-                ? repeat(share, first)
-                : duplicate(Answer.Ack.NO_OFFSET, share.rowCount()),
-            callback);
+    table.log().answer(repeat(share, seen), callback);
   }
 
   private Answer outOfOrder(Share share) {
@@ -199,24 +193,16 @@ public final class OwnedBucket {
     table.log().answer(ack(offset, rowCount, false), callback);
   }
 
-  private Answer repeat(Share share, Sighting.Recent first) {
-    boolean differs =
-        share.rowCount() != first.rowCount()
-            || table
-                .encodedAs(share, first.schemaId())
-                .filter(rows -> Entry.digestOf(rows) != first.digest())
-                .isPresent();
-    return differs
-        ? new Answer.Refusal(
-            ErrorCode.ID_REUSED,
-            "The ID '%s' was used for other rows in %s, at offset %d. Each write needs its own ID."
-                .formatted(share.id(), this, first.offset()))
-        : duplicate(first.offset(), first.rowCount());
-  }
-
-  private Answer duplicate(long offset, int rowCount) {
+  private Answer repeat(Share share, Sighting first) {
+    if (!Repeats.isRetry(table.known().current().layout(), share, first)) {
+      return new Answer.Refusal(
+          ErrorCode.ID_REUSED,
+          "The ID '%s' was used for other rows in %s. Each write needs its own ID."
+              .formatted(share.id(), this));
+    }
     table.context().counters().add(Counters.Name.DUPLICATES, 1);
-    return ack(offset, rowCount, true);
+    long offset = first instanceof Sighting.Recent recent ? recent.offset() : Answer.Ack.NO_OFFSET;
+    return ack(offset, share.rowCount(), true);
   }
 
   private Answer ack(long offset, int rowCount, boolean duplicate) {

@@ -9,17 +9,11 @@ import dev.firth.cluster.flush.FileAccount;
 import dev.firth.cluster.flush.TableFlusher;
 import dev.firth.cluster.log.Entry;
 import dev.firth.cluster.log.LogWriter;
-import dev.firth.rows.Retries;
-import dev.firth.rows.RowSchema;
-import dev.firth.rows.StreamLayout;
 import dev.firth.wire.Share;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -117,30 +111,8 @@ public final class OwnedTable {
     return flusher.account();
   }
 
-  /** Whether an earlier owner has used a schema that is newer than any that this node knows. */
-  boolean mayLackSchema(int schemaId) {
-    Set<Integer> ids = known.current().layout().schemas().keySet();
-    return !ids.contains(schemaId) && schemaId > Collections.max(ids);
-  }
-
   CompletableFuture<Void> reload() {
     return context.streams().load(known.ref()).thenAccept(known::learn);
-  }
-
-  /** A share's rows in another schema, if that can be told. Equal rows then have equal bytes. */
-  Optional<ByteBuffer> encodedAs(Share share, int schemaId) {
-    StreamLayout layout = known.current().layout();
-    if (share.schemaId() == schemaId) {
-      return Optional.of(share.rows());
-    }
-    if (!layout.schemas().keySet().containsAll(List.of(share.schemaId(), schemaId))) {
-      return Optional.empty();
-    }
-    return Retries.encodedAs(
-        RowSchema.of(layout, share.schemaId()),
-        RowSchema.of(layout, schemaId),
-        share.rows(),
-        share.rowCount());
   }
 
   Context context() {
