@@ -28,7 +28,7 @@ public final class Simulation {
   public enum Weather {
     /** Faults come one at a time, and the bounds hold throughout. */
     ONE_FAULT,
-    /** A node dies, and its heir fails in the middle of the takeover. P1 may take 15 s. */
+    /** A node dies, and one or two heirs fail in the middle of the takeover. The bounds hold. */
     SECOND_FAULT,
     /** Anything, at any time. The bounds hold again soon after the healing. */
     STORM
@@ -155,7 +155,6 @@ public final class Simulation {
   }
 
   private void secondFault() {
-    rig.ledger().deadlines().allowSecondFault();
     rig.ledger().deadlines().enforceAfter(0);
     world.run(world.between(2_000, 6_000));
     nemesis.failInRecovery();

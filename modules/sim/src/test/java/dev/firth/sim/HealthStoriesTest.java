@@ -44,7 +44,7 @@ class HealthStoriesTest {
     story.keepTime();
     story.writeFor(stream, 3_000);
     Host old = story.owner(0);
-    stutter(story, old, stoppedMs, runningMs, 25_000);
+    story.faults.stutter(old, stoppedMs, runningMs, 25_000);
 
     story.writeFor(stream, 7_000);
     assertThat(story.owner(0)).isNotSameAs(old);
@@ -59,7 +59,8 @@ class HealthStoriesTest {
     Story story = new Story(seed, 16);
     List<Stream> streams = streams(story, 3);
     for (Host host : story.rig.running()) {
-      story.world.after(story.world.between(0, 800), () -> stutter(story, host, 700, 100, 20_000));
+      story.world.after(
+          story.world.between(0, 800), () -> story.faults.stutter(host, 700, 100, 20_000));
     }
     writeFor(story, streams, 30_000);
 
@@ -73,7 +74,7 @@ class HealthStoriesTest {
     List<Host> hosts = grow(story, 16);
     for (int i = 0; i < 6; i++) {
       Host host = hosts.get(i);
-      story.world.after(3_000L * i, () -> stutter(story, host, 500, 100, 40_000));
+      story.world.after(3_000L * i, () -> story.faults.stutter(host, 500, 100, 40_000));
     }
     story.world.run(28_000);
 
@@ -181,7 +182,7 @@ class HealthStoriesTest {
   void aNodeThatGaveWayRefusesLookupsAndReturnsWhenItIsTheLast(long seed) {
     Story story = new Story(seed, 1);
     Host poor = story.rig.running().getFirst();
-    stutter(story, poor, 400, 100, 60_000);
+    story.faults.stutter(poor, 400, 100, 60_000);
     story.world.run(10_000);
     var lookup = Futures.enter(poor.loop(), () -> poor.node().writes().reload(Story.TABLE));
     story.world.run(500);
@@ -195,12 +196,6 @@ class HealthStoriesTest {
 
     assertThat(write.acknowledged()).isTrue();
     story.end();
-  }
-
-  private static void stutter(Story story, Host host, long stoppedMs, long runningMs, long forMs) {
-    for (long atMs = 0; atMs < forMs; atMs += stoppedMs + runningMs) {
-      story.world.after(atMs, () -> story.faults.pause(host, stoppedMs));
-    }
   }
 
   private static List<Host> grow(Story story, int nodes) {

@@ -6,6 +6,7 @@ import java.util.List;
 
 /** The 10 s of P1 and the 15 s of P6, from the moment at which the faults allow them. */
 public final class Deadlines {
+  private static final long VISIBLE_MS = 10_000;
   private static final long ACKNOWLEDGED_MS = 15_000;
   private static final long REVIEW_MS = 100;
 
@@ -14,7 +15,6 @@ public final class Deadlines {
   private final List<Write> unacknowledged = new ArrayList<>();
   private final List<Write> invisible = new ArrayList<>();
   private long fromMs = Long.MAX_VALUE;
-  private long visibleMs = 10_000;
   private long slowestVisibleMs;
   private long slowestAcknowledgedMs;
 
@@ -29,11 +29,6 @@ public final class Deadlines {
       fromMs = world.nowMs() + delayMs;
       world.after(delayMs, this::review);
     }
-  }
-
-  /** A failure in the middle of a recovery may add 5 s to P1. */
-  public void allowSecondFault() {
-    visibleMs += 5_000;
   }
 
   /** Whether everything sent has been acknowledged and committed, or its table dropped. */
@@ -74,7 +69,7 @@ public final class Deadlines {
         world.trace(() -> oldest + ", acknowledged at " + oldest.ackedMs + ", is late");
       }
       slowestVisibleMs = Math.max(slowestVisibleMs, waitedMs(oldest.ackedMs));
-      if (slowestVisibleMs > visibleMs) {
+      if (slowestVisibleMs > VISIBLE_MS) {
         world.fail("P1 10 s", oldest + ", acknowledged at " + oldest.ackedMs + ", is not visible");
       }
     }

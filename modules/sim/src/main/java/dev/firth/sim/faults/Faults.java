@@ -61,6 +61,21 @@ public final class Faults {
     repairAfter(ms, loop::resume);
   }
 
+  /** Stops a process again and again, and lets it run in between. */
+  public void stutter(Host host, long stoppedMs, long runningMs, long ms) {
+    boolean[] over = {false};
+    repairAfter(ms, () -> over[0] = true);
+    for (long atMs = 0; atMs < ms; atMs += stoppedMs + runningMs) {
+      world.after(
+          atMs,
+          () -> {
+            if (!over[0]) {
+              pause(host, stoppedMs);
+            }
+          });
+    }
+  }
+
   public void cut(String from, String to, long ms) {
     world.trace(() -> "cut from " + from + " to " + to + " for " + ms);
     repairAfter(ms, network.cut(from, to));

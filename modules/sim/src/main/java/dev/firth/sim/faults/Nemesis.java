@@ -27,6 +27,8 @@ public final class Nemesis {
     CUT_FROM_CLIENTS,
     CUT_FROM_PART_OF_STORE,
     SPLIT,
+    STUTTER,
+    PUTS_FAIL,
     DRAIN,
     CRASH_MANY,
     WALL_CLOCK_JUMP,
@@ -69,6 +71,9 @@ public final class Nemesis {
           Step.RETIRE,
           Step.ROSTER);
 
+  private static final List<Step> WORK_PUTS =
+      List.of(Step.SEGMENT, Step.DATA, Step.DATA, Step.MANIFEST, Step.HEAD);
+
   private final Rig rig;
   private final World world;
   private final Faults faults;
@@ -107,6 +112,9 @@ public final class Nemesis {
       case CUT_FROM_CLIENTS -> cutSomeWay(host.name(), Network.CLIENTS, ms);
       case CUT_FROM_PART_OF_STORE -> faults.cutFromPartOfStore(host, world.oneOf(2, 2, 8), ms);
       case SPLIT -> split(running, ms);
+      case STUTTER ->
+          faults.stutter(host, world.between(100, 1_800), world.between(10, 600), 2 * ms);
+      case PUTS_FAIL -> failStep(host, world.pick(WORK_PUTS), 2 * ms);
       case DRAIN -> faults.drain(host, ms);
       case CRASH_MANY -> others.stream().filter(_ -> world.chance(0.7)).forEach(h -> stop(h, ms));
       case WALL_CLOCK_JUMP -> jumpClock(host);
@@ -148,19 +156,30 @@ public final class Nemesis {
     }
   }
 
-  /** Stops a node, and then whichever other node first reaches some step of the takeover. */
+  /**
+   * Stops a node, and then whichever other node first reaches some step of the takeover. If one
+   * would be left, a third goes the same way.
+   */
   public void failInRecovery() {
-    Host first = world.pick(rig.running());
-    Step step = world.oneOf(Step.FREEZE, Step.SEAL, Step.DATA, Step.HEAD, Step.CLAIM);
+    List<Host> stopped = new ArrayList<>(List.of(world.pick(rig.running())));
+    int failures = Math.min(3, rig.running().size() - 1);
     boolean[] frozen = {false};
-    stop(first, Faults.UNTIL_HEALED);
-    faults.trap(
-        request -> {
-          frozen[0] |= Step.of(request) == Step.FREEZE;
-          return frozen[0] && request.from() != first && Step.of(request) == step;
-        },
-        world.oneOf(Mishap.CRASH_BEFORE, Mishap.PAUSE_BEFORE, Mishap.PAUSE_AFTER),
-        Faults.UNTIL_HEALED);
+    stop(stopped.getFirst(), Faults.UNTIL_HEALED);
+    for (int i = 1; i < failures; i++) {
+      int turn = i;
+      Step step = world.oneOf(Step.FREEZE, Step.SEAL, Step.DATA, Step.HEAD, Step.CLAIM);
+      faults.trap(
+          request -> {
+            frozen[0] |= Step.of(request) == Step.FREEZE;
+            return frozen[0]
+                && stopped.size() == turn
+                && Step.of(request) == step
+                && !stopped.contains(request.from())
+                && stopped.add(request.from());
+          },
+          world.oneOf(Mishap.CRASH_BEFORE, Mishap.PAUSE_BEFORE, Mishap.PAUSE_AFTER),
+          Faults.UNTIL_HEALED);
+    }
   }
 
   private void stop(Host host, long ms) {
