@@ -290,7 +290,8 @@ public final class Cluster implements Writes, Owners {
   }
 
   private String notServing() {
-    return settings.name() + (drained == null ? " is joining the cluster" : " has been drained");
+    String why = current.health.gaveWay() ? " is out of service" : " is joining the cluster";
+    return settings.name() + (drained == null ? why : " has been drained");
   }
 
   private Incarnation incarnate() {

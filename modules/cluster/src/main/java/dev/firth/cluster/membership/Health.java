@@ -60,9 +60,9 @@ public final class Health {
    */
   public void report(Progress progress, boolean owns, long noCommitMs) {
     // A spare is quiet only while all its heirs probe it: to one that cannot, it would seem dead.
-    boolean spare =
-        !owns && roster.successors(context.self()).limit(Timing.HEIRS).allMatch(probes::watchedBy);
-    pulse.report(progress, spare);
+    List<Member> heirs = roster.successors(context.self()).limit(Timing.HEIRS).toList();
+    boolean spare = !owns && heirs.stream().allMatch(probes::watchedBy);
+    pulse.report(progress.withHeirs(probes.busy(heirs)), spare);
     selfCheck.review(noCommitMs);
   }
 

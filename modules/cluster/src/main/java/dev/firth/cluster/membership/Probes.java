@@ -10,7 +10,9 @@ import dev.firth.runtime.Peers;
 import dev.firth.store.Stored;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +32,7 @@ final class Probes {
       String to,
       String from,
       String fromUrl,
+      int busy,
       long roster,
       @Nullable String read,
       @Nullable Member reach) {}
@@ -62,11 +65,13 @@ final class Probes {
     record Silent() implements Outcome {}
   }
 
+  private record Caller(long atMs, int busy) {}
+
   private final Context context;
   private final Roster roster;
   private final Pulse pulse;
   private final BooleanSupplier well;
-  private final Map<String, Long> probedByMs = new HashMap<>();
+  private final Map<String, Caller> callers = new HashMap<>();
   private boolean catchingUp;
 
   Probes(Context context, Roster roster, Pulse pulse, BooleanSupplier well) {
@@ -75,7 +80,7 @@ final class Probes {
     this.pulse = pulse;
     this.well = well;
     context.peers().serve(PROBE, body -> answer(Json.read(body, Request.class)));
-    context.life().every(Timing.MEMORY_MS, () -> probedByMs.values().removeIf(this::longAgo));
+    context.life().every(Timing.MEMORY_MS, () -> callers.values().removeIf(this::longAgo));
   }
 
   CompletableFuture<Outcome> probe(Member member) {
@@ -100,17 +105,29 @@ final class Probes {
 
   /** Whether that node's probes are arriving here. */
   boolean watchedBy(Member member) {
-    return probedByMs.get(member.id()) instanceof Long atMs && !longAgo(atMs);
+    return callers.get(member.id()) instanceof Caller caller && !longAgo(caller);
   }
 
-  private boolean longAgo(long atMs) {
-    return context.loop().nowMs() - atMs > Timing.BEAT_MS + Timing.ROUND_MS / 2;
+  /** How busy each of these nodes was, in percent, when it last probed this one. */
+  Map<String, Integer> busy(List<Member> members) {
+    Map<String, Integer> busy = new TreeMap<>();
+    for (Member member : members) {
+      if (callers.get(member.id()) instanceof Caller caller) {
+        busy.put(member.id(), caller.busy());
+      }
+    }
+    return busy;
+  }
+
+  private boolean longAgo(Caller caller) {
+    return context.loop().nowMs() - caller.atMs() > Timing.BEAT_MS + Timing.ROUND_MS / 2;
   }
 
   private CompletableFuture<Outcome> send(
       String url, String id, @Nullable String read, @Nullable Member reach, long timeoutMs) {
     Member self = context.self();
-    Request request = new Request(id, self.id(), self.url(), roster.counter(), read, reach);
+    int busy = (int) (100 * pulse.recorded().usage().busy());
+    Request request = new Request(id, self.id(), self.url(), busy, roster.counter(), read, reach);
     return context
         .peers()
         .call(url, PROBE, Json.write(request), timeoutMs)
@@ -138,7 +155,7 @@ final class Probes {
     if (context.life().over() || !request.to().equals(context.self().id())) {
       return completedFuture(Json.write(new Answer(null, false, false, false, null)));
     }
-    probedByMs.put(request.from(), context.loop().nowMs());
+    callers.put(request.from(), new Caller(context.loop().nowMs(), request.busy()));
     if (request.roster() > roster.counter()) {
       catchUp(request);
     }

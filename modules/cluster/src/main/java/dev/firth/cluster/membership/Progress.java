@@ -3,6 +3,7 @@ package dev.firth.cluster.membership;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.firth.cluster.Usage;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param holdings the key of the object that lists the node's buckets and their write IDs
  * @param load the work that the node's buckets bring, in bytes a second or their equivalent
  * @param usage tells how much load the node could carry
+ * @param heirsBusy how busy each of its heirs was, in percent and by ID. The heirs share out a
+ *     takeover by these figures, since all of them see the same.
  */
 public record Progress(
     long position,
@@ -20,16 +23,22 @@ public record Progress(
     @Nullable String holdings,
     long load,
     Usage usage,
-    boolean draining) {
-  public static final Progress START = new Progress(0, 0, null, 0, Usage.NONE, false);
+    boolean draining,
+    Map<String, Integer> heirsBusy) {
+  public static final Progress START = new Progress(0, 0, null, 0, Usage.NONE, false, Map.of());
 
-  /** A record of format 1 may have no usage. */
+  /** A record of format 1 may lack some of these. */
   public Progress {
     usage = requireNonNullElse(usage, Usage.NONE);
+    heirsBusy = requireNonNullElse(heirsBusy, Map.of());
+  }
+
+  Progress withHeirs(Map<String, Integer> busy) {
+    return new Progress(position, replayStart, holdings, load, usage, draining, busy);
   }
 
   /** What is left to say of an incarnation whose log ends at this slot, and is no longer needed. */
   public static Progress retired(long end) {
-    return new Progress(end, end, null, 0, Usage.NONE, false);
+    return new Progress(end, end, null, 0, Usage.NONE, false, Map.of());
   }
 }

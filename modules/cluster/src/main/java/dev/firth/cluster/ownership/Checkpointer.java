@@ -53,7 +53,8 @@ public final class Checkpointer {
         published.isEmpty() ? null : published.getLast(),
         ingest.load(),
         ingest.usage(),
-        ingest.draining());
+        ingest.draining(),
+        Map.of());
   }
 
   /** Tells the backlog what is stored, and checkpoints early to spare writes a refusal. */

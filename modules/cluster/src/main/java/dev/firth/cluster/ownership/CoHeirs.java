@@ -10,9 +10,12 @@ import dev.firth.runtime.Json;
 import dev.firth.store.Stored;
 import dev.firth.wire.TableRef;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,19 +25,28 @@ import org.jspecify.annotations.Nullable;
 final class CoHeirs {
   static final String WORD = "takeover";
 
+  private static final int LEAST_ROOM_PERCENT = 25;
+
   /**
    * What an heir tells the others.
    *
    * @param end the slot of the log's seal, once that is known
    * @param claimed the tables that it has just begun on
+   * @param recovered the tables that it has just finished
    */
   record Word(
-      Member from, NodeRecord record, String etag, @Nullable Long end, List<TableRef> claimed) {}
+      Member from,
+      NodeRecord record,
+      String etag,
+      @Nullable Long end,
+      List<TableRef> claimed,
+      List<TableRef> recovered) {}
 
   private final Context context;
   private final Health health;
   private final Watch watch;
   private final Map<TableRef, Member> claimants = new HashMap<>();
+  private final Set<TableRef> recovered = new HashSet<>();
   private OptionalLong seal = OptionalLong.empty();
 
   CoHeirs(Context context, Health health, Watch watch) {
@@ -43,18 +55,15 @@ final class CoHeirs {
     this.watch = watch;
   }
 
-  boolean selfIsFirst() {
-    return heirs().indexOf(context.self()) == 0;
-  }
-
   /**
-   * How many heirs come before this one for a table. Any two heirs compare alike whoever has died,
-   * so after many deaths few nodes have to load each table.
+   * How many heirs come before this one for a table. Each comes first for a share of the tables
+   * that follows its room. Two heirs with equal room compare alike whoever has died, so after many
+   * deaths few nodes have to load each table.
    */
   int rank(TableRef table) {
     List<Member> heirs = heirs();
-    long own = Placement.score(context.self(), table);
-    int before = (int) heirs.stream().filter(heir -> Placement.score(heir, table) > own).count();
+    double own = score(context.self(), table);
+    int before = (int) heirs.stream().filter(heir -> score(heir, table) > own).count();
     return heirs.contains(context.self()) ? Math.max(before, claimed(table) ? 1 : 0) : heirs.size();
   }
 
@@ -65,6 +74,7 @@ final class CoHeirs {
 
   void hear(Word word) {
     word.claimed().forEach(table -> claimants.put(table, word.from()));
+    recovered.addAll(word.recovered());
     if (word.end() instanceof Long end) {
       seal = OptionalLong.of(end);
     }
@@ -75,31 +85,44 @@ final class CoHeirs {
     return seal;
   }
 
-  void claim(List<TableRef> tables) {
-    if (!tables.isEmpty()) {
-      tell(null, tables);
+  /** Whether another heir has said that the table's rows are committed and its buckets gone. */
+  boolean recovered(TableRef table) {
+    return recovered.contains(table);
+  }
+
+  void tellTables(List<TableRef> claimed, List<TableRef> finished) {
+    if (!claimed.isEmpty() || !finished.isEmpty()) {
+      tell(null, claimed, finished);
     }
   }
 
   /** An heir that lost the race for the freeze would need a second trip to learn of it. */
   void tellFrozen() {
-    tell(null, List.of());
+    tell(null, List.of(), List.of());
   }
 
   void tellSealed(long end) {
     if (seal.isEmpty()) {
-      tell(end, List.of());
+      tell(end, List.of(), List.of());
     }
   }
 
-  private void tell(@Nullable Long end, List<TableRef> claimed) {
+  private void tell(@Nullable Long end, List<TableRef> claimed, List<TableRef> finished) {
     Stored<NodeRecord> record = watch.record().orElseThrow();
-    byte[] word = Json.write(new Word(context.self(), record.value(), record.etag(), end, claimed));
+    byte[] word =
+        Json.write(new Word(context.self(), record.value(), record.etag(), end, claimed, finished));
     for (Member heir : heirs()) {
       if (!context.isSelf(heir)) {
         var _ = context.peers().call(heir.url(), WORD, word, Timing.TURN_MS);
       }
     }
+  }
+
+  /** Weighted rendezvous hashing. A full heir keeps some weight, since all may be full. */
+  private double score(Member heir, TableRef table) {
+    Map<String, Integer> busy = watch.record().orElseThrow().value().progress().heirsBusy();
+    int room = Math.max(LEAST_ROOM_PERCENT, 100 - busy.getOrDefault(heir.id(), 100));
+    return room / -StrictMath.log(new SplittableRandom(Placement.score(heir, table)).nextDouble());
   }
 
   private List<Member> heirs() {

@@ -111,7 +111,7 @@ final class ReadAhead {
     }
     Map<TableRef, List<Part>> ours = ours(parts);
     ours.keySet().removeAll(begun.keySet());
-    others.claim(List.copyOf(ours.keySet()));
+    others.tellTables(List.copyOf(ours.keySet()), List.of());
     ours.forEach((table, its) -> begun.put(table, tools.rescue().begin(log, table, its)));
   }
 

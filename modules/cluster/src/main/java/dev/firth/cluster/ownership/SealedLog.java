@@ -10,6 +10,7 @@ import dev.firth.ids.IdSnapshot;
 import dev.firth.runtime.Futures;
 import dev.firth.tables.StreamTable;
 import dev.firth.wire.TableRef;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +23,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Recovers the tables of a sealed log, each by itself, so that one that fails holds up no other. It
  * commits the table's rows, stores its write IDs, and hands its buckets on. The {@link CoHeirs}
- * share the tables out, and each later goes over the shares of the others.
+ * share the tables out, and each later goes over those that it has not heard are done.
  */
 final class SealedLog {
   private static final Logger LOG = LoggerFactory.getLogger(SealedLog.class);
@@ -46,9 +47,9 @@ final class SealedLog {
   private final String cause;
   private final Map<TableRef, Phase> phases = new HashMap<>();
   private final CompletableFuture<Successors> successors;
+  private final List<TableRef> untold = new ArrayList<>();
   private ReadAhead source;
   private ReadAhead.Contents contents;
-  private long nextLookMs = Long.MIN_VALUE;
   private long rereadMs = Long.MIN_VALUE;
   private int handedOn;
 
@@ -86,10 +87,12 @@ final class SealedLog {
   }
 
   void advance() {
+    phases.replaceAll(
+        (table, phase) -> phase != Phase.RUNNING && others.recovered(table) ? Phase.DONE : phase);
     List<TableRecovery> due = waiting().stream().filter(table -> ourTurn(table.ref())).toList();
-    others.claim(due.stream().map(TableRecovery::ref).toList());
+    others.tellTables(due.stream().map(TableRecovery::ref).toList(), List.copyOf(untold));
+    untold.clear();
     due.forEach(this::start);
-    maybeLookAtOthers();
     maybeReadAgain();
   }
 
@@ -106,29 +109,6 @@ final class SealedLog {
     }
     return nowMs - startMs >= rank * Timing.TURN_MS
         || (!others.claimed(table) && nowMs - sealedMs >= rank * UNCLAIMED_TURN_MS);
-  }
-
-  /**
-   * Buckets that the dead node was given but never wrote to are not in its log, and only its heirs
-   * can tell that until it is retired. So the first heir does not sit out its turns: it goes over
-   * each table as soon as another has begun to hand that on.
-   */
-  private void maybeLookAtOthers() {
-    long nowMs = context.loop().nowMs();
-    if (!others.selfIsFirst() || phases.containsValue(Phase.RUNNING) || nowMs < nextLookMs) {
-      return;
-    }
-    nextLookMs = nowMs + UNCLAIMED_TURN_MS;
-    for (TableRecovery table : waiting()) {
-      Futures.on(
-          tools.directory().records().read(table.ref(), table.anyBucket()),
-          read -> {
-            if (!read.record().ownedBy(dead) && waiting().contains(table)) {
-              start(table);
-            }
-          },
-          _ -> {});
-    }
   }
 
   /** Tables that failed are tried again with nothing cached, in case the log has been repaired. */
@@ -155,7 +135,10 @@ final class SealedLog {
     phases.put(table.ref(), Phase.RUNNING);
     Futures.on(
         Futures.done().thenCompose(_ -> recover(table)),
-        _ -> ended(table, Phase.DONE),
+        _ -> {
+          untold.add(table.ref());
+          ended(table, Phase.DONE);
+        },
         error -> {
           if (!context.life().over() && !tools.health().retired(dead)) {
             LOG.error(

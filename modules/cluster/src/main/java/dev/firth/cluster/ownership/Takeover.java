@@ -10,6 +10,7 @@ import dev.firth.ids.WriteIds;
 import dev.firth.runtime.Futures;
 import dev.firth.store.Stored;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -53,7 +54,12 @@ final class Takeover {
   private final Watch watch;
   private final CoHeirs others;
   private State state;
-  private boolean swapping;
+
+  /**
+   * The version of the record that is being swapped. A newer one need not wait for that to lose.
+   */
+  private @Nullable Stored<NodeRecord> swapping;
+
   private long notBeforeMs = Long.MIN_VALUE;
   private long startMs;
   private String cause = "it gave up or was frozen by another heir";
@@ -79,13 +85,13 @@ final class Takeover {
         if (watch.state() == NodeRecord.State.LIVE) {
           freezeIfDead(log);
         } else {
-          startMs = swapping ? startMs : context.loop().nowMs();
+          startMs = swapping != null ? startMs : context.loop().nowMs();
           seal(log);
         }
       }
       case Sealed(SealedLog log) -> {
         log.advance();
-        if (log.recovered() && !swapping) {
+        if (log.recovered() && !record().equals(swapping)) {
           swap(NodeRecord.State.RETIRED, Progress.retired(log.end()));
         }
       }
@@ -113,9 +119,9 @@ final class Takeover {
   private void freezeIfDead(ReadAhead log) {
     Progress progress = record().value().progress();
     log.read(progress);
-    if (tools.health().dead(watch) && !swapping) {
+    if (tools.health().dead(watch) && !record().equals(swapping)) {
       startMs = context.loop().nowMs();
-      cause = watch.died() ? "its process ended" : "its heartbeats stopped";
+      cause = watch.died() ? "it had ended" : "its heartbeats stopped";
       swap(NodeRecord.State.FROZEN, progress);
       log.beginRescues();
     }
@@ -143,10 +149,11 @@ final class Takeover {
   }
 
   private void swap(NodeRecord.State to, Progress progress) {
-    swapping = true;
+    Stored<NodeRecord> from = record();
+    swapping = from;
     long sentMs = context.loop().nowMs();
     CompletableFuture<Stored<NodeRecord>> swap =
-        NodeRecord.move(context.loop(), context.storage(), record(), to, progress);
+        NodeRecord.move(context.loop(), context.storage(), from, to, progress);
     Futures.on(
         swap,
         seen -> {
@@ -155,11 +162,11 @@ final class Takeover {
             others.tellFrozen();
             advance();
           }
-          swapping = false;
+          swapping = from.equals(swapping) ? null : swapping;
           advance();
         },
         error -> {
-          swapping = false;
+          swapping = from.equals(swapping) ? null : swapping;
           failed(error);
         });
   }
