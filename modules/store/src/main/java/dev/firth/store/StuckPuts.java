@@ -13,9 +13,6 @@ import java.util.concurrent.CompletableFuture;
  * folder and their extension are.
  */
 public final class StuckPuts {
-  /** Whoever still needs a put that failed tries again well within this time. */
-  private static final long GIVEN_UP_MS = 2_000;
-
   /** The latest put of a kind that has been stuck since the given time. */
   public record Stuck(String key, long sinceMs) {}
 
@@ -28,8 +25,9 @@ public final class StuckPuts {
     this.loop = loop;
   }
 
-  public List<Stuck> all() {
-    kinds.values().removeIf(e -> e.put().isDone() && loop.nowMs() - e.notedMs() > GIVEN_UP_MS);
+  /** A put that has failed, and has not been tried again for the given time, is forgotten. */
+  public List<Stuck> all(long givenUpMs) {
+    kinds.values().removeIf(e -> e.put().isDone() && loop.nowMs() - e.notedMs() > givenUpMs);
     return kinds.values().stream().map(Entry::stuck).toList();
   }
 

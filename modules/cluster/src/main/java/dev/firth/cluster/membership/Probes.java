@@ -25,9 +25,6 @@ import org.jspecify.annotations.Nullable;
 final class Probes {
   private static final String PROBE = "probe";
 
-  /** A store that fails most requests for everyone would still let one read through. */
-  private static final int TRIAL_READS = 4;
-
   record Request(
       String to,
       String from,
@@ -187,7 +184,7 @@ final class Probes {
       return reaches(member);
     }
     if (request.read() instanceof String key) {
-      var reads = Futures.map(Collections.nCopies(TRIAL_READS, key), pulse::reads);
+      var reads = Futures.map(Collections.nCopies(Timing.TRIAL_READS, key), pulse::reads);
       return Futures.within(context.loop(), Timing.LATE_MS, "Reading " + key, reads)
           .handle((read, error) -> error == null && !read.contains(false));
     }

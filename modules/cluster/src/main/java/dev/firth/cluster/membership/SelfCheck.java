@@ -48,7 +48,7 @@ final class SelfCheck {
   boolean unhindered() {
     return stalls.smooth()
         && noCommitMs < Timing.NO_COMMIT_MS - Timing.HINDERED_MS
-        && context.storage().stuckPuts().all().stream().allMatch(this::isRecent);
+        && stuckPuts().stream().allMatch(this::isRecent);
   }
 
   boolean gaveWay() {
@@ -58,6 +58,10 @@ final class SelfCheck {
   /** Completes when the node can read what it gave way for, if it did. */
   CompletableFuture<Void> cleared() {
     return storeCheck.cleared();
+  }
+
+  private List<StuckPuts.Stuck> stuckPuts() {
+    return context.storage().stuckPuts().all(Timing.SILENT_MS);
   }
 
   private boolean isRecent(StuckPuts.Stuck put) {
@@ -71,7 +75,7 @@ final class SelfCheck {
     // While the store is down for everyone, giving way would only add a takeover to the recovery.
     long nowMs = context.loop().nowMs();
     long storeUpSinceMs = pulse.landingSinceMs();
-    for (StuckPuts.Stuck put : context.storage().stuckPuts().all()) {
+    for (StuckPuts.Stuck put : stuckPuts()) {
       // Where reads have failed too, the store check can tell whose fault that is.
       if (nowMs - put.sinceMs() >= Timing.HINDERED_MS
           && put.sinceMs() > Math.max(storeUpSinceMs, storeCheck.blindMs())

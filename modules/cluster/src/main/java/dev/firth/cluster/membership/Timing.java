@@ -42,6 +42,9 @@ public final class Timing {
   /** How many nodes are asked before one that is still writing is deposed. */
   static final int WITNESSES = 6;
 
+  /** How often a witness must read a key: a store that mostly fails would let one through. */
+  static final int TRIAL_READS = 4;
+
   /** What all nodes together ask of a key that all may want, whatever their number. */
   static final int SHARED_READS_PER_SECOND = 25;
 
