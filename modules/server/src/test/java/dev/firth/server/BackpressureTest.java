@@ -137,6 +137,10 @@ class BackpressureTest {
         Share share = answerNext(Share.class, ack(true));
         assertThat(List.of(share.id(), share.granted())).containsExactly("r:" + n, true);
       }
+      try (FlightWriter next = new FlightWriter(port + 1, null, null, "a.t", "robot")) {
+        next.send("r:10", "r");
+        assertThat(arrivals.take().request()).as("a new stream's first").isInstanceOf(Ask.class);
+      }
     }
   }
 

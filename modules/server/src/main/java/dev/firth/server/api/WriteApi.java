@@ -11,6 +11,7 @@ import dev.firth.runtime.api.ApiRequest;
 import dev.firth.runtime.api.ApiResponse;
 import dev.firth.server.auth.Caller;
 import dev.firth.server.http.Router;
+import dev.firth.server.ingest.Crowds;
 import dev.firth.server.ingest.Intake;
 import dev.firth.server.ingest.Receipt;
 import dev.firth.server.ingest.Spread;
@@ -38,10 +39,11 @@ public final class WriteApi implements Router.Upload {
   private static final String ID_HEADER = "idempotency-key";
 
   private final Intake intake;
-  private final Crowds crowds = new Crowds();
+  private final Crowds crowds;
 
   public WriteApi(Intake intake) {
     this.intake = intake;
+    crowds = intake.crowds();
   }
 
   @Override

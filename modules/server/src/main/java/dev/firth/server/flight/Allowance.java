@@ -3,8 +3,11 @@ package dev.firth.server.flight;
 import dev.firth.server.ingest.Intake;
 import dev.firth.server.ingest.Receipt;
 import dev.firth.server.ingest.Spread;
+import dev.firth.wire.TableName;
 import dev.firth.wire.Timeouts;
 import dev.firth.wire.UnaskedWindow;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
@@ -16,6 +19,7 @@ final class Allowance {
   private final UnaskedWindow window = new UnaskedWindow();
   private final Intake intake;
   private final Executor home;
+  private final Queue<Long> sentAtMs = new ArrayDeque<>(2);
   private boolean crowded;
   private long grantedBytes;
   private long grantedAtMs;
@@ -25,8 +29,17 @@ final class Allowance {
     this.home = home;
   }
 
+  /**
+   * A call starts from what the node knows, or each that replaced a refused one would flood too.
+   */
+  void begin(TableName table, String id) {
+    crowded |= intake.crowds().expect(table, id, intake.nowMs()).isPresent();
+  }
+
   boolean permits(long cost) {
-    return hasGrant() || (!crowded && window.fits(cost));
+    boolean overdue =
+        !sentAtMs.isEmpty() && intake.nowMs() - sentAtMs.element() > Timeouts.OVERDUE_MS;
+    return hasGrant() || (!crowded && !overdue && window.fits(cost));
   }
 
   /** As {@link Intake#ask}, and keeps what is granted for the next messages. */
@@ -47,11 +60,14 @@ final class Allowance {
     boolean granted = hasGrant();
     grantedBytes -= messageBytes;
     window.sent(cost);
+    sentAtMs.add(intake.nowMs());
     return granted;
   }
 
-  void answered(long cost, Receipt receipt) {
+  void answered(String id, Spread spread, long cost, Receipt receipt) {
     crowded = receipt.callsForAsking();
+    intake.crowds().note(spread.table().name(), id, crowded ? spread : null, intake.nowMs());
+    sentAtMs.remove();
     window.ended(cost, !crowded);
   }
 

@@ -211,22 +211,26 @@ final class PutStream extends ServerCall.Listener<byte[]> {
 
   /** Asks for what has arrived behind this write too, so that one grant serves them all. */
   private void submitInTurn(Write write, long sinceMs) {
-    spread = write.parts().isEmpty() ? spread : Spread.of(write, messageBytes);
+    if (spread == null) {
+      allowance.begin(requireNonNull(table), write.id());
+    }
+    Spread own = Spread.of(write, messageBytes);
+    spread = write.parts().isEmpty() ? spread : own;
     long cost = UnaskedWindow.costOf(write.bytes(), write.parts().size());
-    if (spread == null || write.parts().isEmpty() || allowance.permits(cost)) {
-      submit(write, cost);
+    if (write.parts().isEmpty() || allowance.permits(cost)) {
+      submit(write, own, cost);
       return;
     }
     inbox.awaitRoom();
     long bytes = inbox.waitingBytes();
     int writes = Math.clamp(bytes / messageBytes, 1, Integer.MAX_VALUE);
     then(
-        allowance.ask(spread, writes, bytes, messageBytes, intake.nowMs() - sinceMs),
+        allowance.ask(own, writes, bytes, messageBytes, intake.nowMs() - sinceMs),
         _ -> submitInTurn(write, sinceMs),
         this::fail);
   }
 
-  private void submit(Write write, long cost) {
+  private void submit(Write write, Spread own, long cost) {
     if (order.size() > UNSETTLED_SHARES) {
       fail(
           new FirthException(
@@ -246,7 +250,7 @@ final class PutStream extends ServerCall.Listener<byte[]> {
           all -> {
             Receipt receipt = Receipt.of(id, all);
             order.answered(id, buckets, all, receipt.asksForRetry());
-            allowance.answered(cost, receipt);
+            allowance.answered(id, own, cost, receipt);
             slot.fill(receipt);
             if (receipt.isRefused(ErrorCode.STALE_TABLE)) {
               results.end(tableChanged());

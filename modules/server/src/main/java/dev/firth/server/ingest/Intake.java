@@ -34,6 +34,7 @@ public final class Intake {
   private final Executor parsers;
   private final BodyBudget budget;
   private final Targets targets;
+  private final Crowds crowds = new Crowds();
 
   /** What each I/O thread has submitted since it last waited for the network. */
   @SuppressWarnings("ThreadLocalUsage") // The threads end with the node that this belongs to.
@@ -96,6 +97,10 @@ public final class Intake {
           Answer answer = writes.ping();
           io.execute(() -> callback.accept(answer));
         });
+  }
+
+  public Crowds crowds() {
+    return crowds;
   }
 
   public BodyBudget budget() {

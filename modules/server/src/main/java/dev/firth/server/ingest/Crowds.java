@@ -1,6 +1,5 @@
-package dev.firth.server.api;
+package dev.firth.server.ingest;
 
-import dev.firth.server.ingest.Spread;
 import dev.firth.wire.TableName;
 import dev.firth.wire.Timeouts;
 import java.util.Map;
@@ -9,11 +8,11 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Remembers which HTTP writers have lately met a crowded bucket. A request's headers do not say
- * where its rows will go, but its ID usually names a writer, whose rows go where they went before.
- * A table that is calm has no entry. Any thread may call.
+ * Remembers which HTTP and Flight writers have lately met a crowded bucket. A request's headers do
+ * not say where its rows will go, but its ID usually names a writer, whose rows go where they went
+ * before. A table that is calm has no entry. Any thread may call.
  */
-final class Crowds {
+public final class Crowds {
   /** A table's writers are forgotten past this many, and learnt again from their next writes. */
   private static final int MOST_WRITERS = 10_000;
 
@@ -29,7 +28,7 @@ final class Crowds {
   private final Map<TableName, Crowd> crowds = new ConcurrentHashMap<>();
 
   /** Where this write's rows are expected to go, if that is somewhere crowded. */
-  Optional<Spread> expect(TableName table, String id, long nowMs) {
+  public Optional<Spread> expect(TableName table, String id, long nowMs) {
     Crowd crowd = crowds.get(table);
     if (crowd == null) {
       return Optional.empty();
@@ -41,12 +40,12 @@ final class Crowds {
         writerOf(id), crowd.byWriter.getOrDefault(ANY, Optional.empty()));
   }
 
-  boolean isEmpty() {
+  public boolean isEmpty() {
     return crowds.isEmpty();
   }
 
   /** Notes how a write has fared. The spread is null if its buckets were calm. */
-  void note(TableName table, String id, @Nullable Spread spread, long nowMs) {
+  public void note(TableName table, String id, @Nullable Spread spread, long nowMs) {
     if (spread != null && !crowds.containsKey(table)) {
       crowds.values().removeIf(other -> isOver(other, nowMs));
     }
