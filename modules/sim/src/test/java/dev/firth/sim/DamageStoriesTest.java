@@ -15,6 +15,7 @@ import dev.firth.sim.world.Host;
 import dev.firth.sim.world.SimStore;
 import dev.firth.tables.head.Head;
 import dev.firth.tables.head.Keys;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -160,19 +161,12 @@ class DamageStoriesTest {
 
   @Stories
   void damagedRowsInALogStopOnlyTheirTable(long seed) {
-    Story story = new Story(seed, 1);
-    Stream other = story.another("other");
-    story.write(other);
-    Write write = dieWithAWriteInTheLog(story);
-    String segment = lastSegmentWith(story, write);
-    Runnable restore = store(story).backUp(segment);
-    byte[] bytes = store(story).peek(segment).clone();
-    bytes[bytes.length - 1] ^= 1;
-    store(story).tamper(segment, bytes);
-    Write refused = assertStopped(story, segment, "is corrupt");
-    assertServed(story, other);
-    restore.run();
-    endWith(story, write, refused);
+    flipInASegment(seed, 0);
+  }
+
+  @Stories
+  void aDamagedIndexInALogStopsOnlyTheTablesInItsSegment(long seed) {
+    flipInASegment(seed, -1);
   }
 
   @Stories
@@ -243,6 +237,30 @@ class DamageStoriesTest {
     rightDisk.run();
     story.world.run(10_000);
     endWith(story, early, late);
+  }
+
+  /** One node has both tables, and the byte is counted from where the segment's rows start. */
+  private static void flipInASegment(long seed, int at) {
+    Story story = new Story(seed, 1);
+    story.rig.running().stream().skip(1).forEach(Host::drain);
+    story.until(() -> story.rig.running().size() == 1);
+    story.world.run(3_000);
+    Stream other = story.another("other");
+    Write spared = story.write(other);
+    Write write = dieWithAWriteInTheLog(story);
+    String segment = lastSegmentWith(story, write);
+    Runnable restore = store(story).backUp(segment);
+    byte[] bytes = store(story).peek(segment).clone();
+    int headerBytes = 24;
+    int indexBytes = ByteBuffer.wrap(bytes).getInt(16);
+    bytes[headerBytes + indexBytes + at] ^= 1;
+    store(story).tamper(segment, bytes);
+    startAll(story);
+    Write refused = assertStopped(story, segment, "is corrupt");
+    assertThat(spared.visible()).isTrue();
+    assertServed(story, other);
+    restore.run();
+    endWith(story, write, refused);
   }
 
   private static Write dieWithAWriteInTheLog(Story story) {

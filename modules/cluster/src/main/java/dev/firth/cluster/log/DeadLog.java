@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Another incarnation's log, as an heir reads and seals it, or as a helper reads it. What it reads
@@ -42,7 +43,8 @@ public final class DeadLog {
    */
   public record Sealed(long end, List<Part> parts) {}
 
-  private record Read(Segment segment, byte[] front) {}
+  /** With damage, the segment's parts come from its trailer, and have no rows to give. */
+  private record Read(Segment segment, byte[] front, @Nullable DamagedException damage) {}
 
   private final Loop loop;
   private final Storage storage;
@@ -173,6 +175,9 @@ public final class DeadLog {
 
   private CompletableFuture<ByteBuffer> bytes(Part part) {
     Read read = requireNonNull(slots.get(part.slot()));
+    if (read.damage() != null) {
+      return CompletableFuture.failedFuture(read.damage());
+    }
     int position = Math.toIntExact(part.position());
     if (position + part.length() <= read.front().length) {
       return completedFuture(ByteBuffer.wrap(read.front(), position, part.length()));
@@ -210,12 +215,36 @@ public final class DeadLog {
                   ? storage.getRange(key, 0, needed)
                   : completedFuture(first);
             })
-        .thenCompose(front -> front.isEmpty() ? Futures.done() : keep(slot, front.get()));
+        .thenCompose(front -> front.isEmpty() ? Futures.done() : keep(slot, front.get()))
+        .exceptionallyCompose(
+            error ->
+                Futures.cause(error) instanceof DamagedException damage
+                    ? keepTrailer(slot, damage)
+                    : CompletableFuture.failedFuture(error));
+  }
+
+  /** Learns which buckets a segment with a corrupt index stops, so that the others can go on. */
+  private CompletableFuture<Void> keepTrailer(long slot, DamagedException damage) {
+    return last(damage.key(), SegmentTrailer.END_BYTES)
+        .thenCompose(
+            end ->
+                last(
+                    damage.key(),
+                    Math.clamp(SegmentTrailer.claimedLength(end), 1, SegmentTrailer.MAX_BYTES)))
+        .thenApply(trailer -> SegmentTrailer.decode(slot, trailer).orElseThrow(() -> damage))
+        .thenAccept(
+            parts -> slots.put(slot, new Read(new Segment(false, parts), new byte[0], damage)));
+  }
+
+  private CompletableFuture<byte[]> last(String key, int length) {
+    return storage
+        .getRange(key, -length, length)
+        .thenApply(found -> found.map(Blob::bytes).orElseGet(() -> new byte[0]));
   }
 
   private CompletableFuture<Void> keep(long slot, Blob front) {
     return loop.compute(() -> Segment.decode(Segment.key(incarnation, slot), slot, front))
-        .thenAccept(segment -> slots.put(slot, new Read(segment, front.bytes())));
+        .thenAccept(segment -> slots.put(slot, new Read(segment, front.bytes(), null)));
   }
 
   /** The first slot that is not known to hold data: a seal, or one unread or empty. */

@@ -9,6 +9,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
 
@@ -21,6 +22,7 @@ public final class Section {
   private final long slot;
   private final List<ByteBuf> chunks = new ArrayList<>();
   private ByteBuffer entries = ByteBuffer.allocate(Entry.MAX_BYTES);
+  private final BitSet buckets = new BitSet();
   private int rowBytes;
   private int rowsCrc;
   private int memoryBytes;
@@ -45,6 +47,7 @@ public final class Section {
     chunks.getLast().writeBytes(rows.duplicate());
     int start = entries.position();
     entry.writeTo(entries);
+    buckets.set(entry.bucket());
     rowBytes += entry.length();
     rowsCrc = Crc.join(rowsCrc, entry.digest(), entry.length());
     memoryBytes += entries.position() - start;
@@ -104,6 +107,10 @@ public final class Section {
 
   public int memoryBytes() {
     return memoryBytes;
+  }
+
+  BitSet buckets() {
+    return buckets;
   }
 
   int rowBytes() {

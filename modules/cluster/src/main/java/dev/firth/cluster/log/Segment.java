@@ -19,8 +19,8 @@ import java.util.List;
 import java.util.UUID;
 
 /**
- * The format of a log's objects: a header, an index of every share, then the rows, table by table.
- * A seal is a header alone. See docs/storage-format.md.
+ * The format of a log's objects: a header, an index of every share, then the rows, table by table,
+ * and a {@link SegmentTrailer}. A seal is a header alone. See docs/storage-format.md.
  *
  * @param parts where each table's shares lie, in the order stored
  */
@@ -75,6 +75,8 @@ record Segment(boolean seal, List<Part> parts) {
     SummedBody body = new SummedBody(allocator);
     body.add(allocator.ioBuffer(front.capacity()).writeBytes(finish(front)));
     bySize.forEach(section -> section.addRowsTo(body));
+    ByteBuffer trailer = SegmentTrailer.encode(slot, bySize);
+    body.add(allocator.ioBuffer(trailer.remaining()).writeBytes(trailer));
     return body;
   }
 
@@ -111,8 +113,10 @@ record Segment(boolean seal, List<Part> parts) {
       parts.add(readPart(in, slot, position));
       position += parts.getLast().length();
     }
-    if (position != front.objectSize()) {
-      throw corrupt(key, "it has " + front.objectSize() + " bytes, not " + position);
+    // The first release wrote no trailer.
+    long size = position + SegmentTrailer.length(parts);
+    if (front.objectSize() != size && front.objectSize() != position) {
+      throw corrupt(key, "it has " + front.objectSize() + " bytes, not " + size);
     }
     return new Segment(isSeal(key, front.bytes()), parts);
   }

@@ -19,6 +19,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class LogTest {
@@ -91,21 +92,43 @@ class LogTest {
   }
 
   @Test
-  void everyChangedBitAndEveryCutIsNoticed() {
+  void everyChangedBitAndEveryCutIsNoticedUnlessItSparesTheIndexAndTheRows() {
     append(TABLE, 30);
     write(20);
+    List<Part> parts = loop.await(heir().seal(0, 1)).parts();
+    long rowsEnd = parts.getLast().position() + parts.getLast().length();
+    List<LoggedRows> rows = loop.await(read(heir()));
     byte[] good = loop.await(context.storage().get(key(0))).orElseThrow().bytes();
     for (int bit = 0; bit < good.length * 8; bit++) {
       byte[] flipped = good.clone();
       flipped[bit / 8] ^= (byte) (1 << (bit % 8));
-      assertCorrupt(flipped);
-      assertCorrupt(Arrays.copyOf(good, bit / 8));
+      if (bit / 8 < rowsEnd) {
+        assertCorrupt(flipped);
+      } else {
+        replace(flipped);
+        assertThat(loop.await(read(heir()))).isEqualTo(rows);
+      }
+      // Cut exactly there, it is a segment as the first release wrote it.
+      if (bit / 8 == rowsEnd) {
+        replace(Arrays.copyOf(good, bit / 8));
+        assertThat(loop.await(read(heir()))).isEqualTo(rows);
+      } else {
+        assertCorrupt(Arrays.copyOf(good, bit / 8));
+      }
     }
   }
 
-  private void assertCorrupt(byte[] segment) {
+  private CompletableFuture<List<LoggedRows>> read(DeadLog heir) {
+    return heir.seal(0, 1).thenCompose(found -> heir.rows(found.parts().getFirst()));
+  }
+
+  private void replace(byte[] segment) {
     loop.await(context.storage().delete(List.of(key(0))));
     loop.await(context.storage().put(key(0), segment));
+  }
+
+  private void assertCorrupt(byte[] segment) {
+    replace(segment);
     DeadLog heir = heir();
     assertThatThrownBy(
             () -> loop.await(heir.seal(0, 1)).parts().forEach(p -> loop.await(heir.rows(p))))

@@ -1,0 +1,93 @@
+package dev.firth.cluster.log;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.firth.runtime.Crc;
+import dev.firth.wire.TableName;
+import dev.firth.wire.TableRef;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+
+/**
+ * The end of a segment, which says once more which buckets have rows in it. It is read only when
+ * the index is corrupt. Without it, every bucket of the segment's writer would have to stop.
+ */
+final class SegmentTrailer {
+  /** The trailer ends with its segment's slot, its own length and its checksum. */
+  static final int END_BYTES = Long.BYTES + 2 * Integer.BYTES;
+
+  /** Far more than the tables of any segment take. It bounds what a corrupt length can cost. */
+  static final int MAX_BYTES = 16 << 20;
+
+  private static final int TABLE_FIXED_BYTES = 2 * Long.BYTES + 2 * Short.BYTES;
+
+  private SegmentTrailer() {}
+
+  static ByteBuffer encode(long slot, List<Section> sections) {
+    int length = END_BYTES;
+    for (Section section : sections) {
+      length += tableBytes(section.table(), section.buckets().length());
+    }
+    ByteBuffer out = ByteBuffer.allocate(length);
+    for (Section section : sections) {
+      UUID uuid = section.table().uuid();
+      out.putLong(uuid.getMostSignificantBits()).putLong(uuid.getLeastSignificantBits());
+      Segment.putText(out, section.table().name().toString());
+      byte[] buckets = section.buckets().toByteArray();
+      out.putShort((short) buckets.length).put(buckets);
+    }
+    out.putLong(slot).putInt(length);
+    return out.putInt(Crc.of(out.slice(0, length - Integer.BYTES))).flip();
+  }
+
+  /** The length of the trailer of a segment with these parts. */
+  static int length(List<Part> parts) {
+    int length = END_BYTES;
+    for (Part part : parts) {
+      int highest = part.entries().stream().mapToInt(Entry::bucket).max().orElse(-1);
+      length += tableBytes(part.table(), highest + 1);
+    }
+    return length;
+  }
+
+  /** How long the trailer says that it is, from a segment's last bytes. It may be nonsense. */
+  static int claimedLength(byte[] end) {
+    return end.length < END_BYTES ? 0 : ByteBuffer.wrap(end).getInt(end.length - 2 * Integer.BYTES);
+  }
+
+  /**
+   * Parts that stand for the segment's unknown shares, or nothing if this is no sound trailer. Each
+   * bucket gets an entry that no head can cover, so its rescue must ask for the rows, and fail.
+   */
+  static Optional<List<Part>> decode(long slot, byte[] trailer) {
+    ByteBuffer in = ByteBuffer.wrap(trailer);
+    int checksumAt = trailer.length - Integer.BYTES;
+    if (trailer.length <= END_BYTES
+        || in.getInt(checksumAt) != Crc.of(in.slice(0, checksumAt))
+        || in.getLong(trailer.length - END_BYTES) != slot) {
+      return Optional.empty();
+    }
+    List<Part> parts = new ArrayList<>();
+    while (in.remaining() > END_BYTES) {
+      TableRef table =
+          new TableRef(new UUID(in.getLong(), in.getLong()), TableName.parse(Segment.getText(in)));
+      byte[] buckets = new byte[in.getShort()];
+      in.get(buckets);
+      List<Entry> unknown =
+          BitSet.valueOf(buckets).stream()
+              .mapToObj(bucket -> new Entry(bucket, 1, Long.MAX_VALUE, 0, 0, 0, 0, ""))
+              .toList();
+      parts.add(new Part(table, slot, 0, 0, 0, unknown));
+    }
+    return Optional.of(parts);
+  }
+
+  private static int tableBytes(TableRef table, int bucketBits) {
+    int nameBytes = table.name().toString().getBytes(UTF_8).length;
+    return TABLE_FIXED_BYTES + nameBytes + Math.ceilDiv(bucketBits, Byte.SIZE);
+  }
+}
