@@ -277,7 +277,7 @@ paths:
   /api/status:
     get:
       operationId: nodeStatus
-      summary: This node's members, counters, tables, buckets and handoffs
+      summary: This node's members, counters, tables, buckets, handoffs and the damage that it has found
       responses:
         "200": { description: The node's status }
         default: { $ref: "#/components/responses/Error" }
@@ -290,7 +290,7 @@ paths:
         - { name: from, in: query, description: How many nodes to skip, schema: { type: integer } }
         - { name: filter, in: query, description: Text in a table's name, schema: { type: string } }
       responses:
-        "200": { description: The nodes with their tables and handoffs }
+        "200": { description: The nodes with their tables and handoffs and any damaged objects }
         default: { $ref: "#/components/responses/Error" }
 
   /api/drain:
