@@ -41,6 +41,9 @@ import org.slf4j.LoggerFactory;
 public final class Cluster implements Writes, Owners {
   private static final Logger LOG = LoggerFactory.getLogger(Cluster.class);
 
+  /** A new process runs slowly until its code is compiled, and has yet to be given its load. */
+  private static final long WARM_UP_MS = 30_000;
+
   /** What the cluster needs of the world. See the node's environment for each part. */
   public record World(
       Loop loop,
@@ -55,6 +58,7 @@ public final class Cluster implements Writes, Owners {
       String name, String url, String flightUrl, long bufferBytes, long idBytes, long graceMs) {}
 
   private final World world;
+  private final long warmMs;
   private final Settings settings;
   private final StreamTables streams;
   private final Tables tables;
@@ -73,6 +77,7 @@ public final class Cluster implements Writes, Owners {
   /** Tables and ownership each need the other, so the tables are built here, on this. */
   public Cluster(World world, Settings settings, Function<Owners, Tables> buildTables) {
     this.world = world;
+    this.warmMs = world.loop().nowMs() + WARM_UP_MS;
     this.settings = settings;
     this.tables = buildTables.apply(this);
     this.streams = tables.streams();
@@ -189,8 +194,13 @@ public final class Cluster implements Writes, Owners {
   }
 
   @Override
-  public boolean full() {
-    return current.ingest.draining() || current.ingest.backlog().behind();
+  public Room room() {
+    double busy = current.ingest.usage().busy();
+    if (current.ingest.draining() || busy > Usage.FULL) {
+      return Room.FULL;
+    }
+    boolean warm = world.loop().nowMs() >= warmMs;
+    return warm && busy < Usage.SHORT_OF_ROOM ? Room.ROOMY : Room.TIGHT;
   }
 
   @Override

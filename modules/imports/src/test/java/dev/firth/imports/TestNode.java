@@ -106,8 +106,8 @@ final class TestNode implements Peers, Owners {
   }
 
   @Override
-  public boolean full() {
-    return false;
+  public Room room() {
+    return Room.ROOMY;
   }
 
   @Override

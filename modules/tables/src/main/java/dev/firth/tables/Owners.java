@@ -14,8 +14,8 @@ public interface Owners {
   /** The nodes that seem well. It is only advice, and may lack this one. */
   List<Peer> members();
 
-  /** Whether this node is short of room, or is leaving, so that another had better commit. */
-  boolean full();
+  /** How this node has been doing for the last several seconds. */
+  Room room();
 
   /** Whether work that can wait would now take nothing from writes. */
   default boolean hasRoomForUpkeep() {
@@ -68,6 +68,15 @@ public interface Owners {
 
   /** Has an incarnation that left a call unanswered looked into. See {@link #condition}. */
   default void doubt(String incarnation) {}
+
+  /** A committer's role passes from a full node to a roomy one. The gap keeps it from bouncing. */
+  enum Room {
+    ROOMY,
+    /** It has little CPU to spare, or has only just started. */
+    TIGHT,
+    /** It has none, or is leaving. */
+    FULL
+  }
 
   /** How another node seems from this one. */
   enum Condition {

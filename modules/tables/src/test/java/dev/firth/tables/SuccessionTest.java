@@ -49,17 +49,17 @@ final class SuccessionTest {
   }
 
   @Test
-  void aFullCommitterHandsItsRoleToANodeWithRoomButNotToAnotherFullOne() {
+  void aFullCommitterHandsItsRoleToANodeWithRoomButNotToOneThatIsNearlyFull() {
     TestCluster cluster = new TestCluster(1, 4);
     StreamTable table = cluster.create(16);
     flushAll(cluster, table, 0);
     TestNode first = cluster.committer();
-    cluster.nodes.forEach(node -> node.full = true);
+    cluster.nodes.forEach(node -> node.room = node == first ? Owners.Room.FULL : Owners.Room.TIGHT);
     IntStream.range(1, 30).forEach(tick -> flushAll(cluster, table, tick));
     assertThat(cluster.count("committer_changes")).isZero();
 
     TestNode roomy = cluster.nodes.stream().filter(node -> node != first).findAny().orElseThrow();
-    roomy.full = false;
+    roomy.room = Owners.Room.ROOMY;
     IntStream.range(30, 60).forEach(tick -> flushAll(cluster, table, tick));
 
     assertThat(cluster.committer()).isSameAs(roomy);

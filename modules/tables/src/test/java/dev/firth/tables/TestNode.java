@@ -28,7 +28,7 @@ import java.util.function.Function;
 final class TestNode implements Peers, Owners {
   final Tables tables;
   boolean paused;
-  boolean full;
+  Room room = Room.ROOMY;
 
   /** Whether a node is frozen is read at once, but answered only when this completes. */
   CompletableFuture<Void> awake = Futures.done();
@@ -124,8 +124,8 @@ final class TestNode implements Peers, Owners {
   }
 
   @Override
-  public boolean full() {
-    return full;
+  public Room room() {
+    return room;
   }
 
   /** A letter takes up to a second each way. */

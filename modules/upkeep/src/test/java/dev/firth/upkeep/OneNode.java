@@ -158,8 +158,8 @@ final class OneNode implements Owners, Peers {
   }
 
   @Override
-  public boolean full() {
-    return false;
+  public Room room() {
+    return Room.ROOMY;
   }
 
   @Override

@@ -17,7 +17,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 
 /**
  * Who should be a table's next committer. Nodes are ranked by a hash of table and node, so nodes
@@ -29,7 +28,9 @@ final class Candidates {
   /** With a tenth of the nodes dead, this many are all dead for one table in ten thousand. */
   private static final int PROBED = 4;
 
-  private record Answer(boolean full) {}
+  private record Answer(Owners.Room room) {}
+
+  private record Probe(Peer peer, CompletableFuture<Answer> answer) {}
 
   private final Loop loop;
   private final Owners owners;
@@ -43,7 +44,7 @@ final class Candidates {
         PROBE,
         _ ->
             owners.reachesStore()
-                ? completedFuture(Json.write(new Answer(owners.full())))
+                ? completedFuture(Json.write(new Answer(owners.room())))
                 : failedFuture(Refusals.outOfTouch()));
   }
 
@@ -57,19 +58,19 @@ final class Candidates {
   }
 
   /**
-   * The first node in order that answers. If none of the first few does, this node is cut off, and
-   * others may be. It then chooses itself, after a wait in which any that rank well above it can
-   * name themselves in the head.
+   * Of the first few nodes in order, the first that has room, or else that answers. If none does,
+   * this node is cut off, and others may be. It then chooses itself, after a wait in which any that
+   * rank well above it can name themselves in the head.
    */
   CompletableFuture<Peer> successor(TableName table, Set<String> passedOver) {
     Peer self = owners.self();
     List<Peer> order = order(table).stream().filter(p -> !passedOver.contains(p.id())).toList();
     int rank = Math.max(0, order.indexOf(self));
-    if (order.isEmpty() || order.getFirst().equals(self)) {
-      return completedFuture(self);
-    }
     int doublings = Integer.SIZE - Integer.numberOfLeadingZeros(rank / PROBED);
-    return first(order, _ -> true)
+    List<Probe> probes = probe(order);
+    return first(probes, Owners.Room.ROOMY)
+        .thenCompose(
+            roomy -> roomy.isPresent() ? completedFuture(roomy) : first(probes, Owners.Room.FULL))
         .thenCompose(
             found ->
                 found.isPresent()
@@ -77,27 +78,32 @@ final class Candidates {
                     : loop.sleep(doublings * 2L * Timing.TRIP_MS).thenApply(_ -> self));
   }
 
-  /** One of the first few nodes in order that is not full. */
+  /** One of the first few nodes in order that has room to spare. */
   CompletableFuture<Optional<Peer>> withRoom(TableName table) {
-    return first(order(table), answer -> !answer.full());
+    return first(probe(order(table)), Owners.Room.ROOMY);
   }
 
-  /** Asks the first few all at once, so that several dead ones cost no more time than one. */
-  private CompletableFuture<Optional<Peer>> first(List<Peer> order, Predicate<Answer> fit) {
+  private static CompletableFuture<Optional<Peer>> first(List<Probe> probes, Owners.Room worst) {
     CompletableFuture<Optional<Peer>> first = completedFuture(Optional.empty());
-    for (Peer peer : order.stream().limit(PROBED).toList()) {
-      CompletableFuture<Optional<Peer>> answered =
-          probe(peer)
-              .handle((answer, error) -> error == null && fit.test(answer))
-              .thenApply(fits -> fits ? Optional.of(peer) : Optional.empty());
-      first = first.thenCompose(found -> found.isPresent() ? completedFuture(found) : answered);
+    for (Probe probe : probes) {
+      CompletableFuture<Optional<Peer>> fit =
+          probe
+              .answer()
+              .handle((answer, error) -> error == null && answer.room().compareTo(worst) <= 0)
+              .thenApply(fits -> fits ? Optional.of(probe.peer()) : Optional.empty());
+      first = first.thenCompose(found -> found.isPresent() ? completedFuture(found) : fit);
     }
     return first;
   }
 
+  /** Asks the first few all at once, so that several dead ones cost no more time than one. */
+  private List<Probe> probe(List<Peer> order) {
+    return order.stream().limit(PROBED).map(peer -> new Probe(peer, probe(peer))).toList();
+  }
+
   private CompletableFuture<Answer> probe(Peer peer) {
     return peer.equals(owners.self())
-        ? completedFuture(new Answer(owners.full()))
+        ? completedFuture(new Answer(owners.room()))
         : peers
             .call(peer.url(), PROBE, new byte[0], Timing.CALL_MS)
             .thenApply(reply -> Json.read(reply, Answer.class))

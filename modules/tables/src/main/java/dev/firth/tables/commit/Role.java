@@ -171,7 +171,7 @@ final class Role {
   private void considerResigning(Change.Flushes offer, Head head) {
     if (offer.fromSoleOwner(head)) {
       committer.handTo(offer.sender());
-    } else if (owners.full() && loop.nowMs() >= resignMs) {
+    } else if (owners.room() == Owners.Room.FULL && loop.nowMs() >= resignMs) {
       resignMs = loop.nowMs() + RESIGN_EVERY_MS;
       Futures.logFailure(
           candidates.withRoom(table).thenAccept(found -> found.ifPresent(committer::handTo)),
