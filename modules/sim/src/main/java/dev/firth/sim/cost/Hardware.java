@@ -17,6 +17,10 @@ public record Hardware(
     return new Hardware(2, speed, 300, true, true);
   }
 
+  public Hardware withLink(double mbPerS) {
+    return new Hardware(cores, speed, mbPerS, separate, warm);
+  }
+
   /** The same machine after a restart. */
   public Hardware cold() {
     return new Hardware(cores, speed, linkMbPerS, separate, false);

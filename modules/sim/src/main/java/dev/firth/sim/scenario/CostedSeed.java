@@ -37,22 +37,27 @@ public final class CostedSeed {
     int victims = kind == Kind.FAILING_HEIRS ? (int) world.between(2, 3) : 1;
     int left = (int) world.between(3, 6);
     double load = world.random().nextDouble(0.1, 0.45);
+    boolean floods = kind == Kind.FLOOD || kind == Kind.HOT_FLOOD;
+    // A flood fills either the cores or the link to the store, which carries each byte twice.
+    double linkMbPerS = floods ? world.oneOf(50, 300) : 300;
+    double nodeMbPerS = Math.min(NODE_MB_PER_S, linkMbPerS / 2);
     Workload workload =
         Workload.mixed(
-            load * left * NODE_MB_PER_S,
+            load * left * nodeMbPerS,
             world.oneOf(16, 32),
             world.oneOf(1, 3),
             (int) world.between(1, 8));
     Plan.Site site =
         new Plan.Site(
             left + victims,
-            Scenario::anySmallMachine,
+            _ -> Scenario.anySmallMachine(world).withLink(linkMbPerS),
             world.oneOf(2, 8),
             StoreServers.Size.spread(12),
             128,
             9_000);
-    Limits limits = kind == Kind.FLOOD || kind == Kind.HOT_FLOOD ? Limits.FULL : Limits.PROMISES;
-    Plan plan = new Plan(site, workload, limits, trial -> inflict(trial, kind, victims, load));
+    Limits limits = floods ? Limits.FULL : Limits.PROMISES;
+    Plan plan =
+        new Plan(site, workload, limits, trial -> inflict(trial, kind, victims, load, nodeMbPerS));
     world.mark("with costs: " + kind);
     Figures figures = new Trial(world, plan, timeline).run();
     if (timeline != null) {
@@ -67,7 +72,7 @@ public final class CostedSeed {
     return new Passed(kind.name(), figures.visibleMs(), figures.waitMs(), world.marks().keySet());
   }
 
-  private static void inflict(Trial trial, Kind kind, int victims, double load) {
+  private static void inflict(Trial trial, Kind kind, int victims, double load, double nodeMbPerS) {
     World world = trial.world;
     trial.run(world.between(0, 3_000));
     Bucket hottest = trial.hottest();
@@ -89,7 +94,7 @@ public final class CostedSeed {
       case DATA_PUTS -> Troubles.failDataPuts(trial, host, TROUBLE_MS);
       case STORE_CUT -> Troubles.cutFromStore(trial, host, TROUBLE_MS);
       case FLOOD -> trial.flood(bucket -> bucket.table.buckets() > 4, 2.5 / load, 11_000);
-      case HOT_FLOOD -> trial.flood(hottest::equals, 2 * NODE_MB_PER_S / hottest.mbPerS, 11_000);
+      case HOT_FLOOD -> trial.flood(hottest::equals, 2 * nodeMbPerS / hottest.mbPerS, 11_000);
     }
     trial.run(kind == Kind.FLOOD || kind == Kind.HOT_FLOOD ? 0 : TROUBLE_MS);
   }

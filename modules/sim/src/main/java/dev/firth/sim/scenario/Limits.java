@@ -5,7 +5,7 @@ import java.util.List;
 
 /**
  * What a run's figures must keep to. In every run, too, no write is given up, no healthy node is
- * deposed, and no process runs out of files.
+ * deposed, few bytes are received twice, and no process runs out of files.
  *
  * @param bystandersMs the 99th percentile of waits, in buckets that were neither struck nor flooded
  * @param lostSwaps the part of all swaps of heads
@@ -13,6 +13,9 @@ import java.util.List;
  */
 record Limits(long waitMs, long visibleMs, long bystandersMs, double lostSwaps, double goodput) {
   static final long ANY_MS = Long.MAX_VALUE;
+
+  /** The part of the bytes that nodes may receive from clients more than once. */
+  private static final double MOST_RESENT = 0.15;
 
   /** The 15 s and the 10 s. */
   static final Limits PROMISES = new Limits(15_000, 10_000, ANY_MS, 0.05, 0);
@@ -36,6 +39,8 @@ record Limits(long waitMs, long visibleMs, long bystandersMs, double lostSwaps, 
         broken,
         run.flood().worstMbPerS() >= goodput * run.flood().bestMbPerS(),
         "goodput: " + run.flood());
+    double resent = run.traffic().resent();
+    check(broken, resent <= MOST_RESENT, "received twice: %.0f%%".formatted(100 * resent));
     check(broken, !run.connections().ranOut(), "open files: " + run.connections());
     return broken;
   }
