@@ -10,13 +10,19 @@ import java.time.temporal.ChronoUnit;
  */
 public final class RunClock {
   private final long zeroNanos;
+  private final Instant zero;
 
   public RunClock(Instant zero) {
+    this.zero = zero;
     zeroNanos = ChronoUnit.NANOS.between(Instant.now(), zero) + System.nanoTime();
   }
 
   public static long micros(double seconds) {
     return Math.round(seconds * 1e6);
+  }
+
+  public Instant zero() {
+    return zero;
   }
 
   public long now() {

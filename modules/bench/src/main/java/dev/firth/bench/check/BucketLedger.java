@@ -81,9 +81,45 @@ final class BucketLedger {
 
   /** Whether a version may end at this offset without cutting a share in two. */
   boolean isBoundary(long offset) {
-    int found = Arrays.binarySearch(placements, Placement.of(offset, 0));
-    int next = found >= 0 ? found : -found - 1;
+    int next = firstFrom(offset);
     return offset == end || (next < placements.length && offset(next) == offset);
+  }
+
+  /** The position of the first share that begins at this offset or above. */
+  private int firstFrom(long offset) {
+    int found = Arrays.binarySearch(placements, Placement.of(offset, 0));
+    return found >= 0 ? found : -found - 1;
+  }
+
+  /** Call this once every outcome has been noted. */
+  Edges edges() {
+    return new Edges();
+  }
+
+  /** What clients saw on either side of any offset at which a version may end. */
+  final class Edges {
+    private final long[] lastSent = new long[placements.length + 1];
+    private final long[] earliestAcked = new long[placements.length + 1];
+
+    private Edges() {
+      lastSent[0] = Long.MIN_VALUE;
+      for (int position = 0; position < placements.length; position++) {
+        long sent = firstSent[position] == NEVER ? Long.MIN_VALUE : firstSent[position];
+        lastSent[position + 1] = Math.max(lastSent[position], sent);
+      }
+      earliestAcked[placements.length] = NEVER;
+      for (int position = placements.length - 1; position >= 0; position--) {
+        earliestAcked[position] = Math.min(earliestAcked[position + 1], firstAcked[position]);
+      }
+    }
+
+    long lastSentBelow(long offset) {
+      return lastSent[firstFrom(offset)];
+    }
+
+    long firstAckedFrom(long offset) {
+      return earliestAcked[firstFrom(offset)];
+    }
   }
 
   void noteSent(long write, long sent) {

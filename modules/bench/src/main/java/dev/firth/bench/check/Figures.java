@@ -8,6 +8,8 @@ import java.util.TreeMap;
  * timed part of the run, and the waits are of those due in it.
  */
 public final class Figures {
+  public static final int SPAN_S = 10;
+
   public final Waits ack = new Waits();
   public final Waits visible = new Waits();
 
@@ -20,6 +22,11 @@ public final class Figures {
   /** For each fault, by its number: the waits of writes to buckets that its nodes did not own. */
   public final TreeMap<Integer, Waits> bystanderAck = new TreeMap<>();
 
+  /**
+   * By the first second of the span in which they were due: the waits that {@link Unmoved} takes.
+   */
+  public final TreeMap<Integer, Waits> unmovedAck = new TreeMap<>();
+
   public long ackedBytes;
   public long ackedWrites;
   public long unackedWrites;
@@ -29,6 +36,15 @@ public final class Figures {
   public long longestInvisibleMicros;
 
   public long versions;
+
+  /** The versions that name a time, and those of them that say that they are no cut at it. */
+  public long datedVersions;
+
+  public long uncutVersions;
+
+  /** How far a write was on the wrong side of a cut, at most. */
+  public long worstCutMissMicros;
+
   public long liveFiles;
   public long liveRows;
   public long liveBytes;
@@ -66,6 +82,19 @@ public final class Figures {
     bystanderAck.computeIfAbsent(fault, unused -> new Waits()).add(waits);
   }
 
+  void noteUnmoved(long due, long micros) {
+    unmoved((int) (due / 1_000_000 / SPAN_S) * SPAN_S).add(micros);
+  }
+
+  void noteCut(boolean exact) {
+    datedVersions++;
+    uncutVersions += exact ? 0 : 1;
+  }
+
+  void noteCutMiss(long micros) {
+    worstCutMissMicros = Math.max(worstCutMissMicros, micros);
+  }
+
   void noteUnacked() {
     unackedWrites++;
   }
@@ -93,6 +122,10 @@ public final class Figures {
     other.timeline.forEach(
         (at, s) -> second(at).add(s.bytes, s.longestAckMicros, s.longestVisibleMicros));
     other.bystanderAck.forEach(this::noteBystanders);
+    other.unmovedAck.forEach((at, waits) -> unmoved(at).add(waits));
+    datedVersions += other.datedVersions;
+    uncutVersions += other.uncutVersions;
+    noteCutMiss(other.worstCutMissMicros);
     ackedBytes += other.ackedBytes;
     ackedWrites += other.ackedWrites;
     unackedWrites += other.unackedWrites;
@@ -104,6 +137,10 @@ public final class Figures {
     liveBytes += other.liveBytes;
     liveUserBytes += other.liveUserBytes;
     return this;
+  }
+
+  private Waits unmoved(int at) {
+    return unmovedAck.computeIfAbsent(at, unused -> new Waits());
   }
 
   private Second second(int at) {

@@ -9,7 +9,16 @@ import java.util.Set;
  * @param importVersions for each import, the version that its commit reported, or -1
  * @param harms one for each fault that happened, in order
  */
-public record RunFacts(Outages outages, List<Long> importVersions, List<Harm> harms) {
+public record RunFacts(
+    Outages outages, List<Long> importVersions, List<Harm> harms, Clocks clocks) {
+  /**
+   * How the nodes' clocks relate to the run's.
+   *
+   * @param zeroEpochMs the wall clock's time at the run's zero
+   * @param errorMicros how far a node's clock may be from a client's
+   */
+  public record Clocks(long zeroEpochMs, long errorMicros) {}
+
   /**
    * When a fault held which nodes, in microseconds on the run's clock.
    *

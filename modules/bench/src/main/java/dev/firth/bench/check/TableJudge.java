@@ -23,7 +23,7 @@ import java.util.Objects;
  */
 public final class TableJudge {
   private static final long VISIBLE_LIMIT_MICROS = 10_000_000;
-  private static final long REFUSAL_LIMIT_MICROS = 15_000_000;
+  static final long REFUSAL_LIMIT_MICROS = 15_000_000;
 
   private final Scenario scenario;
   private final TableModel table;
@@ -84,6 +84,8 @@ public final class TableJudge {
       versions.checkBucket(bucket, ledger);
       figures.noteRefusal(ledger.longestRefusal(facts.outages()));
     }
+    new CutCheck(table, facts.clocks(), violations, figures).run(versions, ledgers);
+    Unmoved.note(scenario, table, outcomes, figures);
     for (int i = 0; i < imports.size(); i++) {
       ImportModel load = imports.get(i);
       versions.checkImport(ledgers.size() + i, load, facts.importVersions().get(load.index()));

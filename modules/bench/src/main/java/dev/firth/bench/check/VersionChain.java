@@ -77,11 +77,19 @@ final class VersionChain {
     return versions.get(low).seen();
   }
 
-  private long rows(int version, int sequence) {
+  int size() {
+    return versions.size();
+  }
+
+  Version get(int version) {
+    return versions.get(version);
+  }
+
+  long rows(int version, int sequence) {
     return coverages.get(version).rows()[sequence];
   }
 
-  private String name(int version) {
+  String name(int version) {
     return "version " + versions.get(version).sequence();
   }
 }

@@ -40,6 +40,10 @@ public final class Waits {
     histogram.add(other.histogram);
   }
 
+  public long count() {
+    return histogram.getTotalCount();
+  }
+
   public boolean isEmpty() {
     return histogram.getTotalCount() == 0;
   }

@@ -1,5 +1,7 @@
 package dev.firth.bench.report;
 
+import static java.util.Comparator.comparingDouble;
+
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.firth.bench.check.Figures;
@@ -78,6 +80,7 @@ public final class Report {
         .groups()
         .forEach((name, group) -> putFigures(json.withObject("groups").putObject(name), group));
     results.imports().forEach(this::putImport);
+    putUnmoved();
     putTimeline();
   }
 
@@ -131,6 +134,8 @@ public final class Report {
     put(into, "stored_bytes_per_byte", (double) figures.liveBytes / figures.liveUserBytes);
     into.put("rows_checked", figures.liveRows);
     into.put("versions_checked", figures.versions);
+    put(into, "uncut_share", (double) figures.uncutVersions / figures.datedVersions);
+    put(into, "cut_miss_max_s", figures.worstCutMissMicros / 1e6);
     into.put("live_files", figures.liveFiles);
   }
 
@@ -207,6 +212,21 @@ public final class Report {
     entry.put("table", result.table()).put("version", result.version());
     put(entry, "seconds", result.seconds());
     put(entry, "commit_s", result.commitSeconds());
+  }
+
+  private void putUnmoved() {
+    ArrayNode spans = json.putArray("unmoved");
+    paced.unmovedAck.forEach(
+        (at, waits) -> {
+          ObjectNode span = spans.addObject().put("at_s", at).put("writes", waits.count());
+          putWaits(span, "ack", waits);
+        });
+    json.set(
+        "unmoved_worst",
+        spans
+            .valueStream()
+            .max(comparingDouble(span -> span.path("ack_p99_s").asDouble()))
+            .orElse(null));
   }
 
   private void putTimeline() {

@@ -37,6 +37,17 @@ final class Summary {
     if (report.path("groups").size() > 1) {
       report.path("groups").forEachEntry((name, group) -> waits("  " + name, "visible", group));
     }
+    if (report.hasNonNull("unmoved_worst")) {
+      String format = "ack p99 %.2f s in the worst 10 s, from %.0f s";
+      add("Unmoved buckets", format, report.path("unmoved_worst"), "ack_p99_s", "at_s");
+    }
+    line(
+        "Cuts in time",
+        String.format(
+            Locale.ROOT,
+            "%.2f%% of versions say firth.cut=false; the worst miss was %.3f s",
+            100 * report.path("uncut_share").asDouble(),
+            report.path("cut_miss_max_s").asDouble()));
     add("Longest refusal", "%.2f s", report, "longest_refusal_s");
     add(
         "Checked",

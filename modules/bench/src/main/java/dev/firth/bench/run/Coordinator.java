@@ -53,6 +53,12 @@ final class Coordinator {
   private static final double TAKEOVER_S = 10;
   private static final int CREATES_AT_ONCE = 48;
 
+  /** Processes on one machine read one clock, in whole milliseconds and at different moments. */
+  private static final long ONE_CLOCK_ERROR_MICROS = 10_000;
+
+  /** A node and a client that are each within 50 ms of the true time are within this. */
+  private static final long MACHINES_CLOCK_ERROR_MICROS = 100_000;
+
   private final Scenario scenario;
   private final int shards;
   private final Meeting meeting;
@@ -148,7 +154,10 @@ final class Coordinator {
     Observed observed = observing.get();
     List<Planner.Result> imports = planning.get();
     List<Long> versions = imports.stream().map(Planner.Result::version).toList();
-    meeting.post(Messages.FACTS, new RunFacts(observed.outages, versions, harms(observed.local)));
+    long error = testbed == null ? MACHINES_CLOCK_ERROR_MICROS : ONE_CLOCK_ERROR_MICROS;
+    var clocks = new RunFacts.Clocks(clock.zero().toEpochMilli(), error);
+    meeting.post(
+        Messages.FACTS, new RunFacts(observed.outages, versions, harms(observed.local), clocks));
     meeting.gather(Messages.WATCHED, shards, Boolean.class);
     if (testbed != null) {
       testbed.keepOnlyStore();

@@ -3,6 +3,7 @@ package dev.firth.bench.check;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.iceberg.data.Record;
@@ -201,6 +202,59 @@ class CheckerTest {
     run.compact(firstWrite);
     run.pending.addAll(both.subList(0, both.size() - firstWrite.size()));
     assertThat(run.finish()).containsExactly(Breach.BACKWARD_VERSION);
+  }
+
+  @Test
+  void aVersionThatLacksAWriteAcknowledgedBeforeItsTimeIsNoCutWhateverItSays() {
+    for (boolean saysSo : List.of(false, true)) {
+      assertThat(firstOfTwoWritesCutAt(205_000, saysSo).finish()).isEmpty();
+      assertThat(firstOfTwoWritesCutAt(215_000, saysSo).finish()).containsExactly(Breach.NOT_A_CUT);
+    }
+  }
+
+  @Test
+  void aVersionThatHoldsAWriteSentAfterItsTimeMustSayThatItIsNoCut() {
+    assertThat(firstOfTwoWritesCutAt(-5_000, false).finish()).isEmpty();
+    assertThat(firstOfTwoWritesCutAt(-15_000, false).finish()).containsExactly(Breach.NOT_A_CUT);
+
+    ForgedRun honest = firstOfTwoWritesCutAt(-15_000, true);
+    assertThat(honest.finish()).isEmpty();
+    assertThat(honest.figures.uncutVersions).isEqualTo(1);
+    assertThat(honest.figures.datedVersions).isEqualTo(2);
+  }
+
+  /** One write is sent at 0, and the one that the version lacks is acknowledged at 0.2 s. */
+  private static ForgedRun firstOfTwoWritesCutAt(long micros, boolean saysNoCut) {
+    ForgedRun forged = new ForgedRun(1, 1);
+    forged.stream(1);
+    Map<String, String> summary = new HashMap<>(ForgedRun.cutAt(micros));
+    if (saysNoCut) {
+      summary.put(Cut.EXACT, "false");
+    }
+    forged.commit(summary);
+    forged.stream(1);
+    return forged;
+  }
+
+  @Test
+  void aVersionOfStreamedRowsMustNameItsTime() {
+    run.stream(1);
+    run.commit(Map.of());
+    assertThat(run.finish()).containsExactly(Breach.NOT_A_CUT);
+  }
+
+  @Test
+  void onlyABucketThatKeepsItsEpochCountsAsUnmoved() {
+    for (long laterEpoch : List.of(1L, 2L)) {
+      ForgedRun forged = new ForgedRun(1, 1);
+      forged.ack(forged.takeWrite(), false, forged.log(0), -2, -1, 1, 7);
+      for (long write = 1; write < forged.model.writes(); write++) {
+        forged.ack(forged.takeWrite(), false, forged.log(write), SECOND, 4 * SECOND, laterEpoch, 7);
+      }
+      assertThat(forged.finish()).isEmpty();
+      Waits unmoved = forged.figures.unmovedAck.getOrDefault(0, new Waits());
+      assertThat(unmoved.count()).isEqualTo(laterEpoch == 1 ? forged.model.writes() : 0);
+    }
   }
 
   @Test

@@ -57,6 +57,8 @@ final class ForgedRun {
        "imports": [{"at_s": 0, "like": "s", "into": "existing", "workers": 2, "mb": 0.002}]}
       """;
 
+  private static final RunFacts.Clocks CLOCKS = new RunFacts.Clocks(1_800_000_000_000L, 10_000);
+
   final TableModel model;
   final ImportModel history;
 
@@ -68,6 +70,9 @@ final class ForgedRun {
   long importVersion = -1;
   long now;
 
+  /** The figures of the last check. */
+  Figures figures = new Figures();
+
   private final Scenario scenario;
   private final Table table;
   private final long[] nextOffset;
@@ -75,6 +80,7 @@ final class ForgedRun {
   private final List<DataFile> liveFiles = new ArrayList<>();
   private final List<Record> committed = new ArrayList<>();
   private FileIO downloads;
+  private Map<String, String> lastSummary = Map.of();
   private long nextWrite;
   private int files;
 
@@ -148,7 +154,18 @@ final class ForgedRun {
 
   /** Commits what is pending, lets a reader see it, and returns the version. */
   long commit() {
+    return commit(cutAt(now));
+  }
+
+  /** The summary of a version that is a cut at this time on the run's clock. */
+  static Map<String, String> cutAt(long micros) {
+    return Map.of(Cut.THROUGH, Long.toString(CLOCKS.zeroEpochMs() + micros / 1000));
+  }
+
+  long commit(Map<String, String> summary) {
+    lastSummary = summary;
     AppendFiles append = table.newFastAppend();
+    summary.forEach(append::set);
     if (!pending.isEmpty()) {
       append.appendFile(write(pending));
     }
@@ -166,6 +183,7 @@ final class ForgedRun {
   /** Replaces every file by one that has these rows. */
   void compact(List<Record> rows) {
     RewriteFiles rewrite = table.newRewrite();
+    lastSummary.forEach(rewrite::set);
     liveFiles.forEach(rewrite::deleteFile);
     liveFiles.clear();
     rewrite.addFile(write(rows)).commit();
@@ -195,8 +213,8 @@ final class ForgedRun {
     List<FileFindings> found = new Scanner(scenario, downloads, violations).scan(List.of(task));
     Outcomes.Log log = new Outcomes.Log(0);
     outcomes.forEach(log::add);
-    RunFacts facts = new RunFacts(outages, List.of(importVersion), List.of());
-    new TableJudge(scenario, read, found, facts, violations).judge(log.drain());
+    RunFacts facts = new RunFacts(outages, List.of(importVersion), List.of(), CLOCKS);
+    figures = new TableJudge(scenario, read, found, facts, violations).judge(log.drain());
     return violations.list().stream().map(Violation::breach).toList();
   }
 
