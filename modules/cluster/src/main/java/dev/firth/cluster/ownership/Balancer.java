@@ -142,7 +142,7 @@ public final class Balancer {
       Unit parcel = take(units, Math.min(excess + fair / 24, ceiling - peer.load()), fair / 50);
       excess -= parcel.load();
       if (parcel.load() > 0) {
-        moves.add(give(parcel, peer.member(), ceiling, 0));
+        moves.add(give(parcel, peer.member(), ceiling - peer.otherLoad(), 0));
       }
     }
     return moves.isEmpty() && own > fair * TOLERANCE

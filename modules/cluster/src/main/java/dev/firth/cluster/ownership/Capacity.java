@@ -8,9 +8,11 @@ import java.util.List;
 /**
  * A node's load, beside the most that it could carry.
  *
+ * @param load that of its buckets, and {@code otherLoad}
+ * @param otherLoad what the rest of its work is worth
  * @param most an estimate, which compares only with those of the same survey
  */
-record Capacity(Member member, long load, double most) {
+record Capacity(Member member, long load, long otherLoad, double most) {
   /**
    * A node that is hardly busy has shown little of its speed. Each counts as if it had also been
    * this busy at the speed of the whole survey.
@@ -35,7 +37,9 @@ record Capacity(Member member, long load, double most) {
   private static Capacity estimate(Report peer, double typical) {
     Usage usage = peer.usage();
     double most = (usage.load() + typical * PRIOR_BUSY) / (usage.busy() + PRIOR_BUSY);
-    return new Capacity(peer.member(), peer.load(), most);
+    // Forwarding, commits and a cold compiler take room too, though they belong to no bucket.
+    long other = Math.max(0, (long) (usage.busy() * most) - usage.load());
+    return new Capacity(peer.member(), peer.load() + other, other, most);
   }
 
   /** How full the node would be with this much more load: 1 is all that it can carry. */

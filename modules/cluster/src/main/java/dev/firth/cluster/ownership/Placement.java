@@ -17,19 +17,12 @@ public final class Placement {
 
   /**
    * Chooses among members, which are in name order. A key hashes alike in every table, so keeping
-   * same-numbered buckets together lets a robot reach most of its owners over one connection. With
-   * more nodes than buckets, each number has a few nodes, and the tables share those out.
+   * same-numbered buckets together lets a robot reach most of its owners over one connection. Nodes
+   * beyond the number of buckets get none at first: a robot whose buckets were spread over them
+   * would have its writes forwarded, which costs about as much as owning them.
    */
   static Member choose(TableRef table, int buckets, int bucket, List<Member> members) {
-    int size = members.size();
-    if (!spreads(buckets)) {
-      return members.get(Math.floorMod(table.hashCode(), size));
-    }
-    if (size <= buckets) {
-      return members.get(bucket % size);
-    }
-    int choices = Math.ceilDiv(size - bucket, buckets);
-    return members.get(bucket + buckets * Math.floorMod(table.hashCode(), choices));
+    return members.get(Math.floorMod(spreads(buckets) ? bucket : table.hashCode(), members.size()));
   }
 
   /**
