@@ -182,6 +182,11 @@ public final class Ingest {
     return load;
   }
 
+  /** The cost of all that senders are waiting to send here. */
+  public long heldBackCost() {
+    return admission.heldBackCost();
+  }
+
   public Usage usage() {
     return usage;
   }

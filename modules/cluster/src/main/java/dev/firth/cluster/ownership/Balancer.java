@@ -11,6 +11,7 @@ import dev.firth.cluster.ingest.Ingest;
 import dev.firth.cluster.ingest.OwnedBucket;
 import dev.firth.cluster.membership.Health;
 import dev.firth.runtime.Futures;
+import dev.firth.wire.Timeouts;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
@@ -44,6 +45,9 @@ public final class Balancer {
 
   /** How long a bucket's load is measured before it may move. */
   private static final long SETTLE_MS = 5_000;
+
+  /** The time in which a node should work off what it holds back: a third of the 15 s. */
+  private static final long CATCH_UP_S = Timeouts.HANDOFF_MS / 3_000;
 
   /** Buckets that move together. See {@link Placement#group}. */
   private record Unit(List<OwnedBucket> buckets, long load) {
@@ -137,6 +141,12 @@ public final class Balancer {
     double fullest =
         Math.min(survey.even() * 13 / 12, (survey.own().fullness(0) + survey.even()) / 2);
     long excess = own - fair;
+    if (ingest.full()) {
+      // Its load shows only what it can take. The rest is waiting, and any room is better than
+      // none.
+      excess += ingest.heldBackCost() / CATCH_UP_S;
+      fullest = Math.max(fullest, Usage.SHORT_OF_ROOM);
+    }
     for (Capacity peer : survey.others()) {
       long ceiling = (long) (fullest * peer.most());
       Unit parcel = take(units, Math.min(excess + fair / 24, ceiling - peer.load()), fair / 50);

@@ -24,7 +24,7 @@ class SuccessorsTest {
 
   @Test
   void aRobotsBucketsStayTogetherWhereTheyFit() {
-    List<Capacity> nodes = Capacity.of(List.of(node("a", 20, 0.2), node("b", 21, 0.2)));
+    List<Capacity> nodes = Capacity.of(List.of(node("a", 20, 0.2), node("b", 21, 0.25)));
 
     assertThat(owners(nodes, 5, 4, 3, 2)).containsOnly("a");
   }
