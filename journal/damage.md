@@ -8,7 +8,7 @@ The protocol trusted every answer of the store. On real processes:
 - A flipped byte in a manifest list let a write be acknowledged that never appeared. One in a segment stopped an unrelated table. Neither showed anywhere.
 - Nodes carried on over an old or empty disk, and over a copy of the cluster under another prefix.
 
-Writing stories for the whole kind found more, each of which loses or doubles rows:
+Reading the code for the whole kind found more. Stories show each on the old code, but for the node record:
 
 | Damage | What followed |
 |---|---|
