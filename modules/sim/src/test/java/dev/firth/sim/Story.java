@@ -78,7 +78,7 @@ final class Story {
     return new Stream(rig.clients(), load(Admin.name(name)), 0, true);
   }
 
-  private StreamTable load(TableName name) {
+  StreamTable load(TableName name) {
     CompletableFuture<StreamTable> loaded = rig.clients().api().once(n -> n.writes().table(name));
     until(loaded::isDone);
     return loaded.join();

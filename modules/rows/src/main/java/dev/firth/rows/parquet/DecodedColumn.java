@@ -3,7 +3,6 @@ package dev.firth.rows.parquet;
 import dev.firth.rows.format.Bytes;
 import dev.firth.rows.format.RowBytes;
 import dev.firth.rows.parquet.Leaf.Physical;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -78,7 +77,7 @@ final class DecodedColumn {
     int end = Math.toIntExact(start + chunk.getTotal_compressed_size());
     int at = (int) start;
     while (at < end) {
-      ByteArrayInputStream in = new ByteArrayInputStream(file, at, end - at);
+      ArrayInput in = new ArrayInput(file, at, end - at);
       PageHeader header = header(in);
       at = end - in.available();
       int stored = within(header.getCompressed_page_size(), end - at);
@@ -141,7 +140,7 @@ final class DecodedColumn {
     return (int) size;
   }
 
-  private static PageHeader header(ByteArrayInputStream in) {
+  private static PageHeader header(ArrayInput in) {
     try {
       return Util.readPageHeader(in);
     } catch (IOException malformed) {

@@ -2,7 +2,6 @@ package dev.firth.rows.parquet;
 
 import dev.firth.rows.format.Field;
 import dev.firth.rows.format.RowBytes;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -53,7 +52,7 @@ public final class StoredFile {
       throw new IllegalArgumentException("The file has no Parquet footer");
     }
     try {
-      return Util.readFileMetaData(new ByteArrayInputStream(file, end - length, length));
+      return Util.readFileMetaData(new ArrayInput(file, end - length, length));
     } catch (IOException malformed) {
       throw new IllegalArgumentException("The file's footer is malformed", malformed);
     }

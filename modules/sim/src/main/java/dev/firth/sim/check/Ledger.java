@@ -38,7 +38,8 @@ public final class Ledger {
 
   /** {@code previous} is the write before it on the same stream. */
   public Write newWrite(UUID table, int bucket, String id, int rows, @Nullable Write previous) {
-    Write write = new Write(history(table, bucket), id, writes++, rows, previous);
+    Write write = new Write(history(table, bucket), id, writes, rows, previous);
+    writes += Math.ceilDiv(rows, Write.MAX_ROWS);
     write.history.sent.put(id, write);
     return write;
   }

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.firth.sim.world.World;
 import dev.firth.wire.TableName;
+import org.jspecify.annotations.Nullable;
 
 /** Creates, changes and drops tables through the catalog. */
 public final class Admin {
@@ -37,11 +38,17 @@ public final class Admin {
    * A forgetful table retains no version but the current one. Any other soon joins its old ones.
    */
   public void create(TableName name, int buckets, boolean partitioned, boolean forgetful) {
+    create(name, buckets, partitioned ? "truncate[64]" : null, forgetful);
+  }
+
+  /** The transform, if there is one, partitions the table by its column {@code value}. */
+  public void create(TableName name, int buckets, @Nullable String transform, boolean forgetful) {
     running++;
     String spec =
-        partitioned
-            ? "{\"source-id\": 2, \"field-id\": 1000, \"name\": \"run\", \"transform\": \"truncate[64]\"}"
-            : "";
+        transform == null
+            ? ""
+            : "{\"source-id\": 2, \"field-id\": 1000, \"name\": \"run\", \"transform\": \"%s\"}"
+                .formatted(transform);
     String retention = forgetful ? SHORTEST_RETENTION : ", \"firth.recent-snapshots\": \"3\"";
     String compaction = world.chance(0.6) ? ", \"firth.compaction.files\": \"8\"" : "";
     String table =

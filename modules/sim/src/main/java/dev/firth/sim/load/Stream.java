@@ -86,7 +86,10 @@ public final class Stream {
   }
 
   public Write write(String id) {
-    int rows = (int) world.between(1, Write.MAX_ROWS);
+    return write(id, (int) world.between(1, Write.MAX_ROWS));
+  }
+
+  public Write write(String id, int rows) {
     Write write = clients.ledger().newWrite(table.ref().uuid(), bucket, id, rows, last);
     last = write;
     queue.add(new Queued(write, share(write), newTicket()));
