@@ -40,6 +40,12 @@ final class Sweep {
   /** The most notes that one pass takes up. While others wait, no listed object is trashed. */
   private static final int MAX_NOTES = 512;
 
+  /**
+   * How many files are judged and trashed together, which takes about 50 MB. A table of many
+   * partitions can let go of a million between two passes.
+   */
+  private static final int FILES_PER_TRASH = 100_000;
+
   private final Context context;
   private final Storage storage;
   private final Head.Table table;
@@ -47,7 +53,10 @@ final class Sweep {
   private final long graceMs;
   private final Reach reach;
   private final String prefix;
+
+  /** These lack their lists of files, which are read again, one at a time, when they are due. */
   private final Map<String, Trash> trash = new TreeMap<>();
+
   private final Set<String> metadata = new TreeSet<>();
   private final Set<String> files = new TreeSet<>();
   private final Set<String> searched = new HashSet<>();
@@ -101,14 +110,15 @@ final class Sweep {
     boolean fenceNeeded = unfenced;
     return Waves.each(trashKeys, Waves.FILES, this::readTrash)
         .thenCompose(_ -> Waves.each(taken, 1, this::readNote))
-        .thenCompose(_ -> writeTrash())
+        .thenCompose(_ -> writeTrash(metadata))
         .thenCompose(_ -> storage.delete(taken))
         .thenCompose(_ -> Waves.each(List.copyOf(trash.keySet()), 1, this::emptyIfDue))
         .thenApply(_ -> new Left(!trash.isEmpty() || taken.size() < notes.size(), fenceNeeded));
   }
 
   private CompletableFuture<Void> readTrash(String key) {
-    return readIfThere(storage.uri(key), bytes -> List.of(Json.read(bytes, Trash.class)))
+    return readIfThere(
+            storage.uri(key), bytes -> List.of(Json.read(bytes, Trash.class).withoutFiles()))
         .thenAccept(found -> found.forEach(record -> trash.put(key, record)));
   }
 
@@ -118,8 +128,8 @@ final class Sweep {
   }
 
   private CompletableFuture<Void> follow(Released note) {
-    files.addAll(note.files());
-    return Waves.each(note.merged(), Waves.FILES, list -> followList(list, false))
+    return suspectFiles(note.files())
+        .thenCompose(_ -> Waves.each(note.merged(), Waves.FILES, list -> followList(list, false)))
         .thenCompose(_ -> Waves.each(note.changed(), 1, list -> followList(list, true)));
   }
 
@@ -140,7 +150,7 @@ final class Sweep {
     }
     suspect(manifest.uri());
     return toFiles && manifest.liveFiles() > 0 && searched.add(manifest.uri())
-        ? readIfThere(manifest.uri(), EntryFormat::liveUris).thenAccept(files::addAll)
+        ? readIfThere(manifest.uri(), EntryFormat::liveUris).thenCompose(this::suspectFiles)
         : Futures.done();
   }
 
@@ -151,13 +161,21 @@ final class Sweep {
     }
   }
 
-  private CompletableFuture<Void> writeTrash() {
+  private CompletableFuture<Void> suspectFiles(List<String> uris) {
+    files.addAll(uris);
+    return files.size() < FILES_PER_TRASH ? Futures.done() : writeTrash(new TreeSet<>());
+  }
+
+  /** Trashes this metadata, and those of the files suspected so far that are not reached. */
+  private CompletableFuture<Void> writeTrash(Set<String> metadata) {
     for (Trash earlier : trash.values()) {
       earlier.metadata().forEach(key -> metadata.remove(prefix + key));
     }
     files.removeIf(uri -> !Keys.isUnder(prefix, uri) || Keys.isMeta(uri));
+    List<String> suspects = List.copyOf(files);
+    files.clear();
     return reach
-        .unreached(files)
+        .unreached(suspects)
         .thenCompose(
             garbage -> {
               if (metadata.isEmpty() && garbage.isEmpty()) {
@@ -172,7 +190,7 @@ final class Sweep {
                       relative(metadata),
                       relative(garbage));
               String key = Keys.meta(table.uuid(), counter, context.loop().nonce(), Keys.TRASH);
-              trash.put(key, record);
+              trash.put(key, record.withoutFiles());
               return storage.put(key, Json.write(record));
             });
   }
@@ -183,6 +201,12 @@ final class Sweep {
     if (record.dueMs() > context.loop().wallMs() || Keys.deadline(key) > counter) {
       return Futures.done();
     }
+    return readIfThere(storage.uri(key), bytes -> List.of(Json.read(bytes, Trash.class)))
+        .thenCompose(found -> Futures.each(found, whole -> empty(key, whole)))
+        .thenRun(() -> trash.remove(key));
+  }
+
+  private CompletableFuture<Void> empty(String key, Trash record) {
     List<String> suspects = record.files().stream().map(file -> prefix + file).toList();
     return (record.definition() == table.definition()
             ? completedFuture(suspects)
@@ -198,8 +222,7 @@ final class Sweep {
               context.counters().add(Counters.Event.GARBAGE_DELETED, keys.size());
               return storage.delete(keys);
             })
-        .thenCompose(_ -> storage.delete(List.of(key)))
-        .thenRun(() -> trash.remove(key));
+        .thenCompose(_ -> storage.delete(List.of(key)));
   }
 
   private List<String> relative(Collection<String> uris) {

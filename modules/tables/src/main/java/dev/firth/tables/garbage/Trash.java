@@ -10,4 +10,8 @@ import java.util.List;
  */
 record Trash(int format, long dueMs, long definition, List<String> metadata, List<String> files) {
   static final int FORMAT = 1;
+
+  Trash withoutFiles() {
+    return new Trash(format, dueMs, definition, metadata, List.of());
+  }
 }
