@@ -14,11 +14,14 @@ public final class FlowLimits {
   /** What a share costs beyond its rows, for its frame, its ID and its answer. Measured. */
   public static final int SHARE_COST = Limits.SHARE_COST_BYTES;
 
-  /** What a file costs beyond its rows, for its request and its manifest entry. Measured. */
+  /** What a file costs beyond its rows, for its request and its manifest entry: about 0.2 ms. */
   public static final int FILE_COST = 24_000;
 
-  /** What each column adds to that, even if all its values are null. Measured. */
-  public static final int COLUMN_CHUNK_COST = 200;
+  /** What each column adds to that, even if all its values are null: about 1 µs. */
+  public static final int COLUMN_CHUNK_COST = 130;
+
+  /** Encoding so many nulls costs as much as a byte. In a null struct, they have no bytes. */
+  public static final int CELLS_PER_BYTE = 4;
 
   /**
    * A node may owe as much as it has paid in this time. It covers a tick and a flush, and leaves

@@ -1,5 +1,6 @@
 package dev.firth.cluster;
 
+import dev.firth.rows.StreamLayout;
 import dev.firth.tables.StreamTable;
 import dev.firth.wire.TableRef;
 import java.util.Optional;
@@ -13,6 +14,8 @@ public final class KnownTable {
   private final Consumer<KnownTable> onDrop;
   private StreamTable current;
   private boolean dropped;
+  private int countedSchemaId = -1;
+  private int columns;
 
   KnownTable(StreamTable first, Consumer<KnownTable> onDrop) {
     this.current = first;
@@ -25,6 +28,16 @@ public final class KnownTable {
 
   public int buckets() {
     return current.layout().buckets();
+  }
+
+  /** See {@link StreamLayout#columns}. Every share asks, so it is counted once for each schema. */
+  public int columns() {
+    StreamLayout layout = current.layout();
+    if (countedSchemaId != layout.schemaId()) {
+      countedSchemaId = layout.schemaId();
+      columns = layout.schemas().containsKey(countedSchemaId) ? layout.columns() : 0;
+    }
+    return columns;
   }
 
   public StreamTable current() {

@@ -13,7 +13,6 @@ import dev.firth.tables.Flush;
 import dev.firth.tables.Owners;
 import dev.firth.tables.StreamTable;
 import dev.firth.tables.Ticks;
-import dev.firth.tables.manifest.Entries;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import java.util.ArrayDeque;
@@ -85,6 +84,7 @@ public final class TableFlusher {
   private final Backlog.Account account;
   private final FlushWriter writer;
   private final FlushOffers offers;
+  private final CompactionWait compaction;
   private final ArrayDeque<Job> jobs = new ArrayDeque<>();
   private @Nullable Job filling;
 
@@ -108,6 +108,7 @@ public final class TableFlusher {
     this.account = backlog.openAccount();
     this.writer = new FlushWriter(context);
     this.offers = new FlushOffers(context, table, backlog);
+    this.compaction = new CompactionWait(context, table.ref(), account.files);
     this.lastTickMs = context.loop().nowMs();
   }
 
@@ -282,7 +283,7 @@ public final class TableFlusher {
         flush -> {
           account.hold(-job.bytes);
           job.files.close();
-          maybePause(flush);
+          compaction.after(flush);
           job.uploaded = flush;
           job.uploadedMs = context.loop().nowMs();
           maybeOffer();
@@ -316,15 +317,6 @@ public final class TableFlusher {
                       current, context.self().id(), encoded, job.oldestAckWallMs, job.throughMs);
               return encoded.leadingFilesStored().thenApply(_ -> new Uploading(upload));
             });
-  }
-
-  /** Rows that arrive in time have at most two partitions, and then no call is spent on this. */
-  private void maybePause(Flush flush) {
-    int files = flush.files().stream().mapToInt(Entries::files).sum();
-    if (files > 2) {
-      Futures.on(
-          context.streams().pauseAfter(table.ref(), files), account.files::pauseFor, _ -> {});
-    }
   }
 
   private void discard(Job job) {

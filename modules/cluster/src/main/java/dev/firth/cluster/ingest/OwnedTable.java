@@ -99,7 +99,8 @@ public final class OwnedTable {
   }
 
   void append(Entry entry, ByteBuffer rows, long filesCost) {
-    long cost = (long) entry.length() + FlowLimits.SHARE_COST;
+    long cells = (long) entry.rowCount() * known.columns();
+    long cost = Math.max(entry.length(), cells / FlowLimits.CELLS_PER_BYTE) + FlowLimits.SHARE_COST;
     account().hold(log.append(known.ref(), entry, rows, cost));
     account().owe(cost);
     account().files.logged(log.openSlot(), filesCost);
