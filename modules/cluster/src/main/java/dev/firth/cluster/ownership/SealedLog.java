@@ -140,7 +140,9 @@ final class SealedLog {
           ended(table, Phase.DONE);
         },
         error -> {
-          if (!context.life().over() && !tools.health().retired(dead)) {
+          if (!context.life().over()
+              && !tools.health().retired(dead)
+              && Takeover.worthLogging(error)) {
             LOG.error(
                 "The takeover of {} from {} failed, and will be tried again: {}",
                 table.ref(),

@@ -8,6 +8,7 @@ import dev.firth.cluster.membership.Timing;
 import dev.firth.cluster.membership.Watch;
 import dev.firth.ids.WriteIds;
 import dev.firth.runtime.Futures;
+import dev.firth.store.DamagedException;
 import dev.firth.store.Stored;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -171,8 +172,18 @@ final class Takeover {
         });
   }
 
+  /**
+   * A slow heir finds the log erased by one that has finished. The register of damage logs an
+   * object that stays missing.
+   */
+  static boolean worthLogging(Throwable error) {
+    return !(error instanceof DamagedException damage && damage.isMissing());
+  }
+
   private void failed(Throwable error) {
-    if (watch.state() != NodeRecord.State.RETIRED && !context.life().over()) {
+    if (watch.state() != NodeRecord.State.RETIRED
+        && !context.life().over()
+        && worthLogging(error)) {
       String name = watch.member().name();
       LOG.error("The takeover of {} failed, and will be tried again: {}", name, "" + error);
     }
