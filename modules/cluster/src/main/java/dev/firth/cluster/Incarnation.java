@@ -66,7 +66,8 @@ final class Incarnation {
     ingest = new Ingest(context, ids, pulse::landing);
     directory = new Directory(context, tables, ingest, roster, health);
     checkpointer = new Checkpointer(context, ingest, pulse);
-    heir = new Heir(context, storedRoster, health, directory, ids);
+    heir =
+        new Heir(context, storedRoster, health, directory, ids, ingest.backlog().sharedFlushes());
     mover = new Mover(context, ingest, health, directory);
     balancer = new Balancer(context, ingest, health, mover);
     closer = new Closer(context, tables, ingest, directory);

@@ -25,7 +25,8 @@ import java.util.concurrent.CompletableFuture;
  * from the owner's log on the store, which spares the owner the encoding and half of its sending.
  *
  * <p>The owner names only segments of its durable prefix, keeps its own copy of the rows, and
- * commits the files itself. So a helper that fails or is late costs only time.
+ * commits the files itself. So a helper that fails or is late costs only time. An heir shares out a
+ * large rescue in the same way.
  */
 public final class SharedFlushes {
   private static final String FLUSH = "flush";
@@ -33,8 +34,8 @@ public final class SharedFlushes {
   /** With less than this in each segment, a table's reads would cost more than they save. */
   private static final int HOT_SECTION_BYTES = 512 << 10;
 
-  /** The owner's sections of a table in these slots, and what {@link Flush} says of their times. */
-  record Request(
+  /** A table's sections in these slots of a log, and what {@link Flush} says of their times. */
+  public record Request(
       TableRef table,
       String incarnation,
       List<Long> slots,
@@ -79,15 +80,21 @@ public final class SharedFlushes {
       List<Section> sections, long oldestAckMs, long throughMs) {
     long bytes = sections.stream().mapToLong(Section::memoryBytes).sum();
     boolean hot = bytes * context.loop().scale() > (long) sections.size() * HOT_SECTION_BYTES;
-    if (!shortOfRoom || !hot || helpers.isEmpty()) {
+    if (!shortOfRoom || !hot) {
+      return CompletableFuture.completedFuture(Optional.empty());
+    }
+    List<Long> slots = sections.stream().map(Section::slot).toList();
+    TableRef table = sections.getFirst().table();
+    return delegate(new Request(table, context.self().id(), slots, bytes, oldestAckMs, throughMs));
+  }
+
+  /** Has a helper write a flush, if one will. */
+  public CompletableFuture<Optional<Flush>> delegate(Request request) {
+    if (helpers.isEmpty()) {
       return CompletableFuture.completedFuture(Optional.empty());
     }
     Member helper = helpers.removeFirst();
     helpers.addLast(helper);
-    List<Long> slots = sections.stream().map(Section::slot).toList();
-    Request request =
-        new Request(
-            sections.getFirst().table(), context.self().id(), slots, bytes, oldestAckMs, throughMs);
     return context
         .peers()
         .call(helper.url(), FLUSH, Json.write(request), 2 * FLUSH_MS)

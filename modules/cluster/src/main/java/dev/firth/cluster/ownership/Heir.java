@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.cluster.Context;
 import dev.firth.cluster.Member;
+import dev.firth.cluster.flush.SharedFlushes;
 import dev.firth.cluster.membership.Health;
 import dev.firth.cluster.membership.NodeRecord;
 import dev.firth.cluster.membership.StoredRoster;
@@ -28,11 +29,16 @@ public final class Heir {
   private Map<Watch, Takeover> takeovers = new LinkedHashMap<>();
 
   public Heir(
-      Context context, StoredRoster roster, Health health, Directory directory, WriteIds ids) {
+      Context context,
+      StoredRoster roster,
+      Health health,
+      Directory directory,
+      WriteIds ids,
+      SharedFlushes shared) {
     this.context = context;
     this.roster = roster;
     this.health = health;
-    this.tools = new Takeover.Tools(context, health, directory, new Rescue(context), ids);
+    this.tools = new Takeover.Tools(context, health, directory, new Rescue(context, shared), ids);
   }
 
   public void start() {

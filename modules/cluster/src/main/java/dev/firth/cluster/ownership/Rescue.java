@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.firth.cluster.Context;
 import dev.firth.cluster.Stage;
 import dev.firth.cluster.flush.FlushWriter;
+import dev.firth.cluster.flush.SharedFlushes;
 import dev.firth.cluster.log.DeadLog;
 import dev.firth.cluster.log.Part;
 import dev.firth.rows.LoggedRows;
@@ -36,6 +37,7 @@ final class Rescue {
 
   private final Context context;
   private final FlushWriter writer;
+  private final SharedFlushes shared;
 
   /** Bounds the rows in memory, over all the logs that this node is rescuing. */
   private final Gate memory;
@@ -43,8 +45,9 @@ final class Rescue {
   private final Stage running;
   private long slowUntilMs = Long.MIN_VALUE;
 
-  Rescue(Context context) {
+  Rescue(Context context, SharedFlushes shared) {
     this.context = context;
+    this.shared = shared;
     this.running = new Stage(context.loop(), SLOW_MS);
     this.writer = new FlushWriter(context);
     this.memory = new Gate(context.bufferBytes() / 3);
@@ -112,7 +115,36 @@ final class Rescue {
   }
 
   private CompletableFuture<List<Flush>> flushes(StreamTable head, DeadLog log, List<Part> parts) {
-    return Futures.map(pieces(head, parts), piece -> flush(head, log, piece));
+    List<List<Part>> pieces = pieces(head, parts);
+    return Futures.map(
+        pieces,
+        piece ->
+            piece.equals(pieces.getFirst()) ? flush(head, log, piece) : share(head, log, piece));
+  }
+
+  /**
+   * A hot table's writers wait for its rescue, so other nodes write its further pieces meanwhile.
+   */
+  private CompletableFuture<Flush> share(StreamTable head, DeadLog log, List<Part> piece) {
+    if (piece.stream()
+        .flatMap(part -> part.entries().stream())
+        .anyMatch(e -> e.offset() < head.committed().get(e.bucket()))) {
+      return flush(head, log, piece);
+    }
+    return shared
+        .delegate(
+            new SharedFlushes.Request(
+                head.ref(),
+                log.incarnation(),
+                piece.stream().map(Part::slot).toList(),
+                piece.stream().mapToLong(Part::length).sum(),
+                piece.getFirst().loggedWallMs(),
+                piece.getLast().loggedWallMs()))
+        .thenCompose(
+            helped ->
+                helped
+                    .map(CompletableFuture::completedFuture)
+                    .orElseGet(() -> flush(head, log, piece)));
   }
 
   /** Groups the parts that hold uncommitted rows into flushes of a bounded size. */
