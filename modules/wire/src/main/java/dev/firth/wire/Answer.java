@@ -9,6 +9,8 @@ public sealed interface Answer {
    * @param owner the HTTP URL of the node that owns the bucket
    * @param crowded others wait for room in the bucket, so the sender should ask before it sends
    *     more
+   * @param goDirect the node that forwarded it is short of room, so the sender should connect to
+   *     the owner
    */
   record Ack(
       int bucket,
@@ -17,12 +19,33 @@ public sealed interface Answer {
       int rows,
       boolean duplicate,
       String owner,
-      boolean crowded)
+      boolean crowded,
+      boolean goDirect)
       implements Answer {
     public static final long NO_OFFSET = -1;
 
     public Ack(int bucket, long epoch, long offset, int rows, boolean duplicate, String owner) {
       this(bucket, epoch, offset, rows, duplicate, owner, false);
+    }
+
+    public Ack(
+        int bucket,
+        long epoch,
+        long offset,
+        int rows,
+        boolean duplicate,
+        String owner,
+        boolean crowded) {
+      this(bucket, epoch, offset, rows, duplicate, owner, crowded, false);
+    }
+
+    /** Whether it says anything about how to send the next shares. */
+    public boolean hasAdvice() {
+      return crowded || goDirect;
+    }
+
+    public Ack withAdvice(boolean isCrowded, boolean shouldGoDirect) {
+      return new Ack(bucket, epoch, offset, rows, duplicate, owner, isCrowded, shouldGoDirect);
     }
   }
 

@@ -30,7 +30,7 @@ public final class Frames {
   public static final byte REFUSAL = 3;
   public static final byte TICKETED_SHARE = 4;
   public static final byte GRANTED_SHARE = 5;
-  public static final byte CROWDED_ACK = 6;
+  public static final byte ADVISING_ACK = 6;
   public static final byte ASK = 7;
   public static final byte GRANT = 8;
   public static final byte PING = 9;
@@ -54,6 +54,9 @@ public final class Frames {
   public static final int HEAD_BYTES = 8192;
 
   public static final int MAX_BYTES = HEAD_BYTES + Limits.WRITE_BYTES;
+
+  private static final int CROWDED = 1;
+  private static final int GO_DIRECT = 2;
 
   private static final int NAME_BYTES = 4096;
   private static final int MESSAGE_CHARS = 2000;
@@ -187,6 +190,9 @@ public final class Frames {
       Counts.put(out, ack.rows());
       Counts.put(out, ack.duplicate() ? 1 : 0);
       putText(out, ack.owner().equals(lastOwner) ? "" : ack.owner());
+      if (ack.hasAdvice()) {
+        Counts.put(out, (ack.crowded() ? CROWDED : 0) | (ack.goDirect() ? GO_DIRECT : 0));
+      }
     } else if (answer instanceof Answer.Grant grant) {
       Counts.put(out, grant.bytes());
       putText(out, grant.owner().equals(lastOwner) ? "" : grant.owner());
@@ -208,7 +214,7 @@ public final class Frames {
       return new Answer.Grant(Counts.getLong(frame), getOwner(frame, lastOwner));
     } else if (type(frame) == PONG) {
       return Answer.PONG;
-    } else if (type(frame) != ACK && type(frame) != CROWDED_ACK) {
+    } else if (type(frame) != ACK && type(frame) != ADVISING_ACK) {
       throw invalid("A frame of type " + type(frame) + " is not an answer");
     }
     int bucket = Counts.getInt(frame);
@@ -217,8 +223,16 @@ public final class Frames {
     int rows = Counts.getInt(frame);
     boolean duplicate = Counts.getInt(frame) != 0;
     String owner = getOwner(frame, lastOwner);
+    int advice = type(frame) == ACK ? 0 : Counts.getInt(frame);
     return new Answer.Ack(
-        bucket, epoch, offset, rows, duplicate, owner, type(frame) == CROWDED_ACK);
+        bucket,
+        epoch,
+        offset,
+        rows,
+        duplicate,
+        owner,
+        (advice & CROWDED) != 0,
+        (advice & GO_DIRECT) != 0);
   }
 
   /** The {@code lastOwner} of the answer that follows this one. */
@@ -231,7 +245,7 @@ public final class Frames {
 
   private static byte typeOf(Answer answer) {
     if (answer instanceof Answer.Ack ack) {
-      return ack.crowded() ? CROWDED_ACK : ACK;
+      return ack.hasAdvice() ? ADVISING_ACK : ACK;
     } else if (answer instanceof Answer.Grant) {
       return GRANT;
     }

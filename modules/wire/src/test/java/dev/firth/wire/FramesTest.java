@@ -42,6 +42,7 @@ class FramesTest {
         List.of(
             new Answer.Grant(1L << 33, "http://node:1"),
             new Answer.Ack(3, 1, 5, 20, false, "http://node:1", true),
+            new Answer.Ack(3, 1, 5, 20, false, "http://node:1", false, true),
             Answer.PONG)) {
       assertThat(Frames.getAnswer(frameOf(answer, ""), "")).isEqualTo(answer);
     }

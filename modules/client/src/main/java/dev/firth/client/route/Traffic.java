@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  * How much one client has lately written to each owner, and so which connections are worth having.
  * A robot's one connection follows most of its bytes. A busy client adds one for each owner that
  * gets enough, so a cluster's extra connections are bounded by its load and not by its clients.
+ * When the node that forwards is short of room, any owner that is written to regularly gets one.
  */
 public final class Traffic {
   private static final double MEMORY_S = 5;
@@ -16,6 +17,10 @@ public final class Traffic {
   private static final int BYTES_PER_WRITE = 32 << 10;
 
   private static final double OPEN_WEIGHT = 4 * BYTES_PER_WRITE * MEMORY_S;
+
+  /** A connection costs more than forwarding a write or two, however full the node is. */
+  private static final double REGULAR_WEIGHT = 2 * BYTES_PER_WRITE;
+
   private static final double KEEP_WEIGHT = OPEN_WEIGHT / 3;
   private static final double MOVE_MARGIN = 2 * BYTES_PER_WRITE;
   private static final double MOVE_FACTOR = 1.5;
@@ -23,6 +28,7 @@ public final class Traffic {
   private static final class Flow {
     final Node owner;
     double weight;
+    boolean direct;
 
     Flow(Node owner) {
       this.owner = owner;
@@ -38,6 +44,14 @@ public final class Traffic {
       flows.add(flow);
     }
     flow.weight += BYTES_PER_WRITE + bytes;
+  }
+
+  /** Notes that a node has asked to be spared this owner's writes. That holds until they cease. */
+  public void goDirect(Node owner) {
+    Flow flow = flowTo(owner);
+    if (flow != null && flow.weight >= REGULAR_WEIGHT) {
+      flow.direct = true;
+    }
   }
 
   /** Lets the past fade. */
@@ -64,7 +78,7 @@ public final class Traffic {
   public List<Node> busyOwners(long nowMs) {
     List<Node> busy = new ArrayList<>(0);
     for (Flow flow : flows) {
-      if (flow.weight >= OPEN_WEIGHT && !flow.owner.isShunned(nowMs)) {
+      if ((flow.direct || flow.weight >= OPEN_WEIGHT) && !flow.owner.isShunned(nowMs)) {
         busy.add(flow.owner);
       }
     }
@@ -72,7 +86,8 @@ public final class Traffic {
   }
 
   public boolean worthKeeping(Node owner) {
-    return weightOf(owner) >= KEEP_WEIGHT;
+    Flow flow = flowTo(owner);
+    return flow != null && (flow.direct || flow.weight >= KEEP_WEIGHT);
   }
 
   private double weightOf(Node owner) {

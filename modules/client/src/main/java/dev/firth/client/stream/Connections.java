@@ -175,6 +175,14 @@ final class Connections {
     }
   }
 
+  /** The next review opens the connection, so a node's clients do not all dial at once. */
+  void goDirect(Route route) {
+    Node owner = route.owner();
+    if (owner != null) {
+      traffic.goDirect(owner);
+    }
+  }
+
   /** Now and then, brings the connections in line with the traffic. */
   void review(long nowMs) {
     if (nowMs < reviewAtMs) {

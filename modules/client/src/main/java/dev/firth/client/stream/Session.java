@@ -153,6 +153,9 @@ public final class Session {
       if (answer instanceof Answer.Ack ack && attempt instanceof Part part) {
         servedBy(ack.owner(), lane.route);
         lane.acknowledged(part, ack);
+        if (ack.goDirect()) {
+          connections.goDirect(lane.route);
+        }
       } else if (answer instanceof Answer.Grant grant && !(attempt instanceof Part)) {
         servedBy(grant.owner(), lane.route);
         connections.expect(lane.route, grant.bytes(), nowMs);

@@ -96,7 +96,7 @@ public final class Router {
         if (local != null && (memory.isEmpty() || route(share).isClear())) {
           local.accept(vouchedFor(share), callback);
         } else {
-          passOn(share, mayForward, callback);
+          passOn(share, mayForward, answer -> callback.accept(advised(answer)));
         }
       }
     }
@@ -123,6 +123,15 @@ public final class Router {
     } else {
       route.add(ask.within(room), memory.hold(route.ownerUrl(), ask, callback), mayForward);
     }
+  }
+
+  /** Forwarding a write costs about as much as owning it, and moving buckets away sheds none. */
+  private Answer advised(Answer answer) {
+    return answer instanceof Answer.Ack ack
+            && !ack.owner().equals(context.self().url())
+            && ingest.shortOfRoom()
+        ? ack.withAdvice(ack.crowded(), true)
+        : answer;
   }
 
   private void refuseForMemory(Consumer<Answer> callback) {

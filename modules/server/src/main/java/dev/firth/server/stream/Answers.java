@@ -52,8 +52,7 @@ final class Answers {
   private static Answer plain(Answer answer) {
     return switch (answer) {
       case Answer.Pong _ -> new Answer.Refusal(ErrorCode.OVERLOADED, "The node is behind");
-      case Answer.Ack a when a.crowded() ->
-          new Answer.Ack(a.bucket(), a.epoch(), a.offset(), a.rows(), a.duplicate(), a.owner());
+      case Answer.Ack ack when ack.hasAdvice() -> ack.withAdvice(false, false);
       default -> answer;
     };
   }
