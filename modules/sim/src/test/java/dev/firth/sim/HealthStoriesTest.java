@@ -69,6 +69,36 @@ class HealthStoriesTest {
   }
 
   @Stories
+  void watchersThatAreSlowThemselvesWaitLonger(long seed) {
+    Story story = new Story(seed, 16);
+    List<Stream> streams = streams(story, 3);
+    story.rig.running().forEach(host -> story.faults.stutter(host, 700, 100, 4_000));
+    writeFor(story, streams, 4_000);
+    // Its watchers have lost most of their own time, and so give it longer.
+    story.faults.pause(story.owner(0), 2_400);
+    writeFor(story, streams, 8_000);
+
+    assertThat(story.rig.running()).allMatch(host -> incarnations(host) == 1);
+    story.end();
+  }
+
+  @Stories
+  void sparesThatAreCutFromEachOtherDeposeNobody(long seed) {
+    Story story = new Story(seed, 1);
+    List<Host> hosts = grow(story, 4);
+    for (Host one : hosts.subList(0, 2)) {
+      for (Host other : hosts.subList(2, 4)) {
+        story.faults.cut(one.name(), other.name(), FOREVER);
+        story.faults.cut(other.name(), one.name(), FOREVER);
+      }
+    }
+    story.world.run(20_000);
+
+    assertThat(hosts).allMatch(host -> incarnations(host) == 1);
+    story.end();
+  }
+
+  @Stories
   void onlyAFewOfManyThatStutterAreOutAtOnce(long seed) {
     Story story = new Story(seed, 1);
     List<Host> hosts = grow(story, 16);
@@ -134,6 +164,7 @@ class HealthStoriesTest {
     story.rig.start("late");
     story.writeFor(stream, 40_000);
 
+    assertThat(story.owner(0)).isSameAs(owner);
     assertThat(incarnations(owner)).isOne();
     assertThat(owner.node().status().members()).as("its peers have told it").hasSize(4);
     story.end();

@@ -1,5 +1,7 @@
 package dev.firth.cluster.membership;
 
+import dev.firth.wire.FirthException;
+import dev.firth.wire.ErrorCode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.firth.cluster.Context;
@@ -31,6 +33,8 @@ class MembershipTest {
 
   private final ManualLoop loop = new ManualLoop(7);
   private final Map<String, Function<byte[], CompletableFuture<byte[]>>> handlers = new HashMap<>();
+  private final Set<Member> everFoundDead = new HashSet<>();
+  private boolean refusing;
   private final Store shared = new MemoryStore(loop::wallMs);
 
   @Test
@@ -69,6 +73,22 @@ class MembershipTest {
       loop.advance(200);
       assertThat(foundDead(nodes, Set.of())).isEmpty();
     }
+  }
+
+  @Test
+  void aFirewallThatRefusesConnectionsGetsOnlyThoseFrozenThatHadAnswered() {
+    List<Joined> nodes = start(3, shared);
+    refusing = true;
+    loop.advance(250);
+    assertThat(foundDead(nodes, Set.of())).hasSize(3);
+
+    List<Joined> later = start(3, new MemoryStore(loop::wallMs));
+    loop.advance(6_000);
+    assertThat(everFoundDead).doesNotContainAnyElementsOf(selves(later));
+  }
+
+  private static List<Member> selves(List<Joined> nodes) {
+    return nodes.stream().map(node -> node.context().self()).toList();
   }
 
   private Set<Member> foundDead(List<Joined> nodes, Set<Member> silenced) {
@@ -112,11 +132,11 @@ class MembershipTest {
         .open()
         .thenCompose(_ -> pulse.start())
         .thenCompose(_ -> stored.join())
-        .thenRun(() -> health.start(() -> {}))
+        .thenRun(() -> health.start(() -> health.watches().stream().filter(health::dead).forEach(watch -> everFoundDead.add(watch.member()))))
         .thenApply(_ -> new Joined(context, store, roster, health));
   }
 
-  /** Calls that always arrive, a millisecond later. */
+  /** Calls that arrive a millisecond later, unless all are refused. */
   private final class DirectPeers implements Peers {
     private final String url;
 
@@ -126,6 +146,9 @@ class MembershipTest {
 
     @Override
     public CompletableFuture<byte[]> call(String to, String operation, byte[] request, long ms) {
+      if (refusing) {
+        return CompletableFuture.failedFuture(new FirthException(ErrorCode.UNAVAILABLE, to, new Refused()));
+      }
       return loop.sleep(1).thenCompose(_ -> handlers.get(to + operation).apply(request));
     }
 
