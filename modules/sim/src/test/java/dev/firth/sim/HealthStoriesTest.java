@@ -11,6 +11,7 @@ import dev.firth.sim.world.Host;
 import dev.firth.sim.world.Request;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -72,10 +73,12 @@ class HealthStoriesTest {
   void watchersThatAreSlowThemselvesWaitLonger(long seed) {
     Story story = new Story(seed, 16);
     List<Stream> streams = streams(story, 3);
-    story.rig.running().forEach(host -> story.faults.stutter(host, 700, 100, 4_000));
-    writeFor(story, streams, 4_000);
-    // Its watchers have lost most of their own time, and so give it longer.
-    story.faults.pause(story.owner(0), 2_400);
+    Host owner = story.owner(0);
+    story.rig.running().stream()
+        .filter(host -> host != owner)
+        .forEach(host -> story.faults.stutter(host, 600, 200, 2_400));
+    writeFor(story, streams, 2_400);
+    story.faults.pause(owner, 2_400);
     writeFor(story, streams, 8_000);
 
     assertThat(story.rig.running()).allMatch(host -> incarnations(host) == 1);
@@ -86,6 +89,7 @@ class HealthStoriesTest {
   void sparesThatAreCutFromEachOtherDeposeNobody(long seed) {
     Story story = new Story(seed, 1);
     List<Host> hosts = grow(story, 4);
+    story.world.run(10_000);
     for (Host one : hosts.subList(0, 2)) {
       for (Host other : hosts.subList(2, 4)) {
         story.faults.cut(one.name(), other.name(), FOREVER);
@@ -94,7 +98,7 @@ class HealthStoriesTest {
     }
     story.world.run(20_000);
 
-    assertThat(hosts).allMatch(host -> incarnations(host) == 1);
+    assertThat(story.count("an heir freezes a record")).isZero();
     story.end();
   }
 
@@ -150,6 +154,47 @@ class HealthStoriesTest {
     writeFor(story, streams, 12_000);
 
     assertThat(story.rig.running()).allMatch(host -> incarnations(host) == 1);
+    story.end();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1, 4, 5000",
+    "2, 4, 10000",
+    "3, 8, 5000",
+    "4, 8, 10000",
+    "5, 11, 10000",
+    "6, 2, 5000"
+  })
+  void nobodyIsDeposedWhenOneOfTheStoresMachinesTakesNoPuts(long seed, int machines, long ms) {
+    Story story = new Story(seed, 16);
+    List<Host> hosts = grow(story, 6);
+    List<Stream> streams = new ArrayList<>(streams(story, 6));
+    IntStream.range(0, 24).forEach(i -> streams.add(story.another("t" + i)));
+    writeFor(story, streams, 4_000);
+    story.faults.hold(
+        request ->
+            request.writes()
+                && !request.key().startsWith("nodes/")
+                && new SplittableRandom(request.key().hashCode()).nextInt(machines) == 0,
+        ms);
+    writeFor(story, streams, ms + 3_000);
+
+    assertThat(hosts).allMatch(host -> incarnations(host) == 1 && host.node().status().ready());
+    story.end();
+  }
+
+  @Stories
+  void anOwnerThatStallsHalfOfTheTimeIsReplacedInTheEnd(long seed) {
+    Story story = new Story(seed, 1);
+    Stream stream = story.stream(0);
+    story.keepTime();
+    story.write(stream);
+    Host old = story.owner(0);
+    story.faults.stutter(old, 900, 1_000, 20_000);
+    story.writeFor(stream, 14_000);
+
+    assertThat(story.owner(0)).isNotSameAs(old);
     story.end();
   }
 

@@ -211,10 +211,10 @@ public final class Storage {
                           }
                           return result;
                         }));
-    stuckPuts.follow(key, attempts.result());
+    Runnable overdue = stuckPuts.follow(key, attempts.result());
     return attempts.whenSlow(
         () -> {
-          stuckPuts.troubled(key, attempts.result());
+          overdue.run();
           slow.accept(key);
         });
   }

@@ -1,51 +1,92 @@
 package dev.firth.store;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Loop;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * The kinds of put that are not landing: one is overdue or has failed, and none like it has been
- * answered since. On a link that is merely full, some always are. Keys are alike when their first
- * folder and their extension are.
+ * The puts that are overdue or have failed, and what they say about this node. When its link is
+ * merely full, or one of the store's machines has stalled, other puts like them land. Keys are
+ * alike when their first folder and their extension are.
  */
 public final class StuckPuts {
-  /** The latest put of a kind that has been stuck since the given time. */
-  public record Stuck(String key, long sinceMs) {}
+  /**
+   * A kind of put of which none lands.
+   *
+   * @param key the first that got stuck
+   * @param sinceMs when that was noticed
+   * @param keys how many are stuck, all sent after the last that landed
+   */
+  public record Stuck(String key, long sinceMs, int keys) {}
 
-  private record Entry(Stuck stuck, CompletableFuture<?> put, long notedMs) {}
+  private record Put(String key, long sentMs, long sinceMs, long notedMs, boolean failed) {}
 
   private final Loop loop;
-  private final Map<String, Entry> kinds = new LinkedHashMap<>();
+  private final Map<String, Put> troubled = new LinkedHashMap<>();
+
+  /** For each kind, when the latest put that has landed was sent. */
+  private final Map<String, Long> landedSentMs = new HashMap<>();
 
   StuckPuts(Loop loop) {
     this.loop = loop;
   }
 
-  /** A put that has failed, and has not been tried again for the given time, is forgotten. */
-  public List<Stuck> all(long givenUpMs) {
-    kinds.values().removeIf(e -> e.put().isDone() && loop.nowMs() - e.notedMs() > givenUpMs);
-    return kinds.values().stream().map(Entry::stuck).toList();
+  /** Forgets the puts that have failed, and have not been tried again for so long. */
+  public void forgetFailedAfter(long ms) {
+    troubled.values().removeIf(put -> put.failed() && loop.nowMs() - put.notedMs() > ms);
   }
 
-  void follow(String key, CompletableFuture<?> put) {
-    Futures.on(put, _ -> answered(key), _ -> troubled(key, put));
+  /** For how long the oldest put has been overdue, whatever became of others like it. */
+  public long longestMs() {
+    return troubled.values().stream().mapToLong(p -> loop.nowMs() - p.sinceMs()).max().orElse(0);
   }
 
-  /** Notes a put that is overdue or has failed. */
-  void troubled(String key, CompletableFuture<?> put) {
+  public List<Stuck> kinds() {
+    return troubled.values().stream()
+        .filter(this::unmatched)
+        .collect(groupingBy(put -> kind(put.key()), LinkedHashMap::new, toList()))
+        .values()
+        .stream()
+        .map(puts -> new Stuck(puts.getFirst().key(), puts.getFirst().sinceMs(), puts.size()))
+        .toList();
+  }
+
+  /** Follows a put that is sent now. The answer is to be run whenever it is overdue. */
+  Runnable follow(String key, CompletableFuture<?> put) {
+    long sentMs = loop.nowMs();
+    Futures.on(
+        put,
+        _ -> {
+          troubled.remove(key);
+          landedSentMs.merge(kind(key), sentMs, Math::max);
+        },
+        _ -> note(key, sentMs, true));
+    return () -> note(key, sentMs, put.isDone());
+  }
+
+  private void note(String key, long sentMs, boolean failed) {
     long nowMs = loop.nowMs();
-    long sinceMs = kinds.get(kind(key)) instanceof Entry known ? known.stuck().sinceMs() : nowMs;
-    kinds.put(kind(key), new Entry(new Stuck(key, sinceMs), put, nowMs));
+    long sinceMs = troubled.get(key) instanceof Put known ? known.sinceMs() : failingSinceMs(key);
+    troubled.put(key, new Put(key, sentMs, sinceMs, nowMs, failed));
   }
 
-  private void answered(String key) {
-    if (!kinds.isEmpty()) {
-      kinds.remove(kind(key));
-    }
+  /** Work that fails is tried again under a new key, so a failure passes its age on to the next. */
+  private long failingSinceMs(String key) {
+    return troubled.values().stream()
+        .filter(put -> put.failed() && unmatched(put) && kind(put.key()).equals(kind(key)))
+        .mapToLong(Put::sinceMs)
+        .reduce(loop.nowMs(), Math::min);
+  }
+
+  private boolean unmatched(Put put) {
+    return put.sentMs() > landedSentMs.getOrDefault(kind(put.key()), Long.MIN_VALUE);
   }
 
   private static String kind(String key) {

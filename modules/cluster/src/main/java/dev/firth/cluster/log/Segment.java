@@ -24,8 +24,8 @@ import java.util.UUID;
  *
  * @param parts where each table's shares lie, in the order stored
  */
-record Segment(boolean seal, List<Part> parts) {
-  static final String PREFIX = "logs/";
+public record Segment(boolean seal, List<Part> parts) {
+  public static final String PREFIX = "logs/";
   static final int HEADER_BYTES = 24;
 
   private static final int MAGIC = 0x46544c47;

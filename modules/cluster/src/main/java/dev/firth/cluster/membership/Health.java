@@ -226,6 +226,8 @@ public final class Health {
    */
   private CompletableFuture<Void> freezeIfIsolated(Member member) {
     return Futures.map(witnesses(member, Timing.WITNESSES), w -> probes.askToReach(w, member))
+        // By then this node's own probe has shown whether it is simply gone.
+        .thenCombine(context.loop().sleep(Timing.BEAT_MS), (outcomes, _) -> outcomes)
         .thenCompose(
             outcomes ->
                 !outcomes.isEmpty()

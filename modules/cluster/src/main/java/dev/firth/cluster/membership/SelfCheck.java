@@ -2,6 +2,7 @@ package dev.firth.cluster.membership;
 
 import dev.firth.cluster.Context;
 import dev.firth.cluster.Member;
+import dev.firth.cluster.log.Segment;
 import dev.firth.cluster.membership.Probes.Outcome;
 import dev.firth.runtime.Futures;
 import dev.firth.store.StuckPuts;
@@ -25,6 +26,7 @@ final class SelfCheck {
   private final StoreCheck storeCheck;
   private long noCommitMs;
   private long nextAskMs = Watch.NEVER;
+  private long troubledMs = Watch.NEVER;
   private boolean gaveWay;
 
   SelfCheck(Context context, Health health, Probes probes, Pulse pulse, StallMeter stalls) {
@@ -38,17 +40,27 @@ final class SelfCheck {
 
   void review(long noCommitMs) {
     this.noCommitMs = noCommitMs;
+    context.storage().stuckPuts().forgetFailedAfter(Timing.SILENT_MS);
+    troubledMs = farFromHindrance() ? troubledMs : context.loop().nowMs();
     if (context.loop().nowMs() >= nextAskMs && hindrance() != null && health.canSpareOne()) {
       nextAskMs = context.loop().nowMs() + Timing.BEAT_MS;
       Futures.logFailure(othersAreWell().thenRun(this::giveWayIfHindered), "Asking witnesses");
     }
   }
 
-  /** Whether it is far from any hindrance, so that it can stand witness. */
+  /**
+   * Whether it can stand witness. It must have been far from any hindrance for a while: when common
+   * trouble ends, the first nodes to recover must not depose the last.
+   */
   boolean unhindered() {
+    return farFromHindrance() && context.loop().nowMs() - troubledMs >= Timing.SILENT_MS;
+  }
+
+  /** One overdue put is all that most nodes see when a machine of the store stalls. */
+  private boolean farFromHindrance() {
     return stalls.smooth()
         && noCommitMs < Timing.NO_COMMIT_MS - Timing.HINDERED_MS
-        && stuckPuts().stream().allMatch(this::isRecent);
+        && context.storage().stuckPuts().longestMs() < Timing.LATE_MS;
   }
 
   boolean gaveWay() {
@@ -60,12 +72,15 @@ final class SelfCheck {
     return storeCheck.cleared();
   }
 
-  private List<StuckPuts.Stuck> stuckPuts() {
-    return context.storage().stuckPuts().all(Timing.SILENT_MS);
-  }
-
-  private boolean isRecent(StuckPuts.Stuck put) {
-    return context.loop().nowMs() - put.sinceMs() < Timing.LATE_MS;
+  /**
+   * One key may lie on a machine of the store that has stalled, and so may a whole log, which no
+   * heir could seal meanwhile. A stuck log also holds back no row that has been acknowledged.
+   */
+  private static long patienceMs(StuckPuts.Stuck put) {
+    if (put.key().startsWith(Segment.PREFIX)) {
+      return Timing.NO_COMMIT_MS;
+    }
+    return put.keys() > 1 ? Timing.HINDERED_MS : 2 * Timing.HINDERED_MS;
   }
 
   private @Nullable String hindrance() {
@@ -75,9 +90,9 @@ final class SelfCheck {
     // While the store is down for everyone, giving way would only add a takeover to the recovery.
     long nowMs = context.loop().nowMs();
     long storeUpSinceMs = pulse.landingSinceMs();
-    for (StuckPuts.Stuck put : stuckPuts()) {
+    for (StuckPuts.Stuck put : context.storage().stuckPuts().kinds()) {
       // Where reads have failed too, the store check can tell whose fault that is.
-      if (nowMs - put.sinceMs() >= Timing.HINDERED_MS
+      if (nowMs - put.sinceMs() >= patienceMs(put)
           && put.sinceMs() > Math.max(storeUpSinceMs, storeCheck.blindMs())
           && !StoredRoster.holds(put.key())) {
         return "it cannot write " + put.key();

@@ -14,6 +14,9 @@ public final class StallMeter {
   private final Queue<Stall> stalls = new ArrayDeque<>();
   private long tickedMs;
 
+  /** When it had last lost little. */
+  private long fairMs;
+
   public StallMeter(Loop loop) {
     this.loop = loop;
     this.tickedMs = loop.nowMs();
@@ -28,17 +31,20 @@ public final class StallMeter {
     return stalls.stream().mapToLong(s -> Math.min(s.lengthMs(), s.endMs() - startMs)).sum();
   }
 
+  /**
+   * It has lost most of its time just now, or a good part of it for longer than a pause explains.
+   */
   boolean stutters() {
-    return lostMs() >= Timing.HINDERED_MS;
+    return lostMs() >= Timing.HINDERED_MS || loop.nowMs() - fairMs > 3 * Timing.STALL_WINDOW_MS / 2;
   }
 
   /** Far from stuttering, so that of two nodes with the same trouble neither seems the better. */
   boolean smooth() {
-    return lostMs() < Timing.HINDERED_MS / 3;
+    return lostMs() < Timing.HINDERED_MS / 4;
   }
 
   private void tick() {
-    note();
+    fairMs = lostMs() < Timing.HINDERED_MS / 2 ? loop.nowMs() : fairMs;
     loop.schedule(TICK_MS, this::tick);
   }
 
@@ -50,7 +56,7 @@ public final class StallMeter {
     long gapMs = loop.nowMs() - tickedMs;
     tickedMs = loop.nowMs();
     if (gapMs > TICK_MS + Timing.ROUND_MS) {
-      stalls.removeIf(stall -> stall.endMs() <= tickedMs - Timing.STALL_WINDOW_MS);
+      fairMs += Math.max(0, gapMs - Timing.SILENT_MS);
       stalls.add(new Stall(tickedMs, Math.min(gapMs, Timing.SILENT_MS)));
     }
   }

@@ -1,7 +1,5 @@
 package dev.firth.cluster.membership;
 
-import dev.firth.wire.FirthException;
-import dev.firth.wire.ErrorCode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.firth.cluster.Context;
@@ -14,6 +12,8 @@ import dev.firth.runtime.Peers;
 import dev.firth.store.MemoryStore;
 import dev.firth.store.Store;
 import dev.firth.wire.Answer;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
 import dev.firth.wire.Request;
 import java.util.Collections;
 import java.util.HashMap;
@@ -132,7 +132,13 @@ class MembershipTest {
         .open()
         .thenCompose(_ -> pulse.start())
         .thenCompose(_ -> stored.join())
-        .thenRun(() -> health.start(() -> health.watches().stream().filter(health::dead).forEach(watch -> everFoundDead.add(watch.member()))))
+        .thenRun(
+            () ->
+                health.start(
+                    () ->
+                        health.watches().stream()
+                            .filter(health::dead)
+                            .forEach(watch -> everFoundDead.add(watch.member()))))
         .thenApply(_ -> new Joined(context, store, roster, health));
   }
 
@@ -147,7 +153,8 @@ class MembershipTest {
     @Override
     public CompletableFuture<byte[]> call(String to, String operation, byte[] request, long ms) {
       if (refusing) {
-        return CompletableFuture.failedFuture(new FirthException(ErrorCode.UNAVAILABLE, to, new Refused()));
+        return CompletableFuture.failedFuture(
+            new FirthException(ErrorCode.UNAVAILABLE, to, new Refused()));
       }
       return loop.sleep(1).thenCompose(_ -> handlers.get(to + operation).apply(request));
     }
