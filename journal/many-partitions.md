@@ -43,7 +43,7 @@ A flush's compressed entries still travel in one call. The other ways were worse
 - Owners put the entries on the store. That adds two trips and a new kind of garbage, to save a call that admission now keeps small.
 - Commit a large write in parts. No version may hold half a share.
 
-A store that the first release had wedged with the 200,000 partitions was whole 84 s after new nodes had started, at 1.4 GB of resident memory at most.
+A store in whose log the first release had left the 200,000 partitions was whole 84 s after new nodes had started, at 1.4 GB of resident memory at most.
 A quiet table beside it kept its rows under 3.6 s. Its acknowledgements took up to 2.1 s in the cold nodes' first ten seconds, and up to 1.3 s after.
 All three heirs wrote all the files, since an heir takes its turn even while an earlier one is at work. The losers' files are orphans.
 
@@ -74,3 +74,20 @@ The head could not carry that signal: a count of files does not say how many cou
 
 **A wrong guess.** The pause first came from the rate of the last round, and was given once. The first round of a new table is tiny and all latency, and writers waited 40 s.
 Now only a round with a backlog is timed, and a paused owner asks again each second.
+
+## Results
+
+Three nodes of 2 GB, 2,000 partitions, and a quiet table beside them. No node died or was replaced, and resident memory stayed under 1.1 GB.
+The quiet table's acknowledgements took at most 1.4 s, and its rows 3.9 s.
+
+| Load | Files merged a second | Live files at most | The table's own acknowledgements |
+|---|---|---|---|
+| By key, 2,000 rows a second, for 8 minutes | About 950, which is all that it made | 35,000 | Under 2 s |
+| By hour, 4,000 rows a second, for 2 minutes | Fewer than it made, so it was slowed | 67,000 | Up to 14 s |
+| By key, 200 columns, 2,000 rows a second, for 2 minutes | About 250 | 41,000 | Up to 32 s |
+
+Pauses come in bursts, since all the writes that waited go into the next flush. Merging a small file is mostly parsing its footer, so it slows with the columns.
+
+Six writes of 10,000 partitions to six tables at once were acknowledged after 0.6 to 8.9 s, and each was visible within 6.6 s of that.
+A warm node spends about 0.2 ms on a file and 1.1 µs more on each column. A cold one spent 11 s of CPU on its first such write, where a warm one spent 3 s.
+We have not tried that on a cold node of two cores.
