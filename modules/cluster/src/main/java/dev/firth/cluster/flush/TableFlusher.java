@@ -1,5 +1,6 @@
 package dev.firth.cluster.flush;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.Objects.requireNonNull;
 
 import dev.firth.cluster.Context;
@@ -278,7 +279,7 @@ public final class TableFlusher {
   private void write(Job job) {
     Futures.on(
         account
-            .pay(job.cost, job.sinceMs, () -> encodeAndUpload(job))
+            .pay(job.cost, job.sinceMs, () -> store(job))
             .thenCompose(Uploading::flush),
         flush -> {
           account.hold(-job.bytes);
@@ -298,6 +299,26 @@ public final class TableFlusher {
             context.loop().schedule(RETRY_MS, closed ? () -> discard(job) : () -> write(job));
           }
         });
+  }
+
+  /** A flush of many files is not left to a helper, which could not answer in time. */
+  private CompletableFuture<Uploading> store(Job job) {
+    if (job.files.cost() > 0) {
+      return encodeAndUpload(job);
+    }
+    return backlog
+        .sharedFlushes()
+        .delegate(job.sections, job.oldestAckWallMs, job.throughMs)
+        .thenCompose(
+            helped -> {
+              if (helped.isEmpty()) {
+                return encodeAndUpload(job);
+              }
+              job.encodedMs = context.loop().nowMs();
+              job.sections.forEach(Section::release);
+              job.sections.clear();
+              return completedFuture(new Uploading(completedFuture(helped.get())));
+            });
   }
 
   /** A flush of very many files leaves the queue of flushes early, as it would block it. */
