@@ -32,7 +32,7 @@ public final class FlowLimits {
   /** What a node may owe on top of that, so that an idle one takes a burst and a busy one grows. */
   public static final long BURST_COST = 64 << 20;
 
-  /** Writes that take longer than this to be read and logged are queueing: three slow puts. */
+  /** Writes that take longer than this to be logged are queueing: three slow puts. */
   public static final long LOG_MS = 600;
 
   /** A flush that takes longer than this is queueing. The largest needs 1 s on a slow core. */

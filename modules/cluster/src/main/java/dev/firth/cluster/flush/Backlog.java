@@ -95,7 +95,8 @@ public final class Backlog {
   private long reserved;
   private long bytes;
   private long replayUse;
-  private double idle = 1;
+  private double idleCpu = 1;
+  private boolean readsLate;
   private long lastCommitMs;
 
   /** {@code roomMade} is run after each payment. */
@@ -130,17 +131,17 @@ public final class Backlog {
    * unseen, and ahead of their writes to other tables.
    */
   public boolean hasRoomInTransit() {
-    return reserved < part() + idle * (window.paid() + window.burst());
+    return reserved < part() + idle() * (window.paid() + window.burst());
   }
 
   /** The most for one sender. Room that is granted is lost for a while if nothing is then sent. */
   public long largestGrant() {
-    return Math.max(part(), (long) (room() * idle / 2));
+    return Math.max(part(), (long) (room() * idle() / 2));
   }
 
   /** Sets the part of its CPU that the node has lately needed. */
   public void setBusy(double busy) {
-    idle = 1 - busy;
+    idleCpu = 1 - busy;
   }
 
   /**
@@ -149,7 +150,8 @@ public final class Backlog {
    * @param readDelayMs how long shares now wait before this node looks at them
    */
   public void review(long readDelayMs) {
-    double logging = (double) Math.max(readDelayMs, log.delayMs()) / LOG_MS;
+    readsLate = readDelayMs > LOG_MS / 2;
+    double logging = (double) log.delayMs() / LOG_MS;
     window.review(Math.max(logging, (double) flushes.delayMs() / FLUSH_MS));
     flushes.startNext();
     fileBacklog.review();
@@ -230,6 +232,14 @@ public final class Backlog {
 
   void committed() {
     lastCommitMs = context.loop().nowMs();
+  }
+
+  /**
+   * Late reading leaves the window alone, as what has been read is best taken. It shows that the
+   * threads that read are full, whatever the other cores do.
+   */
+  private double idle() {
+    return readsLate ? 0 : idleCpu;
   }
 
   /** The step by which a full node moves: about a tenth of a second of its work. */

@@ -1,7 +1,7 @@
 package dev.firth.cluster.flush;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.cluster.Context;
 import dev.firth.cluster.FlowLimits;
@@ -278,9 +278,7 @@ public final class TableFlusher {
 
   private void write(Job job) {
     Futures.on(
-        account
-            .pay(job.cost, job.sinceMs, () -> store(job))
-            .thenCompose(Uploading::flush),
+        account.pay(job.cost, job.sinceMs, () -> store(job)).thenCompose(Uploading::flush),
         flush -> {
           account.hold(-job.bytes);
           job.files.close();

@@ -114,7 +114,8 @@ final class Admission {
       context.loop().admit(() -> probing = false);
     }
     reviews++;
-    fullReviews += !tables.isEmpty() && backlog.room() <= 0 ? 1 : 0;
+    fullReviews +=
+        !tables.isEmpty() && (backlog.room() <= 0 || !backlog.hasRoomInTransit()) ? 1 : 0;
     granted.removeIf(grants -> grants.expire(nowMs));
     while (longestWaitMs() >= WAIT_MS) {
       turnAway(byArrival.getFirst());

@@ -55,8 +55,9 @@ final class FairQueue<T> {
   @Nullable T first(Predicate<T> eligible) {
     for (Turn<T> turn : turns) {
       if (eligible.test(turn.member())) {
-        // Not this member's figure: others may be passing it, and newcomers would fall behind for good.
-level = Math.max(level, turns.first().served());
+        // Not this member's figure: others may be passing it, and newcomers would fall behind for
+        // good.
+        level = Math.max(level, turns.first().served());
         return turn.member();
       }
     }

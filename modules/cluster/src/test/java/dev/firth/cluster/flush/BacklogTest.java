@@ -78,12 +78,18 @@ class BacklogTest {
   }
 
   @Test
-  void aLateLogOrLateReadingShutsTheWindow() {
-    backlog.review(2 * FlowLimits.LOG_MS);
-    assertThat(backlog.room()).isZero();
-    pass(FlowLimits.DEBT_MS + 100);
-    assertThat(backlog.room()).isEqualTo(64 * MB);
+  void lateReadingLetsLittleBeGrantedButWhatHasBeenReadIsTaken() {
+    flooded.reserve(8 * MB);
+    assertThat(backlog.hasRoomInTransit()).isTrue();
 
+    backlog.review(2 * FlowLimits.LOG_MS);
+
+    assertThat(backlog.hasRoomInTransit()).isFalse();
+    assertThat(backlog.room()).isEqualTo(56 * MB);
+  }
+
+  @Test
+  void aLateLogShutsTheWindow() {
     store.hold("logs/");
     log.append(TABLE, TINY, ByteBuffer.allocate(1), 0);
     pass(2 * FlowLimits.LOG_MS);
