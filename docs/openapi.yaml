@@ -99,6 +99,9 @@ paths:
                           description: Of the first row. It may be absent for a duplicate.
                         rows: { type: integer }
                         duplicate: { type: boolean }
+                  crowded:
+                    type: boolean
+                    description: Present while other writes wait for room in one of its buckets.
         default: { $ref: "#/components/responses/Error" }
 
   /api/tables/{table}/written:
@@ -312,10 +315,11 @@ paths:
   /health:
     get:
       operationId: health
-      summary: Whether the node's main loop runs
+      summary: Whether the process is sound
       security: []
       responses:
-        "200": { description: It does }
+        "200": { description: It is }
+        "503": { description: "A thread has ended or direct memory is used up, so restart it" }
 
   /ready:
     get:

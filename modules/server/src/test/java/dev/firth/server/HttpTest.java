@@ -8,11 +8,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.firth.server.TestCluster.Reply;
 import dev.firth.wire.Limits;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.PrintStream;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.apache.iceberg.IcebergBuild;
 import org.apache.iceberg.rest.RESTUtil;
@@ -190,6 +193,29 @@ class HttpTest {
       assertThat(hog.getInputStream().read()).isEqualTo(-1);
     }
     cluster.awaitBodyBytes(bytes -> bytes == 0);
+  }
+
+  @Test
+  void logsNothingOfConnectionsThatAreResetAsTheyUpgrade() throws Exception {
+    PrintStream usual = System.err;
+    ByteArrayOutputStream log = new ByteArrayOutputStream();
+    System.setErr(new PrintStream(log, true, UTF_8));
+    try {
+      for (int n = 0; n < 600; n++) {
+        try (Socket socket = connect()) {
+          socket.setSoLinger(true, 0);
+          String request =
+              "GET /api/stream HTTP/1.1\r\nHost: localhost\r\nUpgrade: firth/1\r\n\r\n";
+          socket.getOutputStream().write(request.getBytes(UTF_8));
+          LockSupport.parkNanos(n * 1_000L);
+        }
+      }
+      assertThat(cluster.write(0, table, "w:1", row("r", 1)).status()).isEqualTo(200);
+    } finally {
+      System.setErr(usual);
+    }
+
+    assertThat(log.toString(UTF_8)).doesNotContain("reset by peer");
   }
 
   @Test

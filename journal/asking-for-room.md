@@ -1,0 +1,63 @@
+# Senders ask for room, and leave only silent nodes
+
+## The problem
+
+At 1.5 GB/s on two-core nodes, one slow owner made its clients time out and send the same bytes through other nodes, which then fell behind too. Three timers disagreed: an owner held a write for 2 s,
+a forwarding node gave up on it after 1.2 s, and both clients after 1.75 s. "Busy" reached only the Java clients that were connected to the owner itself. A write that is received and refused
+costs about half as much as one that is taken, so every refusal took from the goodput.
+
+The same timers failed real robots. One 2 MB frame at 1 Mbit/s takes 16 s. Behind a proxy the Java client gave up after 120 s, and the Python client sent it five times.
+
+## How a sender learns what it may send
+
+| Option | Verdict |
+|---|---|
+| Refuse, and let clients pace themselves | What we had: a window, a line for each node and a span of ages, with seven constants. The bytes still arrive before the decision. |
+| A standing credit for each connection | Not built. With 7,000 connections, the credits are either smaller than one write or together larger than the node. |
+| Broadcast "only writes made before T" | Not built. It needs a write to every connection for each change, and agreement about T through forwarding nodes. |
+| The sender asks, and the owner grants | Chosen. It costs nothing in calm, and an ask travels exactly as a share does, so forwarding, letters and handoffs needed no new mechanism. |
+
+An ask carries the age of its oldest write, so the owner needs no memory of whom it has turned away.
+
+In the simulation with costs, with the real Java client and three times the load that the nodes can take, goodput was 265 MB/s on the whole, and 257 to 282 in any 10 s. Clients sent 0.4% of their bytes twice.
+
+HTTP and stock Flight senders cannot ask, so the node asks for them. It does not know the bucket before it has read the rows, and assumes that a writer's rows go where its last went.
+We measured one real node whose link to the store allowed at most 8 MB/s of rows, offered 24 MB/s in writes of 50 kB. Each is one run, on a machine with more work than cores.
+
+| Writers | MB/s acknowledged | Refusals that the writers saw |
+|---|---|---|
+| 100 Python clients | 7.3 | none |
+| 300 HTTP connections | 7.0 | 701 |
+| 100 stock Flight streams, first version | 7.7 | 605 |
+| The same, with new streams starting from what the node knows | 7.1 | 157, and 79 streams ended |
+
+The first Flight version fed itself: a refused stream was replaced by one that knew nothing, sent its first megabyte unasked, and was refused in turn.
+The second has fewer refusals and no more goodput. Its streams were ended because each that waits holds HTTP/2's window of 1 MiB, and waiting senders may hold only half of the 160 MB for bodies.
+In those runs a quiet table's acknowledgements had a p99 of 2 to 3.6 s, where the aim is 1 s. Asking alone does not protect it.
+
+## Telling silent from slow
+
+We had left pings out because a node that is cut from the store answers them too. Now a ping goes through the protocol loop, and such a node refuses it.
+
+A ping alone fails on a slow uplink. The whole frame disappears into the kernel's and the proxy's buffers, the client sees no progress, and its ping is stuck behind the frame.
+Only the node knows that bytes are arriving, so it sends pongs unasked while they do. We had meant to delete the broadcast of a node that is behind in reading, and kept it for the same reason: it has not read the pings either.
+
+A wrong turn: when the forwarder's own timer was deleted, each share on a cut link failed by itself, and each failure restarted the probe, whose earlier answer was then ignored.
+The longest wait in one story grew from under 5 s to 5.5 s. The first failure now takes all of them back, and later ones are ignored.
+
+## The Python client left gRPC
+
+Flight has a port of its own, so a client that can reach one URL cannot use it.
+
+| Option | Verdict |
+|---|---|
+| Fall back to HTTP writes | Not built. Order allows only one at a time, about four a second. |
+| Flight, with a second transport as a fallback | Not built. Two transports to keep alike. |
+| Flight's messages over an HTTP upgrade, always | Chosen. The node serves it with the same code as `DoPut`. The client can close a connection, which pyarrow could not, and needs one thread for it and not two. |
+
+We did not measure its CPU against gRPC's.
+
+## Going direct
+
+On separate machines forwarding a write costs a node about as much as owning it, and a robot writes too seldom to earn a second connection. So a robot's home node stayed full however many buckets it gave away.
+A connection to every owner would be millions. A node that is short of room now marks the acks that it forwards, and the client connects to those owners that it writes to regularly.
