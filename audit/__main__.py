@@ -60,10 +60,13 @@ def _arguments() -> argparse.Namespace:
     if arguments.cuts is not None and arguments.nodes < 4:
         parser.error("--cuts needs at least 4 nodes")
     possible = [kind for kind in KINDS if not (arguments.minio and kind in NEED_THE_STAND_IN)]
+    if arguments.nodes < 4:
+        possible.remove("third-failure")
     if arguments.faults is None:
         arguments.faults = possible
     if not set(arguments.faults) <= set(possible):
-        parser.error(f"{' and '.join(NEED_THE_STAND_IN)} need the stand-in store")
+        needy = ", ".join(NEED_THE_STAND_IN)
+        parser.error(f"{needy} need the stand-in store, and third-failure needs 4 nodes")
     if arguments.dir and (arguments.dir / "record").exists():
         parser.error(f"{arguments.dir} already holds a record")
     return arguments

@@ -233,6 +233,34 @@ class Version:
 
 
 @dataclass(frozen=True)
+class Snapshot:
+    """A synthetic one has no `version`. Only an append has an `appended`, its manifest list."""
+
+    id: int
+    parent: int | None
+    version: int | None
+    appended: str | None
+
+
+@dataclass(frozen=True)
+class Lineage:
+    """The snapshots that one load retains, and those that its branches and tags name."""
+
+    uuid: str
+    snapshots: list[Snapshot]
+    branches: dict[str, int]
+    tags: dict[str, int]
+
+
+@dataclass(frozen=True)
+class Appended:
+    """The files that an incremental read takes from the snapshot with this manifest list."""
+
+    manifest_list: str
+    files: list[str]
+
+
+@dataclass(frozen=True)
 class Unreadable:
     """A file was missing from a version that a load, sent at `listed`, had offered."""
 
@@ -321,7 +349,7 @@ Event = (
     Run | Fault | Created | Dropped | Write | Try | Delivery | Question | Load | Owner | File
     | Version | Unreadable | Scan | Import | Attempt | ImportCall | Note | Crash
     | Flood | FailedLoad | MetadataFile | Entry | EngineCommit | Passed | Cut
-    | Lifetimes | DeleteFile
+    | Lifetimes | DeleteFile | Lineage | Appended
 )  # fmt: skip
 E = TypeVar("E", bound=Event)
 _ADAPTERS: dict[str, TypeAdapter[Any]] = {k.__name__: TypeAdapter(k) for k in get_args(Event)}

@@ -85,6 +85,7 @@ def _admins_and_importers(context: Context) -> None:
     history = f"{context.setup.namespace}.history"
     threads = [
         context.spawn(Admin(context, changing).alter_now_and_then),
+        context.spawn(Admin(context, changing).tag_now_and_then),
         context.spawn(Admin(context, dropped).drop_and_create_now_and_then),
         context.spawn(import_again_and_again, context, wide.name, False, False),
         context.spawn(import_again_and_again, context, history, True, False),

@@ -9,6 +9,8 @@ from audit.record import Record
 
 NEED_A_LONG_RUN = {"data files collected", "imports aborted", "rebalancing", "drops"}
 NEED_A_LONG_RUN |= {"engine appends", "engine deletes", "engine commits refused"}
+NEED_A_LONG_RUN |= {"old reused IDs refused", "loads with a tag before thinned versions"}
+NEED_A_LONG_RUN |= {"incremental reads over thinned versions"}
 
 
 def test_stock_clients_find_every_promise_kept_under_faults(tmp_path: Path) -> None:

@@ -10,6 +10,7 @@ from audit.checks.verdict import judge
 from audit.clients.http_writer import outcome_of
 from audit.cluster.running import reported_faults
 from audit.record import (
+    Appended,
     Attempt,
     Crash,
     Created,
@@ -26,6 +27,7 @@ from audit.record import (
     Import,
     ImportCall,
     Lifetimes,
+    Lineage,
     Load,
     MetadataFile,
     Owner,
@@ -38,6 +40,7 @@ from audit.record import (
     Run,
     Scan,
     SentRow,
+    Snapshot,
     Try,
     Unreadable,
     Version,
@@ -66,6 +69,13 @@ def call(verb: Any, at: float, body: dict[str, Any], status: int = 200, tag: Any
     return ImportCall("i", verb, "n", at, at + 0.5, status, body, tag)
 
 
+def cut(milliseconds: int, exact: str = "true") -> dict[str, str]:
+    return {"firth.complete-through-ms": str(milliseconds), "firth.cut": exact}
+
+
+ROOT, FIRST = Snapshot(10, None, None, "root"), Snapshot(1, None, 1, "l1")
+JOINED, LAST = Snapshot(23, 1, None, "joined"), Snapshot(4, 23, 4, None)
+
 FAULTLESS: dict[str, Event] = {
     "run": Run(seed=1, grace=20, wall_minus_monotonic=0, clock_error=0),
     "created": Created("t", "u", 0, 0.5),
@@ -92,9 +102,14 @@ FAULTLESS: dict[str, Event] = {
     "entry": Entry("f2", 2, (0,), (("offset", 2, 3), ("tag", "b", "c"))),
     "metadata": MetadataFile("m", "version 1", "version 1"),
     "v1": Version("u", 1, ["f1"], {"firth.offsets": "2,1", "firth.complete-through-ms": "2000"}),
-    "v2": Version("u", 2, ["f1", "f2"], {}),
-    "v3": Version("u", 3, ["f1", "f2", "parts"], {}),
-    "v4": Version("u", 4, ["merged", "parts"], {}),
+    "v2": Version("u", 2, ["f1", "f2"], cut(3200)),
+    "v3": Version("u", 3, ["f1", "f2", "parts"], cut(7000)),
+    "v4": Version("u", 4, ["merged", "parts"], cut(7000)),
+    "thinned": Lineage("u", [FIRST, JOINED, LAST], {"main": 4}, {"billing": 1}),
+    "expired": Lineage("u", [ROOT, replace(LAST, parent=10)], {"main": 4}, {}),
+    "first": Appended("l1", ["f1"]),
+    "joined": Appended("joined", ["f2", "parts"]),
+    "root": Appended("root", ["f1", "f2", "parts"]),
     "l1": load(2, 1),
     "l2": load(8, 2),
     "l3": load(14, 3),
@@ -123,13 +138,14 @@ def last_version_adds(row: Row) -> dict[str, Event | None]:
 
 NO_C = edit("f2", rows=[B]) | edit("merged", rows=[A0, A1, A2, B]) | {"scan": None}
 NO_C |= {"entry": None}
+NO_LINEAGE: dict[str, Event | None] = {"thinned": None, "expired": None}
 LATE = {"l2": load(8, 1), "l3": load(14, 1)}
 Changes = dict[str, Any]
 
 E = Row("e", 0, 80, None, None)
 APPEND = EngineCommit("u", "append", "e", [SentRow(0, 80)], 4, 19, "committed")
 DELETE = EngineCommit("u", "delete", "c", [SentRow(0, 30)], 4, 19, "committed")
-APPENDED = last_version_adds(E) | {"engine": APPEND}
+APPENDED = last_version_adds(E) | NO_LINEAGE | {"engine": APPEND}
 DELETED = edit("merged", rows=[A0, A1, A2, B]) | {"engine": DELETE}
 MASKED = edit("v4", files=["merged", "parts", "mask"]) | {
     "engine": DELETE,
@@ -205,6 +221,31 @@ PLANTED: list[tuple[str, str, Changes]] = [
         edit("f1", rows=[A0, A2]) | edit("f2", rows=[A1, B, C]),
     ),
     ("P5", "a scan differs from its version", edit("scan", digest=84)),
+    ("P5", "a cut holds a write that was sent after it", edit("v2", summary=cut(3050))),
+    ("P5", "a cut holds a write that was sent after it", edit("v4", summary=cut(3050))),
+    ("P5", "a version names no time", edit("v3", summary={})),
+    ("R2", "firth.complete-through-ms is too late", edit("v1", summary=cut(3550, "false"))),
+    ("R4", "an incremental read comes up short", edit("joined", files=["parts"])),
+    ("R4", "an incremental read comes up short", edit("root", files=["f2", "parts"])),
+    ("R4", "an incremental read comes up short", edit("expired", snapshots=[LAST])),
+    (
+        "R4",
+        "an incremental read comes up short",
+        edit("thinned", snapshots=[FIRST, replace(LAST, parent=1)]),
+    ),
+    ("R4", "an incremental read gives a row twice", edit("joined", files=["merged", "parts"])),
+    ("R4", "an incremental read gives a row twice", edit("root", files=["merged", "f2", "parts"])),
+    ("R4", "a tag cannot start an incremental read", edit("thinned", snapshots=[FIRST, LAST])),
+    (
+        "R4",
+        "a retained snapshot is nobody's ancestor",
+        edit("thinned", snapshots=[FIRST, LAST], tags={}),
+    ),
+    (
+        "W2",
+        "other rows under a used ID are not refused",
+        {"x": ack("reused", 86_400, Part(0, 1, 2, True), Part(1, 1, 1, True))},
+    ),
     ("P6", "a write waited over 15 s", edit("delivery", ended=16.1)),
     ("P6", "an epoch has two owners", {"x": Owner("u", 0, 1, "other")}),
     ("P6", "an old owner accepted after its heir", edit("try_b", parts=(Part(0, 3, 1, False, 2),))),
@@ -299,6 +340,9 @@ ALLOWED: dict[str, Changes] = {
         "d": Write("t", "d", "s:0", "good", [SentRow(1, 90)], "s", 0),
         "x": Passed("c", ["d"]),
     },
+    "a later write in a version that says it is no cut": edit("v2", summary=cut(2000, "false")),
+    "a later write within the clocks' error": edit("v2", summary=cut(3050))
+    | edit("run", clock_error=0.1),
     "a version that was not read": {"v2": None, "scan": None},
     "a file gone after the grace": {"x": Unreadable("u", 1, 2, 23, "")},
     "an unanswered write that is absent": NO_C | edit("try_c", outcome="silent", parts=()),
@@ -346,7 +390,7 @@ def test_each_cut_has_its_own_figures_and_must_have_held_something_back() -> Non
     }
     events = FAULTLESS | LATE | edit("delivery", ended=17) | cuts
     verdict = judge(Record(event for event in events.values() if event))
-    assert [(cut.invisible, cut.waits) for cut in verdict.cuts] == [(10.5, {"HTTP": 16}), (0, {})]
+    assert [(x.invisible, x.waits) for x in verdict.faults] == [(10.5, {"HTTP": 16}), (0, {})]
     assert "sends held back by pair" in verdict.never_reached
     assert "sends held back by split" not in verdict.never_reached
 

@@ -30,6 +30,9 @@ class History:
         """For each tag that an engine added or deleted, the first version that was read so."""
         self.aged_out: dict[int, list[Row]] = defaultdict(list)
         """The rows that left a table with retention, by the first version read without them."""
+        self.came: dict[Row, int] = {}
+        self.went: dict[Row, int] = {}
+        """For each row, the first version that was read with it, and then without it."""
         self.ends: dict[int, int] = defaultdict(int)
         """For each bucket, the first offset that no version has held."""
         self.totals = {0: (0, 0)}
@@ -52,6 +55,8 @@ class History:
         old, new = self._masked(previous), self._masked(version)
         came, went = self._rows(new - old), self._rows(old - new)
         added, removed = list((came - went).elements()), list((went - came).elements())
+        self.came |= dict.fromkeys(added, version.number)
+        self.went |= dict.fromkeys(removed, version.number)
         self._remove(version, removed)
         count, digest = self.totals[previous.number]
         digest += sum(row.digest for row in added) - sum(row.digest for row in removed)

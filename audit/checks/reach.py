@@ -4,6 +4,7 @@ from collections import Counter
 
 from audit.checks.facts import Facts
 from audit.checks.history import History
+from audit.checks.lineage import ancestry, stretches
 from audit.record import (
     Cut,
     DeleteFile,
@@ -14,6 +15,7 @@ from audit.record import (
     Flood,
     Import,
     ImportCall,
+    Lineage,
     Load,
     MetadataFile,
     Note,
@@ -25,6 +27,8 @@ from audit.record import (
 )  # fmt: skip
 
 MANY_TABLES = 16
+OLD_ID_SECONDS = 90
+"""Well past the minute for which docs/storage-format.md keeps the details of recent IDs."""
 
 
 def reached(facts: Facts, histories: dict[str, History]) -> dict[str, int]:
@@ -50,8 +54,10 @@ def reached(facts: Facts, histories: dict[str, History]) -> dict[str, int]:
         "duplicates": sum(part.duplicate for part in parts),
         "bad writes refused": refused["bad"],
         "reused IDs refused": refused["reused"],
+        "old reused IDs refused": _old_ids_refused(facts),
         "questions": len(record.all(Question)),
         "versions read": len(versions),
+        "cuts in time": sum(each.summary.get("firth.cut") == "true" for each in versions),
         "scans": len(record.all(Scan)),
         "compactions": sum(each.summary.get("operation") == "replace" for each in versions),
         "loads after an expiry": sum(load.retained < load.version for load in full_loads),
@@ -70,6 +76,7 @@ def reached(facts: Facts, histories: dict[str, History]) -> dict[str, int]:
         "engine deletes": edits["delete", "committed"],
         "engine commits refused": edits["append", "refused"] + edits["delete", "refused"],
     }
+    counts |= _incremental_reads(facts)
     if facts.run.crowd:
         tables = Counter(node for node, _ in {(x.node, x.uuid) for x in record.all(Owner)})
         counts["nodes with many tables"] = sum(count > MANY_TABLES for count in tables.values())
@@ -96,6 +103,28 @@ def reached(facts: Facts, histories: dict[str, History]) -> dict[str, int]:
         what = f"sends held back by {fault.kind}"
         counts[what] = counts.get(what, 0) + held[fault.began]
     return counts
+
+
+def _old_ids_refused(facts: Facts) -> int:
+    writes = facts.writes.values()
+    used = {(x.table, x.id): facts.first_sent(x.tag) for x in writes if x.kind == "good"}
+    refusals = (x for x in facts.record.all(Try) if x.code == "id_reused")
+    reuses = ((facts.writes[each.tag], each.sent) for each in refusals)
+    return sum(sent - used[x.table, x.id] > OLD_ID_SECONDS for x, sent in reuses)
+
+
+def _incremental_reads(facts: Facts) -> dict[str, int]:
+    lineages = facts.record.all(Lineage)
+    reads = {stretch for each in lineages for stretch in stretches(each)}
+    tagged = 0
+    for each in lineages:
+        main = ancestry(each, each.branches.get("main"))
+        tagged += any(x.version is None and x.parent in each.tags.values() for x in main)
+    return {
+        "incremental reads from a root": sum(start is None and end > 1 for start, end, _ in reads),
+        "incremental reads over thinned versions": sum(end > (x or end) + 1 for x, end, _ in reads),
+        "loads with a tag before thinned versions": tagged,
+    }
 
 
 def _upkeep(facts: Facts, histories: dict[str, History]) -> dict[str, int]:

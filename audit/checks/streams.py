@@ -12,11 +12,16 @@ from audit.record import Load, Question, Try, Version
 VISIBILITY_LIMIT = 10.0
 
 
+def says_cut(version: Version) -> bool:
+    return version.summary.get("firth.cut") != "false"
+
+
 class Streams:
     def __init__(self, facts: Facts, life: Life, history: History) -> None:
         self._facts = facts
         self._life = life
         self._history = history
+        self._versions = [x for x in facts.record.all(Version) if x.uuid == life.uuid]
         self._acks = [x for x in facts.acks[life.uuid] if facts.writes[x.tag].kind == "good"]
         self._first_ack: dict[str, Try] = {}
         for ack in sorted(self._acks, key=lambda each: each.answered):
@@ -30,6 +35,7 @@ class Streams:
         yield from self._presence()
         yield from self._order()
         yield from self._completeness()
+        yield from self._cuts()
         yield from self._questions()
         late, ack = max(self.invisible(), key=lambda pair: pair[0], default=(0, None))
         if ack and late > VISIBILITY_LIMIT:
@@ -76,12 +82,11 @@ class Streams:
                         yield Violation("P3", "a stream's order is broken", f"{one}, {other}")
 
     def _completeness(self) -> Iterator[Violation]:
-        run, acks = self._facts.run, list(self._first_ack.values())
+        acks = list(self._first_ack.values())
         needed = list(accumulate(map(self._version_with, acks), max))
-        for version in self._facts.record.all(Version):
-            stated = version.summary.get("firth.complete-through-ms")
-            if version.uuid == self._life.uuid and stated:
-                through = int(stated) / 1000 - run.wall_minus_monotonic - run.clock_error
+        for version in self._versions:
+            if (stated := self._stated_time(version)) is not None:
+                through = stated - self._facts.run.clock_error
                 count = bisect.bisect_left(acks, through, key=lambda ack: ack.answered)
                 if count and needed[count - 1] > version.number:
                     missing = acks[bisect.bisect_right(needed, version.number)]
@@ -90,6 +95,28 @@ class Streams:
                         f" but lacks {missing}"
                     )
                     yield Violation("R2", "firth.complete-through-ms is too late", detail)
+
+    def _cuts(self) -> Iterator[Violation]:
+        shares = sorted(self._history.shares.values(), key=lambda share: share.version)
+        newest = list(accumulate(((self._facts.first_sent(x.tag), x.tag) for x in shares), max))
+        for version in self._versions:
+            held = bisect.bisect_right(shares, version.number, key=lambda share: share.version)
+            if not held:
+                continue
+            (sent, tag), through = newest[held - 1], self._stated_time(version)
+            where = f"version {version.number} of {self._life.table}"
+            if through is None:
+                yield Violation("P5", "a version names no time", f"{where}: {version.summary}")
+            elif says_cut(version) and sent > through + self._facts.run.clock_error:
+                detail = (
+                    f"{where} is a cut {self._facts.when(through)}, but holds {tag},"
+                    f" sent {sent - through:.3f} s later: {version.summary}"
+                )
+                yield Violation("P5", "a cut holds a write that was sent after it", detail)
+
+    def _stated_time(self, version: Version) -> float | None:
+        stated = version.summary.get("firth.complete-through-ms")
+        return int(stated) / 1000 - self._facts.run.wall_minus_monotonic if stated else None
 
     def _questions(self) -> Iterator[Violation]:
         for question in self._facts.record.all(Question):

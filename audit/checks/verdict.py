@@ -4,15 +4,16 @@ from collections import defaultdict
 from dataclasses import dataclass
 
 from audit.checks.answers import check_answers, waits
+from audit.checks.by_fault import FaultFigures, figures_by_fault
 from audit.checks.catalog import check_catalog
-from audit.checks.cuts import CutFigures, figures_by_cut
 from audit.checks.facts import Facts, Violation, grouped
 from audit.checks.history import History
 from audit.checks.imports import ImportCheck
+from audit.checks.lineage import Lineages
 from audit.checks.reach import reached
 from audit.checks.reads import check_reads
 from audit.checks.retention import Retention
-from audit.checks.streams import Streams
+from audit.checks.streams import Streams, says_cut
 from audit.record import Crash, Import, Record, Unreadable, Version
 
 
@@ -24,7 +25,8 @@ class Verdict:
     longest_wait: float
     unread: int
     """Versions that were collected, as is allowed, before a reader got to them."""
-    cuts: list[CutFigures]
+    uncut: int
+    faults: list[FaultFigures]
 
     @property
     def never_reached(self) -> list[str]:
@@ -33,9 +35,10 @@ class Verdict:
     def __str__(self) -> str:
         lines = [f"{count:>9,}  {what}" for what, count in self.reached.items()]
         lines.append(f"{self.unread:>9,}  versions collected before they were read")
+        lines.append(f"{self.uncut:>9,}  versions that say firth.cut=false")
         lines.append(f"{self.longest_invisible:>7.1f} s  longest invisible after acknowledgement")
         lines.append(f"{self.longest_wait:>7.1f} s  longest wait for a final answer")
-        lines += map(str, self.cuts)
+        lines += map(str, self.faults)
         for (promise, kind), same in grouped(
             self.violations, lambda x: (x.promise, x.kind)
         ).items():
@@ -57,6 +60,7 @@ def judge(record: Record) -> Verdict:
     violations = [Violation("run", f"{x.who} failed", x.message) for x in record.all(Crash)]
     for uuid, history in histories.items():
         violations += [*history.violations, *Retention(facts, uuid, history).check()]
+        violations += Lineages(facts, uuid, history).check()
     for table in tables:
         violations += table.check()
     for plan in record.all(Import):
@@ -70,5 +74,6 @@ def judge(record: Record) -> Verdict:
         max([0, *(seconds for seconds, _ in invisible)]),
         max([0, *(seconds for seconds, _ in waited)]),
         len(record.all(Unreadable)),
-        list(figures_by_cut(facts, invisible, waited)),
+        sum(not says_cut(version) for version in record.all(Version)),
+        list(figures_by_fault(facts, invisible, waited)),
     )

@@ -62,6 +62,21 @@ class Admin:
             self._context.recorder.add(Note("schema changes"))
             writer.submit(writer.batch(**{f"extra{step}": step}), JSON)
 
+    def tag_now_and_then(self) -> None:
+        """Moves two tags in turn, so that each stays until the versions after it are thinned."""
+        for name in itertools.cycle(["even", "odd"]):
+            if not self._context.writing(after=self._draw.uniform(10, 20)):
+                return
+            metadata = self._call("GET", self._path, None, (200,)).json()["metadata"]
+            if main := metadata.get("refs", {}).get("main"):
+                tag = {"action": "set-snapshot-ref", "ref-name": name, "type": "tag"}
+                change = {
+                    "requirements": [],
+                    "updates": [tag | {"snapshot-id": main["snapshot-id"]}],
+                }
+                # During a fault, the version may be thinned out before the request arrives.
+                self._call("POST", self._path, change, (200, 400, 409))
+
     def _alter(self, new_column: str, change: Callable[[UpdateSchema], object]) -> None:
         for node in self._context.nodes_in_turn(self._draw):
             try:

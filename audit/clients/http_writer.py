@@ -46,6 +46,8 @@ class HttpWriter:
         while self._context.writing(after=0.02):
             self._draw.choices(list(moves), list(moves.values()))[0]()
         oldest = self._acknowledged[:4]
+        if not self._table.dropped:
+            oldest += [self._recorded(self._other_rows(batch)) for batch in oldest]
         join([self._context.spawn(self.deliver, batch) for batch in oldest])
 
     def batch(self, **extra: object) -> Batch:
@@ -57,8 +59,11 @@ class HttpWriter:
         return Batch(Write(self._table.name, tag, self._next_id(), "good", rows), values)
 
     def submit(self, batch: Batch, media_type: str | None = None, **headers: str) -> Try:
+        return self.deliver(self._recorded(batch), media_type, **headers)
+
+    def _recorded(self, batch: Batch) -> Batch:
         self._context.recorder.add(batch.write)
-        return self.deliver(batch, media_type, **headers)
+        return batch
 
     def deliver(self, batch: Batch, media_type: str | None = None, **headers: str) -> Try:
         began, nodes = time.monotonic(), self._context.nodes_in_turn(self._draw)
@@ -138,12 +143,15 @@ class HttpWriter:
         self.deliver(batch)
 
     def _reuse(self) -> None:
-        """Other rows under a used ID. They have the same keys, and so the same buckets."""
         candidates = self._draw.choice([self._acknowledged, self._acknowledged[-5:]])
-        first, tag = self._draw.choice(candidates), self._next_tag()
-        values = make_values(self._draw, tag, [row["robot"] for row in first.values])
+        self.submit(self._other_rows(self._draw.choice(candidates)))
+
+    def _other_rows(self, first: Batch) -> Batch:
+        """Under a used ID. They have all of its keys or one, so only buckets that hold the ID."""
+        tag, robots = self._next_tag(), [row["robot"] for row in first.values]
+        values = make_values(self._draw, tag, self._draw.choice([robots, robots[-1:]]))
         rows = sent_rows(self._table, values)
-        self.submit(Batch(replace(first.write, tag=tag, kind="reused", rows=rows), values))
+        return Batch(replace(first.write, tag=tag, kind="reused", rows=rows), values)
 
     def _bad(self) -> None:
         """One bad value in the last row, and then good rows under the ID that was not used up."""

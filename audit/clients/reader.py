@@ -51,6 +51,7 @@ class Reader:
                 body = reply.json()
                 self._context.recorder.add(self._load(reply, body["metadata"]))
                 self._versions.read(body["metadata"], reply.sent)
+                self._versions.trace(body["metadata"])
                 self._versions.compare_metadata_file(body, reply.sent)
                 self._latest = body, reply.sent
             else:

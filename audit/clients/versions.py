@@ -13,11 +13,22 @@ import pyarrow.parquet as pq
 from pyarrow import fs
 from pyiceberg.io import InputFile
 from pyiceberg.io.pyarrow import PyArrowFileIO
-from pyiceberg.manifest import DataFile, ManifestFile, read_manifest_list
+from pyiceberg.manifest import DataFile, ManifestEntryStatus, ManifestFile, read_manifest_list
 
 from audit.clients.context import GIVE_UP, Context, join
 from audit.clients.rows import read_rows
-from audit.record import DeleteFile, Entry, File, MetadataFile, Note, Unreadable, Version
+from audit.record import (
+    Appended,
+    DeleteFile,
+    Entry,
+    File,
+    Lineage,
+    MetadataFile,
+    Note,
+    Snapshot,
+    Unreadable,
+    Version,
+)
 
 T = TypeVar("T")
 Json = dict[str, Any]
@@ -43,8 +54,20 @@ class Versions:
         """Starts on each version in a load that is new."""
         uuid, fields = metadata["table-uuid"], metadata["schemas"][0]["fields"]
         self._bounded = {x["id"]: _BOUNDED[x["name"]] for x in fields if x["name"] in _BOUNDED}
-        for snapshot in _versions(metadata):
-            self._start((uuid, snapshot["sequence-number"]), self._read, uuid, snapshot, listed)
+        for snapshot in metadata.get("snapshots", []):
+            key = uuid, snapshot["snapshot-id"], snapshot["manifest-list"]
+            self._start(key, self._read, uuid, snapshot, listed)
+
+    def trace(self, metadata: Json) -> None:
+        """Records the lineage of a load that has every retained snapshot."""
+        snapshots = list(map(_snapshot, metadata.get("snapshots", [])))
+        refs = metadata.get("refs", {}).items()
+        branches, tags = (
+            {name: ref["snapshot-id"] for name, ref in refs if ref["type"] == kind}
+            for kind in ("branch", "tag")
+        )
+        lineage = Lineage(metadata["table-uuid"], snapshots, branches, tags)
+        self._start(repr(lineage), self._context.recorder.add, lineage)
 
     def compare_metadata_file(self, load: Json, listed: float) -> None:
         key = load["metadata-location"], _gist(load["metadata"])
@@ -90,12 +113,17 @@ class Versions:
         try:
             manifests = _patiently(self._manifests, self._io.new_input(manifest_list))
             lists = [self._once(each.manifest_path, self._paths, each) for each in manifests]
-            paths = [path for each in lists for path in each.result()]
+            paths = [path for each in lists for path, _ in each.result()]
             for file in [self._once(path, self._record_file, path) for path in paths]:
                 file.result()
-            self._context.recorder.add(Version(uuid, number, paths, snapshot["summary"]))
-            names = [manifest.manifest_path for manifest in manifests]
-            self._needs[uuid, number] = [manifest_list, *names, *paths]
+            own = snapshot["snapshot-id"]
+            new = (x for x, of in zip(lists, manifests, strict=True) if of.added_snapshot_id == own)
+            added = [path for each in new for path, adder in each.result() if adder == own]
+            self._context.recorder.add(Appended(manifest_list, added))
+            if _is_version(snapshot):
+                self._context.recorder.add(Version(uuid, number, paths, snapshot["summary"]))
+                names = [manifest.manifest_path for manifest in manifests]
+                self._needs[uuid, number] = [manifest_list, *names, *paths]
         except FileNotFoundError as error:
             failure = Unreadable(uuid, number, listed, time.monotonic(), str(error))
             self._context.recorder.add(failure)
@@ -117,12 +145,15 @@ class Versions:
     def _manifests(self, manifest_list: InputFile) -> list[ManifestFile]:
         return list(read_manifest_list(manifest_list))
 
-    def _paths(self, manifest: ManifestFile) -> list[str]:
-        entries = [self._entry(x.data_file) for x in manifest.fetch_manifest_entry(self._io)]
+    def _paths(self, manifest: ManifestFile) -> list[tuple[str, int | None]]:
+        """Each with the snapshot that added it, unless the manifest only carries it over."""
+        live = manifest.fetch_manifest_entry(self._io)
+        entries = [self._entry(each.data_file) for each in live]
         for entry in set(entries) - self._entries:
             self._entries.add(entry)
             self._context.recorder.add(entry)
-        return [entry.path for entry in entries]
+        added = ManifestEntryStatus.ADDED
+        return [(x.data_file.file_path, x.snapshot_id if x.status == added else None) for x in live]
 
     def _entry(self, file: DataFile) -> Entry:
         lower, upper = file.lower_bounds or {}, file.upper_bounds or {}
@@ -144,8 +175,18 @@ class Versions:
 
 
 def _versions(metadata: Json) -> list[Json]:
-    """The snapshots that were once the current one."""
-    return [x for x in metadata.get("snapshots", []) if "firth.synthetic" not in x["summary"]]
+    return list(filter(_is_version, metadata.get("snapshots", [])))
+
+
+def _is_version(snapshot: Json) -> bool:
+    """Whether it was once the current one."""
+    return "firth.synthetic" not in snapshot["summary"]
+
+
+def _snapshot(snapshot: Json) -> Snapshot:
+    version = snapshot["sequence-number"] if _is_version(snapshot) else None
+    appended = snapshot["manifest-list"] if snapshot["summary"]["operation"] == "append" else None
+    return Snapshot(snapshot["snapshot-id"], snapshot.get("parent-snapshot-id"), version, appended)
 
 
 def _gist(metadata: Json) -> str:

@@ -1,4 +1,4 @@
-"""Harms a local cluster. Only in a storm do faults overlap."""
+"""Harms a local cluster. Faults overlap only in a storm, and in a chain of failures."""
 
 import itertools
 import random
@@ -7,6 +7,7 @@ import signal
 import time
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 from audit.clients.http import Http
 from audit.cluster.local import LocalCluster, Process
@@ -16,8 +17,15 @@ from audit.record import Crash, Fault, Note, Recorder
 KINDS = (
     "kill", "pause", "long-pause", "cut-store", "cut-peers", "drain", "store-errors",
     "kill-two", "kill-all", "kill-store", "storm",
+    "stutter", "odd-stutter", "fail-data-puts", "second-failure", "third-failure",
 )  # fmt: skip
-NEED_THE_STAND_IN = "cut-store", "store-errors"
+NEED_THE_STAND_IN = "cut-store", "store-errors", "fail-data-puts"
+_RHYTHMS = (0.45, 0.05), (0.9, 0.1), (0.9, 0.9), (1.8, 0.05), (1.9, 0.6), (3.0, 0.3)
+"""Seconds stopped, and then running."""
+_PAST_BOTH_LIMITS = 20
+_AILMENTS = "stutter", "odd-stutter", "fail-data-puts"
+_LOSSES_COUNT_FOR, _MOST_LOSSES = 30, 2
+"""By docs/guarantees.md, an ailing node is kept while more than these were lost so recently."""
 
 
 def has_rebalanced(http: Http, node: Node) -> bool:
@@ -41,6 +49,7 @@ class Faults:
         self._cluster = cluster
         self._recorder = recorder
         self._random = random.Random(f"{seed}/faults")
+        self._losses: list[float] = []
 
     def run(self, kinds: Sequence[str], until: float) -> None:
         """Goes through `kinds` in a shuffled order, each at least once, and ends healed."""
@@ -68,11 +77,22 @@ class Faults:
             "kill-all": (self._kill, cluster.nodes, 0),
             "kill-store": (self._kill, cluster.stores, draw.uniform(0, 4)),
             "storm": (self._storm, cluster.nodes, 25),
+            "stutter": (partial(self._stutter, 1.3, 0.2), one, _PAST_BOTH_LIMITS),
+            "odd-stutter": (partial(self._stutter, *draw.choice(_RHYTHMS)), one, _PAST_BOTH_LIMITS),
+            "fail-data-puts": (self._fail_data_puts, one, _PAST_BOTH_LIMITS),
+            "second-failure": (self._chain, draw.sample(cluster.nodes, 2), _PAST_BOTH_LIMITS),
+            "third-failure": (self._chain, draw.sample(cluster.nodes, 3), _PAST_BOTH_LIMITS),
         }
         harm, victims, seconds = plans[kind]
+        if kind in _AILMENTS and len(self._losses) > _MOST_LOSSES:
+            calm = self._losses[-_MOST_LOSSES - 1] + _LOSSES_COUNT_FOR
+            time.sleep(max(0, calm - time.monotonic()))
         names, began = [victim.name for victim in victims], time.monotonic()
         print(f"{time.strftime('%X')} {kind} {' '.join(names)}, {seconds:.1f} s", flush=True)
         harm(victims, seconds)
+        self._losses += [time.monotonic()] * (
+            len(cluster.nodes) if kind == "kill-store" else len(victims)
+        )
         outage = kind in ("kill-all", "kill-store", "storm")
         self._recorder.add(Fault(kind, names, began, time.monotonic(), outage))
         cluster.await_ready(cluster.nodes)
@@ -87,6 +107,39 @@ class Faults:
         victims[0].signal(signal.SIGSTOP)
         time.sleep(seconds)
         victims[0].signal(signal.SIGCONT)
+
+    def _stutter(
+        self, stopped: float, running: float, victims: list[Process], seconds: float
+    ) -> None:
+        print(f"    stopped for {stopped} s, running for {running} s", flush=True)
+        until = time.monotonic() + seconds
+        while time.monotonic() < until:
+            self._pause(victims, stopped)
+            time.sleep(running)
+
+    def _chain(self, victims: list[Process], seconds: float) -> None:
+        """Each fails about when it takes over from the one before, and none returns in time."""
+        until = time.monotonic() + seconds
+        with ThreadPoolExecutor(len(victims)) as pool:
+            harmed = []
+            for victim in victims:
+                # A killed node is missed at once, and a silent one after about 2 s.
+                harm, missed = self._random.choice([(self._kill, 0), (self._pause, 2)])
+                gap = missed + self._random.uniform(0.2, 1.5)
+                print(f"    {harm.__name__[1:]} {victim.name}, then {gap:.1f} s", flush=True)
+                harmed.append(pool.submit(harm, [victim], until - time.monotonic()))
+                time.sleep(gap)
+            for each in harmed:
+                each.result()
+
+    def _fail_data_puts(self, victims: list[Process], seconds: float) -> None:
+        """The node's heartbeat and every other record still land."""
+        kind = self._random.choice(["SLOW_DOWN", "CUT"])
+        folders = self._random.choice([["/rows/"], ["/logs/"], ["/rows/", "/logs/"]])
+        print(f"    {kind} in {' and '.join(folders)}", flush=True)
+        self._strike(
+            victims, seconds, [{"kind": kind, "fraction": 1, "key_part": x} for x in folders]
+        )
 
     def _drain(self, victims: list[Process], seconds: float) -> None:
         victims[0].signal(signal.SIGTERM)
