@@ -1,5 +1,7 @@
 package dev.firth.bench.check;
 
+import java.util.List;
+
 /**
  * What reading every row of a data file showed.
  *
@@ -11,6 +13,6 @@ public record FileFindings(
     int table,
     String path,
     Coverage coverage,
-    long[][] placements,
+    List<PackedLongs> placements,
     long userBytes,
     boolean fetched) {}

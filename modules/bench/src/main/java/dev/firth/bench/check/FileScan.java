@@ -81,8 +81,8 @@ final class FileScan {
         report(Breach.UNREADABLE_VERSION, e.toString());
       }
     }
-    long[][] found =
-        Arrays.stream(placements).map(LongArrayList::toLongArray).toArray(long[][]::new);
+    List<PackedLongs> found =
+        Arrays.stream(placements).map(placed -> PackedLongs.of(placed.toLongArray(), 1)).toList();
     return new FileFindings(table.index(), file.path(), coverage, found, userBytes, fetched);
   }
 

@@ -6,12 +6,13 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /** Some of one table's outcomes, packed, since a run has many millions. */
-public record Outcomes(int table, long[] packed) {
+public record Outcomes(int table, PackedLongs records) {
   private static final int WIDTH = 7;
   private static final int PER_CHUNK = 4096;
   private static final List<Outcome.Result> RESULTS = List.of(Outcome.Result.values());
 
   public void forEach(Consumer<Outcome> action) {
+    long[] packed = records.unpack();
     for (int at = 0; at < packed.length; at += WIDTH) {
       long small = packed[at + 5];
       long sizes = packed[at + 6];
@@ -65,7 +66,7 @@ public record Outcomes(int table, long[] packed) {
 
     private void closeChunk() {
       if (!open.isEmpty()) {
-        full.add(new Outcomes(table, open.toLongArray()));
+        full.add(new Outcomes(table, PackedLongs.of(open.toLongArray(), WIDTH)));
         open.clear();
       }
     }

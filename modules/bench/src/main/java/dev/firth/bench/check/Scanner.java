@@ -4,7 +4,6 @@ import dev.firth.bench.Parallel;
 import dev.firth.bench.model.Scenario;
 import dev.firth.bench.model.TableModel;
 import java.util.List;
-import java.util.concurrent.Semaphore;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.SchemaParser;
 import org.apache.iceberg.io.FileIO;
@@ -17,8 +16,7 @@ public final class Scanner {
   private final Scenario scenario;
   private final FileIO io;
   private final Violations violations;
-  private final int budgetMb = (int) Math.min(2048, Runtime.getRuntime().maxMemory() >> 22);
-  private final Semaphore memoryMb = new Semaphore(budgetMb, true);
+  private final HeapShare heap = new HeapShare();
 
   public Scanner(Scenario scenario, FileIO io, Violations violations) {
     this.scenario = scenario;
@@ -37,13 +35,8 @@ public final class Scanner {
         task.files(),
         file -> {
           long needMb = 8 + 2 * Math.min(file.bytes() >> 20, ROW_GROUP_MB);
-          int permits = (int) Math.min(needMb, budgetMb);
-          memoryMb.acquire(permits);
-          try {
-            return new FileScan(scenario, table, schema, file, violations).run(io);
-          } finally {
-            memoryMb.release(permits);
-          }
+          return heap.with(
+              needMb << 20, () -> new FileScan(scenario, table, schema, file, violations).run(io));
         });
   }
 }

@@ -25,6 +25,9 @@ public final class TableJudge {
   private static final long VISIBLE_LIMIT_MICROS = 10_000_000;
   static final long REFUSAL_LIMIT_MICROS = 15_000_000;
 
+  /** What a {@link BucketLedger} takes for a share, with its hash table at its emptiest. */
+  public static final int BYTES_PER_SHARE = 64;
+
   private final Scenario scenario;
   private final TableModel table;
   private final RunFacts facts;
@@ -56,7 +59,7 @@ public final class TableJudge {
     for (int bucket = 0; bucket < table.group().buckets(); bucket++) {
       LongArrayList placements = new LongArrayList();
       for (FileFindings file : findings) {
-        placements.addElements(placements.size(), file.placements()[bucket]);
+        placements.addElements(placements.size(), file.placements().get(bucket).unpack());
       }
       ledgers.add(new BucketLedger(table, bucket, placements.toLongArray(), violations));
     }
@@ -68,6 +71,15 @@ public final class TableJudge {
     for (DataFileRef file : history.liveFiles()) {
       figures.noteLiveFile(file, Objects.requireNonNull(byPath.get(file.path())).userBytes());
     }
+  }
+
+  /** The most memory that a judge of these files takes. */
+  public static long bytesFor(List<FileFindings> findings) {
+    return BYTES_PER_SHARE
+        * findings.stream()
+            .flatMap(file -> file.placements().stream())
+            .mapToLong(PackedLongs::records)
+            .sum();
   }
 
   /** Runs every check, and returns the table's figures. */

@@ -20,15 +20,18 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.LongConsumer;
+import java.util.stream.DoubleStream;
 
 /** One process's share of the clients, and the threads that write through them. */
 public final class Load implements AutoCloseable {
   private static final Duration GIVE_UP_AFTER = Duration.ofSeconds(90);
 
-  /** What one generator thread, sends with room to spare. */
+  /** What one generator thread sends with room to spare. */
   private static final double BYTES_PER_S_PER_THREAD = 200e6;
 
   private static final double WRITES_PER_S_PER_THREAD = 25_000;
+  private static final double SHARES_PER_S_PER_THREAD = 100_000;
+  private static final double CELLS_PER_S_PER_THREAD = 60e6;
 
   private final Scenario scenario;
   private final Slice connections;
@@ -64,9 +67,13 @@ public final class Load implements AutoCloseable {
   public static int threadsNeeded(Scenario scenario) {
     return (int)
         Math.ceil(
-            Math.max(
-                scenario.bytesPerS() / BYTES_PER_S_PER_THREAD,
-                scenario.writesPerS() / WRITES_PER_S_PER_THREAD));
+            DoubleStream.of(
+                    scenario.bytesPerS() / BYTES_PER_S_PER_THREAD,
+                    scenario.writesPerS() / WRITES_PER_S_PER_THREAD,
+                    scenario.sharesPerS() / SHARES_PER_S_PER_THREAD,
+                    scenario.cellsPerS() / CELLS_PER_S_PER_THREAD)
+                .max()
+                .orElseThrow());
   }
 
   /**

@@ -15,6 +15,7 @@ import java.util.List;
 public final class WriteEncoder {
   private final TableModel table;
   private final ColumnModel[] columns;
+  private final int[] present;
   private final WriteLayout layout;
   private final RowWriter out;
   private final byte[] scratch;
@@ -26,6 +27,7 @@ public final class WriteEncoder {
   public WriteEncoder(TableModel table, RowWriter out, byte[] scratch) {
     this.table = table;
     this.columns = table.shape().columns().toArray(ColumnModel[]::new);
+    this.present = new int[columns.length];
     this.layout = new WriteLayout(table);
     this.out = out;
     this.scratch = scratch;
@@ -59,10 +61,8 @@ public final class WriteEncoder {
   private Rows.Part encodeShare(long write, int firstRow) {
     int bucket = layout.bucket(firstRow);
     out.truncate(0);
-    for (int row = firstRow; row < layout.rows(); row++) {
-      if (layout.bucket(row) == bucket) {
-        putRow(layout.robot(row), table.ts(write, row));
-      }
+    for (int row = firstRow; row < layout.rows(); row = layout.nextInShare(row)) {
+      putRow(layout.robot(row), table.ts(write, row));
     }
     byte[] bytes = Arrays.copyOf(out.bytes().array(), out.size());
     return new Rows.Part(bucket, layout.shareRows(bucket), ByteBuffer.wrap(bytes));
@@ -80,14 +80,18 @@ public final class WriteEncoder {
     out.putLong(ts);
     userBytes += Shape.KEY_BYTES;
     long hash = table.rowHash(ts);
+    // The list is made without a branch, which would go astray at every value of a sparse row.
+    int count = 0;
     for (int i = 0; i < columns.length; i++) {
-      ColumnModel column = columns[i];
-      if (!column.isNull(hash)) {
-        long cell = column.cell(hash);
-        out.setPresent(bitmap, Shape.FIRST_COLUMN + i);
-        putValue(column, cell);
-        userBytes += column.userBytes(cell);
-      }
+      present[count] = i;
+      count += columns[i].presence(hash);
+    }
+    for (int i = 0; i < count; i++) {
+      ColumnModel column = columns[present[i]];
+      long cell = column.cell(hash);
+      out.setPresent(bitmap, Shape.FIRST_COLUMN + present[i]);
+      putValue(column, cell);
+      userBytes += column.userBytes(cell);
     }
   }
 

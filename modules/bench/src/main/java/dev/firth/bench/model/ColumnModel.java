@@ -26,10 +26,14 @@ public final class ColumnModel {
   /** The user bytes of every value, or 0 if they vary. */
   private final int width;
 
+  /** The null fraction, as a bound on a draw of 53 bits. */
+  private final long nullsBelow;
+
   ColumnModel(Column column, long seed) {
     this.column = column;
     this.seed = seed;
     this.filler = new Filler(seed, column.compressibility(), column.type() == Column.Type.STRING);
+    nullsBelow = (long) Math.ceil(column.nullFraction() * 0x1p53);
     width =
         switch (column.type()) {
           case BOOLEAN -> 1;
@@ -48,8 +52,14 @@ public final class ColumnModel {
   }
 
   public boolean isNull(long rowHash) {
-    return column.nullFraction() > 0
-        && Hashes.fraction(Hashes.mix(rowHash - seed)) < column.nullFraction();
+    return presence(rowHash) == 0;
+  }
+
+  /** 1 if the row has a value in this column, and otherwise 0. */
+  public int presence(long rowHash) {
+    return nullsBelow == 0
+        ? 1
+        : (int) ((nullsBelow - 1 - (Hashes.mix(rowHash - seed) >>> 11)) >>> 63);
   }
 
   public long cell(long rowHash) {

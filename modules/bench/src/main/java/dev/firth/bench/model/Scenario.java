@@ -99,6 +99,14 @@ public final class Scenario {
     return tables.stream().mapToDouble(TableModel::writesPerS).sum();
   }
 
+  public double sharesPerS() {
+    return tables.stream().mapToDouble(TableModel::sharesPerS).sum();
+  }
+
+  public double cellsPerS() {
+    return tables.stream().mapToDouble(TableModel::cellsPerS).sum();
+  }
+
   /** About how many user bytes the whole run writes. */
   public double totalBytes() {
     return bytesPerS() * curve.totalWork()

@@ -3,6 +3,7 @@ package dev.firth.bench.model;
 import dev.firth.bench.workload.Group;
 import dev.firth.wire.TableName;
 import java.util.UUID;
+import java.util.stream.LongStream;
 
 /**
  * Everything that a run streams into one table, as pure functions of a write's number. A row's
@@ -19,6 +20,8 @@ public final class TableModel {
   private static final int RESEND = 3;
   private static final int RESEND_DELAY = 4;
   private static final int ID = 5;
+
+  private static final int SHARE_SAMPLES = 32;
 
   private final int index;
   private final TableName name;
@@ -72,6 +75,21 @@ public final class TableModel {
 
   public double bytesPerS() {
     return writesPerS * shape.meanWriteBytes();
+  }
+
+  /** A write has a share for each bucket that it has rows in. This is an estimate. */
+  public double sharesPerS() {
+    WriteLayout layout = new WriteLayout(this);
+    return writesPerS
+        * LongStream.range(0, SHARE_SAMPLES).map(write -> layout.of(write).shares()).sum()
+        / SHARE_SAMPLES;
+  }
+
+  /** Nulls count too. */
+  public double cellsPerS() {
+    return writesPerS
+        * group().rowsPerWrite().at(0.5)
+        * (Shape.FIRST_COLUMN + shape.columns().size());
   }
 
   public int hotBucket() {

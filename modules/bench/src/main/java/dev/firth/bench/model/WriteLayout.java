@@ -7,7 +7,9 @@ public final class WriteLayout {
   private final TableModel table;
   private final int[] robots;
   private final int[] placeInShare;
+  private final int[] nextInShare;
   private final int[] shareRows;
+  private final int[] lastInShare;
   private long write = -1;
   private int rows;
 
@@ -16,7 +18,9 @@ public final class WriteLayout {
     int mostRows = (int) table.group().rowsPerWrite().max();
     robots = new int[mostRows];
     placeInShare = new int[mostRows];
+    nextInShare = new int[mostRows];
     shareRows = new int[table.group().buckets()];
+    lastInShare = new int[shareRows.length];
   }
 
   /** Turns to a write. */
@@ -28,7 +32,13 @@ public final class WriteLayout {
       int keys = table.keys(write);
       for (int row = 0; row < rows; row++) {
         robots[row] = row < keys ? table.robot(write, row) : robots[row - keys];
-        placeInShare[row] = shareRows[bucket(row)]++;
+        int bucket = bucket(row);
+        placeInShare[row] = shareRows[bucket]++;
+        nextInShare[row] = rows;
+        if (placeInShare[row] > 0) {
+          nextInShare[lastInShare[bucket]] = row;
+        }
+        lastInShare[bucket] = row;
       }
     }
     return this;
@@ -49,6 +59,11 @@ public final class WriteLayout {
   /** How many of the write's earlier rows are in this row's bucket. */
   public int placeInShare(int row) {
     return placeInShare[row];
+  }
+
+  /** The write's next row in this row's bucket, or {@link #rows} if there is none. */
+  public int nextInShare(int row) {
+    return nextInShare[row];
   }
 
   public int shareRows(int bucket) {

@@ -9,6 +9,7 @@ import dev.firth.bench.Slice;
 import dev.firth.bench.check.DataFileRef;
 import dev.firth.bench.check.Figures;
 import dev.firth.bench.check.FileFindings;
+import dev.firth.bench.check.HeapShare;
 import dev.firth.bench.check.Outcome;
 import dev.firth.bench.check.Outcomes;
 import dev.firth.bench.check.RunFacts;
@@ -82,14 +83,18 @@ final class Audit {
     List<Listed> listed = Parallel.map(watched, TABLES_AT_ONCE, this::list);
     Map<Integer, List<FileFindings>> findings = scan(listed);
     Map<String, Figures> groups = new ConcurrentHashMap<>();
+    HeapShare heap = new HeapShare();
     Parallel.forEach(
         listed,
         each -> {
           TableModel table = each.history.table();
           List<FileFindings> files = findings.getOrDefault(table.index(), List.of());
           Figures figures =
-              new TableJudge(scenario, each.history, files, facts, violations)
-                  .judge(outcomes.getOrDefault(table.index(), List.of()));
+              heap.with(
+                  TableJudge.bytesFor(files),
+                  () ->
+                      new TableJudge(scenario, each.history, files, facts, violations)
+                          .judge(outcomes.getOrDefault(table.index(), List.of())));
           groups.merge(table.group().name(), figures, Figures::add);
         });
     return groups;

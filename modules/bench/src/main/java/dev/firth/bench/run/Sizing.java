@@ -3,8 +3,10 @@ package dev.firth.bench.run;
 import static java.util.Objects.requireNonNullElse;
 
 import com.sun.management.OperatingSystemMXBean;
+import dev.firth.bench.check.TableJudge;
 import dev.firth.bench.load.Load;
 import dev.firth.bench.model.Scenario;
+import dev.firth.bench.model.TableModel;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 
@@ -38,6 +40,9 @@ record Sizing(Scenario scenario) {
    * All shards together, unless their records need more. A collector fills whatever it is given.
    */
   private static final double MOST_SHARDS_SHARE = 0.15;
+
+  /** A share's outcome at its sender and its judge, and its place in each file that has had it. */
+  private static final int KEPT_BYTES_PER_SHARE = 40;
 
   private static final long DEFAULT_GRACE_S = 3_600;
 
@@ -83,9 +88,14 @@ record Sizing(Scenario scenario) {
   }
 
   List<String> shardFlags(int shards) {
-    double backlog = SHARD_BACKLOG_S * (scenario.bytesPerS() + 600 * scenario.writesPerS());
-    double records =
-        300 * scenario.writesPerS() * (scenario.workload().seconds() + scenario.warmUpS());
+    double backlog = SHARD_BACKLOG_S * (scenario.bytesPerS() + 600 * scenario.sharesPerS());
+    double largestTable =
+        scenario.tables().stream().mapToDouble(TableModel::sharesPerS).max().orElse(0);
+    // One shard judges a whole table, and a collector needs as much room again.
+    double recordsPerS =
+        KEPT_BYTES_PER_SHARE * scenario.sharesPerS()
+            + shards * TableJudge.BYTES_PER_SHARE * largestTable;
+    double records = 2 * recordsPerS * (scenario.workload().seconds() + scenario.warmUpS());
     double affordable =
         Math.min(2 * backlog, MOST_SHARDS_SHARE * MACHINE.getTotalMemorySize() - shards * 1e9);
     long heapMb = 1024 + (long) (Math.max(affordable, records) / shards / 1e6);
