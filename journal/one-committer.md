@@ -59,3 +59,5 @@ every call within 0.7 s, if only with "still at work", and the owner asks again.
   that costs more (9.4 puts per flush against 5.3) at about the same worst wait (5.7 s against 5.5 s, of which 2.4 s go on finding the committer and deputy silent).
 - The hold-back failed its first run with PyIceberg. A node had looked for the committer before any bucket had an owner, took
   itself for it, and held back nobody. Looking for a committer now gives bucket 0 an owner if it has none.
+
+The deputy and the mailbox have since been replaced; see [the head names the committer](committer-in-the-head.md).

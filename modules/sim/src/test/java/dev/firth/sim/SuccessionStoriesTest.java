@@ -1,0 +1,56 @@
+package dev.firth.sim;
+
+import static dev.firth.sim.Story.FOREVER;
+import static dev.firth.sim.Story.at;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.firth.sim.faults.Step;
+import dev.firth.sim.load.Robot;
+import dev.firth.sim.world.Host;
+
+/** A committer is judged by whether the head moves, and is followed by one node. */
+class SuccessionStoriesTest {
+  @Stories
+  void aCommitterThatAnswersButDoesNotMoveTheHeadIsReplaced(long seed) {
+    Story story = new Story(seed, 16);
+    Robot robot = new Robot(story.rig.clients(), "robot", Story.TABLE, 50);
+    story.world.run(6_000);
+    story.keepTime();
+    Host first = story.committer();
+
+    story.faults.hold(at(first, Step.MANIFEST), FOREVER);
+    story.world.run(12_000);
+
+    assertThat(story.committer()).isNotSameAs(first);
+    assertThat(story.rig.ledger().deadlines().slowestVisibleMs()).isLessThan(8_000);
+    assertThat(total(story, "committer_changes")).isOne();
+    assertThat(total(story, "commit_conflicts")).isZero();
+    robot.stop();
+    story.end();
+  }
+
+  @Stories
+  void aCommitterKeepsItsRoleWhileOneOwnerCanReachItOnlyByLetter(long seed) {
+    Story story = new Story(seed, 16);
+    Robot robot = new Robot(story.rig.clients(), "robot", Story.TABLE, 50);
+    story.world.run(6_000);
+    story.keepTime();
+    Host committer = story.committer();
+    Host owner = story.owner(0) == committer ? story.owner(1) : story.owner(0);
+
+    story.faults.cut(owner.name(), committer.name(), FOREVER);
+    story.faults.cut(committer.name(), owner.name(), FOREVER);
+    story.world.run(20_000);
+
+    assertThat(story.rig.ledger().deadlines().slowestVisibleMs()).isLessThan(8_000);
+    assertThat(total(story, "committer_changes") + total(story, "commit_conflicts")).isZero();
+    robot.stop();
+    story.end();
+  }
+
+  private static long total(Story story, String counter) {
+    return story.rig.running().stream()
+        .mapToLong(host -> host.node().status().counters().get(counter))
+        .sum();
+  }
+}
