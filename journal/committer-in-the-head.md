@@ -44,4 +44,5 @@ The scenarios count at the store, so their figures include a node's second copy 
 - We first told a cut link from a death by whether the head moved. Once versions waited for every bucket, the head stood still for the very owner that was cut off, and with all links cut the role changed hands 7 times in 10 ticks. Now the node's own proof of life decides.
 - A committer first resigned whenever its queues were long, to any node whose queues were not. In an overload that passed the role round. It now goes by CPU averaged over 12 s, and only from over 85% to under 75%.
 - A node that had just started looked the roomiest and was the slowest. It is now not preferred for its first 30 s.
+- A table's new sole owner first sent its flush to the last committer, which handed the role over with that swap. On a starved node those calls timed out and set off probes and letters, so a sole owner now takes the role itself.
 - A small table's first flush named its sender without asking anybody. Three owners then raced for one new table, so that shortcut is gone. Only a sole owner, or the heir of a small table, skips the order.

@@ -59,3 +59,4 @@ Other changes were made between the two sets of runs, so a few percent in the re
 - One offer at a time was no longer enough. A rescue needs a tick that passed while the owners' earlier flushes were waiting for it, so several offers are now out at once.
 - We let only a sole owner skip every other tick. A new table's owner is not sole until its other buckets have been given out, so every table paid for an extra version. Any small table may now skip, and the committer's question brings the owner back to the tick.
 - A clock that is a day ahead would have left a time in the head that no later cut could pass. Times that are far in the future are now ignored.
+- A question from the committer moved the owner's timer to the time asked for, which was a day away on a clock that had just been set back. The node's rule of giving way after 8 s without a commit hid that from the seeds. A cut is now only ever brought forward.

@@ -164,6 +164,31 @@ class VersionStoriesTest {
     story.end();
   }
 
+  @Stories
+  void aClockThatIsSetBackJustAfterATickDelaysNoFlush(long seed) {
+    Story story = new Story(seed, 16);
+    List<Stream> streams = streams(story, 0, 1, 2);
+    write(story, streams, 4_000);
+    story.world.run(3_000);
+    int bucket = story.owner(1) == story.committer() ? 2 : 1;
+    Host owner = story.owner(bucket);
+    story.keepTime();
+    story.rig.checks().wallClocksAreWrong(Story.DAY_MS);
+
+    // The committer asks about this tick, once the owner has rows on both sides of the jump.
+    long tickMs = Ticks.from(story.table.ref(), story.world.wallMs() + 500);
+    story.write(streams.get(3 - bucket));
+    story.faults.hold(at(story.owner(3 - bucket), Step.DATA), tickMs - story.world.wallMs() + 700);
+    story.world.run(tickMs - story.world.wallMs());
+    story.write(streams.get(bucket));
+    owner.setWallError(-Story.DAY_MS);
+    Write write = story.write(streams.get(bucket));
+    story.world.run(6_500);
+
+    assertThat(write.visible()).isTrue();
+    story.end();
+  }
+
   private static List<Stream> streams(Story story, int... buckets) {
     return IntStream.of(buckets).mapToObj(story::stream).toList();
   }

@@ -96,6 +96,8 @@ public final class TableFlusher {
   /** The time of day of the next cut, while any rows wait for one. */
   private long cutWallMs = NO_CUT;
 
+  private long cutDueMs;
+
   /** The last time of day at which the committer has asked for a cut. */
   private long askedWallMs = Long.MIN_VALUE;
 
@@ -239,10 +241,15 @@ public final class TableFlusher {
     return !busy && backlog.manyTables() && table.buckets() < KnownTable.SPREAD_FROM_BUCKETS;
   }
 
+  /** A cut is only ever brought forward, so a clock that is set back cannot put a flush off. */
   private void setCut(long wallMs) {
-    cutWallMs = wallMs;
-    timer.cancel();
-    timer = context.loop().schedule(Math.max(0, wallMs + 1 - context.loop().wallMs()), this::tick);
+    long delayMs = Math.max(0, wallMs + 1 - context.loop().wallMs());
+    if (cutWallMs == NO_CUT || context.loop().nowMs() + delayMs <= cutDueMs) {
+      cutWallMs = wallMs;
+      cutDueMs = context.loop().nowMs() + delayMs;
+      timer.cancel();
+      timer = context.loop().schedule(delayMs, this::tick);
+    }
   }
 
   private void tick() {

@@ -90,7 +90,9 @@ final class Delivery {
     if (role.heldIn(head)) {
       return offer(owners.self(), null);
     }
-    return named == null || gone(named) ? toCandidate(Offer.idOf(named)) : offer(named, null);
+    return named == null || gone(named) || fromSoleOwner()
+        ? toCandidate(Offer.idOf(named))
+        : offer(named, null);
   }
 
   private CompletableFuture<Outcome> toCandidate(String replacing) {
@@ -112,8 +114,12 @@ final class Delivery {
     boolean few =
         role.head().table() instanceof Head.Table table
             && table.progress().buckets() < StreamTable.SPREAD_FROM_BUCKETS;
-    boolean sole = change instanceof Change.Flushes offer && offer.fromSoleOwner(role.head());
-    return sole || (few && sealed() != null);
+    return fromSoleOwner() || (few && sealed() != null);
+  }
+
+  /** An owner of every bucket takes the role, and so depends on no other node. */
+  private boolean fromSoleOwner() {
+    return change instanceof Change.Flushes offer && offer.fromSoleOwner(role.head());
   }
 
   private @Nullable String sealed() {

@@ -135,7 +135,8 @@ final class Role {
     }
     if (named.equals(Offer.NOBODY)
         || owners.condition(named) == Owners.Condition.UNWELL
-        || (offer.change() instanceof Change.Flushes flushes && named.equals(flushes.sealed()))) {
+        || (offer.change() instanceof Change.Flushes flushes
+            && (named.equals(flushes.sealed()) || flushes.fromSoleOwner(head)))) {
       return committer.takeOver(named, offer.change(), offer.urgent());
     }
     return (head.counter() > offer.counter() ? completedFuture(head) : rehearse(head))
@@ -167,11 +168,11 @@ final class Role {
     return last.headAfter();
   }
 
-  /** A sole owner commits best for itself, and a full node leaves the role to one with room. */
+  /** A full node leaves the role to one with room, unless all the flushes are its own. */
   private void considerResigning(Change.Flushes offer, Head head) {
-    if (offer.fromSoleOwner(head)) {
-      committer.handTo(offer.sender());
-    } else if (owners.room() == Owners.Room.FULL && loop.nowMs() >= resignMs) {
+    if (owners.room() == Owners.Room.FULL
+        && loop.nowMs() >= resignMs
+        && !offer.fromSoleOwner(head)) {
       resignMs = loop.nowMs() + RESIGN_EVERY_MS;
       Futures.logFailure(
           candidates.withRoom(table).thenAccept(found -> found.ifPresent(committer::handTo)),
