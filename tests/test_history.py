@@ -1,0 +1,60 @@
+"""Spark and PyIceberg on a table whose history has been compacted and thinned."""
+
+import json
+from pathlib import Path
+from typing import Any
+
+import pyarrow as pa
+import pytest
+
+import firth
+from dev_cluster import DevCluster, eventually
+from spark import spark_session, supported_java
+
+
+@pytest.mark.skipif(supported_java() is None, reason="Spark's streams need JDK 17 or 21")
+def test_engines_read_and_expire_thinned_history(
+    cluster: DevCluster, table: str, tmp_path: Path
+) -> None:
+    properties = {
+        "firth.bucket-key": "robot",
+        "firth.compaction.files": "2",
+        "firth.recent-snapshots": "1",
+    }
+    schema = pa.schema([("robot", pa.string()), ("n", pa.int32())])
+    loaded = cluster.catalog().create_table(table, schema, properties=properties)
+    written: list[int] = []
+
+    def write(versions: int) -> None:
+        with firth.Client(cluster.url) as client, client.writer(table) as writer:
+            for _ in range(versions):
+                writer.wait_visible(writer.write([{"robot": "r", "n": len(written)}]))
+                written.append(len(written))
+
+    def joined() -> bool | None:
+        summaries = [snapshot.summary for snapshot in loaded.refresh().snapshots()]
+        return any(x and x["firth.synthetic"] == "joined" for x in summaries) or None
+
+    with spark_session(cluster) as spark:
+
+        def stream(name: str) -> list[Any]:
+            """Runs a stream up to the current version, from its checkpoint if it has one."""
+            out = str(tmp_path / name)
+            query = spark.readStream.table(f"firth.{table}").writeStream.trigger(availableNow=True)
+            query.start(out, "json", checkpointLocation=f"{out}.place").awaitTermination()
+            return sorted(row.n for row in spark.read.json(out).collect())
+
+        write(2)
+        assert stream("stopped") == written
+        offsets = max((tmp_path / "stopped.place" / "offsets").glob("[0-9]*"))
+        place = json.loads(offsets.read_text().splitlines()[-1])["snapshot_id"]
+        loaded.refresh().manage_snapshots().create_tag(place, "stopped").commit()
+        write(6)
+        eventually(joined, "old versions to be joined")
+
+        assert stream("stopped") == written
+        assert stream("new") == written
+        spark.sql(f"CALL firth.system.expire_snapshots('{table}', TIMESTAMP '2100-01-01')")
+
+    assert sorted(loaded.refresh().scan().to_arrow()["n"].to_pylist()) == written
+    assert loaded.scan(snapshot_id=place).count() == 2
