@@ -1,6 +1,10 @@
 """Spark and PyIceberg on a table whose history has been compacted and thinned."""
 
+import contextlib
 import json
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from datetime import UTC, datetime
 from pathlib import Path
 from typing import Any
 
@@ -8,8 +12,16 @@ import pyarrow as pa
 import pytest
 
 import firth
-from dev_cluster import DevCluster, eventually
+from dev_cluster import DevCluster, dev_cluster
 from spark import spark_session, supported_java
+
+
+@pytest.fixture
+def cluster(tmp_path: Path) -> Iterator[DevCluster]:
+    """One node, whose short grace period makes it compact within seconds."""
+    with dev_cluster(tmp_path, 1, {"FIRTH_GRACE": "10s"}) as started:
+        started.catalog().create_namespace("test")
+        yield started
 
 
 @pytest.mark.skipif(supported_java() is None, reason="Spark's streams need JDK 17 or 21")
@@ -31,11 +43,15 @@ def test_engines_read_and_expire_thinned_history(
                 writer.wait_visible(writer.write([{"robot": "r", "n": len(written)}]))
                 written.append(len(written))
 
-    def joined() -> bool | None:
+    def joined() -> bool:
         summaries = [snapshot.summary for snapshot in loaded.refresh().snapshots()]
-        return any(x and x["firth.synthetic"] == "joined" for x in summaries) or None
+        joins = [x.operation.value for x in summaries if x and x["firth.synthetic"] == "joined"]
+        return "replace" in joins
 
-    with spark_session(cluster) as spark:
+    with ThreadPoolExecutor(1) as pool, contextlib.ExitStack() as stack:
+        first = pool.submit(write, 2)
+        spark = stack.enter_context(spark_session(cluster))
+        first.result()
 
         def stream(name: str) -> list[Any]:
             """Runs a stream up to the current version, from its checkpoint if it has one."""
@@ -44,17 +60,18 @@ def test_engines_read_and_expire_thinned_history(
             query.start(out, "json", checkpointLocation=f"{out}.place").awaitTermination()
             return sorted(row.n for row in spark.read.json(out).collect())
 
-        write(2)
         assert stream("stopped") == written
         offsets = max((tmp_path / "stopped.place" / "offsets").glob("[0-9]*"))
         place = json.loads(offsets.read_text().splitlines()[-1])["snapshot_id"]
         loaded.refresh().manage_snapshots().create_tag(place, "stopped").commit()
-        write(6)
-        eventually(joined, "old versions to be joined")
+        write(4)
+        while not joined():
+            assert len(written) < 30, "no compaction was joined"
+            write(1)
 
         assert stream("stopped") == written
         assert stream("new") == written
-        spark.sql(f"CALL firth.system.expire_snapshots('{table}', TIMESTAMP '2100-01-01')")
 
+    loaded.refresh().maintenance.expire_snapshots().older_than(datetime.now(UTC)).commit()
     assert sorted(loaded.refresh().scan().to_arrow()["n"].to_pylist()) == written
     assert loaded.scan(snapshot_id=place).count() == 2

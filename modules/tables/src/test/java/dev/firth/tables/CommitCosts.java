@@ -55,7 +55,7 @@ public final class CommitCosts {
     cluster.node(0).tables.start();
     int commits = 0;
     for (int age : ages) {
-      cluster.trickle(table, age - commits);
+      trickleAndCompact(cluster, table, age - commits);
       // A sweep comes every 900 commits, so a sample would hold all or none of one.
       cluster.node(0).tables.stop();
       cluster.loop.advance(60_000);
@@ -79,7 +79,8 @@ public final class CommitCosts {
       BaseTable read = cluster.read();
       long coldMs = cluster.loop.nowMs();
       for (int i = 0; i < 32; i++, commits++) {
-        StreamTables cold = new TestNode(cluster, 1).tables.streams();
+        cluster.nodes.set(0, new TestNode(cluster, 0));
+        StreamTables cold = cluster.node(0).tables.streams();
         cluster.loop.await(
             cold.commitUrgently(
                 table.ref(), List.of(cluster.flush(table, 0, commits, commits + 1))));
@@ -95,10 +96,23 @@ public final class CommitCosts {
     }
     long gets = store.gets;
     long cpuNs = cpuNs();
-    cluster.trickle(table, 9_000);
+    trickleAndCompact(cluster, table, 9_000);
     System.out.printf(
         "with sweeps: %.2f cpu ms and %.2f gets a commit%n",
         (cpuNs() - cpuNs) / 9e9, (store.gets - gets) / 9e3);
+  }
+
+  /** Compacts as often as upkeep would, since that leaves more for history to keep. */
+  private static void trickleAndCompact(TestCluster cluster, StreamTable table, int commits) {
+    for (int left = commits; left > 0; left -= 48) {
+      cluster.trickle(table, Math.min(left, 48));
+      UpkeepTest.compact(
+          cluster,
+          table,
+          UpkeepTest.live(cluster).stream()
+              .filter(live -> live.file().recordCount() == 1)
+              .toList());
+    }
   }
 
   private static void contend(boolean linksCut) {

@@ -235,6 +235,20 @@ final class HistoryTest {
         .isEqualTo(read.currentSnapshot().snapshotId());
   }
 
+  @Test
+  void anIdleTablesHistoryIsMendedByTheCollectorsFirstPass() {
+    table = cluster.create(1, "gc.enabled", "false");
+    stream(20);
+    engine().updateProperties().set("a", "b").commit();
+    leaveOnlyVersions(Set.of(1L, 9L, 19L, 20L));
+
+    cluster.node(0).tables.start();
+    cluster.loop.advance(GRACE_MS / 4 + 1_000);
+
+    checkEveryStart();
+    assertThat(planned(cluster.read().newIncrementalAppendScan())).hasSize(20);
+  }
+
   /** Edits the checkpoint, and starts the nodes again so that none remembers it. */
   private void leaveOnlyVersions(Set<Long> numbers) {
     JsonNode head = Json.read(stored(Keys.head(TestCluster.EVENTS)), JsonNode.class);

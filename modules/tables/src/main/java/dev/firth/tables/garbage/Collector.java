@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** Sweeps the tables that this node tends, a few times in each grace period. */
 public final class Collector {
@@ -104,13 +105,19 @@ public final class Collector {
         context.heads().definition(name, table),
         context.heads().checkpoint(name, table),
         (definition, checkpoint) -> {
-          if (!definition.collectsGarbage()) {
-            return Futures.done();
-          }
           Metadata metadata = checkpoint.append(table.history().tail());
+          Supplier<CompletableFuture<Void>> sweep =
+              () ->
+                  definition.collectsGarbage()
+                      ? sweep(name, head, table, metadata)
+                      : skip(name, head);
           Swept last = swept.get(name);
-          if (last == null || last.counter() != head.counter()) {
-            return sweep(name, head, table, metadata);
+          if (last == null) {
+            // An earlier release may have left gaps in its history.
+            return thinner.thin(name).thenCompose(_ -> sweep.get());
+          }
+          if (last.counter() != head.counter()) {
+            return sweep.get();
           }
           // What commits would bring about, an idle table has to be asked for.
           Map<String, String> properties = definition.properties();
@@ -118,17 +125,22 @@ public final class Collector {
           if (retained.snapshots().size() < metadata.snapshots().size()) {
             return commits.submit(name, new Change.Expire(table.uuid())).thenAccept(_ -> {});
           }
-          return thinner.thin(name).thenCompose(_ -> finish(name, head, table, metadata, last));
+          return thinner.thin(name).thenCompose(_ -> finish(name, table, last.left(), sweep));
         });
   }
 
   /** Goes on with what the last pass over an idle table left. */
   private CompletableFuture<Void> finish(
-      TableName name, Head head, Head.Table table, Metadata metadata, Swept last) {
-    if (last.left().unfenced()) {
+      TableName name, Head.Table table, Sweep.Left left, Supplier<CompletableFuture<Void>> sweep) {
+    if (left.unfenced()) {
       return commits.submit(name, new Change.Fence(table.uuid())).thenAccept(_ -> {});
     }
-    return last.left().waiting() ? sweep(name, head, table, metadata) : Futures.done();
+    return left.waiting() ? sweep.get() : Futures.done();
+  }
+
+  private CompletableFuture<Void> skip(TableName name, Head head) {
+    swept.put(name, new Swept(head.counter(), new Sweep.Left(false, false)));
+    return Futures.done();
   }
 
   private CompletableFuture<Void> sweep(
