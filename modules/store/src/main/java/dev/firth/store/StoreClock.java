@@ -24,6 +24,7 @@ public final class StoreClock {
 
   private final Loop loop;
   private final Storage storage;
+  private boolean asked;
   private @Nullable Reading last;
   private @Nullable CompletableFuture<Long> reading;
 
@@ -38,6 +39,9 @@ public final class StoreClock {
     long wallMs = loop.wallMs();
     Reading known = last;
     if (known == null) {
+      if (asked) {
+        refresh();
+      }
       return wallMs;
     }
     // Either clock may have jumped: the monotonic one stands still in a suspended machine.
@@ -49,8 +53,11 @@ public final class StoreClock {
     return wallMs <= latestMs ? wallMs : known.storeMs() + nowMs - known.answeredMs();
   }
 
-  /** Takes a reading in the background. */
+  /**
+   * Takes a reading in the background. If the first fails, the next use of the clock tries again.
+   */
   public void refresh() {
+    asked = true;
     if (reading == null) {
       Futures.logFailure(read(), "Reading the store's clock");
     }

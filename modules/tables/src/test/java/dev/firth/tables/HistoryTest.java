@@ -159,11 +159,14 @@ final class HistoryTest {
     table = cluster.create(1, FEW_RECENT);
     stream(4);
     tag("kept");
+    stream(2);
     UpkeepTest.compact(cluster, table, UpkeepTest.live(cluster));
     stream(1);
     server.beforeCommit = () -> cluster.trickle(table, 30);
 
     engine().expireSnapshots().expireOlderThan(0).commit();
+
+    assertThat(files(cluster.read().newScan())).hasSize(32);
 
     Reachable.checkNothingIsMissing(cluster);
   }

@@ -51,7 +51,8 @@ class RetentionTest {
     CompletableFuture<Boolean> asleep = new CompletableFuture<>();
     node.beforeRewrite = () -> asleep.complete(true);
     node.writerChecked = new CompletableFuture<>();
-    node.loop.await(asleep);
+    node.loop.advance(HOUR_MS / 2);
+    assertThat(asleep).isDone();
 
     engine.table().updateProperties().set("firth.retention.ms", "360000000").commit();
     node.writerChecked.complete(null);
