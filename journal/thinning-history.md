@@ -38,7 +38,7 @@ It also protects history that an earlier release cut, from the very commit of th
 
 ## Cost
 
-`CommitCosts`, with a compaction every 48 commits; one run each, on a busy machine, so the CPU figures are rough. "Before" also lacks other changes to commits of the same days.
+`CommitCosts`, with a compaction every 48 commits; one run each, on a busy machine, so the CPU figures are rough. "Before" also lacks other changes to commits of the same days, and "after" the one put and get for each join that copy a list.
 
 | For each commit | Before, at 500 | at 50,000 | After, at 500 | at 10,000 | at 50,000 |
 |---|---|---|---|---|---|
@@ -58,5 +58,7 @@ A Spark stream names its place by a snapshot's ID, and a statement its start. We
 
 - The collector skips the manifests of a snapshot whose child keeps them all. After a splice that is untrue of the child, and of a joined append that leaves out empty manifests.
   We foresaw the first. The second we found while chasing a test's leftover files, which also showed that an engine's manifest list was never collected if such a child followed it.
+- We changed a snapshot's parent, and the guard's time, in place. Iceberg's check of reachability compares whole snapshots, takes a changed one for expired, and deletes its manifest list.
+  The test of that race had passed, but it also passed without the guard: it never joined the compaction. Once it could fail, it did. A snapshot that changes now gets a copy of its list.
 - The first version mended old history only at a checkpoint or on an idle table's second sweep. A trial of the upgrade with real engines showed an idle table still short.
 - Spark's stream counts a manifest's old entries when it places the next one's new files. So a commit of several manifests no longer absorbs earlier ones. That comes from reading its code.

@@ -172,6 +172,24 @@ final class HistoryTest {
   }
 
   @Test
+  void anEnginesExpiryOfAllOldVersionsLeavesTheGuardAndTheCurrentOneWhole() {
+    table = cluster.create(1, FEW_RECENT);
+    stream(3);
+    UpkeepTest.compact(cluster, table, UpkeepTest.live(cluster));
+    stream(12);
+    assertThat(cluster.read().refs()).hasSize(2);
+    Table engine = engine();
+    List<String> condemned = new ArrayList<>();
+
+    engine.expireSnapshots().expireOlderThan(Long.MAX_VALUE).deleteWith(condemned::add).commit();
+    cluster.loop.advance(5_000);
+    condemned.forEach(engine.io()::deleteFile);
+
+    Reachable.checkNothingIsMissing(cluster);
+    assertThat(planned(cluster.read().newIncrementalAppendScan())).hasSize(13);
+  }
+
+  @Test
   void anEngineCannotCutOlderVersionsOffTheirBranch() {
     table = cluster.create(1);
     stream(2);

@@ -10,13 +10,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads one table's history as an incremental reader would. From the oldest snapshot up to any
  * other, the appends must give exactly that one's rows, each once. So they do between any two.
  */
 final class LineageChecker {
-  private record Read(String list, Map<Integer, BitSet> appended, Map<Integer, BitSet> rows) {}
+  private record Read(
+      JsonNode snapshot, Map<Integer, BitSet> appended, Map<Integer, BitSet> rows) {}
 
   private final World world;
   private final Versions versions;
@@ -55,7 +57,11 @@ final class LineageChecker {
     Map<Integer, BitSet> seen = new TreeMap<>();
     long sequence = -1;
     for (JsonNode snapshot : lineage) {
-      Read read = known.computeIfAbsent(id(snapshot), _ -> read(snapshot));
+      Read read = known.get(id(snapshot));
+      if (read == null || !read.snapshot().equals(snapshot)) {
+        read = readAgain(snapshot, read);
+        known.put(id(snapshot), read);
+      }
       read.appended()
           .forEach(
               (lane, rows) -> {
@@ -70,12 +76,22 @@ final class LineageChecker {
             "history is complete",
             "the appends up to %s give %s, but it has %s".formatted(snapshot, seen, read.rows()));
       }
-      if (!read.list().equals(snapshot.path("manifest-list").asText())
-          || snapshot.path("sequence-number").asLong() <= sequence) {
-        world.fail("P5 forward", snapshot + " has changed, or is out of order");
+      if (snapshot.path("sequence-number").asLong() <= sequence) {
+        world.fail("P5 forward", snapshot + " is out of order");
       }
       sequence = snapshot.path("sequence-number").asLong();
     }
+  }
+
+  /** An engine's expiry may delete the manifest list that a snapshot had before it changed. */
+  private Read readAgain(JsonNode snapshot, @Nullable Read before) {
+    Read now = read(snapshot);
+    if (before != null
+        && (!before.appended().equals(now.appended())
+            || before.snapshot().path("manifest-list").equals(snapshot.path("manifest-list")))) {
+      world.fail("history is stable", snapshot + " has other rows, or changed and kept its list");
+    }
+    return now;
   }
 
   private Read read(JsonNode snapshot) {
@@ -86,7 +102,7 @@ final class LineageChecker {
       world.mark("history gets a " + kind + " " + operation);
     }
     return new Read(
-        list,
+        snapshot,
         operation.equals("append") ? versions.appended(list, id(snapshot)) : Map.of(),
         versions.read(list).rows());
   }

@@ -38,12 +38,14 @@ final class TableChecker {
   }
 
   private static final class Version {
+    final long id;
     final String manifestList;
     final Set<String> keys;
     long releasedMs = RETAINED;
 
-    Version(String manifestList, Set<String> keys) {
-      this.manifestList = manifestList;
+    Version(JsonNode snapshot, Set<String> keys) {
+      this.id = snapshot.required("snapshot-id").asLong();
+      this.manifestList = snapshot.required("manifest-list").asText();
       this.keys = keys;
     }
   }
@@ -134,7 +136,7 @@ final class TableChecker {
       Version known = table.versions.get(number);
       if (known == null) {
         Versions.Contents contents = table.reader.read(manifestList);
-        table.versions.put(number, new Version(manifestList, contents.keys()));
+        table.versions.put(number, new Version(snapshot, contents.keys()));
         if (snapshot.path("summary").path("operation").asText().equals("replace")) {
           world.mark("files are compacted");
         }
@@ -142,6 +144,13 @@ final class TableChecker {
           requireWhole(uuid, table, head.offsets().size(), contents.rows());
           cuts.check(uuid, head.offsets().size(), snapshot.path("summary"));
         }
+      } else if (known.releasedMs == RETAINED
+          && !known.manifestList.equals(manifestList)
+          && known.id == snapshot.required("snapshot-id").asLong()) {
+        // Its list was copied. The old one is kept for the grace period, under a number of no
+        // version.
+        table.versions.put(Long.MIN_VALUE + table.versions.size(), known);
+        table.versions.put(number, new Version(snapshot, table.reader.read(manifestList).keys()));
       } else if (known.releasedMs != RETAINED || !known.manifestList.equals(manifestList)) {
         world.fail("P5 forward", "version " + number + " of " + head.name() + " was made twice");
       }

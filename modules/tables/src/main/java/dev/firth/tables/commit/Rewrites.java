@@ -102,7 +102,7 @@ public final class Rewrites implements TableFiles {
                     .filter(
                         table ->
                             table.history().manifestList() instanceof String list
-                                && Keys.isMeta(list))
+                                && Keys.isOwnList(list))
                     .map(table -> version(name, table).thenCompose(v -> merge(v, stored.head())))
                     .orElseGet(() -> completedFuture(false)));
   }

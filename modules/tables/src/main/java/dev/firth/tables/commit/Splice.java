@@ -15,9 +15,11 @@ import java.util.Set;
  * @param removed the IDs of the gap's snapshots, oldest first
  * @param added oldest first
  * @param after the snapshot whose parent the last of those becomes
+ * @param afterList a copy of that one's manifest list
  * @param deadline the highest counter of a head that may make the change
  */
-public record Splice(List<Long> removed, List<Snap> added, long after, long deadline) {
+public record Splice(
+    List<Long> removed, List<Snap> added, long after, String afterList, long deadline) {
 
   /**
    * The metadata that follows, unless the gap has changed since this was prepared.
@@ -44,7 +46,7 @@ public record Splice(List<Long> removed, List<Snap> added, long after, long dead
     Metadata thinned = metadata.retain(retained);
     List<Snap> snapshots = new ArrayList<>(added);
     for (Snap snap : thinned.snapshots()) {
-      snapshots.add(snap.id() == after ? snap.withParent(added.getLast().id()) : snap);
+      snapshots.add(snap.id() == after ? snap.withParent(added.getLast().id(), afterList) : snap);
     }
     snapshots.sort(Comparator.comparingLong(Snap::sequence));
     return Optional.of(thinned.withSnapshots(snapshots));

@@ -271,16 +271,18 @@ final class TableDraft {
   private void replaceMetadata(Metadata before, Metadata after) {
     Released.between(before, after)
         .ifPresent(note -> uploads.add(uploads.name(uuid(), Keys.RELEASED), Json.write(note)));
-    checkpoint = ExpiryGuard.redate(ExpiryGuard.isMissing(before, after) ? guarded(after) : after);
+    checkpoint =
+        ExpiryGuard.isMissing(before, after)
+            ? ExpiryGuard.add(after, uploads.snapshotId(), this::emptyList, progress.buckets())
+            : ExpiryGuard.redate(after, this::emptyList);
     tail.clear();
     mustCheckpoint = true;
   }
 
-  private Metadata guarded(Metadata metadata) {
-    long id = uploads.snapshotId();
+  private String emptyList(long id) {
     String key = uploads.name(uuid(), Keys.MANIFEST_LIST);
     uploads.add(key, ManifestList.write(uploads.root() + key, id, 0, List.of()));
-    return ExpiryGuard.add(metadata, id, uploads.root() + key, progress.buckets());
+    return uploads.root() + key;
   }
 
   private void append(List<Entries> files, Merger.Merges merges) {

@@ -18,6 +18,10 @@ public final class Keys {
   public static final String METADATA = ".metadata.json";
   public static final String MANIFEST = ".manifest.avro";
   public static final String MANIFEST_LIST = ".list.avro";
+
+  /** A copy of the manifest list of an engine's snapshot. */
+  public static final String OUTSIDE_LIST = ".outside" + MANIFEST_LIST;
+
   public static final String RELEASED = ".released";
   public static final String TRASH = ".trash";
 
@@ -81,6 +85,11 @@ public final class Keys {
   /** Whether a key or URI is one that {@link #meta(UUID, long, String, String)} made. */
   public static boolean isMeta(String key) {
     return OWN.matcher(key).find();
+  }
+
+  /** Whether a manifest list is that of a snapshot which Firth made, and not an engine. */
+  public static boolean isOwnList(String uri) {
+    return isMeta(uri) && !uri.endsWith(OUTSIDE_LIST);
   }
 
   /** Whether a URI that a user supplied lies under a prefix, however its path is resolved. */

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 
 /**
  * A note to the collector of what a table let go of, by URI. It proves nothing: the collector still
@@ -26,12 +25,16 @@ public record Released(int format, List<String> merged, List<String> changed, Li
    * needs no note, since the last holder of anything to expire has no such child.
    */
   public static Optional<Released> between(Metadata before, Metadata after) {
-    Set<Long> retained = after.snapshotIds();
+    Ancestry retained = new Ancestry(after);
     Map<Long, Snap.Keeps> kept = before.keptByChildren();
     List<String> merged = new ArrayList<>();
     List<String> changed = new ArrayList<>();
     for (Snap snap : before.snapshots()) {
-      if (!retained.contains(snap.id())) {
+      if (retained.get(snap.id()) instanceof Snap still) {
+        if (!snap.own() && !still.manifestList().equals(snap.manifestList())) {
+          merged.add(snap.manifestList());
+        }
+      } else {
         switch (kept.getOrDefault(snap.id(), Snap.Keeps.UNKNOWN)) {
           case UNKNOWN -> changed.add(snap.manifestList());
           case FILES -> merged.add(snap.manifestList());

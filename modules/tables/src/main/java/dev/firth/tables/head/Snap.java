@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * An Iceberg snapshot, kept as its JSON so that writing metadata is mostly copying.
  *
  * @param keeps what it is known to keep of its parent
+ * @param own whether Firth made it, and not an engine
  * @param synthetic whether Firth made it to stand for versions that have expired
  */
 public record Snap(
@@ -28,6 +29,7 @@ public record Snap(
     long timestampMs,
     String operation,
     Keeps keeps,
+    boolean own,
     boolean synthetic,
     String json) {
   /** The field of a synthetic snapshot's summary that says what it is for. */
@@ -55,6 +57,7 @@ public record Snap(
         node.required("timestamp-ms").asLong(),
         node.path("summary").path("operation").asText().intern(),
         keeps(node),
+        isOwn(node),
         isOwn(node) && node.path("summary").has(SYNTHETIC),
         node.toString());
   }
@@ -78,13 +81,23 @@ public record Snap(
     return of(node);
   }
 
+  /** For a snapshot that has not been committed, or that has been given a new list. */
   public Snap withTimestamp(long ms) {
     return of(tree().put("timestamp-ms", ms));
   }
 
+  /**
+   * With a copy of its manifest list, which it needs before its parent or its time changes. While
+   * Iceberg's Java library expires snapshots, it takes a changed one for expired and deletes the
+   * list that it had.
+   */
+  public Snap withList(String uri) {
+    return of(tree().put("manifest-list", uri));
+  }
+
   /** As the child of a synthetic snapshot, which has its parent's files in other manifests. */
-  public Snap withParent(long newParent) {
-    ObjectNode node = tree().put("parent-snapshot-id", newParent);
+  public Snap withParent(long newParent, String copiedList) {
+    ObjectNode node = withList(copiedList).tree().put("parent-snapshot-id", newParent);
     node.withObjectProperty("summary")
         .putIfAbsent(FIRST_PARENT, TextNode.valueOf(String.valueOf(parent)));
     return of(node);
@@ -100,7 +113,7 @@ public record Snap(
 
   /** Only the summaries of Firth's own snapshots are trusted. */
   private static boolean isOwn(JsonNode node) {
-    return Keys.isMeta(node.path("manifest-list").asText());
+    return Keys.isOwnList(node.path("manifest-list").asText());
   }
 
   private static Keeps keeps(JsonNode node) {

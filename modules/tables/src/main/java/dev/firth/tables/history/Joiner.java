@@ -8,6 +8,7 @@ import dev.firth.runtime.Futures;
 import dev.firth.tables.Definition;
 import dev.firth.tables.commit.Context;
 import dev.firth.tables.commit.Splice;
+import dev.firth.tables.head.Keys;
 import dev.firth.tables.head.Progress;
 import dev.firth.tables.head.Snap;
 import dev.firth.tables.head.Waves;
@@ -57,7 +58,19 @@ final class Joiner {
                 .thenCompose(base -> joinTheRest(base, gap.mixed()))
                 .thenCompose(base -> joinAppends(base, gap.lastAppends()));
     List<Long> removed = gap.snapshots().stream().map(Snap::id).toList();
-    return last.thenApply(_ -> new Splice(removed, made, gap.after().id(), deadline));
+    return last.thenCompose(_ -> copyList(gap.after()))
+        .thenApply(list -> new Splice(removed, made, gap.after().id(), list, deadline));
+  }
+
+  /** See {@link Snap#withList}. */
+  private CompletableFuture<String> copyList(Snap snap) {
+    String kind = snap.own() ? Keys.MANIFEST_LIST : Keys.OUTSIDE_LIST;
+    String key = Keys.meta(table.ref().uuid(), deadline, context.loop().nonce(), kind);
+    return context
+        .heads()
+        .bytes(snap.manifestList())
+        .thenCompose(file -> context.storage().put(key, file))
+        .thenApply(_ -> context.storage().uri(key));
   }
 
   /**

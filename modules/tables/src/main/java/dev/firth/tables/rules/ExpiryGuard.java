@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongFunction;
 import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.SnapshotSummary;
 
@@ -41,10 +42,14 @@ public final class ExpiryGuard {
   }
 
   /** Adds the branch, whose one snapshot is version 0: the table before it had any rows. */
-  public static Metadata add(Metadata metadata, long id, String emptyList, int buckets) {
+  public static Metadata add(
+      Metadata metadata, long id, LongFunction<String> newEmptyList, int buckets) {
     ObjectNode snapshot = Json.MAPPER.createObjectNode();
-    snapshot.put("sequence-number", 0).put("snapshot-id", id).put("timestamp-ms", 0);
-    ObjectNode summary = snapshot.put("manifest-list", emptyList).putObject("summary");
+    snapshot.put("sequence-number", 0).put("snapshot-id", id);
+    snapshot.put(
+        "timestamp-ms",
+        metadata.snapshots().stream().mapToLong(Snap::timestampMs).findFirst().orElse(1) - 1);
+    ObjectNode summary = snapshot.put("manifest-list", newEmptyList.apply(id)).putObject("summary");
     summary.put("operation", DataOperations.APPEND).put(Snap.SYNTHETIC, "guard");
     summary.put(SnapshotSummary.TOTAL_RECORDS_PROP, "0");
     if (buckets > 0) {
@@ -71,12 +76,16 @@ public final class ExpiryGuard {
    * Dates the guard just before the oldest version. Some engines travel in time by all snapshots'
    * timestamps, and would otherwise find an empty table where they should find none.
    */
-  public static Metadata redate(Metadata metadata) {
+  public static Metadata redate(Metadata metadata, LongFunction<String> newEmptyList) {
     List<Snap> snapshots = new ArrayList<>(metadata.snapshots());
     if (snapshots.size() < 2 || snapshots.getFirst().sequence() != 0) {
       return metadata;
     }
-    snapshots.set(0, snapshots.getFirst().withTimestamp(snapshots.get(1).timestampMs() - 1));
+    Snap guard = snapshots.getFirst();
+    long dueMs = snapshots.get(1).timestampMs() - 1;
+    if (guard.timestampMs() != dueMs) {
+      snapshots.set(0, guard.withList(newEmptyList.apply(guard.id())).withTimestamp(dueMs));
+    }
     return metadata.withSnapshots(snapshots);
   }
 }

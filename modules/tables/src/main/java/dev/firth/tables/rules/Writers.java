@@ -1,6 +1,5 @@
 package dev.firth.tables.rules;
 
-import dev.firth.tables.head.Keys;
 import dev.firth.tables.head.Snap;
 import java.util.Optional;
 import java.util.Set;
@@ -26,7 +25,7 @@ final class Writers {
 
   /** What all of one writer's snapshots have in common. Firth's own have no writer. */
   static Optional<String> of(Snap snap) {
-    if (snap.keeps() != Snap.Keeps.UNKNOWN || Keys.isMeta(snap.manifestList())) {
+    if (snap.own()) {
       return Optional.empty();
     }
     return Optional.of(
