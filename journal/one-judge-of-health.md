@@ -41,6 +41,12 @@ A node that provably cannot read part of the store is outside that limit. When a
 **A wrong first try.** The rule for puts counted from the last failed read. After a 4 s outage of data files for everyone, puts still hung until their 5 s timeout while reads worked, and owners gave way in five of six stories.
 A put whose trouble began while reads failed too is now left to the check on reads.
 
+**A second.** On twelve machines, one of eleven store machines took no puts for about 10 s, and two nodes gave way. We had counted a kind of put as stuck if none landed after one became overdue.
+But a node whose log is stalled starts no new uploads, so the few stalled ones were all that it had, while its witnesses' other puts went on landing and made them seem well. Now a put counts only if none sent after it has landed,
+one key alone or a log gets longer, and a witness with any overdue put in the last 1.5 s says no. Without that last delay, the first nodes to recover deposed the last. The story failed in four of six cases before, and in none of 66 after.
+
+A node stopped for 1.0 s and run for 0.9 s stayed under the first limit on stalls, and its hot bucket's writes waited 14.8 s. Losing 30% of the time for 6 s on end now counts too.
+
 ## Spares and the roster
 
 A node without buckets writes a heartbeat every 4 s, but only while all four of its heirs' probes arrive. To an heir that is cut off it would otherwise seem dead. Nodes that are not its heirs never judge by silence at all.
@@ -61,6 +67,8 @@ Real processes, four nodes and 2.3 MB/s, on a machine that was busy with other w
 | The hot owner killed; a committer killed | 1.8 s; 2.3 s | 3.1 s; 3.5 s |
 | The hot owner paused | 4.1 s | 4.7 s |
 | Stopped 1.3 s, running 0.2 s, for 24 s | 5.0 s | 5.6 s |
+
+The audit's eleven cuts, in one run before the changes for a stalled store machine, kept every promise: at most 7.4 s to be visible and 9.5 s for an answer.
 
 `IdleClusterTest` with 1,000 simulated nodes, on a bucket limited to 3,500 writes and 5,500 reads a second. CPU is free there.
 

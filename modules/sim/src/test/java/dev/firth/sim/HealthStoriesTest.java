@@ -10,6 +10,7 @@ import dev.firth.sim.load.Stream;
 import dev.firth.sim.world.Host;
 import dev.firth.sim.world.Request;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
@@ -86,16 +87,13 @@ class HealthStoriesTest {
   }
 
   @Stories
-  void sparesThatAreCutFromEachOtherDeposeNobody(long seed) {
+  void aSpareThatIsCutFromItsHeirProvesItsLifeOnTheStore(long seed) {
     Story story = new Story(seed, 1);
-    List<Host> hosts = grow(story, 4);
+    List<Host> ring = new ArrayList<>(grow(story, 12));
+    ring.sort(Comparator.comparing(host -> host.node().status().self().id()));
     story.world.run(10_000);
-    for (Host one : hosts.subList(0, 2)) {
-      for (Host other : hosts.subList(2, 4)) {
-        story.faults.cut(one.name(), other.name(), FOREVER);
-        story.faults.cut(other.name(), one.name(), FOREVER);
-      }
-    }
+    story.faults.cut(ring.get(0).name(), ring.get(1).name(), FOREVER);
+    story.faults.cut(ring.get(1).name(), ring.get(0).name(), FOREVER);
     story.world.run(20_000);
 
     assertThat(story.count("an heir freezes a record")).isZero();
