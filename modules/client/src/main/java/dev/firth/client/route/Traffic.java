@@ -19,7 +19,7 @@ public final class Traffic {
   private static final double OPEN_WEIGHT = 4 * BYTES_PER_WRITE * MEMORY_S;
 
   /** A connection costs more than forwarding a write or two, however full the node is. */
-  private static final double REGULAR_WEIGHT = 2 * BYTES_PER_WRITE;
+  private static final double REGULAR_WEIGHT = 1.5 * BYTES_PER_WRITE;
 
   private static final double KEEP_WEIGHT = OPEN_WEIGHT / 3;
   private static final double MOVE_MARGIN = 2 * BYTES_PER_WRITE;

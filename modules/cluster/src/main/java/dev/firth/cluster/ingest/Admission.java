@@ -131,14 +131,6 @@ final class Admission {
     return share;
   }
 
-  /** The cost of all that senders are waiting to send. */
-  long heldBackCost() {
-    return byArrival.stream()
-        .mapToLong(
-            w -> w.ask == null ? w.memoryBytes : w.ask.bytes() + (long) w.ask.shares() * SHARE_COST)
-        .sum();
-  }
-
   long longestWaitMs() {
     return byArrival.isEmpty() ? 0 : context.loop().nowMs() - byArrival.getFirst().arrivedMs;
   }

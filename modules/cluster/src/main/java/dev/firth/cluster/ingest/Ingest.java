@@ -182,11 +182,6 @@ public final class Ingest {
     return load;
   }
 
-  /** The cost of all that senders are waiting to send here. */
-  public long heldBackCost() {
-    return admission.heldBackCost();
-  }
-
   public Usage usage() {
     return usage;
   }

@@ -1,5 +1,6 @@
 package dev.firth.cluster.ingest;
 
+import dev.firth.cluster.FlowLimits;
 import static java.util.Comparator.comparingLong;
 
 import dev.firth.wire.Answer;
@@ -50,6 +51,13 @@ final class Line {
 
   Line(OwnedBucket bucket) {
     this.bucket = bucket;
+  }
+
+  /** The cost of all that its senders are waiting to send. */
+  long cost() {
+    return waiters.stream()
+        .mapToLong(w -> w.ask == null ? w.memoryBytes : w.ask.bytes() + (long) w.ask.shares() * FlowLimits.SHARE_COST)
+        .sum();
   }
 
   boolean hasOlderThan(long sinceMs) {

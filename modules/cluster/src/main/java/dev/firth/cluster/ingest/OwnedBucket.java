@@ -331,8 +331,10 @@ public final class OwnedBucket {
     return load.perSecond();
   }
 
-  @Override
-  public String toString() {
+  /** The cost of all that senders are waiting to send to the bucket. */
+  public long heldBackCost() { return shares.cost() + asks.cost(); }
+
+  @Override public String toString() {
     return "Bucket " + number + " of " + table.known();
   }
 }

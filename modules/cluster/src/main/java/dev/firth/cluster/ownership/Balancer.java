@@ -52,7 +52,8 @@ public final class Balancer {
   /** Buckets that move together. See {@link Placement#group}. */
   private record Unit(List<OwnedBucket> buckets, long load) {
     Unit(List<OwnedBucket> buckets) {
-      this(buckets, buckets.stream().mapToLong(OwnedBucket::load).sum());
+      // A full node's load shows only what it can take. The rest is waiting.
+this(buckets, buckets.stream().mapToLong(b -> b.load() + b.heldBackCost() / CATCH_UP_S).sum());
     }
   }
 
@@ -76,6 +77,11 @@ public final class Balancer {
   private final Health health;
   private final Mover mover;
   private long lastLoad;
+private long heldBack;
+
+/** How many looks in a row have found more held back than the one before. */
+private int losingLooks;
+
   private List<Integer> lastCounts = List.of();
   private long changedAtMs;
 
@@ -94,6 +100,9 @@ public final class Balancer {
   private CompletableFuture<Void> look() {
     boolean steady = Math.abs(ingest.load() - lastLoad) <= lastLoad * (TOLERANCE - 1);
     lastLoad = ingest.load();
+    long before = heldBack;
+    heldBack = ingest.buckets().stream().mapToLong(OwnedBucket::heldBackCost).sum();
+    losingLooks = heldBack > before ? losingLooks + 1 : 0;
     List<Integer> counts = List.of(health.healthy().size(), ingest.buckets().size());
     if (!steady || !counts.equals(lastCounts)) {
       lastCounts = counts;
@@ -142,10 +151,9 @@ public final class Balancer {
         Math.min(survey.even() * 13 / 12, (survey.own().fullness(0) + survey.even()) / 2);
     long excess = own - fair;
     if (ingest.full()) {
-      // Its load shows only what it can take. The rest is waiting, and any room is better than
-      // none.
-      excess += ingest.heldBackCost() / CATCH_UP_S;
-      fullest = Math.max(fullest, Usage.SHORT_OF_ROOM);
+      // With senders waiting, any room is better than none.
+      excess += heldBack / CATCH_UP_S;
+fullest = Math.max(fullest, Usage.SHORT_OF_ROOM);
     }
     for (Capacity peer : survey.others()) {
       long ceiling = (long) (fullest * peer.most());
@@ -180,13 +188,13 @@ public final class Balancer {
     if (hot.size() > 1) {
       Capacity peer = others.get(context.loop().random().nextInt(others.size()));
       return give(
-          lightest, peer.member(), Math.max(survey.fairLoad(peer), lightest.load()), lightLoad);
+          lightest, peer.member(), survey.fairLoad(peer), lightLoad);
     }
     Capacity fastest = Collections.max(others, comparingDouble(Capacity::most));
-    boolean worthIt =
-        ingest.usage().busy() > Usage.FULL && fastest.most() > survey.own().most() * TOLERANCE;
-    return worthIt
-        ? give(lightest, fastest.member(), (long) fastest.most(), lightLoad)
+    // A move adds seconds to the backlog, so a node that is gaining on it keeps the bucket.
+    boolean worthIt = losingLooks >= 4 && fastest.most() > survey.own().most() * TOLERANCE;
+return worthIt
+        ? give(lightest, fastest.member(), lightest.load(), lightLoad)
         : Futures.done();
   }
 
@@ -230,7 +238,8 @@ public final class Balancer {
 
   /**
    * What may move, heaviest first. Splitting a unit makes its robots' writes take a detour, so only
-   * a node that is short of room splits one, and only one that is more than its fair load.
+   * a node that is short of room splits one, if it is more than its fair load. A full one
+   * also splits those that a peer is unlikely to have room for.
    */
   private List<Unit> units(long fair) {
     Map<Object, List<OwnedBucket>> groups = new LinkedHashMap<>();
@@ -241,7 +250,7 @@ public final class Balancer {
         .map(Unit::new)
         .flatMap(
             unit ->
-                ingest.shortOfRoom() && unit.load() > fair
+                ingest.shortOfRoom() && unit.load() > (ingest.full() ? fair / SAMPLE : fair)
                     ? unit.buckets().stream().map(bucket -> new Unit(List.of(bucket)))
                     : Stream.of(unit))
         .sorted(comparingLong(Unit::load).reversed())

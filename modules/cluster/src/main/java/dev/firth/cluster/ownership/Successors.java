@@ -1,5 +1,6 @@
 package dev.firth.cluster.ownership;
 
+import dev.firth.cluster.Usage;
 import static java.util.Comparator.comparing;
 import static java.util.Comparator.comparingDouble;
 import static java.util.Comparator.comparingLong;
@@ -39,7 +40,7 @@ final class Successors {
     }
 
     boolean fits(long load) {
-      return given + load <= (capacity.most() - capacity.load()) / 2;
+      return given + load <= (capacity.most() * Usage.FULL - capacity.load()) / 2;
     }
   }
 
@@ -48,6 +49,7 @@ final class Successors {
 
   private final List<Candidate> candidates;
   private final List<Member> answered;
+private int turn;
   private final Map<Key, Member> chosen = new HashMap<>();
 
   Successors(List<Bucket> buckets, List<Capacity> nodes) {
@@ -100,17 +102,31 @@ final class Successors {
   }
 
   private void place(List<Bucket> heaviestFirst) {
-    Candidate to = emptiest(load(heaviestFirst));
+    Candidate to = nextWithRoom(load(heaviestFirst)).orElse(null);
     for (Bucket bucket : heaviestFirst) {
-      if (!to.fits(bucket.load())) {
-        to = emptiest(bucket.load());
+      if (to == null || !to.fits(bucket.load())) {
+        to = nextWithRoom(bucket.load()).orElseGet(() -> emptiest(bucket.load()));
       }
       to.given += bucket.load();
       chosen.put(new Key(bucket.table(), bucket.number()), to.capacity.member());
     }
   }
 
-  private Candidate emptiest(long load) {
+  /**
+   * Nodes take turns in this plan's own order. If all plans chose the emptiest, the buckets of nodes
+   * that die together would meet there.
+   */
+  private Optional<Candidate> nextWithRoom(long load) {
+    for (int tried = 0; tried < candidates.size(); tried++) {
+      Candidate next = candidates.get(turn++ % candidates.size());
+      if (next.fits(load)) {
+        return Optional.of(next);
+      }
+    }
+    return Optional.empty();
+  }
+
+private Candidate emptiest(long load) {
     return Collections.min(candidates, comparingDouble(c -> c.capacity.fullness(c.given + load)));
   }
 
