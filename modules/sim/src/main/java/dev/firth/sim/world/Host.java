@@ -32,7 +32,10 @@ public final class Host {
   private boolean started;
   private boolean draining;
 
-  public Host(World world, SimStore store, Network network, NodeSettings settings, Costs costs) {
+  private int scale = 1;
+private double busy;
+
+public Host(World world, SimStore store, Network network, NodeSettings settings, Costs costs) {
     this.world = world;
     this.name = settings.name();
     this.main = new Gate(world, name);
@@ -132,6 +135,16 @@ public final class Host {
   }
 
   /** The bytes of buffers that the node has allocated and not released. */
+  /** From now on each write stands for so many, and the machine says that it is this busy. */
+  public void pretend(int newScale, double newBusy) {
+    scale = newScale;
+    busy = newBusy;
+  }
+
+  int scale() { return scale; }
+
+  double busy() { return busy; }
+
   public long bufferBytes() {
     return allocator.liveBytes();
   }

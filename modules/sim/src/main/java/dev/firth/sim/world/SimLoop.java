@@ -52,7 +52,13 @@ final class SimLoop implements Loop {
   }
 
   @Override
-  public RandomGenerator random() {
+public int scale() { return host.scale(); }
+
+@Override
+public double busy() { return host.busy(); }
+
+@Override
+public RandomGenerator random() {
     return random;
   }
 
