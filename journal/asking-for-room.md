@@ -61,3 +61,6 @@ We did not measure its CPU against gRPC's.
 
 On separate machines forwarding a write costs a node about as much as owning it, and a robot writes too seldom to earn a second connection. So a robot's home node stayed full however many buckets it gave away.
 A connection to every owner would be millions. A node that is short of room now marks the acks that it forwards, and the client connects to those owners that it writes to regularly.
+
+That alone does not carry the simulation's `peak`. In one run with it, after seven nodes were killed at once, writes waited up to 87 s on a few full nodes, with 10% of the bytes forwarded.
+We traced such a wait in `starved`: the asks reached their owner and were answered, but it had room for one grant to the bucket in about 12 s.
