@@ -21,10 +21,10 @@ public final class StuckPuts {
    * A kind of put of which none lands.
    *
    * @param key the first that got stuck
-   * @param sinceMs when that was noticed
+   * @param sinceMs when that was noticed, which takes longer the larger it is
    * @param keys how many are stuck, all sent after the last that landed
    */
-  public record Stuck(String key, long sinceMs, int keys) {}
+  public record Stuck(String key, long sentMs, long sinceMs, int keys) {}
 
   private record Put(String key, long sentMs, long sinceMs, long notedMs, boolean failed) {}
 
@@ -54,7 +54,13 @@ public final class StuckPuts {
         .collect(groupingBy(put -> kind(put.key()), LinkedHashMap::new, toList()))
         .values()
         .stream()
-        .map(puts -> new Stuck(puts.getFirst().key(), puts.getFirst().sinceMs(), puts.size()))
+        .map(
+            puts ->
+                new Stuck(
+                    puts.getFirst().key(),
+                    puts.getFirst().sentMs(),
+                    puts.getFirst().sinceMs(),
+                    puts.size()))
         .toList();
   }
 

@@ -76,11 +76,13 @@ final class SelfCheck {
    * One key may lie on a machine of the store that has stalled, and so may a whole log, which no
    * heir could seal meanwhile. A stuck log also holds back no row that has been acknowledged.
    */
-  private static long patienceMs(StuckPuts.Stuck put) {
+  private static long deadlineMs(StuckPuts.Stuck put) {
     if (put.key().startsWith(Segment.PREFIX)) {
-      return Timing.NO_COMMIT_MS;
+      return put.sinceMs() + Timing.NO_COMMIT_MS;
     }
-    return put.keys() > 1 ? Timing.HINDERED_MS : 2 * Timing.HINDERED_MS;
+    // A large put is overdue only after seconds, and its rows have been waiting meanwhile.
+    long aloneMs = Math.min(put.sinceMs(), put.sentMs() + Timing.BEAT_MS) + 2 * Timing.HINDERED_MS;
+    return put.keys() > 1 ? Math.min(aloneMs, put.sinceMs() + Timing.HINDERED_MS) : aloneMs;
   }
 
   private @Nullable String hindrance() {
@@ -92,7 +94,7 @@ final class SelfCheck {
     long storeUpSinceMs = pulse.landingSinceMs();
     for (StuckPuts.Stuck put : context.storage().stuckPuts().kinds()) {
       // Where reads have failed too, the store check can tell whose fault that is.
-      if (nowMs - put.sinceMs() >= patienceMs(put)
+      if (nowMs >= deadlineMs(put)
           && put.sinceMs() > Math.max(storeUpSinceMs, storeCheck.blindMs())
           && !StoredRoster.holds(put.key())) {
         return "it cannot write " + put.key();
