@@ -50,8 +50,10 @@ class SharedFlushStoriesTest {
   void anOwnerDiesWhileItsFlushIsWithAHelper(long seed) {
     begin(seed, 0.8);
     long before = sharedFlushes(owner);
-    for (int i = 0; i < 200 && sharedFlushes(owner) == before; i++) { writeFor(50); }
-assertThat(sharedFlushes(owner)).isGreaterThan(before);
+    for (int i = 0; i < 200 && sharedFlushes(owner) == before; i++) {
+      writeFor(50);
+    }
+    assertThat(sharedFlushes(owner)).isGreaterThan(before);
     writeFor(story.world.between(0, 1_800));
     story.faults.crash(owner, FOREVER);
     writeFor(8_000);

@@ -1,8 +1,8 @@
 package dev.firth.cluster.ingest;
 
-import dev.firth.cluster.FlowLimits;
 import static java.util.Comparator.comparingLong;
 
+import dev.firth.cluster.FlowLimits;
 import dev.firth.wire.Answer;
 import dev.firth.wire.Ask;
 import dev.firth.wire.Share;
@@ -56,7 +56,11 @@ final class Line {
   /** The cost of all that its senders are waiting to send. */
   long cost() {
     return waiters.stream()
-        .mapToLong(w -> w.ask == null ? w.memoryBytes : w.ask.bytes() + (long) w.ask.shares() * FlowLimits.SHARE_COST)
+        .mapToLong(
+            w ->
+                w.ask == null
+                    ? w.memoryBytes
+                    : w.ask.bytes() + (long) w.ask.shares() * FlowLimits.SHARE_COST)
         .sum();
   }
 

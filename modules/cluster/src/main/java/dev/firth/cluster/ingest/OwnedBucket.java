@@ -332,9 +332,12 @@ public final class OwnedBucket {
   }
 
   /** The cost of all that senders are waiting to send to the bucket. */
-  public long heldBackCost() { return shares.cost() + asks.cost(); }
+  public long heldBackCost() {
+    return shares.cost() + asks.cost();
+  }
 
-  @Override public String toString() {
+  @Override
+  public String toString() {
     return "Bucket " + number + " of " + table.known();
   }
 }

@@ -53,7 +53,8 @@ public final class Balancer {
   private record Unit(List<OwnedBucket> buckets, long load) {
     Unit(List<OwnedBucket> buckets) {
       // A full node's load shows only what it can take. The rest is waiting.
-this(buckets, buckets.stream().mapToLong(b -> b.load() + b.heldBackCost() / CATCH_UP_S).sum());
+      this(
+          buckets, buckets.stream().mapToLong(b -> b.load() + b.heldBackCost() / CATCH_UP_S).sum());
     }
   }
 
@@ -77,10 +78,10 @@ this(buckets, buckets.stream().mapToLong(b -> b.load() + b.heldBackCost() / CATC
   private final Health health;
   private final Mover mover;
   private long lastLoad;
-private long heldBack;
+  private long heldBack;
 
-/** How many looks in a row have found more held back than the one before. */
-private int losingLooks;
+  /** How many looks in a row have found more held back than the one before. */
+  private int losingLooks;
 
   private List<Integer> lastCounts = List.of();
   private long changedAtMs;
@@ -153,14 +154,19 @@ private int losingLooks;
     if (ingest.full()) {
       // With senders waiting, any room is better than none.
       excess += heldBack / CATCH_UP_S;
-fullest = Math.max(fullest, Usage.SHORT_OF_ROOM);
+      fullest = Math.max(fullest, Usage.SHORT_OF_ROOM);
     }
     for (Capacity peer : survey.others()) {
       long ceiling = (long) (fullest * peer.most());
-      Unit parcel = take(units, Math.min(excess + fair / 24, ceiling - peer.load()), fair / 50);
+      long ownedCeiling = ceiling - peer.otherLoad();
+      long room =
+          Math.min(
+              ceiling - peer.load(),
+              Mover.largestStep(peer.load() - peer.otherLoad(), ownedCeiling));
+      Unit parcel = take(units, Math.min(excess + fair / 24, room), fair / 50);
       excess -= parcel.load();
       if (parcel.load() > 0) {
-        moves.add(give(parcel, peer.member(), ceiling - peer.otherLoad(), 0));
+        moves.add(give(parcel, peer.member(), ownedCeiling, 0));
       }
     }
     return moves.isEmpty() && own > fair * TOLERANCE
@@ -187,15 +193,12 @@ fullest = Math.max(fullest, Usage.SHORT_OF_ROOM);
     List<Capacity> others = survey.others();
     if (hot.size() > 1) {
       Capacity peer = others.get(context.loop().random().nextInt(others.size()));
-      return give(
-          lightest, peer.member(), survey.fairLoad(peer), lightLoad);
+      return give(lightest, peer.member(), survey.fairLoad(peer), lightLoad);
     }
     Capacity fastest = Collections.max(others, comparingDouble(Capacity::most));
     // A move adds seconds to the backlog, so a node that is gaining on it keeps the bucket.
     boolean worthIt = losingLooks >= 4 && fastest.most() > survey.own().most() * TOLERANCE;
-return worthIt
-        ? give(lightest, fastest.member(), lightest.load(), lightLoad)
-        : Futures.done();
+    return worthIt ? give(lightest, fastest.member(), lightest.load(), lightLoad) : Futures.done();
   }
 
   /** A node that shares do not reach has the least load of all, and would accept every offer. */
@@ -238,8 +241,8 @@ return worthIt
 
   /**
    * What may move, heaviest first. Splitting a unit makes its robots' writes take a detour, so only
-   * a node that is short of room splits one, if it is more than its fair load. A full one
-   * also splits those that a peer is unlikely to have room for.
+   * a node that is short of room splits one, if it is more than its fair load. A full one also
+   * splits those that a peer is unlikely to have room for.
    */
   private List<Unit> units(long fair) {
     Map<Object, List<OwnedBucket>> groups = new LinkedHashMap<>();

@@ -144,6 +144,14 @@ public final class Mover {
     return plan.of(table.ref(), table.buckets(), bucket.number());
   }
 
+  /**
+   * The most that a node takes on at once. One with little load may be cold, and has not shown its
+   * speed, so it starts with a quarter of what it should carry, and then at most doubles.
+   */
+  static long largestStep(long load, long ceiling) {
+    return Math.max(load, ceiling / 4);
+  }
+
   private boolean consider(byte[] request) {
     Offer offer = Json.read(request, Offer.class);
     long kept =
@@ -156,7 +164,9 @@ public final class Mover {
             && !context.life().over()
             && !ingest.draining()
             && !ingest.shortOfRoom()
-            && kept + promised + offer.load() <= offer.ceiling();
+            && kept + promised + offer.load() <= offer.ceiling()
+            && (offer.lightLoad() > 0
+                || promised + offer.load() <= largestStep(kept, offer.ceiling()));
     if (willing) {
       promised += offer.load();
       context.life().after(PROMISE_MS, () -> promised -= offer.load());

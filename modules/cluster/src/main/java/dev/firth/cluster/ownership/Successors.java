@@ -1,6 +1,5 @@
 package dev.firth.cluster.ownership;
 
-import dev.firth.cluster.Usage;
 import static java.util.Comparator.comparing;
 import static java.util.Comparator.comparingDouble;
 import static java.util.Comparator.comparingLong;
@@ -8,6 +7,7 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
 import dev.firth.cluster.Member;
+import dev.firth.cluster.Usage;
 import dev.firth.cluster.membership.Health;
 import dev.firth.wire.TableRef;
 import java.util.Collections;
@@ -49,7 +49,7 @@ final class Successors {
 
   private final List<Candidate> candidates;
   private final List<Member> answered;
-private int turn;
+  private int turn;
   private final Map<Key, Member> chosen = new HashMap<>();
 
   Successors(List<Bucket> buckets, List<Capacity> nodes) {
@@ -113,8 +113,8 @@ private int turn;
   }
 
   /**
-   * Nodes take turns in this plan's own order. If all plans chose the emptiest, the buckets of nodes
-   * that die together would meet there.
+   * Nodes take turns in this plan's own order. If all plans chose the emptiest, the buckets of
+   * nodes that die together would meet there.
    */
   private Optional<Candidate> nextWithRoom(long load) {
     for (int tried = 0; tried < candidates.size(); tried++) {
@@ -126,7 +126,7 @@ private int turn;
     return Optional.empty();
   }
 
-private Candidate emptiest(long load) {
+  private Candidate emptiest(long load) {
     return Collections.min(candidates, comparingDouble(c -> c.capacity.fullness(c.given + load)));
   }
 

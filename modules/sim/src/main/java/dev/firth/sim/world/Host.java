@@ -33,9 +33,9 @@ public final class Host {
   private boolean draining;
 
   private int scale = 1;
-private double busy;
+  private double busy;
 
-public Host(World world, SimStore store, Network network, NodeSettings settings, Costs costs) {
+  public Host(World world, SimStore store, Network network, NodeSettings settings, Costs costs) {
     this.world = world;
     this.name = settings.name();
     this.main = new Gate(world, name);
@@ -141,9 +141,13 @@ public Host(World world, SimStore store, Network network, NodeSettings settings,
     busy = newBusy;
   }
 
-  int scale() { return scale; }
+  int scale() {
+    return scale;
+  }
 
-  double busy() { return busy; }
+  double busy() {
+    return busy;
+  }
 
   public long bufferBytes() {
     return allocator.liveBytes();

@@ -52,13 +52,17 @@ final class SimLoop implements Loop {
   }
 
   @Override
-public int scale() { return host.scale(); }
+  public int scale() {
+    return host.scale();
+  }
 
-@Override
-public double busy() { return host.busy(); }
+  @Override
+  public double busy() {
+    return host.busy();
+  }
 
-@Override
-public RandomGenerator random() {
+  @Override
+  public RandomGenerator random() {
     return random;
   }
 
