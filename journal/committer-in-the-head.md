@@ -36,7 +36,7 @@ All are from the simulation, with one seed.
 | `stutter` | 4 of 440 | 5.7 s |
 | 64 owners, and every link between them cut | 0 | under 7 s from the offer |
 
-The scenarios count at the store, so their figures include a node's second copy of its own swap. In `overload` all 17 were of nodes that held the role, with no rival.
+The scenarios count at the store, so their figures include a node's second copy of its own swap. `overload` lost 17 of 1,128 so, with only two complaints in the run; the one that we traced followed the same node's winning put.
 
 ## What went wrong
 

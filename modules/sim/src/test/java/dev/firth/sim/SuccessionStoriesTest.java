@@ -19,9 +19,25 @@ class SuccessionStoriesTest {
     Host first = story.committer();
 
     story.faults.hold(at(first, Step.MANIFEST), FOREVER);
-    story.world.run(12_000);
+    long stalledMs =
+        story.await(
+            then ->
+                story
+                    .rig
+                    .store()
+                    .intercept(
+                        exchange -> {
+                          if (at(first, Step.DATA).test(exchange.request())) {
+                            then.accept(story.world.nowMs());
+                          }
+                          return false;
+                        }));
+    story.until(() -> story.committer() != first);
 
-    assertThat(story.committer()).isNotSameAs(first);
+    assertThat(story.world.nowMs() - stalledMs).as("from the first flush").isLessThan(4_000);
+    assertThat(total(story, "commit_failovers")).as("its owners find it too slow").isPositive();
+    assertThat(total(story, "incarnations")).as("before it gives way by itself").isEqualTo(3);
+    story.world.run(8_000);
     assertThat(story.rig.ledger().deadlines().slowestVisibleMs()).isLessThan(8_000);
     assertThat(total(story, "committer_changes")).isOne();
     assertThat(total(story, "commit_conflicts")).isZero();
