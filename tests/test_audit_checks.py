@@ -223,6 +223,7 @@ PLANTED: list[tuple[str, str, Changes]] = [
     ("P5", "a scan differs from its version", edit("scan", digest=84)),
     ("P5", "a cut holds a write that was sent after it", edit("v2", summary=cut(3050))),
     ("P5", "a cut holds a write that was sent after it", edit("v4", summary=cut(3050))),
+    ("P5", "a version's files changed", {"x": Version("u", 4, ["f1", "f2", "parts"], cut(7000))}),
     ("P5", "a version names no time", edit("v3", summary={})),
     ("R2", "firth.complete-through-ms is too late", edit("v1", summary=cut(3550, "false"))),
     ("R4", "an incremental read comes up short", edit("joined", files=["parts"])),
@@ -343,6 +344,7 @@ ALLOWED: dict[str, Changes] = {
     "a later write in a version that says it is no cut": edit("v2", summary=cut(2000, "false")),
     "a later write within the clocks' error": edit("v2", summary=cut(3050))
     | edit("run", clock_error=0.1),
+    "a version under a second manifest list": {"x": FAULTLESS["v4"]},
     "a version that was not read": {"v2": None, "scan": None},
     "a file gone after the grace": {"x": Unreadable("u", 1, 2, 23, "")},
     "an unanswered write that is absent": NO_C | edit("try_c", outcome="silent", parts=()),

@@ -7,7 +7,7 @@ from itertools import pairwise
 
 from audit.checks.facts import Facts, Violation, grouped
 from audit.checks.history import History
-from audit.record import FailedLoad, Load, Scan, Unreadable
+from audit.record import FailedLoad, Load, Scan, Unreadable, Version
 
 BLIND_LIMIT = 10.0
 
@@ -19,6 +19,9 @@ def check_reads(facts: Facts, histories: dict[str, History]) -> Iterator[Violati
     for same in grouped(facts.record.all(Load), lambda x: (x.uuid, x.version)).values():
         if len({load.snapshot for load in same}) > 1:
             yield Violation("P5", "one number names two versions", str(same))
+    for copies in grouped(facts.record.all(Version), lambda x: (x.uuid, x.number)).values():
+        if any(sorted(each.files) != sorted(copies[0].files) for each in copies):
+            yield Violation("P5", "a version's files changed", str(copies))
     for failure in facts.record.all(Unreadable):
         life = facts.lives.get(failure.uuid)
         expired = min(failure.listed, life.sure_until if life else math.inf)
