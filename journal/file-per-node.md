@@ -5,7 +5,7 @@
 A flush can write one file with all of a node's buckets of a table, or one for each bucket. The first makes fewer and larger files. The second lets a query for one robot skip all
 buckets but one, from the moment that its rows are visible.
 
-The second side needed no change to the nodes: a table partitioned by `bucket(N, key)` gets exactly that. Commit `e6b0bd0` makes the benchmark and `tests/measure_queries.py` create such tables.
+The second side needed no change to the nodes: a table partitioned by `bucket(N, key)` gets exactly that. Commit `e6b0bd0` makes the benchmark and `measure/queries.py` create such tables.
 
 ## What writing costs
 
@@ -26,7 +26,7 @@ The gets are compaction's, which has small files to read within the first minute
 
 ## What reading costs
 
-`python tests/measure_queries.py 300`, on a tree of a few commits earlier, writes the same 600,000 rows of 2,000 robots to four tables of 64 buckets, on two nodes. That was done once. Each time is
+`python -m measure.queries 300`, on a tree of a few commits earlier, writes the same 600,000 rows of 2,000 robots to four tables of 64 buckets, on two nodes. That was done once. Each time is
 the median of three PyIceberg scans on four cores, with the catalog load. The bytes are those of the files that a scan's plan names.
 
 | Table | Files in all | One robot's last minute | All of one robot's rows |

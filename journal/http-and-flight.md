@@ -1,6 +1,6 @@
 # HTTP and Flight: threads, order and memory
 
-All figures are from `tests/ways_in.py` (10,000 writes/s of 20 rows) on a 32-vCPU machine with a load
+All figures are from `measure/ways_in.py` (10,000 writes/s of 20 rows) on a 32-vCPU machine with a load
 average of 30 to 100. Only runs made side by side can be compared.
 
 ## Where a write is converted

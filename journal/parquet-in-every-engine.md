@@ -17,7 +17,7 @@ The resulting table is in [the manual](../docs/importing.md#parquet).
 | Convert only the column chunks that need it, and copy the others | 114 with a column of milliseconds, 140 with one of INT96 | Chosen |
 | Change only the footer | 608, 635, 660 | Chosen wherever the pages are right |
 
-These are one process on one core of a busy machine, with its start, on the ten columns of `tests/import_figures.py`. The inputs were 0.7, 1.9 and 9.5 GB.
+These are one process on one core of a busy machine, with its start, on the ten columns of `measure/imports.py`. The inputs were 0.7, 1.9 and 9.5 GB.
 
 More can be done in the footer than we expected. Every old way of nesting lists gives the same levels as the standard way, so only the schema changes.
 The row converter now reads the standard file too, and has lost its own code for units, unsigned integers and old lists.

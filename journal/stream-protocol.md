@@ -20,7 +20,7 @@ The machine was very busy (load 60 to 95 on 32 cores). The two generators make r
 | Way in | The threads that read, check and answer | The whole node |
 |---|---|---|
 | Stream protocol (`firth bench`) | 31, 30 | 76, 80 |
-| Stock pyarrow Flight (`tests/ways_in.py`) | 80, 102 | 169, 188 |
+| Stock pyarrow Flight (`measure/ways_in.py`) | 80, 102 | 169, 188 |
 
 The first Flight run was short, and 25 µs of it were the JIT compiler's. In the second the node refused some writes, and reading those is charged to the ones that it took. Three
 other Flight runs gave no figure: the node answered `overloaded` while it warmed up, and that tool does not retry. So the ratio is "about two", not 2.3.

@@ -17,9 +17,9 @@ import pytest
 from pyiceberg.exceptions import NoSuchTableError
 from pyiceberg.table.snapshots import Operation
 
-import import_figures
 from bulk import Bulk, parquet
 from dev_cluster import FIRTH, DevCluster, clean_environment, eventually
+from ten_imports import ten_imports
 
 PARTS = 200
 ROWS = 3 * PARTS
@@ -209,7 +209,7 @@ def test_commit_races_abort(cluster: DevCluster, table: str) -> None:
 
 
 def test_ten_imports_at_once_into_a_streaming_table(cluster: DevCluster, table: str) -> None:
-    run = import_figures.ten_imports(cluster, table, waves=1)
+    run = ten_imports(cluster, table, waves=1)
 
     assert len(run.versions) == 10
     assert sorted(cluster.read(table, len(run.rows))["n"].to_pylist()) == sorted(run.rows)

@@ -12,7 +12,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** The Java half of tests/write_id_figures.py, which says what is measured. */
+/** The Java half of measure/write_ids.py, which says what is measured. */
 public final class ManyIds {
   private static final int WRITERS = 40_000;
 

@@ -8,7 +8,7 @@ import java.util.Random;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
-/** The Java half of tests/client_figures.py, which says what is measured. */
+/** The Java half of measure/clients.py, which says what is measured. */
 public final class Throughput {
   private static final Duration WARM_UP = Duration.ofSeconds(8);
 

@@ -1,6 +1,6 @@
 """Measures the Python client beside the Java client.
 
-    PYTHONPATH=python python tests/client_figures.py
+    python -m measure.clients
 
 One client writes one robot's rows to one node as fast as it can, with the default settings. A row
 is a key, a long and a payload. The CPU is all of the client's process, after a warm-up.

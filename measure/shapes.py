@@ -1,6 +1,6 @@
 """Runs the workloads in workloads/shapes, each at a tenth of its size and then as written.
 
-    python tests/shape_figures.py [NAME ...]
+    python -m measure.shapes [NAME ...]
 
 CPU is the nodes', without the JIT's, which at these rates would hide the rest.
 """

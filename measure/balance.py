@@ -1,6 +1,6 @@
 """Watches load move under hot buckets, a new node and a rolling restart. See docs/performance.md.
 
-python tests/balance_figures.py DIR
+python -m measure.balance DIR
 """
 
 import contextlib
@@ -11,7 +11,7 @@ from pathlib import Path
 from statistics import mean
 
 from dev_cluster import FIRTH, ROOT, DevCluster, clean_environment, dev_cluster, eventually
-from import_figures import metric
+from measure.imports import metric
 from plain_clients import PlainClients
 
 WINDOW_S = 10

@@ -1,6 +1,6 @@
 """Samples a local cluster once a minute, from outside, as JSON lines, until it is gone.
 
-Usage: python tests/soak_samples.py DIR, where DIR holds the cluster.json of `firth dev` or
+Usage: python -m measure.soak_samples DIR, where DIR holds the cluster.json of `firth dev` or
 `firth bench`. The figures are in docs/performance.md.
 """
 

@@ -1,7 +1,7 @@
 """Measures how soon a bucket with very many write IDs knows its first one after a takeover.
 
-    PYTHONPATH=python python tests/write_id_figures.py numbered 100000000
-    PYTHONPATH=python python tests/write_id_figures.py uuid 10000000
+    python -m measure.write_ids numbered 100000000
+    python -m measure.write_ids uuid 10000000
 
 The Java client fills one bucket with one-row writes, on four nodes and a 50-200 ms store. Each
 owner in turn then takes a burst of writes and is killed or paused: at once, so that its heir has a
@@ -22,7 +22,7 @@ import pyarrow as pa
 
 import firth
 from dev_cluster import ROOT, DevCluster, Node, dev_cluster
-from soak_samples import memory
+from measure.soak_samples import memory
 from spark import java_home
 
 TABLE = "load.ids"

@@ -1,6 +1,6 @@
 """Measures what writes over HTTP with JSON, and over stock Flight, cost the nodes.
 
-    python tests/ways_in.py --way http --rate 10000 --nodes 1 [--shape nested --size 10]
+    python -m measure.ways_in --way http --rate 10000 --nodes 1 [--shape nested --size 10]
 
 It starts a cluster, sends rows at a steady rate to one table, and prints the nodes' CPU. With
 more than one node, each writer picks a node blindly, so most writes are forwarded. Linux only.
@@ -24,7 +24,7 @@ import pyarrow as pa
 from pyarrow import flight
 
 from dev_cluster import Node, dev_cluster
-from row_shapes import SHAPES, Shape
+from measure.row_shapes import SHAPES, Shape
 
 PROCESSES = 4
 RAMP_S = 15

@@ -1,4 +1,4 @@
-"""The input files that tests/import_figures.py measures a worker on."""
+"""The input files that measure/imports.py measures a worker on."""
 
 import csv
 import datetime as dt

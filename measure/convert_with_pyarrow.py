@@ -1,8 +1,8 @@
-"""What tests/import_figures.py measures a worker against: typed rows, to zstd Parquet, on a store.
+"""What measure/imports.py measures a worker against: typed rows, to zstd Parquet, on a store.
 
 It imports only what it needs, since its start is counted too.
 
-python tests/convert_with_pyarrow.py FOLDER SCHEMA_FILE BUCKET/PREFIX
+python measure/convert_with_pyarrow.py FOLDER SCHEMA_FILE BUCKET/PREFIX
 """
 
 import os

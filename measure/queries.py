@@ -1,6 +1,6 @@
 """Times three PyIceberg queries on the same rows, as flushed and as compacted.
 
-python tests/measure_queries.py [SECONDS]
+python -m measure.queries [SECONDS]
 """
 
 import datetime as dt

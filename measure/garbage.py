@@ -1,6 +1,6 @@
 """A soak with a short grace period, which then looks for garbage. See docs/performance.md.
 
-python tests/garbage_figures.py DIR SECONDS GRACE_SECONDS
+python -m measure.garbage DIR SECONDS GRACE_SECONDS
 """
 
 import contextlib
@@ -19,7 +19,7 @@ from pyiceberg.table import Table
 
 import firth
 from dev_cluster import DevCluster, dev_cluster
-from soak_samples import kind, objects, objects_outside_tables
+from measure.soak_samples import kind, objects, objects_outside_tables
 from test_garbage import reached
 
 SCHEMA = pa.schema([("robot", pa.string()), ("n", pa.int64())])
