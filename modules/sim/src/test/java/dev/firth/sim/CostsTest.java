@@ -10,7 +10,6 @@ import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -24,7 +23,6 @@ class CostsTest {
   }
 
   @Test
-  @EnabledIfSystemProperty(named = "firth.sim.costs", matches = "true")
   void seedsKeepTheTimeLimits() {
     Seeds seeds =
         Seeds.run(n -> CostedSeed.run(n, null, null), 0, 40, THREADS, Duration.ofDays(1), 1);
@@ -34,7 +32,6 @@ class CostsTest {
   /** The others take minutes each. */
   @ParameterizedTest
   @EnumSource(names = {"STUTTER", "THREE_PAUSES", "HEIRS_FAIL", "DATA_PUTS"})
-  @EnabledIfSystemProperty(named = "firth.sim.costs", matches = "true")
   void aScenarioKeepsItsLimits(Scenario scenario) {
     Scenario.Report report = scenario.run(0, null, null);
     assertThat(report.broken()).as(report.figures()).isEmpty();
