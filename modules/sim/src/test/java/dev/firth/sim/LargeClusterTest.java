@@ -94,7 +94,7 @@ class LargeClusterTest {
       System.out.printf("%d nodes joined in %d ms%n", nodes, world.nowMs());
       names = IntStream.range(0, tableCount).mapToObj(i -> Admin.name("t" + i)).toList();
       Admin admin = new Admin(rig.clients());
-      names.forEach(name -> admin.create(name, buckets, false, false));
+      names.forEach(name -> admin.createWithDefaultRetention(name, buckets));
       until(admin::idle);
       var found = Futures.map(names, n -> rig.clients().api().once(at -> at.writes().table(n)));
       until(found::isDone);

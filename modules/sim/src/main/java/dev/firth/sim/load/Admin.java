@@ -12,6 +12,7 @@ public final class Admin {
   private static final String NAMESPACE = "fleet";
   private static final String SHORTEST_RETENTION =
       ", \"firth.recent-snapshots\": \"1\", \"history.expire.max-snapshot-age-ms\": \"1\"";
+  private static final String EARLY_THINNING = ", \"firth.recent-snapshots\": \"3\"";
 
   private final Api api;
   private final World world;
@@ -43,13 +44,21 @@ public final class Admin {
 
   /** The transform, if there is one, partitions the table by its column {@code value}. */
   public void create(TableName name, int buckets, @Nullable String transform, boolean forgetful) {
+    create(name, buckets, transform, forgetful ? SHORTEST_RETENTION : EARLY_THINNING);
+  }
+
+  /** Creates a table that costs the commits that a user's does, for tests that count them. */
+  public void createWithDefaultRetention(TableName name, int buckets) {
+    create(name, buckets, null, "");
+  }
+
+  private void create(TableName name, int buckets, @Nullable String transform, String retention) {
     running++;
     String spec =
         transform == null
             ? ""
             : "{\"source-id\": 2, \"field-id\": 1000, \"name\": \"run\", \"transform\": \"%s\"}"
                 .formatted(transform);
-    String retention = forgetful ? SHORTEST_RETENTION : ", \"firth.recent-snapshots\": \"3\"";
     String compaction = world.chance(0.6) ? ", \"firth.compaction.files\": \"8\"" : "";
     String table =
         """
