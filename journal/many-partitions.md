@@ -46,6 +46,7 @@ A flush's compressed entries still travel in one call. The other ways were worse
 A store in whose log the first release had left the 200,000 partitions was whole 84 s after new nodes had started, at 1.4 GB of resident memory at most.
 A quiet table beside it kept its rows under 3.6 s. Its acknowledgements took up to 2.1 s in the cold nodes' first ten seconds, and up to 1.3 s after.
 All three heirs wrote all the files, since an heir takes its turn even while an earlier one is at work. The losers' files are orphans.
+[long-rescues.md](long-rescues.md) tells how that was ended.
 
 ## Admission
 

@@ -49,7 +49,7 @@ public final class FlushWriter {
     }
 
     /** Sets what runs each time that one of the files after the first few has been stored. */
-    void afterEachFile(Runnable action) {
+    public void afterEachFile(Runnable action) {
       afterEachFile = action;
     }
 

@@ -32,6 +32,7 @@ final class CoHeirs {
    *
    * @param end the slot of the log's seal, once that is known
    * @param claimed the tables that it has just begun on
+   * @param advanced the tables of whose long rescue it has just stored another part
    * @param recovered the tables that it has just finished
    */
   record Word(
@@ -40,13 +41,23 @@ final class CoHeirs {
       String etag,
       @Nullable Long end,
       List<TableRef> claimed,
+      List<TableRef> advanced,
       List<TableRef> recovered) {}
+
+  /** A long rescue at another heir: when that was first heard of, and until when it is awaited. */
+  private record LongRescue(Member heir, long sinceMs, long untilMs) {}
 
   private final Context context;
   private final Health health;
   private final Watch watch;
   private final Map<TableRef, Member> claimants = new HashMap<>();
   private final Set<TableRef> recovered = new HashSet<>();
+  private final Map<TableRef, LongRescue> longRescues = new HashMap<>();
+  private final Map<TableRef, Long> nextAdvanceWordMs = new HashMap<>();
+
+  /** This heir no longer claims these, since tries that keep failing must not keep others away. */
+  private final Set<TableRef> failedHere = new HashSet<>();
+
   private OptionalLong seal = OptionalLong.empty();
 
   CoHeirs(Context context, Health health, Watch watch) {
@@ -72,8 +83,31 @@ final class CoHeirs {
     return claimants.get(table) instanceof Member heir && !health.suspect(heir);
   }
 
+  /** Until when a table is left to another heir's long rescue of it, if there has been one. */
+  OptionalLong awaitedUntilMs(TableRef table) {
+    LongRescue rescue = longRescues.get(table);
+    if (rescue == null) {
+      return OptionalLong.empty();
+    }
+    long nowMs = context.loop().nowMs();
+    if (health.suspect(rescue.heir()) && nowMs < rescue.untilMs()) {
+      rescue = new LongRescue(rescue.heir(), rescue.sinceMs(), nowMs);
+      longRescues.put(table, rescue);
+    }
+    return OptionalLong.of(rescue.untilMs());
+  }
+
   void hear(Word word) {
-    word.claimed().forEach(table -> claimants.put(table, word.from()));
+    for (TableRef table : word.claimed()) {
+      claimants.put(table, word.from());
+      if (longRescues.containsKey(table)) {
+        await(table, word.from());
+      }
+    }
+    for (TableRef table : word.advanced()) {
+      claimants.put(table, word.from());
+      await(table, word.from());
+    }
     recovered.addAll(word.recovered());
     if (word.end() instanceof Long end) {
       seal = OptionalLong.of(end);
@@ -91,26 +125,60 @@ final class CoHeirs {
   }
 
   void tellTables(List<TableRef> claimed, List<TableRef> finished) {
-    if (!claimed.isEmpty() || !finished.isEmpty()) {
-      tell(null, claimed, finished);
+    List<TableRef> firstTries = claimed.stream().filter(t -> !failedHere.contains(t)).toList();
+    if (!firstTries.isEmpty() || !finished.isEmpty()) {
+      tell(null, firstTries, List.of(), finished);
     }
+  }
+
+  /** Says that this heir's long rescue of a table is getting on, at most once a round. */
+  void tellAdvanced(TableRef table) {
+    long nowMs = context.loop().nowMs();
+    if (nowMs >= nextAdvanceWordMs.getOrDefault(table, nowMs) && !failedHere.contains(table)) {
+      nextAdvanceWordMs.put(table, nowMs + Timing.ROUND_MS);
+      tell(null, List.of(), List.of(table), List.of());
+    }
+  }
+
+  void failedHere(TableRef table) {
+    failedHere.add(table);
   }
 
   /** An heir that lost the race for the freeze would need a second trip to learn of it. */
   void tellFrozen() {
-    tell(null, List.of(), List.of());
+    tell(null, List.of(), List.of(), List.of());
   }
 
   void tellSealed(long end) {
     if (seal.isEmpty()) {
-      tell(end, List.of(), List.of());
+      tell(end, List.of(), List.of(), List.of());
     }
   }
 
-  private void tell(@Nullable Long end, List<TableRef> claimed, List<TableRef> finished) {
+  /**
+   * The commit that ends a rescue shows no progress, and grows with the files. To start again would
+   * take as long as the heir has spent so far, so it is given that long, and at least a turn.
+   */
+  private void await(TableRef table, Member heir) {
+    long nowMs = context.loop().nowMs();
+    long sinceMs =
+        longRescues.get(table) instanceof LongRescue known && known.heir().equals(heir)
+            ? known.sinceMs()
+            : nowMs;
+    long untilMs = nowMs + Math.max(Timing.TURN_MS, nowMs - sinceMs);
+    longRescues.put(table, new LongRescue(heir, sinceMs, untilMs));
+  }
+
+  private void tell(
+      @Nullable Long end,
+      List<TableRef> claimed,
+      List<TableRef> advanced,
+      List<TableRef> finished) {
     Stored<NodeRecord> record = watch.record().orElseThrow();
     byte[] word =
-        Json.write(new Word(context.self(), record.value(), record.etag(), end, claimed, finished));
+        Json.write(
+            new Word(
+                context.self(), record.value(), record.etag(), end, claimed, advanced, finished));
     for (Member heir : heirs()) {
       if (!context.isSelf(heir)) {
         var _ = context.peers().call(heir.url(), WORD, word, Timing.TURN_MS);

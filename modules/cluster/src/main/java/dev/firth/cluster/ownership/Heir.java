@@ -14,6 +14,7 @@ import dev.firth.ids.WriteIds;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
 import dev.firth.store.Stored;
+import dev.firth.wire.TableRef;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,7 +39,8 @@ public final class Heir {
     this.context = context;
     this.roster = roster;
     this.health = health;
-    this.tools = new Takeover.Tools(context, health, directory, new Rescue(context, shared), ids);
+    Rescue rescue = new Rescue(context, shared, this::rescueAdvanced);
+    this.tools = new Takeover.Tools(context, health, directory, rescue, ids);
   }
 
   public void start() {
@@ -73,6 +75,15 @@ public final class Heir {
     }
     takeovers = next;
     tools.directory().forgetSealedExcept(next.keySet().stream().map(Watch::member).toList());
+  }
+
+  private void rescueAdvanced(String incarnation, TableRef table) {
+    takeovers.forEach(
+        (watch, takeover) -> {
+          if (watch.member().id().equals(incarnation)) {
+            takeover.rescueAdvanced(table);
+          }
+        });
   }
 
   private void hear(CoHeirs.Word word) {

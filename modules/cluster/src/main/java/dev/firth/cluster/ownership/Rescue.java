@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 
 /**
@@ -42,10 +43,16 @@ final class Rescue {
   /** Bounds the rows in memory, over all the logs that this node is rescuing. */
   private final Gate memory;
 
+  private final BiConsumer<String, TableRef> advanced;
   private final Stage running;
   private long slowUntilMs = Long.MIN_VALUE;
 
-  Rescue(Context context, SharedFlushes shared) {
+  /**
+   * {@code advanced} is given the log's incarnation and the table whenever a rescue of many files
+   * or many pieces has stored one more.
+   */
+  Rescue(Context context, SharedFlushes shared, BiConsumer<String, TableRef> advanced) {
+    this.advanced = advanced;
     this.context = context;
     this.shared = shared;
     this.running = new Stage(context.loop(), SLOW_MS);
@@ -119,7 +126,14 @@ final class Rescue {
     return Futures.map(
         pieces,
         piece ->
-            piece.equals(pieces.getFirst()) ? flush(head, log, piece) : share(head, log, piece));
+            piece.equals(pieces.getFirst())
+                ? flush(head, log, piece)
+                : share(head, log, piece)
+                    .thenApply(
+                        flush -> {
+                          advanced.accept(log.incarnation(), head.ref());
+                          return flush;
+                        }));
   }
 
   /**
@@ -173,8 +187,10 @@ final class Rescue {
             Futures.map(piece, log::rows)
                 .thenCompose(read -> writer.encode(head.layout(), () -> uncommitted(head, read)))
                 .thenCompose(
-                    encoded ->
-                        writer.upload(head, log.incarnation(), encoded, oldestMs, throughMs)));
+                    encoded -> {
+                      encoded.afterEachFile(() -> advanced.accept(log.incarnation(), head.ref()));
+                      return writer.upload(head, log.incarnation(), encoded, oldestMs, throughMs);
+                    }));
   }
 
   private static List<LoggedRows> uncommitted(StreamTable head, List<List<LoggedRows>> parts) {

@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -100,10 +101,17 @@ final class SealedLog {
     return contents.tables().stream().filter(t -> phases.get(t.ref()) == Phase.WAITING).toList();
   }
 
-  /** While rescues are slow here the others' are too, and repeating them would slow all. */
   private boolean ourTurn(TableRef table) {
-    int rank = source.hasBegun(table) ? 0 : others.rank(table);
+    if (source.hasBegun(table)) {
+      return true;
+    }
+    int rank = others.rank(table);
     long nowMs = context.loop().nowMs();
+    OptionalLong awaitedUntilMs = others.awaitedUntilMs(table);
+    if (awaitedUntilMs.isPresent()) {
+      return nowMs >= awaitedUntilMs.getAsLong() + rank * UNCLAIMED_TURN_MS;
+    }
+    // While rescues are slow here the others' are too, and repeating them would slow all.
     if (tools.rescue().slow()) {
       return nowMs - startMs >= 2 * Timing.TURN_MS * rank;
     }
@@ -149,6 +157,7 @@ final class SealedLog {
                 dead.name(),
                 "" + error);
           }
+          others.failedHere(table.ref());
           ended(table, Phase.FAILED);
         });
   }

@@ -10,6 +10,7 @@ import dev.firth.ids.WriteIds;
 import dev.firth.runtime.Futures;
 import dev.firth.store.DamagedException;
 import dev.firth.store.Stored;
+import dev.firth.wire.TableRef;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -107,6 +108,10 @@ final class Takeover {
     if (!knewOfSeal && others.seal().isPresent() && state instanceof Frozen(ReadAhead log)) {
       seal(log);
     }
+  }
+
+  void rescueAdvanced(TableRef table) {
+    others.tellAdvanced(table);
   }
 
   private ReadAhead readAfresh() {
