@@ -3,7 +3,7 @@
 Later versions are measured against **1242bc7**, "Refuse writes as unavailable while heartbeats do not land". That change was the
 last that `failures` needed.
 
-These runs alternated with those of 42e823a in docs/performance.md, on a 32-vCPU AMD EPYC VM at 50-200 ms. Two benchmarks ran at a
+These runs alternated with those of 42e823a in [figures-0.1-speed.md](figures-0.1-speed.md), on a 32-vCPU AMD EPYC VM at 50-200 ms. Two benchmarks ran at a
 time, on separate cores, beside the baseline's and not beside the other's. That, and not the code, is the likely reason for the gap between them.
 
 | Workload | Run | Verdict | Node cores | Per core | Ack p50, p99 | Visible p99, longest | Puts/s |

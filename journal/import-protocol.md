@@ -6,7 +6,7 @@ repeated or delayed call may add the parts twice.
 **Work moves to the report.** A node reads the footers and writes the part's manifest when a worker reports. The part's record
 has a fixed size, so a commit is one listing, 200 reads at once, and the committer's usual swap. The names of a part's files are
 needed only by the collector. In the part record they would have made a commit read about 4 MB, so they are an object of their own.
-A test compares a cold node's commit of 200 files and of 20,000: the same number of requests. Timings are in docs/performance.md.
+A test compares a cold node's commit of 200 files and of 20,000: the same number of requests. Timings are in [figures-0.1-speed.md](figures-0.1-speed.md#imports).
 
 **Reopening.** The model showed that an open must read the head, then the outcome, and swap that same head. Opens go through the
 table's committer, though, which swaps a later head. Either the committer reads import records, or the open carries proof.

@@ -111,7 +111,7 @@ over 600 MB was refused as `out_of_order`, because a client sends its whole back
 | The owner holds shares briefly, and remembers when a refused one first came | Chosen. To the order of a stream it is only a delay, and every kind of client gains. |
 | A client has only a stretch of time out, not a number of writes | Chosen, as the room cannot hold a whole backlog. Busy and quiet robots then advance together. |
 
-With both, the local rig gave 6.5 s, and next to nothing was sent twice. The VM runs at 49 MB/s are in docs/performance.md. We then raised the bucket to 60 MB/s, about all that the heir can take. Each figure is one run.
+With both, the local rig gave 6.5 s, and next to nothing was sent twice. The VM runs at 49 MB/s are in [figures-0.1-scale.md](figures-0.1-scale.md#catching-up). We then raised the bucket to 60 MB/s, about all that the heir can take. Each figure is one run.
 
 | Build | Slowest acknowledgement |
 |---|---|

@@ -22,7 +22,7 @@ Rows are dealt out to a byte of level and a plain value for each column, and eve
 ## Figures
 
 All were taken on a shared machine at a load of 40 to 100 on 32 vCPUs, where repeats differ by up to 2.5 times. `RowCosts` makes them,
-and docs/performance.md has the table. On events, zstd is half of the time, nine tenths of that on the `message` column.
+and [figures-0.1-speed.md](figures-0.1-speed.md#checking-flushing-and-compacting-rows) has the table. On events, zstd is half of the time, nine tenths of that on the `message` column.
 Files were 0.52 to 1.03 times the size of pyarrow's with zstd, over five row shapes and three sizes, flushed and merged.
 
 ## Wrong guesses

@@ -3,7 +3,7 @@
 The aim was the full fleet load on small machines, a scaling curve, and a cluster of 1,000. Machines could
 be had only in short spells, 357 at most, so each real run was made once. The rest comes from `LargeClusterTest`, which runs the real protocol code for
 1,000 nodes on one thread. It counts requests and protocol waits, and cannot show CPU or bandwidth running out.
-The figures are in docs/performance.md. What a MinIO cluster did is in [minio.md](minio.md).
+The figures are in [figures-0.1-scale.md](figures-0.1-scale.md). What a MinIO cluster did is in [minio.md](minio.md).
 
 ## One saturated node broke the time limits (smaller, and still open)
 

@@ -3,7 +3,7 @@
 ## Looking for cliffs
 
 We ran each shape on real processes, and timed the conversions alone on one thread, at sizes a factor of ten apart. The machine was shared with other work,
-and the same loop ran at two speeds, 40% apart. The shapes through the Java client had no cliff: see [performance](../docs/performance.md#ways-in-and-shapes).
+and the same loop ran at two speeds, 40% apart. The shapes through the Java client had no cliff: see [the figures](figures-0.1-speed.md#ways-in-and-shapes).
 The cliff was in a way in that we had only tested for correctness: compressed Arrow.
 
 | µs to convert one write | Not compressed | LZ4, before | After | zstd, before | After |

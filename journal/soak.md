@@ -1,7 +1,7 @@
 # What an hour showed, and what moving buckets costs
 
 Every figure here comes from a 32-vCPU machine that other work kept at a load of 10 to 135. The final ones are in
-[performance.md](../docs/performance.md#an-hour-under-faults).
+[figures-0.1-faults.md](figures-0.1-faults.md#an-hour-under-faults).
 
 ## Two soaks, not one
 
