@@ -54,6 +54,9 @@ final class Committer {
   /** The node that the next swap hands the role to. */
   private @Nullable Peer successor;
 
+  /** The head that waiting changes were last looked at with. */
+  private Head reviewed = Head.ABSENT;
+
   private boolean outsideWentLast;
   private long heldUntilMs = Long.MIN_VALUE;
   private long usedMs;
@@ -130,7 +133,10 @@ final class Committer {
       return;
     }
     timer.cancel();
-    Head head = context.heads().cached(name).head();
+    // A full cache may drop the head while changes wait, which must not make them start again.
+    Head cached = context.heads().cached(name).head();
+    Head head = cached.counter() >= reviewed.counter() ? cached : reviewed;
+    reviewed = Head.ABSENT;
     replacing = Offer.idOf(head.committer()).equals(replacing) ? replacing : null;
     if (replacing == null && !head.openTo(context.owners().self())) {
       redirect(head);
@@ -153,6 +159,7 @@ final class Committer {
       // Its many owners should not have to wait for the cut to learn where to go.
       run(new ArrayList<>(), null, false);
     } else if (size() > 0) {
+      reviewed = head;
       timer = loop.schedule(REVIEW_MS, this::review);
     }
   }
