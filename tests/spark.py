@@ -52,6 +52,8 @@ def spark_session(cluster: DevCluster) -> Iterator[Any]:
         settings = {
             "spark.driver.extraClassPath": os.pathsep.join(jars),
             "spark.driver.extraJavaOptions": "-XX:TieredStopAtLevel=1",
+            # Sessions share one JVM, whose environment holds the keys of the first one's cluster.
+            **{f"spark.executorEnv.{name}": value for name, value in cluster.environment().items()},
             "spark.ui.enabled": "false",
             "spark.sql.shuffle.partitions": "2",
             "spark.sql.warehouse.dir": str(cluster.directory / "spark"),
