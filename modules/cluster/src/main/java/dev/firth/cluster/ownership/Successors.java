@@ -22,7 +22,7 @@ import java.util.concurrent.CompletableFuture;
  * Which nodes get the buckets of one that has died or is leaving, by their room. Each of its heirs
  * makes the plan from the same log and about the same figures, so they mostly agree.
  *
- * <p>Buckets that belong together stay together as far as they fit. A node is given at most half of
+ * <p>Buckets that belong together stay together if they fit. If it can be, a node is given only half of
  * its room: it needs the rest for their backlog, and for whatever another plan gives it meanwhile.
  */
 final class Successors {
@@ -40,7 +40,7 @@ final class Successors {
     }
 
     boolean fits(long load) {
-      return given + load <= (capacity.most() * Usage.FULL - capacity.load()) / 2;
+      return 2 * given + load <= capacity.most() * Usage.FULL - capacity.load();
     }
   }
 
@@ -102,17 +102,19 @@ final class Successors {
   }
 
   private void place(List<Bucket> heaviestFirst) {
-    Candidate to = nextWithRoom(load(heaviestFirst)).orElse(null);
+    Optional<Candidate> whole = nextWithRoom(2 * load(heaviestFirst));
     for (Bucket bucket : heaviestFirst) {
-      if (to == null || !to.fits(bucket.load())) {
-        to = nextWithRoom(bucket.load()).orElseGet(() -> emptiest(bucket.load()));
-      }
+      Candidate to =
+          whole
+              .or(() -> nextWithRoom(2 * bucket.load()))
+              .or(() -> nextWithRoom(bucket.load()))
+              .orElseGet(() -> emptiest(bucket.load()));
       to.given += bucket.load();
       chosen.put(new Key(bucket.table(), bucket.number()), to.capacity.member());
     }
   }
 
-  /**
+/**
    * Nodes take turns in this plan's own order. If all plans chose the emptiest, the buckets of
    * nodes that die together would meet there.
    */
