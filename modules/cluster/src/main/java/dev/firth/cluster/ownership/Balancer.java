@@ -18,7 +18,6 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -49,6 +48,9 @@ public final class Balancer {
   /** The time in which a node should work off what it holds back: a third of the 15 s. */
   private static final long CATCH_UP_S = Timeouts.HANDOFF_MS / 3_000;
 
+  /** A handoff's backlog may still be arriving at the first look that finds it grown. */
+  private static final int LOSING_LOOKS = 2;
+
   /** Buckets that move together. See {@link Placement#group}. */
   private record Unit(List<OwnedBucket> buckets, long load) {
     Unit(List<OwnedBucket> buckets) {
@@ -68,6 +70,13 @@ public final class Balancer {
           load / ownFirst.stream().mapToDouble(Capacity::most).sum());
     }
 
+    double meanOwnedLoad() {
+      return Stream.concat(Stream.of(own), others.stream())
+          .mapToLong(Capacity::ownedLoad)
+          .average()
+          .orElseThrow();
+    }
+
     long fairLoad(Capacity node) {
       return (long) (even * node.most());
     }
@@ -78,6 +87,7 @@ public final class Balancer {
   private final Health health;
   private final Mover mover;
   private long lastLoad;
+  private boolean moving;
   private long heldBack;
 
   /** How many looks in a row have found more held back than the one before. */
@@ -113,9 +123,14 @@ public final class Balancer {
       return Futures.done();
     }
     // The others' figures are a second older than ours, so while load climbs each seems the
-    // fullest. A node that is short of room cannot wait for that to end.
-    boolean mayMove = ingest.shortOfRoom() || (steady && !health.recovering());
+    // fullest. A node that is catching up is left to do so: a move would only add a backlog.
+    boolean mayMove = overloaded() || (steady && heldBack == 0 && !health.recovering());
     return health.sample(SAMPLE).thenCompose(peers -> act(peers, mayMove));
+  }
+
+  /** Whether the node is falling behind, or has for some time had no room for a burst. */
+  private boolean overloaded() {
+    return losingLooks >= LOSING_LOOKS || (heldBack == 0 && ingest.usage().busy() > Usage.FULL);
   }
 
   private CompletableFuture<Void> act(List<Health.Peer> peers, boolean mayMove) {
@@ -133,8 +148,11 @@ public final class Balancer {
                 .limit(SAMPLE / 2)
                 .map(Capacity::member)
                 .toList());
-    boolean moving = !ingest.buckets().stream().allMatch(OwnedBucket::accepting);
-    return mayMove && !moving && !peers.isEmpty() ? shed(survey) : Futures.done();
+    if (!mayMove || moving || peers.isEmpty()) {
+      return Futures.done();
+    }
+    moving = true;
+    return Futures.done().thenCompose(_ -> shed(survey)).whenComplete((_, _) -> moving = false);
   }
 
   private CompletableFuture<Void> shed(Survey survey) {
@@ -142,7 +160,11 @@ public final class Balancer {
     long fair = survey.fairLoad(survey.own());
     boolean starved = survey.others().getFirst().fullness(0) < survey.even() / 2;
     boolean atRest = context.loop().nowMs() - changedAtMs > REST_MS;
-    if (own <= fair * (starved ? 1.05 : atRest ? TOLERANCE_AT_REST : TOLERANCE)) {
+    double tolerance = starved ? 1.05 : atRest ? TOLERANCE_AT_REST : TOLERANCE;
+    // CPU figures are noisy, and a move stops its buckets for a second or two. So a node that copes
+    // sheds only if its load alone says the same.
+    if (own <= fair * tolerance
+        || !(overloaded() || ingest.load() > survey.meanOwnedLoad() * tolerance)) {
       return Futures.done();
     }
     List<Unit> units = units(fair);
@@ -151,7 +173,7 @@ public final class Balancer {
     double fullest =
         Math.min(survey.even() * 13 / 12, (survey.own().fullness(0) + survey.even()) / 2);
     long excess = own - fair;
-    if (ingest.full()) {
+    if (losingLooks >= LOSING_LOOKS) {
       // With senders waiting, any room is better than none.
       excess += heldBack / CATCH_UP_S;
       fullest = Math.max(fullest, Usage.SHORT_OF_ROOM);
@@ -160,9 +182,7 @@ public final class Balancer {
       long ceiling = (long) (fullest * peer.most());
       long ownedCeiling = ceiling - peer.otherLoad();
       long room =
-          Math.min(
-              ceiling - peer.load(),
-              Mover.largestStep(peer.load() - peer.otherLoad(), ownedCeiling));
+          Math.min(ceiling - peer.load(), Mover.largestStep(peer.ownedLoad(), ownedCeiling));
       Unit parcel = take(units, Math.min(excess + fair / 24, room), fair / 50);
       excess -= parcel.load();
       if (parcel.load() > 0) {
@@ -197,7 +217,8 @@ public final class Balancer {
     }
     Capacity fastest = Collections.max(others, comparingDouble(Capacity::most));
     // A move adds seconds to the backlog, so a node that is gaining on it keeps the bucket.
-    boolean worthIt = losingLooks >= 4 && fastest.most() > survey.own().most() * TOLERANCE;
+    boolean worthIt =
+        losingLooks >= 2 * LOSING_LOOKS && fastest.most() > survey.own().most() * TOLERANCE;
     return worthIt ? give(lightest, fastest.member(), lightest.load(), lightLoad) : Futures.done();
   }
 
@@ -209,12 +230,7 @@ public final class Balancer {
         .thenCompose(
             can ->
                 can ? mover.offer(to, parcel.load(), ceiling, lightLoad) : completedFuture(false))
-        .thenCompose(
-            willing ->
-                willing
-                    ? mover.move(
-                        parcel.buckets(), _ -> Optional.of(to), to.name() + " had more room")
-                    : Futures.done());
+        .thenCompose(willing -> willing ? mover.moveOnTicks(parcel.buckets(), to) : Futures.done());
   }
 
   /** Removes the heaviest units that fit the room, leaving those too light to be worth a move. */
@@ -241,8 +257,7 @@ public final class Balancer {
 
   /**
    * What may move, heaviest first. Splitting a unit makes its robots' writes take a detour, so only
-   * a node that is short of room splits one, if it is more than its fair load. A full one also
-   * splits those that a peer is unlikely to have room for.
+   * a node that is overloaded splits one, and only if a peer is unlikely to have room for it.
    */
   private List<Unit> units(long fair) {
     Map<Object, List<OwnedBucket>> groups = new LinkedHashMap<>();
@@ -253,7 +268,7 @@ public final class Balancer {
         .map(Unit::new)
         .flatMap(
             unit ->
-                ingest.shortOfRoom() && unit.load() > (ingest.full() ? fair / SAMPLE : fair)
+                overloaded() && unit.load() > fair / SAMPLE
                     ? unit.buckets().stream().map(bucket -> new Unit(List.of(bucket)))
                     : Stream.of(unit))
         .sorted(comparingLong(Unit::load).reversed())

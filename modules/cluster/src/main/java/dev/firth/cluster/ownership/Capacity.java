@@ -42,6 +42,10 @@ record Capacity(Member member, long load, long otherLoad, double most) {
     return new Capacity(peer.member(), peer.load() + other, other, most);
   }
 
+  long ownedLoad() {
+    return load - otherLoad;
+  }
+
   /** How full the node would be with this much more load: 1 is all that it can carry. */
   double fullness(long more) {
     return (load + more) / most;

@@ -14,11 +14,13 @@ import dev.firth.cluster.membership.Health;
 import dev.firth.ids.IdSnapshot;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
+import dev.firth.tables.Ticks;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.slf4j.Logger;
@@ -30,6 +32,9 @@ public final class Mover {
 
   private static final String OFFER = "offer";
   private static final long OFFER_TIMEOUT_MS = 1_000;
+
+  /** Long enough for the last writes to become durable. */
+  private static final long BEFORE_TICK_MS = 300;
 
   /** For how long load that was promised may not yet show in the measured rate. */
   private static final long PROMISE_MS = 6_000;
@@ -115,6 +120,31 @@ public final class Mover {
         _ -> report(buckets.size(), cause, context.loop().nowMs() - startMs),
         error -> context.life().end("a move failed: " + error.getMessage()));
     return move;
+  }
+
+  /**
+   * Hands buckets to a node with more room. Those of a spread table stop just before its tick: the
+   * version that they must wait for is then made anyway, and its other owners flush no more often.
+   */
+  CompletableFuture<Void> moveOnTicks(List<OwnedBucket> buckets, Member to) {
+    long nowMs = context.loop().wallMs();
+    Map<Long, List<OwnedBucket>> byDelayMs = new TreeMap<>();
+    for (OwnedBucket bucket : buckets) {
+      KnownTable table = bucket.table().known();
+      long delayMs =
+          Placement.spreads(table.buckets())
+              ? Ticks.from(table.ref(), nowMs + BEFORE_TICK_MS) - BEFORE_TICK_MS - nowMs
+              : 0;
+      byDelayMs.computeIfAbsent(delayMs, _ -> new ArrayList<>()).add(bucket);
+    }
+    return Futures.each(
+        byDelayMs.entrySet(),
+        due ->
+            context
+                .loop()
+                .sleep(due.getKey())
+                .thenCompose(
+                    _ -> move(due.getValue(), _ -> Optional.of(to), to.name() + " had more room")));
   }
 
   private CompletableFuture<Void> committed(OwnedTable table) {

@@ -22,8 +22,9 @@ import java.util.concurrent.CompletableFuture;
  * Which nodes get the buckets of one that has died or is leaving, by their room. Each of its heirs
  * makes the plan from the same log and about the same figures, so they mostly agree.
  *
- * <p>Buckets that belong together stay together if they fit. If it can be, a node is given only half of
- * its room: it needs the rest for their backlog, and for whatever another plan gives it meanwhile.
+ * <p>Buckets that belong together stay together if they fit. If it can be, a node is given only
+ * half of its room: it needs the rest for their backlog, and for whatever another plan gives it
+ * meanwhile.
  */
 final class Successors {
   /** A bucket and its load. See {@link Placement#group} for what it belongs with. */
@@ -114,7 +115,7 @@ final class Successors {
     }
   }
 
-/**
+  /**
    * Nodes take turns in this plan's own order. If all plans chose the emptiest, the buckets of
    * nodes that die together would meet there.
    */
