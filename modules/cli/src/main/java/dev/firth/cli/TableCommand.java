@@ -5,6 +5,7 @@ import dev.firth.cli.table.TableSummary;
 import dev.firth.client.Catalog;
 import dev.firth.client.FirthClient;
 import dev.firth.importer.schema.Partitioning;
+import dev.firth.rows.StreamLayout;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import java.io.IOException;
@@ -193,6 +194,9 @@ final class TableCommand {
     @Option(names = "--set", paramLabel = "NAME=VALUE", description = "A table property.")
     Map<String, String> set = new LinkedHashMap<>();
 
+    @Option(names = "--buckets", paramLabel = "N", description = "Twice its present buckets.")
+    @Nullable Integer buckets;
+
     @Option(names = "--unset", paramLabel = "NAME", description = "A property to remove.")
     List<String> unset = new ArrayList<>();
 
@@ -209,6 +213,9 @@ final class TableCommand {
       UpdateProperties properties = changes.updateProperties();
       set.forEach(properties::set);
       unset.forEach(properties::remove);
+      if (buckets != null) {
+        properties.set(StreamLayout.BUCKETS_PROPERTY, buckets.toString());
+      }
       properties.commit();
       changes.commitTransaction();
       show(client);

@@ -8,6 +8,7 @@ import dev.firth.cluster.membership.NodeRecord;
 import dev.firth.cluster.membership.Pulse;
 import dev.firth.cluster.membership.StallMeter;
 import dev.firth.cluster.membership.Upgrade;
+import dev.firth.cluster.ownership.Doubler;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Loop;
 import dev.firth.runtime.Peers;
@@ -86,6 +87,7 @@ public final class Cluster implements Writes, Owners {
     this.stalls = new StallMeter(world.loop());
     this.comeback = new Comeback(world.loop(), stalls);
     this.current = incarnate();
+    serveLetters(Doubler.CLOSE, request -> current.doubler.closeAsked(request));
   }
 
   /** Joins, and rejoins whenever it is fenced. Completes when it first takes writes. */
@@ -248,6 +250,11 @@ public final class Cluster implements Writes, Owners {
   @Override
   public CompletableFuture<Void> close(TableRef table, int buckets) {
     return current.closer.close(table, buckets);
+  }
+
+  @Override
+  public CompletableFuture<Void> finishDoubling(TableRef table) {
+    return current.doubler.finish(table);
   }
 
   @Override

@@ -12,6 +12,7 @@ import dev.firth.cluster.ownership.Balancer;
 import dev.firth.cluster.ownership.Checkpointer;
 import dev.firth.cluster.ownership.Closer;
 import dev.firth.cluster.ownership.Directory;
+import dev.firth.cluster.ownership.Doubler;
 import dev.firth.cluster.ownership.Heir;
 import dev.firth.cluster.ownership.IdCollector;
 import dev.firth.cluster.ownership.Mover;
@@ -38,6 +39,7 @@ final class Incarnation {
   final Atlas atlas;
   final StreamEnds ends;
   final Closer closer;
+  final Doubler doubler;
   final Health health;
   private final StoredRoster storedRoster;
 
@@ -71,6 +73,7 @@ final class Incarnation {
     mover = new Mover(context, ingest, health, directory);
     balancer = new Balancer(context, ingest, health, mover);
     closer = new Closer(context, tables, ingest, directory);
+    doubler = new Doubler(context, tables, owners, directory, mover);
     router = new Router(context, tables, owners, ingest, directory, health);
     ends = new StreamEnds(context, ingest, directory, pulse::provenMs);
     atlas = new Atlas(context, directory);
@@ -148,6 +151,11 @@ final class Incarnation {
     Backlog backlog = ingest.backlog();
 
     checkpointer.review();
+    for (OwnedTable table : ingest.tables()) {
+      if (table.known().current().doubling() && !table.closed()) {
+        doubler.help(table.known().ref());
+      }
+    }
     // No other node would do better with a damaged table.
     long oldestMs =
         ingest.tables().stream()

@@ -50,7 +50,7 @@ public final class KnownTable {
 
   /**
    * Takes in what a head said. Answers arrive in any order, and a flush must know every schema that
-   * a write was checked against, so one with fewer schemas is ignored.
+   * a write was checked against, so one with fewer schemas or buckets is ignored.
    */
   public void learn(Optional<StreamTable> head) {
     if (head.isEmpty()) {
@@ -58,7 +58,8 @@ public final class KnownTable {
         dropped = true;
         onDrop.accept(this);
       }
-    } else if (head.get().layout().schemas().size() >= current.layout().schemas().size()) {
+    } else if (head.get().layout().schemas().size() >= current.layout().schemas().size()
+        && head.get().layout().buckets() >= buckets()) {
       current = head.get();
     }
   }

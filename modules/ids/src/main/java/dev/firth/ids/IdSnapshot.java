@@ -33,6 +33,14 @@ public record IdSnapshot(
   @JsonFormat(shape = JsonFormat.Shape.ARRAY)
   public record Digests(Run directory, long bytes) {}
 
+  /**
+   * What both halves of a split bucket start from. A half sees only its own rows of a retry, and
+   * those have neither the digest nor the offset that the whole share had.
+   */
+  public IdSnapshot withoutDigests() {
+    return new IdSnapshot(through, runs, List.of(), List.of());
+  }
+
   /** Every object that the snapshot names. */
   public Stream<String> keys() {
     Stream<Run> all = Stream.concat(runs.stream(), digests.stream().map(Digests::directory));

@@ -133,6 +133,18 @@ public final class RowSchema {
     return bucketOfKeyAt(key.view(), 0);
   }
 
+  /** Whether all of these checked rows have their keys in the bucket. */
+  public boolean allIn(ByteBuffer rows, int rowCount, int bucket) {
+    ByteBuffer bytes = RowBytes.littleEndian(rows);
+    int at = bytes.position();
+    for (int i = 0; i < rowCount; i++, at = RowBytes.skip(row, bytes, at)) {
+      if (bucketOf(bytes, at) != bucket) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** Whether every row's key is the one that the text spells. The rows need not be checked yet. */
   public boolean allKeysEqual(ByteBuffer rows, int rowCount, String key) {
     Bytes expected = new Bytes(key.length() + 16);

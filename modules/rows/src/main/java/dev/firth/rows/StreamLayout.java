@@ -32,6 +32,10 @@ public record StreamLayout(
     return new StreamLayout(schemas, schemaId, other, keyFieldId, buckets);
   }
 
+  public StreamLayout withBuckets(int count) {
+    return new StreamLayout(schemas, schemaId, spec, keyFieldId, count);
+  }
+
   /** How many Parquet columns the current schema has, apart from the two that Firth fills in. */
   public int columns() {
     return columns(schema());

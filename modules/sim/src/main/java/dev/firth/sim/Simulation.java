@@ -48,6 +48,12 @@ public final class Simulation {
   /** Whether the robots bring enough load for the balancer to move buckets. */
   private final boolean busy;
 
+  /**
+   * Whether tables are doubled. It is not drawn, so that the other seeds draw what they always
+   * have.
+   */
+  private final boolean doubles;
+
   private final Rig rig;
   private final Nemesis nemesis;
   private final Admin admin;
@@ -63,6 +69,7 @@ public final class Simulation {
             ? Weather.STORM
             : world.oneOf(Weather.ONE_FAULT, Weather.ONE_FAULT, Weather.SECOND_FAULT);
     busy = world.chance(0.08);
+    doubles = Boolean.getBoolean("firth.sim.double") || seed % 5 == 4;
     boolean cramped = weather == Weather.STORM && !busy && world.chance(0.15);
     Rig.Budgets budgets =
         new Rig.Budgets(
@@ -131,6 +138,9 @@ public final class Simulation {
     for (int i = world.oneOf(0, 0, 0, 1, 2); i > 0; i--) {
       world.after(
           world.between(0, 15_000), () -> admin.dropAndCreate(world.pick(tables), buckets()));
+    }
+    for (int i = doubles ? world.oneOf(1, 2, 3) : 0; i > 0; i--) {
+      world.after(world.between(0, 20_000), () -> admin.doubleBuckets(world.pick(tables)));
     }
   }
 

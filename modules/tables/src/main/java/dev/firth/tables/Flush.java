@@ -21,6 +21,11 @@ public record Flush(List<Range> ranges, List<Entries> files, long oldestAckMs, l
     public boolean idle() {
       return from == to;
     }
+
+    /** Its bucket's offset. Offsets from before a doubling may lack it, and are then behind it. */
+    private long in(List<Long> offsets) {
+      return bucket < offsets.size() ? offsets.get(bucket) : -1;
+    }
   }
 
   /** The ranges that have rows. An idle bucket may move on without making the flush stale. */
@@ -29,16 +34,15 @@ public record Flush(List<Range> ranges, List<Entries> files, long oldestAckMs, l
   }
 
   public boolean continues(List<Long> offsets) {
-    return rows().allMatch(range -> offsets.get(range.bucket()) == range.from());
+    return rows().allMatch(range -> range.in(offsets) == range.from());
   }
 
   public boolean isBelow(List<Long> offsets) {
-    return rows().allMatch(range -> offsets.get(range.bucket()) >= range.to());
+    return rows().allMatch(range -> range.in(offsets) >= range.to());
   }
 
   /** Whether some of its rows lie below the offsets and some do not, so it can never be taken. */
   public boolean isSplitBy(List<Long> offsets) {
-    return !isBelow(offsets)
-        && rows().anyMatch(range -> offsets.get(range.bucket()) > range.from());
+    return !isBelow(offsets) && rows().anyMatch(range -> range.in(offsets) > range.from());
   }
 }

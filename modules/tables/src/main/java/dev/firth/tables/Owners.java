@@ -27,7 +27,10 @@ public interface Owners {
 
   void serveLetters(String operation, Function<byte[], CompletableFuture<byte[]>> handler);
 
-  /** A bucket's owner, by its record. A bucket that has none is given one. */
+  /**
+   * A bucket's owner, by its record. One that has none is given one, or fails as {@link
+   * BucketClosed}.
+   */
   CompletableFuture<Peer> locate(TableRef table, int bucket);
 
   /**
@@ -44,6 +47,11 @@ public interface Owners {
    * tombstone. It must succeed before the table's name is used again. Can be repeated.
    */
   CompletableFuture<Void> close(TableRef table, int buckets);
+
+  /** Sees a doubling that the table's head has begun through to its end. Any number may at once. */
+  default CompletableFuture<Void> finishDoubling(TableRef table) {
+    return CompletableFuture.completedFuture(null);
+  }
 
   /** Whether it falls to this node to look after something. Two nodes may briefly both think so. */
   boolean tends(String name);

@@ -9,9 +9,29 @@ import java.util.List;
  *
  * @param dataPrefix the key prefix, ending in a slash, under which its flushed files go
  * @param committed for each bucket, the first offset that the head does not hold
+ * @param firstBuckets how many buckets it had before any doubling
+ * @param doubling whether its buckets are being closed, to be doubled
  */
 public record StreamTable(
-    TableRef ref, StreamLayout layout, String dataPrefix, List<Long> committed) {
+    TableRef ref,
+    StreamLayout layout,
+    String dataPrefix,
+    List<Long> committed,
+    int firstBuckets,
+    boolean doubling) {
   /** A table with fewer buckets is taken to be quiet, and starts on one node. */
   public static final int SPREAD_FROM_BUCKETS = 16;
+
+  public StreamTable(TableRef ref, StreamLayout layout, String dataPrefix, List<Long> committed) {
+    this(ref, layout, dataPrefix, committed, layout.buckets(), false);
+  }
+
+  /** A head from before a doubling holds nothing of the buckets that it lacks. */
+  public long committed(int bucket) {
+    return bucket < committed.size() ? committed.get(bucket) : 0;
+  }
+
+  public boolean doubled() {
+    return layout.buckets() > firstBuckets;
+  }
 }

@@ -44,6 +44,12 @@ public interface StreamTables {
   CompletableFuture<Optional<StreamTable>> rescue(
       TableRef table, List<Flush> flushes, String incarnation);
 
+  /**
+   * Gives a table that is being doubled this many buckets. Every old bucket must be closed, and
+   * every new one have its record. Can be repeated.
+   */
+  CompletableFuture<Optional<StreamTable>> finishDoubling(TableRef table, int buckets);
+
   /** Reports a flush's files to compaction. See {@link CompactionPauses#ask}. */
   CompletableFuture<Long> pauseAfter(TableRef table, int files);
 

@@ -26,8 +26,10 @@ public enum ErrorCode {
   OUT_OF_ORDER(503, true),
   /** The node does not own the bucket, and was asked not to forward. */
   NOT_OWNER(503, true),
-  /** The table that the sender knew by this name is gone. Look the name up again. */
-  STALE_TABLE(503, true);
+  /** The table that the sender knew by this name is gone or has more buckets. Look it up again. */
+  STALE_TABLE(503, true),
+  /** The write was split before the buckets were doubled. Clients are told {@link #STALE_TABLE}. */
+  STALE_BUCKETS(503, true);
 
   private final int httpStatus;
   private final boolean retry;

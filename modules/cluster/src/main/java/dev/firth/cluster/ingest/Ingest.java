@@ -71,12 +71,14 @@ public final class Ingest {
    * Starts to own a bucket whose record names this incarnation. Its write IDs always come from that
    * record, even if this node has held the bucket before.
    *
+   * @param splitUnder see {@link OwnedBucket#splitUnder}
    * @param check runs beside the reading of the IDs, and prevents the adoption by failing
    */
   public CompletableFuture<Void> adopt(
       KnownTable known,
       int number,
       long epoch,
+      int splitUnder,
       IdSnapshot snapshot,
       String recordEtag,
       Supplier<CompletableFuture<Void>> check) {
@@ -103,7 +105,14 @@ public final class Ingest {
                         known.ref(), _ -> new OwnedTable(context, known, log, admission));
                 table.add(
                     new OwnedBucket(
-                        table, number, epoch, recordEtag, opened, taken, snapshot.through()));
+                        table,
+                        number,
+                        epoch,
+                        splitUnder,
+                        recordEtag,
+                        opened,
+                        taken,
+                        snapshot.through()));
               } else {
                 opened.close();
               }

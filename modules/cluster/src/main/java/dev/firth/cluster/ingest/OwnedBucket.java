@@ -33,6 +33,7 @@ public final class OwnedBucket {
   private final OwnedTable table;
   private final int number;
   private final long epoch;
+  private final @Nullable Half half;
   private final String recordEtag;
   private final BucketIds ids;
   private final Tickets taken;
@@ -54,6 +55,7 @@ public final class OwnedBucket {
       OwnedTable table,
       int number,
       long epoch,
+      int splitUnder,
       String recordEtag,
       BucketIds ids,
       Tickets taken,
@@ -61,6 +63,7 @@ public final class OwnedBucket {
     this.table = table;
     this.number = number;
     this.epoch = epoch;
+    this.half = splitUnder == 0 ? null : new Half(splitUnder);
     this.recordEtag = recordEtag;
     this.ids = ids;
     this.taken = taken;
@@ -124,6 +127,15 @@ public final class OwnedBucket {
     }
     if (damage().stopping(share.table().name()) instanceof DamagedException found) {
       callback.accept(new Answer.Refusal(found.code(), found.getMessage()));
+      return null;
+    }
+    // This comes first, as an ID that is known here says nothing of the other half's rows.
+    if (half != null && !half.hasAll(table.known().current().layout(), share)) {
+      callback.accept(
+          new Answer.Refusal(
+              ErrorCode.STALE_BUCKETS,
+              "%s now has %d buckets. Open the table again, and send the write again under its ID."
+                  .formatted(table.known(), half.buckets())));
       return null;
     }
     Sighting seen = ids.recall(share.id());
@@ -303,6 +315,11 @@ public final class OwnedBucket {
 
   public long epoch() {
     return epoch;
+  }
+
+  /** The N by which its keys are chosen, or 0 if it has never been split. */
+  public int splitUnder() {
+    return half == null ? 0 : half.buckets();
   }
 
   /** The ETag of the bucket record that gave the bucket to this node. */

@@ -24,10 +24,10 @@ public final class OwnedTable {
   private final LogWriter log;
   private final Admission admission;
   private final TableFlusher flusher;
-  private final @Nullable OwnedBucket[] buckets;
+  private @Nullable OwnedBucket[] buckets;
 
   /** For each bucket, the last epoch adopted. An epoch is adopted once, whatever a read says. */
-  private final long[] spentEpochs;
+  private long[] spentEpochs;
 
   final Grants grants;
 
@@ -57,14 +57,18 @@ public final class OwnedTable {
   }
 
   @Nullable OwnedBucket bucket(int number) {
-    return buckets[number];
+    return number < buckets.length ? buckets[number] : null;
   }
 
   boolean spent(int number, long epoch) {
-    return epoch <= spentEpochs[number];
+    return number < spentEpochs.length && epoch <= spentEpochs[number];
   }
 
   void add(OwnedBucket bucket) {
+    if (bucket.splitUnder() > buckets.length) {
+      buckets = Arrays.copyOf(buckets, bucket.splitUnder());
+      spentEpochs = Arrays.copyOf(spentEpochs, bucket.splitUnder());
+    }
     if (buckets[bucket.number()] instanceof OwnedBucket released) {
       remove(released);
     }

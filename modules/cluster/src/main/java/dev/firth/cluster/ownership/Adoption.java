@@ -11,6 +11,7 @@ import dev.firth.cluster.ingest.Ingest;
 import dev.firth.cluster.ownership.BucketRecords.Read;
 import dev.firth.runtime.Futures;
 import dev.firth.store.DamagedException;
+import dev.firth.tables.StreamTable;
 import dev.firth.tables.head.Keys;
 import java.util.concurrent.CompletableFuture;
 
@@ -35,9 +36,13 @@ final class Adoption {
     return context.storage().damage().guard(read.table().name(), () -> attempt(table, read));
   }
 
-  /** A record that seems never to have been written is missing, if the bucket has rows. */
+  /**
+   * A record that seems never to have been written is missing, if the bucket has rows or has been
+   * split.
+   */
   CompletableFuture<Read> confirm(KnownTable table, Read read) {
-    return read.etag() == null && table.current().committed().get(read.bucket()) > 0
+    StreamTable head = table.current();
+    return read.etag() == null && (head.committed(read.bucket()) > 0 || head.doubled())
         ? records.read(read.table(), read.bucket())
         : completedFuture(read);
   }
@@ -46,7 +51,14 @@ final class Adoption {
     BucketRecord record = read.record();
     String etag = requireNonNull(read.etag());
     return ingest
-        .adopt(table, read.bucket(), record.epoch(), record.ids(), etag, () -> compare(table, read))
+        .adopt(
+            table,
+            read.bucket(),
+            record.epoch(),
+            record.buckets(),
+            record.ids(),
+            etag,
+            () -> compare(table, read))
         .exceptionallyCompose(
             error ->
                 Futures.cause(error) instanceof DamagedException
@@ -62,9 +74,7 @@ final class Adoption {
             head -> {
               table.learn(head);
               long committed =
-                  head.orElseThrow(() -> KnownTables.gone(read.table()))
-                      .committed()
-                      .get(read.bucket());
+                  head.orElseThrow(() -> KnownTables.gone(read.table())).committed(read.bucket());
               long start = read.record().ids().through();
               if (committed != start) {
                 throw new DamagedException(

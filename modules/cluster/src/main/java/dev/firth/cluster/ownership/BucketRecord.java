@@ -2,6 +2,7 @@ package dev.firth.cluster.ownership;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.firth.cluster.Member;
 import dev.firth.cluster.Records;
 import dev.firth.ids.IdSnapshot;
@@ -16,9 +17,17 @@ import org.jspecify.annotations.Nullable;
  * @param owner null when the last owner left with nobody to hand over to
  * @param closed whether the table has been dropped, which is final
  * @param ids whose {@code through} is the offset that this epoch starts at
+ * @param buckets the N by which its keys are chosen, or 0 if it has never been split. The bucket
+ *     gets no owner until the table's head has that many.
  */
 public record BucketRecord(
-    int format, long epoch, String nonce, @Nullable Member owner, boolean closed, IdSnapshot ids) {
+    int format,
+    long epoch,
+    String nonce,
+    @Nullable Member owner,
+    boolean closed,
+    IdSnapshot ids,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) int buckets) {
 
   public BucketRecord {
     Records.checkFormat(format);

@@ -28,7 +28,7 @@ public final class BucketRecords {
   static final String PREFIX = "buckets/";
 
   private static final BucketRecord UNBORN =
-      new BucketRecord(Records.FORMAT, 0, "", null, false, IdSnapshot.EMPTY);
+      new BucketRecord(Records.FORMAT, 0, "", null, false, IdSnapshot.EMPTY, 0);
 
   private final Context context;
 
@@ -62,11 +62,23 @@ public final class BucketRecords {
   }
 
   CompletableFuture<Read> handOver(Read from, @Nullable Member to, IdSnapshot ids) {
-    return swap(from, to, false, ids);
+    return swap(from, to, false, ids, from.record().buckets());
+  }
+
+  /** Closes a bucket, leaving the record of its lower half in a table of so many buckets. */
+  CompletableFuture<Read> split(Read from, IdSnapshot ids, int buckets) {
+    return swap(from, null, false, ids.withoutDigests(), buckets);
+  }
+
+  /** Gives the upper half the same record, unless it has one. */
+  CompletableFuture<Read> addUpperHalf(Read lower) {
+    int buckets = lower.record().buckets();
+    Read unborn = new Read(lower.table(), lower.bucket() + buckets / 2, UNBORN, null);
+    return split(unborn, lower.record().ids(), buckets);
   }
 
   CompletableFuture<Read> close(Read from) {
-    return swap(from, null, true, IdSnapshot.EMPTY);
+    return swap(from, null, true, IdSnapshot.EMPTY, 0);
   }
 
   /** Takes a bucket from a retired owner, which never wrote to it. */
@@ -74,22 +86,30 @@ public final class BucketRecords {
     BucketRecord old = from.value();
     BucketRecord next =
         new BucketRecord(
-            Records.FORMAT, old.epoch() + 1, context.loop().nonce(), null, false, old.ids());
+            Records.FORMAT,
+            old.epoch() + 1,
+            context.loop().nonce(),
+            null,
+            false,
+            old.ids(),
+            old.buckets());
     return context.storage().swap(key, from.etag(), Json.write(next)).thenAccept(_ -> {});
   }
 
   /** The record under which a bucket was adopted, as far as a swap needs it. */
   static Read of(OwnedBucket bucket) {
     BucketRecord record =
-        new BucketRecord(Records.FORMAT, bucket.epoch(), "", null, false, IdSnapshot.EMPTY);
+        new BucketRecord(
+            Records.FORMAT, bucket.epoch(), "", null, false, IdSnapshot.EMPTY, bucket.splitUnder());
     return new Read(bucket.table().known().ref(), bucket.number(), record, bucket.recordEtag());
   }
 
   private CompletableFuture<Read> swap(
-      Read from, @Nullable Member owner, boolean closed, IdSnapshot ids) {
+      Read from, @Nullable Member owner, boolean closed, IdSnapshot ids, int buckets) {
     long epoch = from.record().epoch() + 1;
     BucketRecord next =
-        new BucketRecord(Records.FORMAT, epoch, context.loop().nonce(), owner, closed, ids);
+        new BucketRecord(
+            Records.FORMAT, epoch, context.loop().nonce(), owner, closed, ids, buckets);
     return context
         .storage()
         .swap(key(from.table(), from.bucket()), from.etag(), Json.write(next))
@@ -99,7 +119,7 @@ public final class BucketRecords {
         .thenCompose(
             now ->
                 now.record().epoch() < epoch
-                    ? swap(now, owner, closed, ids)
+                    ? swap(now, owner, closed, ids, buckets)
                     : CompletableFuture.completedFuture(now));
   }
 

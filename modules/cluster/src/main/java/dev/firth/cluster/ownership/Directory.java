@@ -13,6 +13,7 @@ import dev.firth.cluster.membership.Roster;
 import dev.firth.cluster.ownership.BucketRecords.Read;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.SharedReads;
+import dev.firth.tables.BucketClosed;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.TableRef;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -47,6 +49,7 @@ public final class Directory {
   private final Map<Member, List<TableRecovery>> sealedLogs = new HashMap<>();
 
   private final SharedReads<String, NodeRecord.State> states;
+  private Consumer<TableRef> onClosed = _ -> {};
 
   public Directory(
       Context context, KnownTables tables, Ingest ingest, Roster roster, Health health) {
@@ -69,7 +72,8 @@ public final class Directory {
 
   /**
    * The bucket's record, which names an owner that may or may not be alive. Fails with {@link
-   * ErrorCode#STALE_TABLE} if the table has been dropped.
+   * ErrorCode#STALE_TABLE} if the table has been dropped, and with {@link BucketClosed} during a
+   * doubling.
    */
   public CompletableFuture<Read> locate(TableRef table, int bucket) {
     return shared(
@@ -78,7 +82,10 @@ public final class Directory {
         () ->
             Futures.both(
                 tables.find(table),
-                records.find(table, bucket),
+                // Whoever names a bucket that is new here has seen the head after its doubling.
+                tables.cached(table) instanceof KnownTable cached && bucket >= cached.buckets()
+                    ? records.read(table, bucket)
+                    : records.find(table, bucket),
                 (known, read) ->
                     adoption.confirm(known, read).thenCompose(sure -> settle(known, sure))));
   }
@@ -95,6 +102,11 @@ public final class Directory {
   /** The bucket's record as it is, with or without an owner. */
   public CompletableFuture<Read> peek(TableRef table, int bucket) {
     return records.find(table, bucket);
+  }
+
+  /** As {@link #peek}, but fails if a record that must exist is missing. */
+  CompletableFuture<Read> peek(KnownTable table, int bucket) {
+    return peek(table.ref(), bucket).thenCompose(read -> adoption.confirm(table, read));
   }
 
   /** The table's other buckets, if it is of the kind that is placed and moved whole. */
@@ -139,16 +151,24 @@ public final class Directory {
     sealedLogs.keySet().retainAll(kept);
   }
 
+  /** The listener hears of each table in which a bucket is found closed for a doubling. */
+  void onClosed(Consumer<TableRef> listener) {
+    onClosed = listener;
+  }
+
   BucketRecords records() {
     return records;
   }
 
-  private CompletableFuture<Read> settle(KnownTable table, Read read) {
+  CompletableFuture<Read> settle(KnownTable table, Read read) {
     BucketRecord record = read.record();
     Member owner = record.owner();
     if (record.closed()) {
       table.learn(Optional.empty());
       throw KnownTables.gone(table.ref());
+    }
+    if (record.buckets() > table.buckets()) {
+      return settleSplit(table, read);
     }
     if (owner == null) {
       return assign(table, read);
@@ -163,6 +183,25 @@ public final class Directory {
       return completedFuture(read);
     }
     return retired(owner).thenCompose(is -> is ? assign(table, read) : completedFuture(read));
+  }
+
+  /** Only the head can tell whether the doubling that split this bucket is over. */
+  private CompletableFuture<Read> settleSplit(KnownTable table, Read read) {
+    int buckets = read.record().buckets();
+    return context
+        .streams()
+        .load(table.ref())
+        .thenCompose(
+            head -> {
+              table.learn(head);
+              if (head.isEmpty()) {
+                throw KnownTables.gone(table.ref());
+              } else if (buckets > table.buckets()) {
+                onClosed.accept(table.ref());
+                throw new BucketClosed(table.ref(), buckets / 2, read.record().ids().through());
+              }
+              return settle(table, read);
+            });
   }
 
   /** No heir will hand on a bucket that was given to a node just as it died. */
@@ -209,7 +248,7 @@ public final class Directory {
   }
 
   /** Starts the work, unless it is running already. */
-  private static <K, V> CompletableFuture<V> shared(
+  static <K, V> CompletableFuture<V> shared(
       Map<K, CompletableFuture<V>> running, K key, Supplier<CompletableFuture<V>> work) {
     CompletableFuture<V> result = running.get(key);
     if (result == null) {

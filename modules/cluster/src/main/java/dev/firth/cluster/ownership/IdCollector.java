@@ -158,6 +158,7 @@ public final class IdCollector {
             found -> {
               Stored<BucketRecord> record = Stored.require(key, found, BucketRecord.class);
               name(record.value().ids());
+              unsure |= splitMeanwhile(key, record.value());
               return state(record.value().owner())
                   .thenCompose(
                       state -> {
@@ -172,6 +173,14 @@ public final class IdCollector {
                             : Futures.done();
                       });
             });
+  }
+
+  /** A doubling copies names to new records, which the pass may have listed too early to see. */
+  private boolean splitMeanwhile(String key, BucketRecord record) {
+    String table = key.substring(0, key.lastIndexOf('/') + 1);
+    return record.buckets() > 0
+        && committed.containsKey(table + 0)
+        && !committed.containsKey(table + (record.buckets() - 1));
   }
 
   private CompletableFuture<NodeRecord.State> state(@Nullable Member owner) {

@@ -15,6 +15,7 @@ import dev.firth.ids.IdSnapshot;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
 import dev.firth.tables.Ticks;
+import dev.firth.wire.TableRef;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -46,6 +47,11 @@ public final class Mover {
    * @param lightLoad its buckets that are lighter than this do not count, as it can pass them on
    */
   record Offer(String incarnation, long load, long ceiling, long lightLoad) {}
+
+  /** Replaces the record of a bucket whose rows are committed and whose write IDs are stored. */
+  private interface Swap {
+    CompletableFuture<BucketRecords.Read> replace(OwnedBucket bucket, IdSnapshot ids);
+  }
 
   private final Context context;
   private final Ingest ingest;
@@ -81,12 +87,32 @@ public final class Mover {
         .handle((answer, error) -> error == null && Json.read(answer, Boolean.class));
   }
 
+  CompletableFuture<Void> move(
+      List<OwnedBucket> chosen, Function<OwnedBucket, Optional<Member>> to, String cause) {
+    return giveUp(
+        chosen,
+        (bucket, ids) ->
+            directory
+                .records()
+                .handOver(BucketRecords.of(bucket), to.apply(bucket).orElse(null), ids),
+        cause);
+  }
+
+  /** Closes those of this node's buckets of a table that have yet to be split under this N. */
+  CompletableFuture<Void> split(TableRef table, int buckets) {
+    return giveUp(
+        ingest.buckets().stream()
+            .filter(b -> b.table().known().ref().equals(table) && b.splitUnder() < buckets)
+            .toList(),
+        (bucket, ids) -> directory.records().split(BucketRecords.of(bucket), ids, buckets),
+        table + " was doubled");
+  }
+
   /**
    * Hands buckets on. They never accept again here, whatever becomes of the swap; and if it cannot
    * be finished the incarnation ends, so that its heirs finish it.
    */
-  CompletableFuture<Void> move(
-      List<OwnedBucket> chosen, Function<OwnedBucket, Optional<Member>> to, String cause) {
+  private CompletableFuture<Void> giveUp(List<OwnedBucket> chosen, Swap swap, String cause) {
     List<OwnedBucket> buckets = chosen.stream().filter(OwnedBucket::accepting).toList();
     if (buckets.isEmpty()) {
       return Futures.done();
@@ -107,7 +133,7 @@ public final class Mover {
                     .thenCompose(
                         all ->
                             Futures.map(
-                                table.getValue(), i -> handOver(buckets.get(i), to, all.get(i))))
+                                table.getValue(), i -> handOver(buckets.get(i), swap, all.get(i))))
                     .thenAccept(directory.news()::announce)
                     .exceptionallyCompose(
                         error ->
@@ -152,11 +178,9 @@ public final class Mover {
   }
 
   private CompletableFuture<BucketRecords.Read> handOver(
-      OwnedBucket bucket, Function<OwnedBucket, Optional<Member>> to, IdSnapshot ids) {
+      OwnedBucket bucket, Swap swap, IdSnapshot ids) {
     bucket.table().flusher().release(bucket.number());
-    return directory
-        .records()
-        .handOver(BucketRecords.of(bucket), to.apply(bucket).orElse(null), ids)
+    return swap.replace(bucket, ids)
         .thenApply(
             read -> {
               bucket.table().remove(bucket);

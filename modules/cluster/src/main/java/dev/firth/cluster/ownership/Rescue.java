@@ -142,7 +142,7 @@ final class Rescue {
   private CompletableFuture<Flush> share(StreamTable head, DeadLog log, List<Part> piece) {
     if (piece.stream()
         .flatMap(part -> part.entries().stream())
-        .anyMatch(e -> e.offset() < head.committed().get(e.bucket()))) {
+        .anyMatch(e -> e.offset() < head.committed(e.bucket()))) {
       return flush(head, log, piece);
     }
     return shared
@@ -166,7 +166,7 @@ final class Rescue {
     List<List<Part>> pieces = new ArrayList<>();
     long room = 0;
     for (Part part : parts) {
-      if (part.entries().stream().anyMatch(e -> e.offset() >= head.committed().get(e.bucket()))) {
+      if (part.entries().stream().anyMatch(e -> e.offset() >= head.committed(e.bucket()))) {
         if (room <= 0) {
           pieces.add(new ArrayList<>());
           room = FlushWriter.FLUSH_BYTES / 2 / context.loop().scale();
@@ -196,7 +196,7 @@ final class Rescue {
   private static List<LoggedRows> uncommitted(StreamTable head, List<List<LoggedRows>> parts) {
     return parts.stream()
         .flatMap(List::stream)
-        .filter(share -> share.offset() >= head.committed().get(share.bucket()))
+        .filter(share -> share.offset() >= head.committed(share.bucket()))
         .toList();
   }
 }

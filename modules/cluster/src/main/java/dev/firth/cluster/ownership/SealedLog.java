@@ -200,7 +200,7 @@ final class SealedLog {
 
   private CompletableFuture<Read> handOn(Read read, IdSnapshot ids, StreamTable head) {
     Directory directory = tools.directory();
-    long committed = head.committed().get(read.bucket());
+    long committed = head.committed(read.bucket());
     if (committed < ids.through()) {
       throw new IllegalStateException(
           "Bucket %d of %s is committed to %d, short of %d"

@@ -22,7 +22,8 @@ import java.util.stream.IntStream;
 public final class Atlas {
   private static final long MAP_FRESH_MS = 500;
 
-  private record Cached(long readMs, CompletableFuture<List<BucketRecords.Read>> reads) {}
+  private record Cached(
+      int buckets, long readMs, CompletableFuture<List<BucketRecords.Read>> reads) {}
 
   private final Context context;
   private final Directory directory;
@@ -37,7 +38,7 @@ public final class Atlas {
   /** Every bucket's owner. A bucket that has none is given one. */
   public CompletableFuture<BucketMap> map(StreamTable table, String committer) {
     Cached cached = maps.get(table.ref());
-    if (cached == null || stale(cached)) {
+    if (cached == null || stale(cached) || cached.buckets() != table.layout().buckets()) {
       cached = read(table.layout().buckets(), bucket -> directory.locate(table.ref(), bucket));
       maps.put(table.ref(), cached);
     }
@@ -59,7 +60,9 @@ public final class Atlas {
 
   private Cached read(int buckets, Function<Integer, CompletableFuture<BucketRecords.Read>> read) {
     return new Cached(
-        context.loop().nowMs(), Futures.map(IntStream.range(0, buckets).boxed().toList(), read));
+        buckets,
+        context.loop().nowMs(),
+        Futures.map(IntStream.range(0, buckets).boxed().toList(), read));
   }
 
   private boolean stale(Cached cached) {

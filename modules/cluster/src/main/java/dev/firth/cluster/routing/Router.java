@@ -208,6 +208,13 @@ public final class Router {
     return settled.contains(place.afterTicket()) ? share.at(Place.first(place.ticket())) : share;
   }
 
+  /** Every client and every way in looks a table up again when it is told that it is stale. */
+  private static Answer forClient(Answer answer) {
+    return answer instanceof Answer.Refusal refusal && refusal.code() == ErrorCode.STALE_BUCKETS
+        ? new Answer.Refusal(ErrorCode.STALE_TABLE, refusal.message())
+        : answer;
+  }
+
   private record Noting(Tickets settled, long ticket, Consumer<Answer> sender)
       implements Consumer<Answer> {
     @Override
@@ -217,7 +224,7 @@ public final class Router {
       if (!(answer instanceof Answer.Refusal refusal) || refusal.code() == ErrorCode.ID_REUSED) {
         settled.add(ticket);
       }
-      sender.accept(answer);
+      sender.accept(forClient(answer));
     }
   }
 

@@ -226,7 +226,7 @@ class AdmissionTest {
 
   private OwnedBucket adopt(int table, int number) {
     TableRef ref = new TableRef(new UUID(1, table), new TableName("a", "t" + table));
-    var _ = ingest.adopt(Fixtures.table(ref), number, 1, IdSnapshot.EMPTY, "", Futures::done);
+    var _ = ingest.adopt(Fixtures.table(ref), number, 1, 0, IdSnapshot.EMPTY, "", Futures::done);
     loop.advance(10);
     return ingest.accepting(ref, number);
   }

@@ -1,6 +1,7 @@
 package dev.firth.server.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -46,7 +47,11 @@ final class TableApi {
   record Address(String url, String flightUrl) {}
 
   /** A key that is a JSON number arrives as its text, with every digit. */
-  record Question(@Nullable Integer bucket, @Nullable String key, @Nullable List<String> ids) {}
+  record Question(
+      @Nullable Integer bucket,
+      @Nullable Integer buckets,
+      @Nullable String key,
+      @Nullable List<String> ids) {}
 
   private final Node node;
   private final Targets targets;
@@ -135,6 +140,13 @@ final class TableApi {
     }
     if (bucket == null || bucket < 0 || bucket >= layout.buckets()) {
       throw invalid("Give a 'key', or a 'bucket' from 0 to " + (layout.buckets() - 1));
+    }
+    int askedUnder = requireNonNullElse(question.buckets(), target.table().firstBuckets());
+    if (askedUnder != layout.buckets()) {
+      throw new FirthException(
+          ErrorCode.CONFLICT,
+          "%s now has %d buckets. Give a 'key', or that number as 'buckets' beside the 'bucket'"
+              .formatted(target.table().ref(), layout.buckets()));
     }
     return bucket;
   }

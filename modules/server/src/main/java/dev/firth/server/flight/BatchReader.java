@@ -35,7 +35,10 @@ final class BatchReader {
 
   /** Whether a new reader could take over: it would lack the dictionaries seen so far. */
   boolean canRebindTo(Target other) {
-    return !sawDictionary && other.table().ref().equals(target.table().ref());
+    // A stream's order is kept for each bucket, so it cannot follow a doubling.
+    return !sawDictionary
+        && other.table().ref().equals(target.table().ref())
+        && other.table().layout().buckets() == target.table().layout().buckets();
   }
 
   /**

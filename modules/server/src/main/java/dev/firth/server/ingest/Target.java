@@ -8,6 +8,7 @@ public record Target(StreamTable table, RowSchema schema) {
   public boolean hasSchemaOf(StreamTable other) {
     return table.ref().equals(other.ref())
         && table.layout().schemaId() == other.layout().schemaId()
+        && table.layout().buckets() == other.layout().buckets()
         && table.layout().spec().equals(other.layout().spec());
   }
 }

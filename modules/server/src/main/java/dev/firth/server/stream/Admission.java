@@ -58,7 +58,7 @@ final class Admission {
   void admit(Ask ask, int tag) {
     caller.require(Access.Scope.WRITE, ask.table().name());
     int buckets = server.schemas.buckets(ask.table());
-    if (buckets > 0) {
+    if (ask.bucket() < buckets) {
       checkAndSubmit(ask, buckets, tag);
       return;
     }
@@ -67,7 +67,7 @@ final class Admission {
     Futures.on(
         server
             .schemas
-            .loadBuckets(ask.table())
+            .loadBuckets(ask)
             .whenComplete((_, _) -> memory.release())
             .thenAccept(loaded -> checkAndSubmit(ask, loaded, tag)),
         _ -> {},
@@ -82,7 +82,7 @@ final class Admission {
   }
 
   private void checkAndSubmit(Share share, RowSchema schema, int tag) {
-    schema.check(share.rows(), share.rowCount(), share.bucket());
+    schema.check(share.rows(), share.rowCount(), server.schemas.firstBucket(share));
     caller.requireOwnRows(schema, share.rows(), share.rowCount());
     server.relay.submit(share, forwarded, answers, tag);
   }

@@ -6,6 +6,7 @@ import dev.firth.rows.RowSchema;
 import dev.firth.runtime.Futures;
 import dev.firth.server.ingest.Targets;
 import dev.firth.tables.StreamTable;
+import dev.firth.wire.Ask;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.Share;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The schemas that shares have lately named. A table's UUID and a schema's ID mean the same for
  * ever, so an entry is never stale; that its table has been dropped is found out further on.
+ *
+ * <p>A sender may have split its write under any N that the table has had. So rows are checked here
+ * by the first N, and the bucket's owner checks the rest.
  */
 final class Schemas {
   private static final long UNUSED_MS = 300_000;
@@ -29,12 +33,13 @@ final class Schemas {
   private static final class Entry {
     final TableRef table;
     final Map<Integer, RowSchema> schemas = new HashMap<>(2);
-    final int buckets;
+    final int firstBuckets;
+    int buckets;
     long unusedMs;
 
     Entry(StreamTable described) {
       table = described.ref();
-      buckets = described.layout().buckets();
+      firstBuckets = described.firstBuckets();
     }
   }
 
@@ -52,14 +57,22 @@ final class Schemas {
     return entry == null ? null : entry.table;
   }
 
-  /** The share's schema, if it is known. */
+  /** The share's schema, if that and its bucket are known. */
   @Nullable RowSchema of(Share share) {
     Entry entry = entries.get(share.table().uuid());
-    if (entry == null) {
+    if (entry == null || share.bucket() >= entry.buckets) {
       return null;
     }
     entry.unusedMs = 0;
     return entry.schemas.get(share.schemaId());
+  }
+
+  /** The bucket that the share's rows have under the table's first N, if its own exists. */
+  int firstBucket(Share share) {
+    return entries.get(share.table().uuid()) instanceof Entry entry
+            && share.bucket() < entry.buckets
+        ? share.bucket() % entry.firstBuckets
+        : share.bucket();
   }
 
   /** How many buckets the table has, or 0 if it is not known. */
@@ -68,16 +81,25 @@ final class Schemas {
     return entry == null ? 0 : entry.buckets;
   }
 
-  CompletableFuture<Integer> loadBuckets(TableRef table) {
-    return load(table, _ -> true).thenApply(found -> remember(found).buckets);
+  CompletableFuture<Integer> loadBuckets(Ask ask) {
+    return load(ask.table(), found -> ask.bucket() < found.layout().buckets())
+        .thenApply(found -> remember(found).buckets);
   }
 
   CompletableFuture<RowSchema> load(Share share) {
     int id = share.schemaId();
-    return load(share.table(), found -> found.layout().schemas().containsKey(id))
+    return load(
+            share.table(),
+            found ->
+                found.layout().schemas().containsKey(id)
+                    && share.bucket() < found.layout().buckets())
         .thenApply(
             found ->
-                remember(found).schemas.computeIfAbsent(id, _ -> RowSchema.of(found.layout(), id)));
+                remember(found)
+                    .schemas
+                    .computeIfAbsent(
+                        id,
+                        _ -> RowSchema.of(found.layout().withBuckets(found.firstBuckets()), id)));
   }
 
   /** Finds the table, and checks that it has the name that the sender gives. */
@@ -107,7 +129,9 @@ final class Schemas {
   }
 
   private Entry remember(StreamTable table) {
-    return entries.computeIfAbsent(table.ref().uuid(), _ -> new Entry(table));
+    Entry entry = entries.computeIfAbsent(table.ref().uuid(), _ -> new Entry(table));
+    entry.buckets = Math.max(entry.buckets, table.layout().buckets());
+    return entry;
   }
 
   /** The name is free, or belongs to a table that takes no streams. */

@@ -8,12 +8,24 @@ import java.util.UUID;
 
 /** The truth about one bucket, as the store's contents define it. */
 final class History {
+  /** A split of this bucket, and the epoch that closed it for that. */
+  record Split(History upper, long epoch) {}
+
   final UUID table;
   final int bucket;
   final Map<String, Write> sent = new HashMap<>();
 
   /** For each offset, the write that a log's durable prefix has put there. */
   final List<Write> rows = new ArrayList<>();
+
+  /** Its splits, by the N that each led to. */
+  final Map<Integer, Split> splits = new HashMap<>();
+
+  /** The N that it was last split under, or 0. */
+  int splitUnder;
+
+  /** Its first offset. The rows below are those of the bucket that it was split from. */
+  int start;
 
   long committed;
   long epoch;

@@ -1,7 +1,10 @@
 package dev.firth.sim.check;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.firth.sim.world.World;
 import dev.firth.wire.Answer;
+import dev.firth.wire.BucketHash;
 import dev.firth.wire.TableName;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -10,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** What clients sent and were told, checked at once against what the store holds. */
@@ -22,6 +26,7 @@ public final class Ledger {
   private final List<Bulk> bulks = new ArrayList<>();
   private final Map<TableName, UUID> tablesByName = new HashMap<>();
   private final Map<UUID, Long> versions = new HashMap<>();
+  private final Map<UUID, Integer> buckets = new HashMap<>();
   private final Set<UUID> dropped = new HashSet<>();
   private final Set<UUID> replaced = new HashSet<>();
   private final Set<String> metadataFiles = new HashSet<>();
@@ -36,24 +41,48 @@ public final class Ledger {
     return deadlines;
   }
 
-  /** {@code previous} is the write before it on the same stream. */
-  public Write newWrite(UUID table, int bucket, String id, int rows, @Nullable Write previous) {
-    Write write = new Write(history(table, bucket), id, writes, rows, previous);
+  /**
+   * {@code previous} is the write before it on the same stream, which splits by {@code buckets}.
+   */
+  public Write newWrite(
+      UUID table, int bucket, int buckets, String id, int rows, @Nullable Write previous) {
+    long[] keys = new long[rows];
+    for (int row = 0; row < rows; row++) {
+      // Every other write has one key, and the rest have several.
+      keys[row] = writes * Write.MAX_ROWS + (writes % 2 == 0 ? 0 : (long) row * buckets);
+      while (BucketHash.bucket(BucketHash.ofLong(keys[row]), buckets) != bucket) {
+        keys[row]++;
+      }
+    }
+    int[] all = IntStream.range(0, rows).toArray();
+    Write write = new Write(history(table, bucket), id, writes, all, keys, previous);
     writes += Math.ceilDiv(rows, Write.MAX_ROWS);
-    write.history.sent.put(id, write);
+    Splits.enter(write, buckets);
     return write;
   }
 
   public void sending(Write write) {
     if (write.sentMs < 0) {
-      write.sentMs = world.nowMs();
-      write.sentWallMs = world.wallMs();
-      write.sentAfterReplacement = replaced.contains(write.history.table);
+      noteSent(write);
       deadlines.sent(write);
     }
   }
 
+  private void noteSent(Write write) {
+    write.sentMs = world.nowMs();
+    write.sentWallMs = world.wallMs();
+    write.sentAfterReplacement = replaced.contains(write.history.table);
+    write.halves.forEach(this::noteSent);
+  }
+
   public void acknowledged(Write write, Answer.Ack ack) {
+    if (!write.halves.isEmpty() && ack.epoch() > write.splitEpoch) {
+      if (write.half(1).rowCount > 0) {
+        world.fail("P2 not lost", write + " has rows of the upper half, and the lower took it");
+      }
+      acknowledged(write.half(0), ack);
+      return;
+    }
     world.digest(write.serial);
     if (write.sentAfterReplacement) {
       world.fail("P2 not lost", write + " was acknowledged after another table took the name");
@@ -61,6 +90,8 @@ public final class Ledger {
       world.mark("a write races its table's drop");
     } else if (!write.durable()) {
       world.fail("P1 durable", write + " was acknowledged, but is in no log's unbroken prefix");
+    } else if (write.inherited && !(ack.duplicate() && ack.offset() == Answer.Ack.NO_OFFSET)) {
+      world.fail("P3 offset", write + " was logged before its bucket was split, but got " + ack);
     } else if (ack.rows() != write.rowCount
         || (ack.offset() != write.offset
             && !(ack.duplicate() && ack.offset() == Answer.Ack.NO_OFFSET))) {
@@ -69,7 +100,9 @@ public final class Ledger {
       world.fail(
           "P6 one owner", write + " was logged in epoch " + write.epoch + ", but got " + ack);
     }
-    if (ack.duplicate()) {
+    if (write.inherited) {
+      world.mark("a half knows an ID");
+    } else if (ack.duplicate()) {
       world.mark(ack.epoch() > write.epoch ? "a successor knows an ID" : "an owner knows an ID");
     }
     if (!write.acknowledged()) {
@@ -81,9 +114,14 @@ public final class Ledger {
 
   /** Takes the answer to "has this been written?", given whether it had been when we asked. */
   public void toldWritten(Write write, boolean acknowledgedBefore, boolean answer) {
-    if (!dropped(write.history.table) && (answer ? !write.durable() : acknowledgedBefore)) {
+    if (!dropped(write.history.table) && (answer ? !logged(write) : acknowledgedBefore)) {
       world.fail("P2 written", "asked whether " + write + " is written, a node said " + answer);
     }
+  }
+
+  /** A bucket that has been split answers for its lower half. */
+  private static boolean logged(Write write) {
+    return write.durable() || (!write.halves.isEmpty() && logged(write.half(0)));
   }
 
   public Bulk newImport(int rows) {
@@ -128,6 +166,25 @@ public final class Ledger {
 
   History history(UUID table, int bucket) {
     return histories.computeIfAbsent(new Key(table, bucket), _ -> new History(table, bucket));
+  }
+
+  int buckets(UUID table) {
+    return buckets.getOrDefault(table, 0);
+  }
+
+  /** Nobody may learn of a doubling until every bucket has been split. */
+  void publishBuckets(UUID table, int count) {
+    int before = requireNonNullElse(buckets.put(table, count), 0);
+    for (int bucket = 0; bucket < before && count != before; bucket++) {
+      if (count != 2 * before || !history(table, bucket).splits.containsKey(count)) {
+        world.fail(
+            "a split is whole",
+            "the head has " + count + " buckets, ahead of " + history(table, bucket));
+      }
+    }
+    if (before > 0 && count > before) {
+      world.mark("a table is doubled");
+    }
   }
 
   Bulk bulk(int number) {

@@ -71,7 +71,16 @@ final class RecordChecker {
   void bucketChanged(UUID table, int bucket, byte[] bytes) {
     BucketRecord next = Json.read(bytes, BucketRecord.class);
     History history = ledger.history(table, bucket);
-    if (next.owner() != null && !nodes.containsKey(next.owner().id())) {
+    if (history.epoch == 0 && next.buckets() > 0 && bucket >= next.buckets() / 2) {
+      Splits.split(
+          world, ledger.history(table, bucket - next.buckets() / 2), history, next.buckets());
+    }
+    boolean splits = next.buckets() != history.splitUnder && !next.closed();
+    if (splits && (next.owner() != null || next.buckets() < history.splitUnder)) {
+      world.fail("a split is whole", history + " became " + next);
+    } else if (next.owner() != null && next.buckets() > ledger.buckets(table)) {
+      world.fail("a split is whole", history + " got an owner before the head was doubled");
+    } else if (next.owner() != null && !nodes.containsKey(next.owner().id())) {
       world.fail(
           "every owner has heirs", history + " went to " + next.owner() + ", which has no record");
     } else if (next.epoch() != history.epoch + 1) {
@@ -91,6 +100,7 @@ final class RecordChecker {
           old.state() == NodeRecord.State.LIVE ? "a planned move" : "a bucket is taken over");
     }
     history.epoch = next.epoch();
+    history.splitUnder = splits ? next.buckets() : history.splitUnder;
     history.owner = next.owner() == null ? "" : next.owner().id();
     checkpointed.remove(history);
     recorded.put(history, next.ids());

@@ -109,6 +109,7 @@ final class TableChecker {
   }
 
   private void published(HeadView head, UUID uuid, Table table) {
+    ledger.publishBuckets(uuid, head.offsets().size());
     if (!head.checkpoint().equals(table.checkpoint)) {
       byte[] metadata = store.peek(head.checkpoint());
       if (metadata == null) {
@@ -175,7 +176,11 @@ final class TableChecker {
   private void requireWhole(UUID uuid, Table table, int buckets, Map<Integer, BitSet> lanes) {
     for (int bucket = 0; bucket < buckets; bucket++) {
       History history = ledger.history(uuid, bucket);
-      BitSet rows = lanes.getOrDefault(bucket, new BitSet());
+      BitSet rows = (BitSet) lanes.getOrDefault(bucket, new BitSet()).clone();
+      if (rows.previousSetBit(history.start - 1) >= 0) {
+        world.fail("P2 once", history + " starts at " + history.start + ", but has " + rows);
+      }
+      rows.set(0, history.start);
       int end = rows.length();
       boolean splitsAWrite = end < history.rows.size() && history.rows.get(end).offset != end;
       if (rows.cardinality() != end || splitsAWrite) {

@@ -1,5 +1,9 @@
 package dev.firth.sim.check;
 
+import dev.firth.wire.BucketHash;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One write to one bucket, and what has become of it. */
@@ -20,11 +24,33 @@ public final class Write {
   long offset = -1;
   long epoch;
 
-  Write(History history, String id, long serial, int rowCount, @Nullable Write previous) {
+  /** Which rows of the original write it has, and their keys. */
+  private final int[] originals;
+
+  private final long[] keys;
+
+  /** Its lower and upper halves once its bucket is split, of which one may have no rows. */
+  List<Write> halves = List.of();
+
+  /** The epoch that closed its bucket. */
+  long splitEpoch;
+
+  /** Whether it is half of a write that was logged before the split. */
+  boolean inherited;
+
+  Write(
+      History history,
+      String id,
+      long serial,
+      int[] originals,
+      long[] keys,
+      @Nullable Write previous) {
+    this.originals = originals;
+    this.keys = keys;
     this.history = history;
     this.id = id;
     this.serial = serial;
-    this.rowCount = rowCount;
+    this.rowCount = originals.length;
     this.previous = previous;
   }
 
@@ -38,11 +64,46 @@ public final class Write {
 
   /** What the column {@code value} holds in one of its rows. No other row has the same. */
   public long value(int row) {
-    return serial * MAX_ROWS + row;
+    return serial * MAX_ROWS + originals[row];
+  }
+
+  public long key(int row) {
+    return keys[row];
+  }
+
+  public boolean isSplit() {
+    return !halves.isEmpty();
+  }
+
+  /** The lower (0) or upper (1) half, once its bucket has been split. */
+  public Write half(int which) {
+    return halves.get(which);
+  }
+
+  /** Its rows that fall in a bucket that has just been split from its own. */
+  Write rowsFor(History half, int buckets, @Nullable Write after) {
+    int[] own =
+        IntStream.range(0, rowCount)
+            .filter(row -> BucketHash.bucket(BucketHash.ofLong(keys[row]), buckets) == half.bucket)
+            .toArray();
+    Write part =
+        new Write(
+            half,
+            id,
+            serial,
+            IntStream.of(own).map(row -> originals[row]).toArray(),
+            IntStream.of(own).mapToLong(row -> keys[row]).toArray(),
+            after);
+    part.sentMs = sentMs;
+    part.sentWallMs = sentWallMs;
+    part.sentAfterReplacement = sentAfterReplacement;
+    part.inherited = durable();
+    part.offset = offset;
+    return part;
   }
 
   public boolean acknowledged() {
-    return ackedMs >= 0;
+    return ackedMs >= 0 || inHalves(Write::acknowledged);
   }
 
   public boolean durable() {
@@ -50,7 +111,11 @@ public final class Write {
   }
 
   public boolean visible() {
-    return durable() && offset < history.committed;
+    return durable() ? offset < history.committed : inHalves(Write::visible);
+  }
+
+  private boolean inHalves(Predicate<Write> holds) {
+    return !halves.isEmpty() && halves.stream().allMatch(h -> h.rowCount == 0 || holds.test(h));
   }
 
   @Override

@@ -103,6 +103,39 @@ public final class Admin {
         });
   }
 
+  /** Doubles the buckets, as {@code firth table alter} does. */
+  public void doubleBuckets(TableName name) {
+    running++;
+    api.catalog(
+        "GET",
+        path(name) + "?snapshots=refs",
+        "",
+        loaded -> {
+          if (!loaded.ok()) {
+            done("load", loaded, 404);
+            return;
+          }
+          JsonNode metadata = loaded.body().path("metadata");
+          String change =
+              """
+    {"requirements": [{"type": "assert-table-uuid", "uuid": "%s"}],
+     "updates": [{"action": "set-properties", "updates": {"firth.buckets": "%d"}}]}"""
+                  .formatted(
+                      metadata.path("table-uuid").asText(),
+                      2 * metadata.path("properties").path("firth.buckets").asInt());
+          // Other doublings may have overtaken this one, which would then undo them.
+          api.catalog(
+              "POST",
+              path(name),
+              change,
+              reply ->
+                  done(
+                      "doubling",
+                      reply,
+                      reply.body().toString().contains("except to double") ? 400 : 409));
+        });
+  }
+
   private String schemaChange(JsonNode metadata) {
     int current = metadata.path("current-schema-id").asInt();
     int lastColumn = metadata.path("last-column-id").asInt();

@@ -2,7 +2,6 @@ package dev.firth.sim.load;
 
 import dev.firth.rows.StreamLayout;
 import dev.firth.sim.check.Write;
-import dev.firth.wire.BucketHash;
 import dev.firth.wire.RowWriter;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -22,13 +21,10 @@ final class Rows {
   private Rows() {}
 
   /** A retry carries the same rows, so a column added since the {@code first} try stays null. */
-  static ByteBuffer encode(StreamLayout layout, Schema first, int bucket, Write write) {
+  static ByteBuffer encode(StreamLayout layout, Schema first, Write write) {
     List<Types.NestedField> columns =
         layout.schema().columns().stream().filter(c -> !c.name().startsWith("_")).toList();
-    long key = write.value(0);
-    while (BucketHash.bucket(BucketHash.ofLong(key), layout.buckets()) != bucket) {
-      key++;
-    }
+
     RowWriter out = new RowWriter(32 * write.rowCount());
     for (int row = 0; row < write.rowCount(); row++) {
       int bitmap = out.putBitmap(columns.size());
@@ -38,7 +34,7 @@ final class Rows {
         }
         long cell =
             switch (columns.get(i).name()) {
-              case "key" -> key;
+              case "key" -> write.key(row);
               case "check" -> ~write.value(row);
               default -> write.value(row);
             };

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One client's pipeline to one bucket. After a refusal or a silence it sends everything that is
  * unacknowledged again, in order, to any node, while the earlier copies may still be on their way.
+ * When it learns of a doubling, it passes each write's halves on to two streams of their own.
  */
 public final class Stream {
   private static final long TIMEOUT_MS = 2_500;
@@ -30,10 +31,12 @@ public final class Stream {
   private final Clients clients;
   private final World world;
   private final int bucket;
+  private final int buckets;
   private final boolean seeksOwner;
   private final List<Queued> queue = new ArrayList<>();
-  private final Map<String, Schema> firstSchemas = new HashMap<>();
+  private final Map<String, Schema> firstSchemas;
   private final List<Write> acknowledged = new ArrayList<>();
+  private List<Stream> halves = List.of();
   private StreamTable table;
   private String node;
   private String owner = "";
@@ -45,6 +48,18 @@ public final class Stream {
   private long timeoutMs = TIMEOUT_MS;
 
   public Stream(Clients clients, StreamTable table, int bucket, boolean seeksOwner) {
+    this(clients, table, bucket, table.layout().buckets(), seeksOwner, new HashMap<>());
+  }
+
+  private Stream(
+      Clients clients,
+      StreamTable table,
+      int bucket,
+      int buckets,
+      boolean seeksOwner,
+      Map<String, Schema> firstSchemas) {
+    this.buckets = buckets;
+    this.firstSchemas = firstSchemas;
     this.clients = clients;
     this.world = clients.world();
     this.table = table;
@@ -54,7 +69,7 @@ public final class Stream {
   }
 
   public boolean full() {
-    return queue.size() >= WINDOW;
+    return queue.size() >= WINDOW || halves.stream().anyMatch(Stream::full);
   }
 
   /**
@@ -64,6 +79,45 @@ public final class Stream {
   public void describe(StreamTable found) {
     if (found.layout().schemaId() >= table.layout().schemaId()) {
       table = found;
+    }
+    if (halves.isEmpty() && found.layout().buckets() > buckets) {
+      split();
+    }
+    halves.forEach(half -> half.describe(found));
+  }
+
+  private void split() {
+    halves = List.of(half(bucket), half(bucket + buckets));
+    for (int which = 0; which < 2; which++) {
+      for (Write old : acknowledged) {
+        if (old.half(which).rowCount() > 0) {
+          halves.get(which).acknowledged.add(old.half(which));
+        }
+      }
+    }
+    List<Queued> unanswered = List.copyOf(queue);
+    queue.clear();
+    sent = 0;
+    unanswered.forEach(queued -> enqueue(queued.write()));
+  }
+
+  private Stream half(int number) {
+    Stream half = new Stream(clients, table, number, 2 * buckets, seeksOwner, firstSchemas);
+    half.ticketed = ticketed;
+    half.timeoutMs = timeoutMs;
+    return half;
+  }
+
+  private void enqueue(Write write) {
+    if (halves.isEmpty()) {
+      last = write;
+      queue.add(new Queued(write, share(write), newTicket()));
+      pump();
+    }
+    for (int which = 0; which < halves.size(); which++) {
+      if (write.half(which).rowCount() > 0) {
+        halves.get(which).enqueue(write.half(which));
+      }
     }
   }
 
@@ -90,16 +144,18 @@ public final class Stream {
   }
 
   public Write write(String id, int rows) {
-    Write write = clients.ledger().newWrite(table.ref().uuid(), bucket, id, rows, last);
+    Write write = clients.ledger().newWrite(table.ref().uuid(), bucket, buckets, id, rows, last);
     last = write;
-    queue.add(new Queued(write, share(write), newTicket()));
-    pump();
+    firstSchemas.put(id, table.layout().schema());
+    enqueue(write);
     return write;
   }
 
   /** Sends an acknowledged write once more down the pipeline, among the new ones. */
   public void repeatInLine() {
-    if (ticketed && !acknowledged.isEmpty()) {
+    if (!halves.isEmpty()) {
+      world.pick(halves).repeatInLine();
+    } else if (ticketed && !acknowledged.isEmpty()) {
       Write old = world.chance(0.5) ? acknowledged.getLast() : world.pick(acknowledged);
       queue.add(new Queued(old, share(old), newTicket()));
       pump();
@@ -108,9 +164,12 @@ public final class Stream {
 
   /** Sends an acknowledged write once more, in the newest schema, or asks whether it is written. */
   public void repeatAny() {
-    if (!acknowledged.isEmpty() && world.chance(0.8)) {
+    // Some repeats go on being split under the old N.
+    if (!halves.isEmpty() && world.chance(0.7)) {
+      world.pick(halves).repeatAny();
+    } else if (!acknowledged.isEmpty() && world.chance(0.8)) {
       repeat(world.chance(0.3) ? acknowledged.getLast() : world.pick(acknowledged), _ -> {});
-    } else if (last != null) {
+    } else if (last != null && halves.isEmpty()) {
       ask(acknowledged.isEmpty() || world.chance(0.5) ? last : acknowledged.getLast());
     }
   }
@@ -136,7 +195,7 @@ public final class Stream {
         Place.ALONE,
         table.layout().schemaId(),
         write.rowCount(),
-        Rows.encode(table.layout(), first, bucket, write));
+        Rows.encode(table.layout(), first, write));
   }
 
   private long newTicket() {
@@ -182,7 +241,17 @@ public final class Stream {
       case Answer.Ack ack -> clients.ledger().acknowledged(write, ack);
       case Answer.Refusal(ErrorCode code, String message) -> {
         boolean gone = code == ErrorCode.NOT_FOUND || code == ErrorCode.STALE_TABLE;
-        if (gone ? !dropped() : !code.retry()) {
+        if (code == ErrorCode.STALE_TABLE && stale(write)) {
+          world.mark("a share that was split under an old N is refused");
+          Futures.on(
+              clients.api().once(any -> any.writes().reload(table.ref().name())),
+              found -> {
+                if (found.ref().equals(table.ref())) {
+                  describe(found);
+                }
+              },
+              _ -> {});
+        } else if (gone ? !dropped() : !code.retry()) {
           world.fail("no wrong refusal", write + " was refused: " + message);
         }
         if (code == ErrorCode.OVERLOADED) {
@@ -195,6 +264,9 @@ public final class Stream {
 
   private void answered(Queued queued, int sentOn, Answer answer) {
     int place = queue.indexOf(queued);
+    if (!halves.isEmpty()) {
+      return;
+    }
     if (answer instanceof Answer.Ack ack && place >= 0) {
       queue.remove(place);
       sent -= place < sent ? 1 : 0;
@@ -224,6 +296,11 @@ public final class Stream {
           backingOff = false;
           pump();
         });
+  }
+
+  /** Whether some of its rows now belong to another bucket. */
+  private static boolean stale(Write write) {
+    return write.isSplit() && (write.half(1).rowCount() > 0 || stale(write.half(0)));
   }
 
   private boolean dropped() {

@@ -36,6 +36,7 @@ final class Admission {
 
   private static boolean fits(StreamTable table, Share share) {
     return table.ref().equals(share.table())
+        && share.bucket() < table.layout().buckets()
         && table.layout().schemas().containsKey(share.schemaId());
   }
 }

@@ -24,6 +24,7 @@ import dev.firth.tables.rules.OutsideCommit;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.TableName;
+import dev.firth.wire.TableRef;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The catalog's calls on tables. Loading one takes the read scope, and changing one an admin. */
 final class TableCalls {
+  /** A doubling is a handoff of every bucket, which takes at most this long. */
+  private static final long DOUBLING_MS = 15_000;
+
   private final Context context;
   private final Commits commits;
   private final Namespaces namespaces;
@@ -164,7 +168,19 @@ final class TableCalls {
               return checkLists(uuid, commit)
                   .thenCompose(_ -> commits.submit(name, new Change.Outside(once, uuid, json)));
             })
-        .thenCompose(head -> respond(name, head));
+        .thenCompose(head -> awaitDoubling(name, head).thenCompose(_ -> respond(name, head)));
+  }
+
+  /** The commit stands however this ends, and the table's owners finish what is left. */
+  private CompletableFuture<Void> awaitDoubling(TableName name, Head head) {
+    Head.Table table = visible(name, head);
+    if (!table.progress().doubling()) {
+      return Futures.done();
+    }
+    CompletableFuture<Void> doubled =
+        context.owners().finishDoubling(new TableRef(table.uuid(), name));
+    return Futures.within(context.loop(), DOUBLING_MS, "Doubling", doubled)
+        .exceptionally(_ -> null);
   }
 
   /** Every later commit builds on a snapshot's manifest list, so a bad one would stop the table. */

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Change.Outside.class),
   @JsonSubTypes.Type(Change.Rewrite.class),
   @JsonSubTypes.Type(Change.Fence.class),
+  @JsonSubTypes.Type(Change.Doubled.class),
   @JsonSubTypes.Type(Change.Expire.class),
   @JsonSubTypes.Type(Change.Thin.class),
   @JsonSubTypes.Type(Change.OpenImport.class),
@@ -101,6 +102,9 @@ public sealed interface Change {
       long oldestCopied,
       UpkeepRules.@Nullable Limit agedOutBy)
       implements Change {}
+
+  /** Ends the doubling that leads to this many buckets. */
+  record Doubled(UUID table, int buckets) implements Change {}
 
   /** Moves the counter past the deadline of all work that is under way. */
   record Fence(UUID table) implements Change {}

@@ -168,13 +168,14 @@ final class Cuts {
   private void completeAfter(Change.Flushes rescue, long[] completeMs) {
     records.forEach(
         (bucket, record) -> {
-          if (record.id().equals(rescue.sealed())) {
+          if (bucket < completeMs.length && record.id().equals(rescue.sealed())) {
             completeMs[bucket] = Math.max(completeMs[bucket], record.readMs());
           }
         });
     rescue.flushes().stream()
         .filter(flush -> !flush.isBelow(head.offsets()))
         .flatMap(flush -> flush.ranges().stream())
+        .filter(range -> range.bucket() < completeMs.length)
         .forEach(range -> completeMs[range.bucket()] = Long.MAX_VALUE);
   }
 
@@ -188,7 +189,7 @@ final class Cuts {
 
   /** What is said of a bucket from some offset on counts only if the version ends just there. */
   private static void raise(long[] completeMs, List<Long> offsets, int bucket, long at, long ms) {
-    if (offsets.get(bucket) == at) {
+    if (bucket < offsets.size() && offsets.get(bucket) == at) {
       completeMs[bucket] = Math.max(completeMs[bucket], ms);
     }
   }

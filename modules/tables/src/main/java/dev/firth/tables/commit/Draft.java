@@ -86,6 +86,8 @@ final class Draft {
           case Change.Rewrite rewrite ->
               once(rewrite.once(), rewrite.table(), found -> found.rewrite(rewrite));
           case Change.Fence fence -> fence(fence.table());
+          case Change.Doubled doubled ->
+              find(doubled.table()).map(t -> t.finishDoubling(doubled.buckets())).orElse(false);
           case Change.Expire expire -> find(expire.table()).map(TableDraft::expire).orElse(false);
           case Change.Thin thin -> find(thin.table()).map(t -> t.thin(thin.splice())).orElse(false);
           case Change.OpenImport open -> openImport(open);
@@ -184,7 +186,7 @@ final class Draft {
     }
     imports.replaceAll(
         (_, mark) -> mark.state() == State.OPEN ? new Mark(State.ABORTED, mark.table(), 0) : mark);
-    dropped = new Head.Dropped(gone.uuid(), gone.reserved() ? 0 : gone.buckets());
+    dropped = new Head.Dropped(gone.uuid(), gone.reserved() ? 0 : gone.bucketRecords());
     table = null;
     return true;
   }

@@ -84,7 +84,7 @@ final class FlushGathering {
         new Cuts(
             table,
             waiting.stream().map(FlushGathering::flushes).toList(),
-            missing.marks(),
+            missing.marks(table.progress().buckets()),
             missing.records(),
             loop.wallMs());
     List<Waiting> overdue = waiting.stream().filter(this::overdue).toList();

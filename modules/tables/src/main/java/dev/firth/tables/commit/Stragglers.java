@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
 import dev.firth.runtime.Loop;
+import dev.firth.tables.BucketClosed;
 import dev.firth.tables.Flush;
 import dev.firth.tables.Owners;
 import dev.firth.tables.Peer;
@@ -59,6 +60,7 @@ final class Stragglers {
   private final Map<Peer, Asked> asked = new HashMap<>();
   private final Map<Integer, Cuts.Mark> marks = new HashMap<>();
   private final Map<Integer, Cuts.Owner> records = new HashMap<>();
+  private final Map<Integer, BucketClosed> closed = new HashMap<>();
   private long cutMs = Long.MIN_VALUE;
   private long graceEndMs;
 
@@ -75,8 +77,15 @@ final class Stragglers {
     return table;
   }
 
-  Map<Integer, Cuts.Mark> marks() {
-    return marks;
+  /** What is known for a head of so many buckets. A closed one holds up no cut of that head. */
+  Map<Integer, Cuts.Mark> marks(int count) {
+    closed.values().removeIf(bucket -> bucket.buckets() != count);
+    if (closed.isEmpty()) {
+      return marks;
+    }
+    Map<Integer, Cuts.Mark> all = new HashMap<>(marks);
+    closed.forEach((number, end) -> all.put(number, new Cuts.Mark(end.offset(), Long.MAX_VALUE)));
+    return all;
   }
 
   Map<Integer, Cuts.Owner> records() {
@@ -155,8 +164,16 @@ final class Stragglers {
           }
           heard.run();
         },
-        // The version goes on without the bucket in the end, and says so.
-        _ -> {});
+        error -> {
+          // After any other failure, the version goes on without the bucket in the end, and says
+          // so.
+          if (error instanceof BucketClosed end) {
+            closed.put(number, end);
+            bucket.owner = null;
+            bucket.doubted = true;
+            heard.run();
+          }
+        });
   }
 
   private void ask(Peer owner, Asked last, Question question) {

@@ -13,6 +13,7 @@ import dev.firth.tables.StreamTable;
 import dev.firth.tables.StreamTables;
 import dev.firth.tables.head.Head;
 import dev.firth.tables.head.Heads;
+import dev.firth.tables.head.Progress;
 import dev.firth.tables.head.StoredHead;
 import dev.firth.tables.rules.StreamRules;
 import dev.firth.wire.TableName;
@@ -82,6 +83,13 @@ public final class Streams implements StreamTables {
   public CompletableFuture<Optional<StreamTable>> rescue(
       TableRef table, List<Flush> flushes, String incarnation) {
     return offer(table, flushes, true, incarnation);
+  }
+
+  @Override
+  public CompletableFuture<Optional<StreamTable>> finishDoubling(TableRef table, int buckets) {
+    return commits
+        .submit(table.name(), new Change.Doubled(table.uuid(), buckets))
+        .thenCompose(head -> view(table, head));
   }
 
   @Override
@@ -188,14 +196,19 @@ public final class Streams implements StreamTables {
   }
 
   private CompletableFuture<StreamTable> view(TableName name, Head.Table table) {
+    Progress progress = table.progress();
     return heads
         .definition(name, table)
         .thenApply(
             found ->
                 new StreamTable(
                     found.ref(),
-                    StreamRules.layout(found),
+                    // The property runs ahead during a doubling, and no write may be split by it
+                    // yet.
+                    StreamRules.layout(found).withBuckets(progress.buckets()),
                     found.dataPrefix(),
-                    table.progress().offsets()));
+                    progress.offsets(),
+                    progress.buckets() >> progress.doublings(),
+                    progress.doubling()));
   }
 }

@@ -129,8 +129,16 @@ final class TableDraft {
     return manifests;
   }
 
-  int buckets() {
-    return progress.buckets();
+  /** How many buckets may have records. A doubling writes the new ones' before it ends. */
+  int bucketRecords() {
+    return StreamRules.buckets(definition.properties());
+  }
+
+  /** Tells whether that doubling was still under way. */
+  boolean finishDoubling(int buckets) {
+    boolean due = progress.doubling() && buckets == 2 * progress.buckets();
+    progress = due ? progress.doubled() : progress;
+    return due;
   }
 
   boolean reserved() {
@@ -146,7 +154,7 @@ final class TableDraft {
     if (!cut.from().equals(progress.offsets())) {
       return false;
     }
-    progress = cut.to();
+    progress = progress.advancedTo(cut.to());
     append(cut.flushes().stream().flatMap(flush -> flush.files().stream()).toList(), merges);
     return true;
   }
@@ -188,6 +196,13 @@ final class TableDraft {
     if (byName || importOpen) {
       NameMappings.refuseReuse(definition, next.schema());
     }
+    boolean doubles =
+        progress.buckets() > 0 && StreamRules.buckets(next.properties()) != bucketRecords();
+    if (doubles && progress.doubling()) {
+      throw new FirthException(
+          ErrorCode.CONFLICT, "The last doubling of " + name + " has not ended. Try again shortly");
+    }
+    progress = doubles ? progress.beginDoubling() : progress;
     definition = next;
     definitionCounter = uploads.counter();
     if (progress.buckets() == 0) {

@@ -1,10 +1,14 @@
 package dev.firth.tables.head;
 
+import static com.fasterxml.jackson.annotation.JsonInclude.Include.NON_DEFAULT;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * How far each bucket's stream is in the table. Both lists are empty if it takes no streams.
@@ -12,11 +16,21 @@ import java.util.stream.Collectors;
  * @param offsets for each bucket, the first offset that the table does not hold
  * @param throughMs for each bucket, a wall time before which all that was acknowledged is held. No
  *     row is later than the latest of these, so if all are equal the table is a cut in time.
+ * @param doublings how often the buckets have been doubled
+ * @param doubling whether they are being closed, to be doubled once more
  */
-public record Progress(List<Long> offsets, List<Long> throughMs) {
+public record Progress(
+    List<Long> offsets,
+    List<Long> throughMs,
+    @JsonInclude(NON_DEFAULT) int doublings,
+    @JsonInclude(NON_DEFAULT) boolean doubling) {
   public static final String OFFSETS = "firth.offsets";
   public static final String COMPLETE_THROUGH = "firth.complete-through-ms";
   public static final String CUT = "firth.cut";
+
+  public Progress(List<Long> offsets, List<Long> throughMs) {
+    this(offsets, throughMs, 0, false);
+  }
 
   public static Progress start(int buckets, long nowMs) {
     return new Progress(Collections.nCopies(buckets, 0L), Collections.nCopies(buckets, nowMs));
@@ -24,6 +38,24 @@ public record Progress(List<Long> offsets, List<Long> throughMs) {
 
   public int buckets() {
     return offsets.size();
+  }
+
+  /** The same buckets, at the offsets and times of the other. */
+  public Progress advancedTo(Progress other) {
+    return new Progress(other.offsets, other.throughMs, doublings, doubling);
+  }
+
+  public Progress beginDoubling() {
+    return new Progress(offsets, throughMs, doublings, true);
+  }
+
+  /** Bucket b has become b and b + N, and both go on from where it ended. */
+  public Progress doubled() {
+    return new Progress(twice(offsets), twice(throughMs), doublings + 1, false);
+  }
+
+  private static List<Long> twice(List<Long> values) {
+    return Stream.concat(values.stream(), values.stream()).toList();
   }
 
   public boolean cutInTime() {

@@ -102,9 +102,17 @@ public final class StreamRules {
     String key = after.properties().get(KEY_PROPERTY);
     String keyNow = after.schema().findColumnName(keyId);
     if (keyNow == null
-        || !(keyNow.equals(key) || Objects.equals(key, before.properties().get(KEY_PROPERTY)))
-        || buckets(after.properties()) != buckets(before.properties())) {
-      throw refused("change its bucket key or its number of buckets");
+        || !(keyNow.equals(key) || Objects.equals(key, before.properties().get(KEY_PROPERTY)))) {
+      throw refused("change its bucket key");
+    }
+    int buckets = buckets(before.properties());
+    boolean doubles =
+        after.properties().containsKey(BUCKETS_PROPERTY)
+            && buckets(after.properties()) == 2 * buckets;
+    if (!doubles && buckets(after.properties()) != buckets) {
+      throw refused(
+          "change its number of buckets, except to double it from %d to %d"
+              .formatted(buckets, 2 * buckets));
     }
     if (!after.schemasById().keySet().containsAll(before.schemasById().keySet())
         || !after.specsById().keySet().containsAll(before.specsById().keySet())) {
