@@ -7,6 +7,7 @@ import dev.firth.client.route.Route;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.TableName;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -17,7 +18,8 @@ final class KnownTable {
   private static final long REFRESH_MS = 60_000;
 
   private final Nodes nodes;
-  private final List<Route> routes;
+  private final int firstBuckets;
+  private volatile List<Route> routes = List.of();
   private final AtomicBoolean refreshing = new AtomicBoolean();
   private volatile TableLayout layout;
   private volatile long askedAtMs = IoThread.nowMs();
@@ -26,8 +28,8 @@ final class KnownTable {
   KnownTable(TableName name, Nodes nodes, Api api) {
     this.nodes = nodes;
     layout = describe(name, api);
-    routes =
-        IntStream.range(0, layout.buckets()).mapToObj(n -> new Route(layout.table(), n)).toList();
+    firstBuckets = layout.buckets();
+    grow(firstBuckets);
     for (JsonNode bucket : buckets(api)) {
       route(bucket.path("bucket").asInt()).learn(nodes.named(bucket.path("url").asText()));
     }
@@ -35,12 +37,19 @@ final class KnownTable {
 
   /** The latest layout seen. An old one is refreshed in the background, and the nodes with it. */
   TableLayout layout(Api api) {
-    if (IoThread.nowMs() - askedAtMs > REFRESH_MS && refreshing.compareAndSet(false, true)) {
+    if (IoThread.nowMs() - askedAtMs > REFRESH_MS) {
+      refresh(api);
+    }
+    return layout;
+  }
+
+  /** Looks the table up in the background. */
+  void refresh(Api api) {
+    if (refreshing.compareAndSet(false, true)) {
       CompletableFuture<?> unused =
           CompletableFuture.runAsync(() -> reload(api), TableCache.REFRESHER)
               .whenComplete((result, failure) -> refreshing.set(false));
     }
-    return layout;
   }
 
   /** The layout as it is now. */
@@ -48,12 +57,37 @@ final class KnownTable {
     askedAtMs = IoThread.nowMs();
     TableLayout fresh = describe(layout.table().name(), api);
     requireSame(fresh.table().uuid().toString());
+    grow(fresh.buckets());
     layout = fresh;
     return fresh;
   }
 
   Route route(int bucket) {
+    if (bucket >= routes.size()) {
+      grow(bucket + 1);
+    }
     return routes.get(bucket);
+  }
+
+  /**
+   * The table's buckets, if that is not how many it had at first or a write was split for. Else 0.
+   */
+  int doubledTo(int splitUnder) {
+    int count = Math.max(routes.size(), splitUnder);
+    return count == firstBuckets && count == splitUnder ? 0 : count;
+  }
+
+  /**
+   * A table's buckets only ever double, so one that is past the end tells how many it has at least.
+   */
+  private synchronized void grow(int least) {
+    List<Route> all = new ArrayList<>(routes);
+    int count = Math.max(all.size(), firstBuckets);
+    while (count < least) {
+      count *= 2;
+    }
+    IntStream.range(all.size(), count).forEach(n -> all.add(new Route(layout.table(), n)));
+    routes = List.copyOf(all);
   }
 
   /** Each bucket's owner and committed offset, as they are now. */

@@ -2,17 +2,24 @@ package dev.firth.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.firth.client.schema.Misfit;
+import dev.firth.client.schema.RowScanner;
 import dev.firth.client.schema.StructEncoder;
 import dev.firth.wire.BucketHash;
 import dev.firth.wire.Counts;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
 import dev.firth.wire.RowWriter;
 import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
 import java.math.BigInteger;
+import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +32,7 @@ public final class TableLayout {
   private final int schemaId;
   private final int buckets;
   private final List<String> columns;
+  private final List<JsonNode> fields = new ArrayList<>();
   private final StructEncoder encoder;
   private final int keyPlace;
   private final String keyType;
@@ -34,7 +42,6 @@ public final class TableLayout {
     table = new TableRef(UUID.fromString(description.path("uuid").asText()), name);
     schemaId = description.path("schema").path("schema-id").asInt();
     buckets = description.path("buckets").asInt();
-    List<JsonNode> fields = new ArrayList<>();
     description.path("schema").path("fields").forEach(fields::add);
     fields.removeIf(field -> ADDED_BY_FIRTH.contains(field.path("name").asText()));
     columns = fields.stream().map(field -> field.path("name").asText()).toList();
@@ -76,6 +83,36 @@ public final class TableLayout {
 
   int bucketOfRow(@Nullable Object[] values) {
     return bucketOfKey(values[keyPlace]);
+  }
+
+  /**
+   * Splits encoded rows of this schema among so many buckets, keeping their order in each.
+   *
+   * @throws FirthException if they are malformed
+   */
+  List<Rows.Part> split(int rowCount, ByteBuffer rows, int count) {
+    Map<Integer, RowWriter> bytes = new TreeMap<>();
+    int[] rowCounts = new int[count];
+    ByteBuffer in = rows.slice();
+    try {
+      for (int row = 0; row < rowCount; row++) {
+        int start = in.position();
+        ByteBuffer key = RowScanner.next(fields, keyPlace, in).order(ByteOrder.LITTLE_ENDIAN);
+        int bucket = BucketHash.bucket(hash(key), count);
+        bytes
+            .computeIfAbsent(bucket, unused -> new RowWriter(in.limit() / 2 + 1))
+            .putRaw(in, start, in.position() - start);
+        rowCounts[bucket]++;
+      }
+    } catch (IllegalArgumentException | IndexOutOfBoundsException | BufferUnderflowException e) {
+      throw new FirthException(ErrorCode.INVALID, "The encoded rows are malformed", e);
+    }
+    if (in.hasRemaining()) {
+      throw new FirthException(ErrorCode.INVALID, in.remaining() + " bytes follow the last row");
+    }
+    return bytes.entrySet().stream()
+        .map(e -> new Rows.Part(e.getKey(), rowCounts[e.getKey()], e.getValue().bytes()))
+        .toList();
   }
 
   private int bucketOfKey(@Nullable Object key) {

@@ -2,11 +2,13 @@ package dev.firth.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.firth.client.net.IoThread;
+import dev.firth.client.stream.Splitter;
 import dev.firth.client.stream.Write;
 import dev.firth.wire.Answer;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.Frames;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,6 +25,8 @@ import java.util.concurrent.CompletableFuture;
  *
  * <p>A bucket's writes are committed, and their futures completed, in the order of the calls.
  * Futures complete on an I/O thread, so what is chained to them must not block.
+ *
+ * <p>Writes carry on, in order, when the buckets are doubled.
  *
  * <p>If the table is dropped, writes fail with {@link ErrorCode#STALE_TABLE}, even when a new table
  * has the name. {@link FirthClient#table} then gives a writer for the new one.
@@ -95,11 +99,25 @@ public final class TableWriter {
 
   /** Which of these IDs, all of writes that hold this key, are durable; in the order given. */
   public List<Boolean> written(Object key, List<String> ids) {
-    int bucket = layout().bucketOf(key);
+    try {
+      return written(layout(), key, ids);
+    } catch (FirthException e) {
+      if (e.code() != ErrorCode.CONFLICT) {
+        throw e;
+      }
+      return written(table.reload(api), key, ids);
+    }
+  }
+
+  private List<Boolean> written(TableLayout layout, Object key, List<String> ids) {
+    int bucket = layout.bucketOf(key);
     List<Boolean> written = new ArrayList<>(ids.size());
     for (int from = 0; from < ids.size(); from += IDS_PER_REQUEST) {
       List<String> some = ids.subList(from, Math.min(ids.size(), from + IDS_PER_REQUEST));
-      api.call("POST", table.path() + "/written", Map.of("bucket", bucket, "ids", some))
+      api.call(
+              "POST",
+              table.path() + "/written",
+              Map.of("bucket", bucket, "buckets", layout.buckets(), "ids", some))
           .path("written")
           .forEach(answer -> written.add(answer.asBoolean()));
     }
@@ -119,8 +137,9 @@ public final class TableWriter {
   }
 
   private boolean isVisible(WriteResult write) {
-    long[] committed = new long[layout().buckets()];
-    for (JsonNode bucket : table.buckets(api)) {
+    JsonNode buckets = table.buckets(api);
+    long[] committed = new long[buckets.size()];
+    for (JsonNode bucket : buckets) {
       committed[bucket.path("bucket").asInt()] = bucket.path("committed").asLong();
     }
     // A share is committed whole. A duplicate has no offset only if it is long committed.
@@ -140,17 +159,41 @@ public final class TableWriter {
     } else if (rows.parts().isEmpty()) {
       return CompletableFuture.completedFuture(new WriteResult(id, List.of()));
     }
-    Ending ending = new Ending();
+    Ending ending = new Ending(rows.layout());
     Write write = new Write(id, rows.layout().schemaId(), ending);
     for (Rows.Part part : rows.parts()) {
       write.add(table.route(part.bucket()), part.rowCount(), part.bytes());
     }
+    write.splitWith(ending, rows.layout().buckets());
     outbox.submit(write);
     return ending.result;
   }
 
-  private final class Ending implements Write.Listener {
+  private final class Ending implements Write.Listener, Splitter {
     final CompletableFuture<WriteResult> result = new CompletableFuture<>();
+    private final TableLayout layout;
+
+    Ending(TableLayout layout) {
+      this.layout = layout;
+    }
+
+    @Override
+    public int doubledTo() {
+      return table.doubledTo(layout.buckets());
+    }
+
+    @Override
+    public boolean doubt() {
+      table.refresh(api);
+      return !table.isGone();
+    }
+
+    @Override
+    public void split(int rowCount, ByteBuffer rows, int buckets, Write into) {
+      for (Rows.Part part : layout.split(rowCount, rows, buckets)) {
+        into.add(table.route(part.bucket()), part.rowCount(), part.bytes());
+      }
+    }
 
     @Override
     public void acknowledged(Write write, List<Answer.Ack> acks) {

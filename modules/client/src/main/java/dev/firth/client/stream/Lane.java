@@ -12,6 +12,7 @@ import dev.firth.wire.UnaskedWindow;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Iterator;
+import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -54,8 +55,18 @@ final class Lane {
 
   void add(Part part) {
     unfinished.add(part);
-    waiting.add(part);
-    waitingBytes += part.bytes();
+    // A part that is added again after a doubling may have its answer, and only keeps its place.
+    if (part.outcome == null) {
+      waiting.add(part);
+      waitingBytes += part.bytes();
+    }
+  }
+
+  /** Takes everything back, and leaves the lane empty. */
+  void abandon() {
+    sent.forEach(Part::abandon);
+    withdrawAsk();
+    List.of(unfinished, sent, waiting).forEach(Deque::clear);
   }
 
   boolean wantsToSend(long nowMs) {

@@ -1,15 +1,20 @@
 package dev.firth.client.stream;
 
 import dev.firth.client.route.Route;
+import dev.firth.wire.TableRef;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Queue;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CountDownLatch;
 
 /** A client's lanes. A write ends once it is answered and is first in each of its lanes. */
@@ -33,6 +38,23 @@ final class Lanes {
     lane.add(part);
     part.lane = lane;
     return lane;
+  }
+
+  /** Takes out all of a table's writes, in the order in which they were submitted. */
+  List<Write> removeAll(TableRef table) {
+    NavigableSet<Write> writes = new TreeSet<>(Comparator.comparingLong(write -> write.number));
+    for (Lane lane : List.copyOf(lanes.values())) {
+      if (lane.route.table().equals(table)) {
+        lane.unfinished.forEach(part -> writes.add(part.write));
+        lane.abandon();
+        lanes.remove(lane.route);
+      }
+    }
+    // A write that was last in its lane may no longer end after those before it.
+    for (Waiter waiter : waiters) {
+      waiter.writes().addAll(writes.headSet(Collections.max(waiter.writes(), writes.comparator())));
+    }
+    return List.copyOf(writes);
   }
 
   /** Opens the latch once every write that is here now has ended. */

@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 final class Part extends Attempt {
   final Write write;
   final Route route;
-  private final int rowCount;
-  private final ByteBuffer rows;
+  final int rowCount;
+  final ByteBuffer rows;
 
   /** Both are set once the session's thread has the write. */
   long ticket;

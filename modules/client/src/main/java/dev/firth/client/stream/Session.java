@@ -9,7 +9,10 @@ import dev.firth.wire.Answer;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.Place;
+import dev.firth.wire.TableRef;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CountDownLatch;
 
 /**
@@ -23,6 +26,11 @@ public final class Session {
   private final Connections connections;
   private final Lanes lanes = new Lanes();
   private final Runnable ticker = this::tick;
+
+  /** For each table that has been doubled, the N under which all its writes here are split. */
+  private final Map<TableRef, Integer> doubled = new HashMap<>(0);
+
+  private long started;
 
   /** With a connection. A refusal is kept with its lane, as it says nothing of other buckets. */
   private String lastTrouble = "no room was granted, or no answer came";
@@ -62,11 +70,46 @@ public final class Session {
   private void start(Write write) {
     long nowMs = transport.nowMs();
     write.submittedAtMs = nowMs;
+    write.number = started++;
+    int buckets = followDoubling(write);
+    write.splitAgain(buckets);
     for (Part part : write.parts) {
-      part.ticket = Place.newTicket(transport.random());
-      connections.count(part.route, part.bytes());
-      pump(lanes.add(part), nowMs);
+      pump(enter(part), nowMs);
     }
+    if (buckets > 0) {
+      write.parts.forEach(part -> lanes.endWrites(part.lane()));
+    }
+  }
+
+  private Lane enter(Part part) {
+    part.ticket = Place.newTicket(transport.random());
+    connections.count(part.route, part.bytes());
+    return lanes.add(part);
+  }
+
+  /**
+   * Gives the N of a write's table if it has been doubled, and else 0. When that is news, all the
+   * table's writes are split again and sent in their old order, so that no later one overtakes
+   * them.
+   */
+  private int followDoubling(Write write) {
+    int buckets = write.splitter == null ? 0 : write.splitter.doubledTo();
+    if (buckets == 0) {
+      return 0;
+    }
+    TableRef table = write.parts.get(0).route.table();
+    int before = doubled.getOrDefault(table, 0);
+    if (buckets <= before) {
+      return before;
+    }
+    doubled.put(table, buckets);
+    for (Write unfinished : lanes.removeAll(table)) {
+      unfinished.splitAgain(buckets);
+      unfinished.parts.forEach(this::enter);
+    }
+    List.copyOf(lanes.all()).forEach(lanes::endWrites);
+    pumpAll(transport.nowMs());
+    return buckets;
   }
 
   private void pump(Lane lane, long nowMs) {
@@ -192,6 +235,13 @@ public final class Session {
           connection.ping();
         }
         attempt.lane().retry(attempt, refusal, nowMs, transport.random());
+      } else if (code == ErrorCode.STALE_TABLE
+          && attempt instanceof Part part
+          && part.write.splitter != null
+          && part.write.splitter.doubt()) {
+        // The lane now asks for room, which is refused for good if the table has been dropped.
+        attempt.lane().retry(attempt, refusal, nowMs, transport.random());
+        followDoubling(part.write);
       } else {
         attempt.lane().refused(attempt, refusal);
       }

@@ -1,0 +1,137 @@
+package dev.firth.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.firth.client.FirthClient;
+import dev.firth.client.TableLayout;
+import dev.firth.client.TableWriter;
+import dev.firth.client.WriteResult;
+import dev.firth.wire.Answer;
+import java.math.BigDecimal;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Doubling a table's buckets on whole nodes, with the Java client. */
+@Timeout(90)
+class DoublingTest {
+  private static final String COLUMNS =
+      "flag boolean, tags list<string>, pose struct<x double, id uuid>, counts map<string, decimal(9,2)>, mac fixed(3), robot string, n int";
+  private static final List<String> ROBOTS = IntStream.range(0, 24).mapToObj(n -> "r" + n).toList();
+
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void start() throws Exception {
+    cluster = new TestCluster(2, null);
+  }
+
+  @AfterAll
+  static void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void aPipelineOfWritesWithManyKeysCrossesTwoDoublingsInOrderAndOnce() throws Exception {
+    try (FirthClient client = cluster.client(0, null);
+        FirthClient late = cluster.client(1, null)) {
+      client.catalog().createTable("twice.live", COLUMNS, "robot", 2);
+      TableWriter table = client.table("twice.live");
+      TableWriter stale = late.table("twice.live");
+      List<CompletableFuture<WriteResult>> results = new ArrayList<>();
+      for (int buckets : List.of(4, 8)) {
+        var doubled = CompletableFuture.supplyAsync(() -> setBuckets("live", buckets));
+        for (int after = 0; after < 50; after += doubled.isDone() ? 1 : 0) {
+          results.add(table.write("w:" + results.size(), rows(results.size())));
+          Thread.sleep(5);
+        }
+        assertThat(doubled.join().status()).isEqualTo(200);
+      }
+      client.flush();
+
+      Map<Integer, Long> ends = new HashMap<>();
+      for (CompletableFuture<WriteResult> result : results) {
+        List<Answer.Ack> acks = result.getNow(null).parts();
+        assertThat(acks.stream().mapToInt(Answer.Ack::rows).sum()).isEqualTo(ROBOTS.size());
+        for (Answer.Ack ack : acks.stream().filter(a -> a.offset() >= 0).toList()) {
+          assertThat(ack.offset()).isGreaterThanOrEqualTo(ends.getOrDefault(ack.bucket(), 0L));
+          ends.put(ack.bucket(), ack.offset() + ack.rows());
+        }
+      }
+      assertThat(ends).hasSize(8);
+
+      // This writer still takes the table to have two buckets.
+      String last = "w:" + (results.size() - 1);
+      assertThat(stale.write("w:0", rows(0)).join().duplicateRows()).isEqualTo(ROBOTS.size());
+      assertThat(stale.write(last, rows(results.size() - 1)).join().duplicateRows())
+          .isEqualTo(ROBOTS.size());
+      table.awaitVisible(results.getLast().join(), Duration.ofSeconds(30));
+      var metadata =
+          cluster
+              .sendAsNode("GET", "/iceberg/v1/namespaces/twice/tables/live?snapshots=refs", "")
+              .json();
+      assertThat(metadata.findValues("total-records").stream().mapToLong(n -> n.asLong()).max())
+          .hasValue((long) results.size() * ROBOTS.size());
+    }
+  }
+
+  @Test
+  void aQuestionAboutABucketOfAnEarlierNIsRefusedAndTheClientAsksAgain() throws Exception {
+    try (FirthClient client = cluster.client(0, null);
+        FirthClient late = cluster.client(1, null)) {
+      client.catalog().createTable("twice.asked", COLUMNS, "robot", 1);
+      TableWriter stale = late.table("twice.asked");
+      assertThat(setBuckets("asked", 4).text()).contains("except to double it from 1 to 2");
+      setBuckets("asked", 2);
+      TableWriter table = client.table("twice.asked");
+      TableLayout layout = table.layout();
+      String upper = ROBOTS.stream().filter(r -> layout.bucketOf(r) == 1).findAny().orElseThrow();
+      table.write("w:1", List.of(Map.of("robot", upper))).join();
+
+      String question = "{\"bucket\": 0, \"ids\": [\"w:1\"]}";
+      assertThat(cluster.sendAsNode("POST", "/api/tables/twice.asked/written", question).text())
+          .contains("now has 2 buckets");
+      assertThat(stale.written(upper, List.of("w:1", "w:2"))).containsExactly(true, false);
+    }
+  }
+
+  private static List<Map<String, Object>> rows(int n) {
+    Map<String, Object> nested =
+        Map.of(
+            "flag", true,
+            "tags", Arrays.asList("a", null, "ccc"),
+            "pose", Map.of("id", new UUID(n, 1)),
+            "counts", Map.of("k", BigDecimal.TEN),
+            "mac", new byte[3]);
+    List<Map<String, Object>> rows = new ArrayList<>();
+    for (String robot : ROBOTS) {
+      Map<String, Object> row = new HashMap<>(rows.size() % 3 == 0 ? Map.of() : nested);
+      row.putAll(Map.of("robot", robot, "n", n));
+      rows.add(row);
+    }
+    return rows;
+  }
+
+  private static TestCluster.Reply setBuckets(String table, int buckets) {
+    String change =
+        """
+        {"requirements": [], "updates": [{"action": "set-properties", "updates": {"firth.buckets": "%d"}}]}
+        """;
+    try {
+      return cluster.sendAsNode(
+          "POST", "/iceberg/v1/namespaces/twice/tables/" + table, change.formatted(buckets));
+    } catch (Exception e) {
+      throw new AssertionError(e);
+    }
+  }
+}
