@@ -120,6 +120,7 @@ paths:
                 ids: { type: array, maxItems: 10000, items: { type: string } }
                 key: { type: [string, number], description: "A bucket key, as in a JSON write, in place of the bucket" }
                 bucket: { type: integer }
+                buckets: { type: integer, description: "The N that the bucket was computed for. Needed with `bucket` once the table has been doubled" }
       responses:
         "200":
           description: An answer for each ID, in order

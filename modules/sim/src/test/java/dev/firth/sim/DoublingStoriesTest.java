@@ -66,9 +66,13 @@ final class DoublingStoriesTest {
         writeFor(story, streams, 1_500);
         story.faults.trap(step(story, step), mishap, FOREVER);
         doubleBuckets(story);
-        writeFor(story, streams, 12_000);
+        // The request itself may go to a paused node several times.
+for (int second = 0; second < 60 && story.count(DOUBLED) == 0; second++) {
+writeFor(story, streams, 1_000);
+}
+writeFor(story, streams, 2_000);
 
-        assertThat(story.count("trap of " + mishap)).isOne();
+assertThat(story.count("trap of " + mishap)).isOne();
         assertThat(story.count(DOUBLED)).isOne();
         story.end();
       }

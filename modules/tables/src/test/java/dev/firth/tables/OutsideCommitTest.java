@@ -330,7 +330,7 @@ final class OutsideCommitTest {
         () ->
             catalog.buildTable(EVENTS, outside.schema()).replaceTransaction().commitTransaction());
     refused(
-        "number of buckets", () -> outside.updateProperties().set("firth.buckets", "8").commit());
+        "number of buckets", () -> outside.updateProperties().set("firth.buckets", "12").commit());
     refused(
         "bucket key", () -> outside.updateProperties().set("firth.bucket-key", "note").commit());
     refused("bucket key", () -> outside.updateProperties().remove("firth.bucket-key").commit());
