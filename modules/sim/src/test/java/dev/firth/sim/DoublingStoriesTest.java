@@ -67,12 +67,12 @@ final class DoublingStoriesTest {
         story.faults.trap(step(story, step), mishap, FOREVER);
         doubleBuckets(story);
         // The request itself may go to a paused node several times.
-for (int second = 0; second < 60 && story.count(DOUBLED) == 0; second++) {
-writeFor(story, streams, 1_000);
-}
-writeFor(story, streams, 2_000);
+        for (int second = 0; second < 60 && story.count(DOUBLED) == 0; second++) {
+          writeFor(story, streams, 1_000);
+        }
+        writeFor(story, streams, 2_000);
 
-assertThat(story.count("trap of " + mishap)).isOne();
+        assertThat(story.count("trap of " + mishap)).isOne();
         assertThat(story.count(DOUBLED)).isOne();
         story.end();
       }

@@ -147,8 +147,8 @@ public final class Doubler {
         .settle(table, read)
         .thenAccept(owned -> ask(new Call(requireNonNull(owned.record().owner()), close)))
         // The next read tells what has become of the bucket, whatever went wrong here.
-        .handle((_, _) -> context.loop().sleep(Timing.ROUND_MS))
-        .thenCompose(pause -> pause)
+        .exceptionally(_ -> null)
+        .thenCompose(_ -> context.loop().sleep(Timing.ROUND_MS))
         .thenCompose(_ -> split(table, read.bucket(), close));
   }
 
