@@ -44,5 +44,5 @@ A way to win most of that back is to keep the digests, mark them as inherited, a
 
 ## What the simulation showed
 
-Its writes now have several keys, and the checkers split each write when its bucket is split. Of the first 1,200 seeds with doublings, one failed: in another table, after a clock was set back.
+Its writes now have several keys, and the checkers split each write when its bucket is split. Of the first 1,200 seeds with doublings, one failed: in another table, after a clock was set back, which has since been mended. The next 900 passed.
 With faults, the longest wait for an acknowledgement in them was 12.3 s. A story that paused the node behind the request failed at first because its client went back to that node, and no doubling had begun.
