@@ -1,20 +1,19 @@
 import contextlib
 import http.client
 import json
-import random
+import selectors
 import socket
-import ssl
-import threading
 import time
-from collections.abc import Callable, Mapping, Sequence
+from collections import Counter
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 from urllib.parse import quote, urlsplit
 
 from firth._errors import FirthError, from_json, unavailable
-from firth._timeouts import HANDOFF_S, SILENT_S, backoff_s
+from firth._nodes import NETWORK_ERRORS, Dial, Nodes
+from firth._timeouts import HANDOFF_S, OVERDUE_S, SILENT_S, backoff_s, patience_s
 
-_SHUN_S = 4 * SILENT_S
 _CODES = {401: "unauthenticated", 403: "forbidden", 404: "not_found", 409: "conflict"}
 
 
@@ -23,11 +22,7 @@ def segment(name: str) -> str:
 
 
 class Cluster:
-    """The nodes that a client knows, its credentials, and their HTTP API. Safe for any thread.
-
-    A client behind a load balancer can reach only its seeds, the URLs that it was given. So it
-    relies on the members that the cluster names only once one has answered a probe on the side.
-    """
+    """A cluster's HTTP API, and the client's credentials for it. Safe for any thread."""
 
     def __init__(
         self,
@@ -36,20 +31,9 @@ class Cluster:
         tls_ca: Path | None,
         give_up_after_s: float,
     ) -> None:
-        for url in urls:
-            if urlsplit(url).scheme not in ("http", "https") or not urlsplit(url).hostname:
-                raise ValueError(f"A node's URL is like http://host:8471, not {url!r}")
-        self.tls = any(url.startswith("https:") for url in urls)
+        self.nodes = Nodes(urls, tls_ca)
         self.give_up_after_s = give_up_after_s
-        self._seeds = [url.rstrip("/") for url in urls]
-        self._members: list[str] = []
         self._token = token
-        self._context = ssl.create_default_context(cafile=tls_ca) if self.tls else None
-        self._shunned_until: dict[str, float] = {}
-        self._reached = False
-        self._reaches_members = False
-        self._probed_in_vain = False
-        self._probe_at = 0.0
 
     def authorization(self) -> dict[str, str]:
         token = self._token()
@@ -57,112 +41,93 @@ class Cluster:
             raise FirthError("unauthenticated", "The token holds characters that no token has")
         return {"authorization": f"Bearer {token.strip()}"} if token else {}
 
-    def learn(self, members: Sequence[str]) -> None:
-        self._members = [url for url in members if url.startswith("https:") == self.tls]
-        self._probe_members()
+    def upgrade(self, wanted: str | None, protocol: str) -> tuple[str, socket.socket, float]:
+        """A connection that has left HTTP for a protocol in which the client speaks first.
 
-    def _probe_members(self) -> None:
-        others = [url for url in self._members if not self.is_within_reach(url)]
-        if others and time.monotonic() >= self._probe_at:
-            self._probe_at = time.monotonic() + HANDOFF_S
-            for url in random.sample(others, min(2, len(others))):
-                threading.Thread(target=self._probe, args=(url,), daemon=True).start()
-
-    def is_within_reach(self, url: str) -> bool:
-        return url in self._seeds or (self._reaches_members and url in self._members)
-
-    def shun(self, url: str) -> None:
-        self._shunned_until[url] = time.monotonic() + _SHUN_S
-
-    def is_shunned(self, url: str) -> bool:
-        return time.monotonic() < self._shunned_until.get(url, 0)
-
-    def pick(self) -> str:
-        """Any node, and if possible one that is within reach and not shunned."""
-        self._probe_members()
-        urls = self._seeds + self._members
-        within = [url for url in urls if self.is_within_reach(url)]
-        well = [url for url in within if not self.is_shunned(url)]
-        # If members are out of reach, a shunned seed is a balancer whose next node may be well.
-        untried = [url for url in urls if not self.is_shunned(url) and not self._probed_in_vain]
-        return random.choice(well or untried or within)
-
-    def upgrade(self, url: str, protocol: str) -> socket.socket:
-        """A connection that has left HTTP for a protocol in which the client speaks first."""
-        connection = self._connect(url, HANDOFF_S)
-        with contextlib.closing(connection):
-            headers = {"connection": "Upgrade", "upgrade": protocol, **self.authorization()}
-            connection.request("GET", urlsplit(url).path + "/api/stream", headers=headers)
-            response = connection.getresponse()
+        It comes after the URL of the node that took it, and before the round trip in seconds.
+        """
+        headers = {"connection": "Upgrade", "upgrade": protocol, **self.authorization()}
+        with self._connection(wanted) as dial:
+            sent_at = time.monotonic()
+            dial.connection.request("GET", urlsplit(dial.url).path + "/api/stream", None, headers)
+            response = self._response(dial, SILENT_S, Counter())
             if response.status != http.HTTPStatus.SWITCHING_PROTOCOLS:
+                self.nodes.shun(dial.url)
                 raise _failure(response.status, response.read())
-            upgraded: socket.socket = connection.sock
-            connection.sock = None
-            return upgraded
+            upgraded: socket.socket = dial.connection.sock
+            dial.connection.sock = None
+            return dial.url, upgraded, time.monotonic() - sent_at
 
     def call(
         self, method: str, path: str, body: object = None, timeout_s: float = 2 * SILENT_S
     ) -> Any:
-        """Makes a request that is safe to repeat, on one node after another until one answers."""
+        """Makes a request that is safe to repeat, until a node answers it."""
         deadline = time.monotonic() + self.give_up_after_s
+        silences: Counter[str] = Counter()
         failures = 0
         while True:
             try:
-                return self.call_once(method, path, body, timeout_s)
+                return self._exchange(method, path, body, timeout_s, silences)
             except FirthError as error:
                 # An address that has never answered is most likely wrong.
-                hopeless = not self._reached and all(map(self.is_shunned, self._seeds))
-                if not error.retry or hopeless or time.monotonic() >= deadline:
+                if not error.retry or self.nodes.were_never_reached():
                     raise
-                if isinstance(error.__cause__, TimeoutError):
+                if time.monotonic() >= deadline:
+                    raise
+                if isinstance(error.__cause__, _SlowRequestError):
                     timeout_s *= 2
             failures += 1
             time.sleep(backoff_s(failures, SILENT_S))
 
-    def call_once(self, method: str, path: str, body: object, timeout_s: float) -> Any:
-        url = self.pick()
-        try:
-            status, answer = self._exchange(url, method, path, body, timeout_s)
-        except (OSError, http.client.HTTPException) as error:
-            self.shun(url)
-            raise unavailable(f"Cannot reach {url}: {error}") from error
-        self._reached = True
-        if status // 100 != 2:
-            raise _failure(status, answer)
-        return json.loads(answer) if answer else None
-
-    def _probe(self, url: str) -> None:
-        """It carries no token, since a private address may be someone else's on this network."""
-        try:
-            with contextlib.closing(self._connect(url, SILENT_S)) as connection:
-                connection.request("GET", urlsplit(url).path + "/health")
-                self._reaches_members |= b'"alive"' in connection.getresponse().read(1024)
-        except (OSError, http.client.HTTPException):
-            self.shun(url)
-        self._probed_in_vain = not self._reaches_members
-
-    def _connect(self, url: str, timeout_s: float) -> http.client.HTTPConnection:
-        node = urlsplit(url)
-        if node.scheme == "https":
-            return http.client.HTTPSConnection(
-                node.netloc, timeout=timeout_s, context=self._context
-            )
-        return http.client.HTTPConnection(node.netloc, timeout=timeout_s)
+    def get_once(self, path: str) -> Any:
+        return self._exchange("GET", path, None, SILENT_S, Counter())
 
     def _exchange(
-        self, url: str, method: str, path: str, body: object, timeout_s: float
-    ) -> tuple[int, bytes]:
-        node = urlsplit(url)
-        connection = self._connect(url, timeout_s)
+        self, method: str, path: str, body: object, timeout_s: float, silences: Counter[str]
+    ) -> Any:
+        headers = {"content-type": "application/json", **self.authorization()}
+        text = None if body is None else json.dumps(body)
+        with self._connection(None) as dial:
+            dial.connection.request(method, urlsplit(dial.url).path + path, text, headers)
+            response = self._response(dial, timeout_s, silences)
+            answer = response.read()
+        if response.status // 100 != 2:
+            raise _failure(response.status, answer)
+        return json.loads(answer) if answer else None
+
+    @contextlib.contextmanager
+    def _connection(self, wanted: str | None) -> Iterator[Dial]:
+        dial = self.nodes.find(wanted, min(HANDOFF_S, max(SILENT_S, self.give_up_after_s)))
         try:
-            headers = {"content-type": "application/json", **self.authorization()}
-            connection.request(
-                method, node.path + path, None if body is None else json.dumps(body), headers
-            )
-            response = connection.getresponse()
-            return response.status, response.read()
+            yield dial
+        except NETWORK_ERRORS as error:
+            self.nodes.shun(dial.url)
+            raise unavailable(f"Cannot reach {dial.url}: {error}") from error
         finally:
-            connection.close()
+            dial.connection.close()
+
+    def _response(
+        self, dial: Dial, timeout_s: float, silences: Counter[str]
+    ) -> http.client.HTTPResponse:
+        """A lost machine sends no reset, so only a second request tells it from a busy one."""
+        silent_s = patience_s(dial.took_s, silences[dial.url])
+        deadline = time.monotonic() + max(timeout_s, silent_s)
+        with selectors.DefaultSelector() as selector:
+            selector.register(dial.connection.sock, selectors.EVENT_READ)
+            while not selector.select(min(OVERDUE_S, deadline - time.monotonic())):
+                left_s = deadline - time.monotonic()
+                if left_s <= 0:
+                    raise _SlowRequestError("timed out")
+                if left_s > silent_s and not (
+                    self.nodes.answers(dial.url, silent_s) or selector.select(0)
+                ):
+                    silences[dial.url] += 1
+                    raise TimeoutError("it has fallen silent")
+        return dial.connection.getresponse()
+
+
+class _SlowRequestError(TimeoutError):
+    """A request has used up its time on a node that was not found silent."""
 
 
 def _failure(status: int, answer: bytes) -> FirthError:

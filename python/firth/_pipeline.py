@@ -13,7 +13,7 @@ from firth._errors import FirthError, from_json, unavailable
 from firth._receipt import Part, Receipt
 from firth._stream import Stream
 from firth._table import Table
-from firth._timeouts import HANDOFF_S, OVERDUE_S, SILENT_S, backoff_s
+from firth._timeouts import OVERDUE_S, SILENT_S, backoff_s, patience_s
 
 _TICK_S = 0.05
 
@@ -47,7 +47,8 @@ class Pipeline:
         self._stream: Stream | None = None
         self._heard_at = 0.0
         self._open_at = 0.0
-        self._patience_s = SILENT_S
+        self._silences: Counter[str] = Counter()
+        self._url: str | None = None
         self._watched_at = 0.0
         self._has_answered = False
         self._must_ask = False
@@ -102,12 +103,12 @@ class Pipeline:
         if isinstance(answer, FirthError):
             self._ended(answer)
             return
-        now = time.monotonic()
-        if not self._has_answered:
-            # The first answer shows how slow the link is.
-            self._has_answered = True
-            self._patience_s = min(max(SILENT_S, 2 * (now - self._heard_at)), HANDOFF_S)
-        self._heard_at = now
+        self._heard_at = time.monotonic()
+        if self._stream and not self._url:
+            self._url = self._stream.url
+            self._may_move |= self._url != self._stream.wanted
+            return
+        self._has_answered = True
         if "alive" in answer:
             return
         if "grant" in answer:
@@ -125,7 +126,7 @@ class Pipeline:
     def _ended(self, error: FirthError) -> None:
         if not (self._sent or self._asking):
             self._rewind()
-        elif error.code == "invalid" and self._stream and self._stream.is_open:
+        elif error.code == "invalid" and self._url:
             # The node refused this stream's Arrow schema, or a batch that it could not read.
             self._rewind()
             self._waiting.popleft().end(error)
@@ -171,6 +172,7 @@ class Pipeline:
             self._epochs[part.bucket] = part.epoch
         self._must_ask = answer.get("crowded", False)
         self._failures = 0
+        self._silences.clear()
         write = self._sent.popleft()
         write.end(Receipt(write.id, parts))
 
@@ -184,13 +186,16 @@ class Pipeline:
         limit_s = self._table.cluster.give_up_after_s
         if oldest and now - oldest[0].submitted_at > limit_s:
             self._fail_all(unavailable(f"Gave up after {limit_s:g} s: {self._last_trouble}"))
-        elif self._stream and oldest and now - self._heard_at > self._patience_s:
-            self._patience_s = min(2 * self._patience_s, HANDOFF_S)
-            self._shun()
-            self._recover(unavailable(f"{self._stream.url} did not answer in time"))
-        elif self._stream and self._may_move and not oldest:
+        elif not (self._stream and (url := self._url)):
+            # A stream that is still looking for a node keeps its own time.
+            return
+        elif oldest:
+            if now - self._heard_at > patience_s(self._stream.round_trip_s, self._silences[url]):
+                self._silences[url] += 1
+                self._shun()
+                self._recover(unavailable(f"{url} did not answer in time"))
+        elif self._may_move:
             self._may_move = False
-            url = self._stream.url
             if self._table.best_node(self._rows_by_bucket, ask=False, current=url) != url:
                 self._rewind()
 
@@ -241,8 +246,8 @@ class Pipeline:
         self._events.put((stream, answer))
 
     def _shun(self) -> None:
-        if self._stream:
-            self._table.cluster.shun(self._stream.url)
+        if self._url:
+            self._table.cluster.nodes.shun(self._url)
 
     def _recover(self, error: FirthError) -> None:
         if not error.retry:
@@ -257,7 +262,7 @@ class Pipeline:
     def _rewind(self) -> None:
         if self._stream:
             self._stream.close()
-        self._stream = None
+        self._stream = self._url = None
         self._has_answered = self._asking = False
         self._granted = 0
         self._waiting.extendleft(reversed(self._sent))

@@ -1,5 +1,4 @@
 import contextlib
-import http.client
 import selectors
 import socket
 import ssl
@@ -12,6 +11,7 @@ import pyarrow as pa
 
 from firth import _messages
 from firth._errors import FirthError, unavailable
+from firth._nodes import NETWORK_ERRORS
 from firth._table import Table
 
 _PROTOCOL = "firth-arrow/1"
@@ -22,15 +22,21 @@ _WOULD_BLOCK = (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError)
 class Stream:
     """One connection to a node, on a thread of its own so that its user never blocks.
 
-    `deliver` gets the JSON of each of the node's messages, and then a FirthError when it ends.
+    It goes to the wanted node, or to another that answers sooner. `deliver` gets an empty message
+    when it opens, the JSON of each of the node's messages, and a FirthError when it ends.
     """
 
     def __init__(
-        self, table: Table, url: str, schema: pa.Schema, deliver: Callable[["Stream", Any], None]
+        self,
+        table: Table,
+        wanted: str | None,
+        schema: pa.Schema,
+        deliver: Callable[["Stream", Any], None],
     ) -> None:
-        self.url = url
+        self.wanted = wanted
+        self.url: str | None = None
+        self.round_trip_s = 0.0
         self.schema = schema
-        self.is_open = False
         self._table = table
         self._deliver = deliver
         # A batch is encoded only when the socket has taken all before it.
@@ -65,18 +71,21 @@ class Stream:
 
     def _run(self) -> None:
         try:
-            with self._bell, self._table.cluster.upgrade(self.url, _PROTOCOL) as connection:
-                self._serve(connection)
+            with self._bell:
+                cluster = self._table.cluster
+                self.url, connection, self.round_trip_s = cluster.upgrade(self.wanted, _PROTOCOL)
+                with connection:
+                    self._serve(connection)
         except FirthError as error:
             self._deliver(self, error)
-        except (OSError, http.client.HTTPException) as error:
+        except NETWORK_ERRORS as error:
             self._deliver(self, unavailable(f"Cannot reach {self.url}: {error}"))
         except Exception as error:
             # Such as from the caller's token function. Trying again would not help.
             self._deliver(self, FirthError("unavailable", f"The client failed: {error!r}"))
 
     def _serve(self, connection: socket.socket) -> None:
-        self.is_open = True
+        self._deliver(self, {})
         connection.setblocking(False)
         received = bytearray()
         with selectors.DefaultSelector() as selector:

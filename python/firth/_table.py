@@ -32,8 +32,10 @@ class Table:
         answer = self._same(self.cluster.call("GET", f"{self.path}/buckets"))
         return {bucket["bucket"]: bucket["committed"] for bucket in answer["buckets"]}
 
-    def best_node(self, rows_by_bucket: Counter[int], ask: bool, current: str = "") -> str:
-        """The URL of the owner of most of these rows, or else `current` or any node.
+    def best_node(
+        self, rows_by_bucket: Counter[int], ask: bool, current: str | None = None
+    ) -> str | None:
+        """The URL of the owner of most of these rows, if it is promising, or else `current`.
 
         A stream names a table only by name, so this also makes sure that it is still the same one.
         """
@@ -42,20 +44,20 @@ class Table:
         weights: Counter[str] = Counter()
         for bucket in self._same(self._look_up(f"{self.path}/buckets"))["buckets"]:
             url = bucket["url"]
-            if self.cluster.is_within_reach(url) and not self.cluster.is_shunned(url):
+            if self.cluster.nodes.is_promising(url):
                 weights[url] += rows_by_bucket[bucket["bucket"]] if rows_by_bucket else 1
         owners = [url for url, _ in (+weights).most_common(1)]
-        return owners[0] if owners else current or self.cluster.pick()
+        return owners[0] if owners else current
 
     def _look_up(self, path: str) -> Any:
         try:
-            return self.cluster.call_once("GET", path, None, SILENT_S)
+            return self.cluster.get_once(path)
         except FirthError as error:
             raise self._gone() if error.code == "not_found" else error from None
 
     def _take(self, description: Any) -> None:
         self.converter = DictConverter(to_arrow(self._same(description)["schema"]))
-        self.cluster.learn([node["url"] for node in description["nodes"]])
+        self.cluster.nodes.learn([node["url"] for node in description["nodes"]])
 
     def _same(self, answer: Any) -> Any:
         if answer["uuid"] != self._uuid:

@@ -1,0 +1,145 @@
+"""The Python client among nodes that take connections and say nothing, as paused ones do."""
+
+import contextlib
+import json
+import random
+import struct
+import threading
+import time
+from collections.abc import Callable, Iterator
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from typing import Any
+
+import pytest
+
+import firth
+from firth._timeouts import SILENT_S
+
+TABLE = "test.events"
+ROBOT = {"id": 1, "name": "robot", "type": "string", "required": True}
+STATUS = {"state": "open", "missing": [], "rows": 0}
+ACK = {"parts": [{"bucket": 0, "epoch": 1, "rows": 1, "duplicate": False}]}
+
+
+class Node(ThreadingHTTPServer):
+    """Enough of a node for a writer and an import. It records what it is asked while silent."""
+
+    def __init__(self, cluster: list["Node"]) -> None:
+        super().__init__(("127.0.0.1", 0), Handler)
+        self.url = f"http://127.0.0.1:{self.server_port}"
+        self.cluster = cluster
+        self.awake = threading.Event()
+        self.awake.set()
+        self.before: Callable[[str], object] = lambda _: None
+        self.asked: list[str] = []
+        self.ignored: list[str] = []
+        threading.Thread(target=self.serve_forever, args=(0.01,), daemon=True).start()
+
+
+class Handler(BaseHTTPRequestHandler):
+    protocol_version = "HTTP/1.1"
+    server: Node
+
+    def do_GET(self) -> None:
+        node = self.server
+        self.rfile.read(int(self.headers.get("content-length", 0)))
+        node.asked.append(self.path)
+        node.before(self.path)
+        if not node.awake.is_set():
+            node.ignored.append(self.path)
+        node.awake.wait()
+        with contextlib.suppress(OSError):
+            if self.path == "/api/stream":
+                self._stream()
+            else:
+                self._answer()
+
+    def do_PUT(self) -> None:
+        self.do_GET()
+
+    def _answer(self) -> None:
+        """One body serves every path. The first node stays the owner, as in a handoff."""
+        cluster = self.server.cluster
+        table = {
+            "uuid": "u",
+            "schema": {"type": "struct", "fields": [ROBOT]},
+            "nodes": [{"url": node.url} for node in cluster],
+            "buckets": [{"bucket": 0, "url": cluster[0].url}],
+        }
+        body = json.dumps({"alive": True, "accepted": True, **STATUS, **table}).encode()
+        self.wfile.write(b"HTTP/1.1 200 OK\r\ncontent-length: %d\r\n\r\n%b" % (len(body), body))
+
+    def _stream(self) -> None:
+        self.close_connection = True
+        self.wfile.write(b"HTTP/1.1 101 Switching Protocols\r\n\r\n")
+        while prefix := self.rfile.read(5):
+            frame = self.rfile.read(struct.unpack(">BI", prefix)[1])
+            self.server.awake.wait()
+            if b"waited_ms" in frame or b"python/" in frame:
+                text = json.dumps(ACK if b"python/" in frame else {"grant": 1 << 20}).encode()
+                self.wfile.write(struct.pack(">BIBB", 0, len(text) + 2, 10, len(text)) + text)
+
+    def log_message(self, *message: Any) -> None:
+        pass
+
+
+@pytest.fixture
+def nodes(monkeypatch: pytest.MonkeyPatch) -> Iterator[list[Node]]:
+    """Four nodes. Whenever the client draws lots among them, it draws the earliest."""
+    cluster: list[Node] = []
+    cluster += [Node(cluster) for _ in range(4)]
+    order = [node.url for node in cluster].index
+    monkeypatch.setattr(random, "shuffle", lambda urls: urls.sort(key=order))
+    monkeypatch.setattr(random, "choice", lambda urls: min(urls, key=order))
+    yield cluster
+    for node in cluster:
+        node.awake.set()
+        node.shutdown()
+        node.server_close()
+
+
+def connect(nodes: list[Node], give_up_after_s: float) -> firth.Client:
+    return firth.Client([node.url for node in nodes], give_up_after_s=give_up_after_s)
+
+
+def test_a_writer_passes_three_silent_nodes_within_a_handoff(nodes: list[Node]) -> None:
+    with connect(nodes, give_up_after_s=4 * SILENT_S) as client:
+        writer = client.writer(TABLE)
+        writer.write({"robot": "r"}).result()
+        for node in nodes[:3]:
+            node.awake.clear()
+        writer.write({"robot": "r"}).result()
+    assert {path for node in nodes for path in node.ignored} == {"/health"}
+
+
+def test_calls_give_silent_nodes_no_work_and_do_not_return_to_them(nodes: list[Node]) -> None:
+    for node in nodes[:3]:
+        node.awake.clear()
+    with connect(nodes, give_up_after_s=2 * SILENT_S) as client:
+        for _ in range(5):
+            client.writer(TABLE)
+            client.bulk_import("night").status()
+    assert [node.ignored for node in nodes[:3]] == [["/health"]] * 3
+
+
+def test_a_report_leaves_a_node_that_falls_silent_over_it(nodes: list[Node]) -> None:
+    nodes[0].before = lambda path: nodes[0].awake.clear() if "parts" in path else None
+    with connect(nodes, give_up_after_s=5 * SILENT_S) as client:
+        assert client.bulk_import("night").report(firth.Attempt(0, "a", "s3://b/a", None), [])
+
+
+def test_a_report_stays_with_a_node_that_is_busy(nodes: list[Node]) -> None:
+    nodes[0].before = lambda path: time.sleep(2 * SILENT_S) if "parts" in path else None
+    with connect(nodes, give_up_after_s=60) as client:
+        assert client.bulk_import("night").report(firth.Attempt(0, "a", "s3://b/a", None), [])
+    assert sum("parts" in path for node in nodes for path in node.asked) == 1
+
+
+def test_a_link_that_is_slower_than_the_silence_is_not_left(nodes: list[Node]) -> None:
+    for node in nodes:
+        node.before = lambda _: time.sleep(1.1 * SILENT_S)
+    with connect(nodes, give_up_after_s=60) as client:
+        client.writer(TABLE)
+    asked = [path for node in nodes for path in node.asked]
+    assert asked.count(f"/api/tables/{TABLE}") == 1
+    assert asked.count("/health") <= 5
