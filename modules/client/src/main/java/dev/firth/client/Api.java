@@ -115,7 +115,11 @@ public final class Api {
     Set<Node> tried = new HashSet<>();
     int timeouts = 0;
     for (int tries = 1; ; tries++) {
-      Node node = nodes.pickUntried(tried, IoThread.nowMs(), ThreadLocalRandom.current());
+      long leftMs = giveUpAfter.toMillis() - (IoThread.nowMs() - startMs);
+      Node node =
+          timeouts == 0
+              ? nodes.pickUntried(tried, IoThread.nowMs(), ThreadLocalRandom.current())
+              : NodeSearch.find(http, nodes, tried, Math.min(leftMs, Timeouts.HANDOFF_MS));
       // One silent node says nothing of the next. It takes several to show that the call is slow.
       if (tried.contains(node) || timeouts >= SILENT_BEFORE_SLOW) {
         tried.clear();
