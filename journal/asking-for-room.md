@@ -64,3 +64,20 @@ A connection to every owner would be millions. A node that is short of room now 
 
 That alone does not carry the simulation's `peak`. In one run with it, after seven nodes were killed at once, writes waited up to 87 s on a few full nodes, with 10% of the bytes forwarded.
 We traced such a wait in `starved`: the asks reached their owner and were answered, but it had room for one grant to the bucket in about 12 s.
+
+## Several silent nodes
+
+The audit killed one of four nodes and paused two more within 4 s. The table's new owner acknowledged Java writes after 7.7 s, and Python writes after 15.5 s.
+The Python client drew one node for each lookup and each stream, waited out its timeout, and doubled that for the next node. After 8 s it forgot who had been silent, and a lookup that timed out on the live node made that one look no better.
+The record has no trace of the client's dials, but one wait fits exactly: a bad row, which the client refuses itself after one lookup, took 6.7 s, or 2 s and 4 s and the pauses between. Silent listeners in a test showed the rest.
+
+| Option | Verdict |
+|---|---|
+| Stop doubling, and remember for longer | Not built. Each silent node still costs 2 s, and a slow link never gets through. |
+| Send the request itself to several nodes | Not built. Two copies of "create" or "new attempt" would race each other. |
+| Race `GET /health`, and send the request on the connection that wins | Chosen. It costs each call one more round trip. |
+
+Dials start after 0, 0.5, 1, 2 and 4 s, and then every 2 s, and none is given up before 15 s. A node that still owes an answer goes last, until it gives one. Patience now doubles only for a node that was left as silent and then answered.
+A long call, such as an import's report, checks each second that its node is alive, as in Java.
+
+The Java client's streams already raced their dials, but its lookups and import calls went through the nodes in turn. They now search in the same way once one has timed out.
