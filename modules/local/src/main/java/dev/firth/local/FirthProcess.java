@@ -32,7 +32,8 @@ public final class FirthProcess {
 
   /**
    * Starts a command from this process's class path, appending its output to a log. It inherits no
-   * FIRTH_ or AWS_ setting, since those were meant for the parent.
+   * FIRTH_ or AWS_ setting, since those were meant for the parent. The log's folder must exist, so
+   * that nothing starts once a shutdown hook has removed it.
    */
   public static FirthProcess start(
       List<String> arguments, List<String> jvmFlags, Map<String, String> environment, Path log)
@@ -46,7 +47,6 @@ public final class FirthProcess {
     command.addAll(List.of("-D" + CHILD_PROPERTY + "=true", "dev.firth.cli.Main"));
     command.addAll(arguments);
 
-    Files.createDirectories(requireNonNull(log.toAbsolutePath().getParent()));
     ProcessBuilder builder =
         new ProcessBuilder(command)
             .redirectErrorStream(true)

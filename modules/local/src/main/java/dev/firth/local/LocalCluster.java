@@ -55,6 +55,7 @@ public final class LocalCluster implements AutoCloseable {
     this.settingsOfNode = settingsOfNode;
     firstPort = Ports.claim(plan.port(), plan.storeProcesses() + 2 * plan.nodes());
     secret = secretIn(plan.dir());
+    Files.createDirectories(logs());
     String trusted = plan.nodeEnvironment().get("FIRTH_TLS_CA");
     tls = trusted == null ? null : Trust.certificatesIn(Path.of(trusted));
   }
@@ -264,7 +265,11 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   private Path logOf(String process) {
-    return plan.dir().resolve("logs").resolve(process + ".log");
+    return logs().resolve(process + ".log");
+  }
+
+  private Path logs() {
+    return plan.dir().resolve("logs");
   }
 
   private String storeUrl(int index) {
