@@ -69,7 +69,7 @@ We traced such a wait in `starved`: the asks reached their owner and were answer
 
 The audit killed one of four nodes and paused two more within 4 s. The table's new owner acknowledged Java writes after 7.7 s, and Python writes after 15.5 s.
 The Python client drew one node for each lookup and each stream, waited out its timeout, and doubled that for the next node. After 8 s it forgot who had been silent, and a lookup that timed out on the live node made that one look no better.
-The record has no trace of the client's dials, but one wait fits exactly: a bad row, which the client refuses itself after one lookup, took 6.7 s, or 2 s and 4 s and the pauses between. Silent listeners in a test showed the rest.
+The record has no trace of the client's dials, but one wait fits exactly: a bad row, which the client refuses itself after one lookup, took 6.7 s, or 2 s and 4 s and the pauses between. With silent listeners in a test, its lookups went to one after another. The whole 15.5 s was not reconstructed.
 
 | Option | Verdict |
 |---|---|
@@ -81,3 +81,5 @@ Dials start after 0, 0.5, 1, 2 and 4 s, and then every 2 s, and none is given up
 A long call, such as an import's report, checks each second that its node is alive, as in Java.
 
 The Java client's streams already raced their dials, but its lookups and import calls went through the nodes in turn. They now search in the same way once one has timed out.
+
+In three runs of that fault afterwards, twelve faults in all, the audit's longest Python wait for each fault was 2.0 to 8.4 s. Java's was 3.7 to 13.0 s, and that of HTTP and stock Flight up to 13.2 s. We did not trace those.
