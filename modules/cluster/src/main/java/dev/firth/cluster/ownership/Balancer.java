@@ -48,10 +48,10 @@ public final class Balancer {
   /** The time in which a node should work off what it holds back: a third of the 15 s. */
   private static final long CATCH_UP_S = Timeouts.HANDOFF_MS / 3_000;
 
-  /** A handoff's backlog may still be arriving at the first look that finds it grown. */
-  private static final int LOSING_LOOKS = 2;
+  /** A handoff's backlog appears at one look, and may still be arriving at the next. */
+private static final int LOSING_LOOKS = 3;
 
-  /** Buckets that move together. See {@link Placement#group}. */
+/** Buckets that move together. See {@link Placement#group}. */
   private record Unit(List<OwnedBucket> buckets, long load) {
     Unit(List<OwnedBucket> buckets) {
       // A full node's load shows only what it can take. The rest is waiting.
@@ -90,7 +90,7 @@ public final class Balancer {
   private boolean moving;
   private long heldBack;
 
-  /** How many looks in a row have found more held back than the one before. */
+  /** How many looks in a row have found a backlog that had not clearly shrunk. */
   private int losingLooks;
 
   private List<Integer> lastCounts = List.of();
@@ -113,7 +113,8 @@ public final class Balancer {
     lastLoad = ingest.load();
     long before = heldBack;
     heldBack = ingest.buckets().stream().mapToLong(OwnedBucket::heldBackCost).sum();
-    losingLooks = heldBack > before ? losingLooks + 1 : 0;
+    boolean losing = heldBack > ingest.load() / 4 && heldBack * TOLERANCE > before;
+    losingLooks = losing ? losingLooks + 1 : 0;
     List<Integer> counts = List.of(health.healthy().size(), ingest.buckets().size());
     if (!steady || !counts.equals(lastCounts)) {
       lastCounts = counts;
@@ -130,7 +131,11 @@ public final class Balancer {
 
   /** Whether the node is falling behind, or has for some time had no room for a burst. */
   private boolean overloaded() {
-    return losingLooks >= LOSING_LOOKS || (heldBack == 0 && ingest.usage().busy() > Usage.FULL);
+    return fallingBehind() || (heldBack == 0 && ingest.usage().busy() > Usage.FULL); }
+
+  /** A backlog of seconds of the node's whole load will not go in time, whatever its trend. */
+  private boolean fallingBehind() {
+    return losingLooks >= LOSING_LOOKS || heldBack > 2 * ingest.load();
   }
 
   private CompletableFuture<Void> act(List<Health.Peer> peers, boolean mayMove) {
@@ -163,8 +168,8 @@ public final class Balancer {
     double tolerance = starved ? 1.05 : atRest ? TOLERANCE_AT_REST : TOLERANCE;
     // CPU figures are noisy, and a move stops its buckets for a second or two. So a node that copes
     // sheds only if its load alone says the same.
-    if (own <= fair * tolerance
-        || !(overloaded() || ingest.load() > survey.meanOwnedLoad() * tolerance)) {
+    boolean uneven = own > fair * tolerance && (overloaded() || ingest.load() > survey.meanOwnedLoad() * tolerance);
+if (!uneven && !fallingBehind()) {
       return Futures.done();
     }
     List<Unit> units = units(fair);
@@ -172,8 +177,8 @@ public final class Balancer {
     // A little past even is allowed, since units are lumpy, but never up to our own fullness.
     double fullest =
         Math.min(survey.even() * 13 / 12, (survey.own().fullness(0) + survey.even()) / 2);
-    long excess = own - fair;
-    if (losingLooks >= LOSING_LOOKS) {
+    long excess = Math.max(0, own - fair);
+    if (fallingBehind()) {
       // With senders waiting, any room is better than none.
       excess += heldBack / CATCH_UP_S;
       fullest = Math.max(fullest, Usage.SHORT_OF_ROOM);
@@ -189,7 +194,7 @@ public final class Balancer {
         moves.add(give(parcel, peer.member(), ownedCeiling, 0));
       }
     }
-    return moves.isEmpty() && own > fair * TOLERANCE
+    return moves.isEmpty() && (own > fair * TOLERANCE || fallingBehind())
         ? moveHotBucket(survey)
         : Futures.each(moves, move -> move);
   }
@@ -218,8 +223,8 @@ public final class Balancer {
     Capacity fastest = Collections.max(others, comparingDouble(Capacity::most));
     // A move adds seconds to the backlog, so a node that is gaining on it keeps the bucket.
     boolean worthIt =
-        losingLooks >= 2 * LOSING_LOOKS && fastest.most() > survey.own().most() * TOLERANCE;
-    return worthIt ? give(lightest, fastest.member(), lightest.load(), lightLoad) : Futures.done();
+        losingLooks > LOSING_LOOKS && fastest.most() > survey.own().most() * TOLERANCE;
+    return worthIt ? give(lightest, fastest.member(), lightest.load() + fair / 2, lightLoad) : Futures.done();
   }
 
   /** A node that shares do not reach has the least load of all, and would accept every offer. */
