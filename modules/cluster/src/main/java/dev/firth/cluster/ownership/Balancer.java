@@ -49,9 +49,9 @@ public final class Balancer {
   private static final long CATCH_UP_S = Timeouts.HANDOFF_MS / 3_000;
 
   /** A handoff's backlog appears at one look, and may still be arriving at the next. */
-private static final int LOSING_LOOKS = 3;
+  private static final int LOSING_LOOKS = 3;
 
-/** Buckets that move together. See {@link Placement#group}. */
+  /** Buckets that move together. See {@link Placement#group}. */
   private record Unit(List<OwnedBucket> buckets, long load) {
     Unit(List<OwnedBucket> buckets) {
       // A full node's load shows only what it can take. The rest is waiting.
@@ -131,7 +131,8 @@ private static final int LOSING_LOOKS = 3;
 
   /** Whether the node is falling behind, or has for some time had no room for a burst. */
   private boolean overloaded() {
-    return fallingBehind() || (heldBack == 0 && ingest.usage().busy() > Usage.FULL); }
+    return fallingBehind() || (heldBack == 0 && ingest.usage().busy() > Usage.FULL);
+  }
 
   /** A backlog of seconds of the node's whole load will not go in time, whatever its trend. */
   private boolean fallingBehind() {
@@ -168,8 +169,10 @@ private static final int LOSING_LOOKS = 3;
     double tolerance = starved ? 1.05 : atRest ? TOLERANCE_AT_REST : TOLERANCE;
     // CPU figures are noisy, and a move stops its buckets for a second or two. So a node that copes
     // sheds only if its load alone says the same.
-    boolean uneven = own > fair * tolerance && (overloaded() || ingest.load() > survey.meanOwnedLoad() * tolerance);
-if (!uneven && !fallingBehind()) {
+    boolean uneven =
+        own > fair * tolerance
+            && (overloaded() || ingest.load() > survey.meanOwnedLoad() * tolerance);
+    if (!uneven && !fallingBehind()) {
       return Futures.done();
     }
     List<Unit> units = units(fair);
@@ -224,7 +227,9 @@ if (!uneven && !fallingBehind()) {
     // A move adds seconds to the backlog, so a node that is gaining on it keeps the bucket.
     boolean worthIt =
         losingLooks > LOSING_LOOKS && fastest.most() > survey.own().most() * TOLERANCE;
-    return worthIt ? give(lightest, fastest.member(), lightest.load() + fair / 2, lightLoad) : Futures.done();
+    return worthIt
+        ? give(lightest, fastest.member(), lightest.load() + fair / 2, lightLoad)
+        : Futures.done();
   }
 
   /** A node that shares do not reach has the least load of all, and would accept every offer. */

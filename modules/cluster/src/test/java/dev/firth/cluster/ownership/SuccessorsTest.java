@@ -34,7 +34,7 @@ class SuccessorsTest {
     List<Capacity> nodes =
         Capacity.of(List.of(node("a", 30, 0.6), node("b", 30, 0.6), node("full", 30, 1)));
 
-    assertThat(owners(nodes, 5, 4, 3, 2)).containsOnly("a", "b");
+    assertThat(owners(nodes, 5, 4, 3, 2)).containsExactly("a", "b", "b", "a");
   }
 
   /** The successors of one numbered bucket of several tables, which have these loads. */
