@@ -207,7 +207,7 @@ public final class Cluster implements Writes, Owners {
 
   @Override
   public boolean hasRoomForUpkeep() {
-    return !current.ingest.full();
+    return !current.ingest.shortOfRoom() && !current.ingest.backlog().behind();
   }
 
   @Override

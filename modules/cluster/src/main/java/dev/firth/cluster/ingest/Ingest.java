@@ -200,11 +200,6 @@ public final class Ingest {
     return busy > Usage.SHORT_OF_ROOM;
   }
 
-  /** Whether the node has no room at all, so that whatever can wait or go elsewhere should. */
-  public boolean full() {
-    return busy > Usage.FULL || backlog().behind();
-  }
-
   private boolean mayAdopt(KnownTable known, int number, long epoch) {
     return !adopted(known.ref(), number, epoch)
         && !draining

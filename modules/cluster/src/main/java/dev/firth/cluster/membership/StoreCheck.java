@@ -66,10 +66,18 @@ final class StoreCheck {
     Futures.logFailure(
         outrun(answered, 2)
             .thenCompose(outrun -> askIf(outrun, key))
-            .thenCompose(before -> outrun(answered, before == Testimony.NONE ? 0 : 2))
+            .thenCompose(before -> outrun(answered, before == Testimony.NONE ? 0 : patience()))
             .thenCompose(outrun -> askIf(outrun, key))
             .thenAccept(after -> conclude(key, after, answered)),
         "Looking into " + key);
+  }
+
+  /**
+   * How many more heartbeats to wait. Full machines lose packets for seconds at a time, and a
+   * cluster that has just lost many nodes would be filled further by losing more.
+   */
+  private int patience() {
+    return health.canSpareOne() ? 2 : (int) (2 * Timing.HINDERED_MS / Timing.BEAT_MS);
   }
 
   private void conclude(String key, Testimony testimony, CompletableFuture<Void> answered) {

@@ -90,7 +90,7 @@ public final class Balancer {
   private boolean moving;
   private long heldBack;
 
-  /** How many looks in a row have found a backlog that had not clearly shrunk. */
+  /** How many recent looks have found a backlog that had not clearly shrunk. */
   private int losingLooks;
 
   private List<Integer> lastCounts = List.of();
@@ -114,7 +114,7 @@ public final class Balancer {
     long before = heldBack;
     heldBack = ingest.buckets().stream().mapToLong(OwnedBucket::heldBackCost).sum();
     boolean losing = heldBack > ingest.load() / 4 && heldBack * TOLERANCE > before;
-    losingLooks = losing ? losingLooks + 1 : 0;
+    losingLooks = losing ? losingLooks + 1 : heldBack == 0 ? 0 : losingLooks / 2;
     List<Integer> counts = List.of(health.healthy().size(), ingest.buckets().size());
     if (!steady || !counts.equals(lastCounts)) {
       lastCounts = counts;
@@ -184,7 +184,10 @@ public final class Balancer {
     if (fallingBehind()) {
       // With senders waiting, any room is better than none.
       excess += heldBack / CATCH_UP_S;
-      fullest = Math.max(fullest, Usage.SHORT_OF_ROOM);
+      fullest = (Usage.SHORT_OF_ROOM + Usage.FULL) / 2;
+    } else {
+      // Among nodes that are all nearly full, moves would only add their backlogs.
+      fullest = Math.min(fullest, Usage.SHORT_OF_ROOM);
     }
     for (Capacity peer : survey.others()) {
       long ceiling = (long) (fullest * peer.most());
@@ -197,9 +200,12 @@ public final class Balancer {
         moves.add(give(parcel, peer.member(), ownedCeiling, 0));
       }
     }
-    return moves.isEmpty() && (own > fair * TOLERANCE || fallingBehind())
-        ? moveHotBucket(survey)
-        : Futures.each(moves, move -> move);
+    if (moves.isEmpty()
+        ? own > fair * TOLERANCE || fallingBehind()
+        : losingLooks > 2 * LOSING_LOOKS) {
+      moves.add(moveHotBucket(survey));
+    }
+    return Futures.each(moves, move -> move);
   }
 
   /**
