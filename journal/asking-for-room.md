@@ -80,6 +80,7 @@ The record has no trace of the client's dials, but one wait fits exactly: a bad 
 Dials start after 0, 0.5, 1, 2 and 4 s, and then every 2 s, and none is given up before 15 s. A node that still owes an answer goes last, until it gives one. Patience now doubles only for a node that was left as silent and then answered.
 A long call, such as an import's report, checks each second that its node is alive, as in Java.
 
-The Java client's streams already raced their dials, but its lookups and import calls went through the nodes in turn. They now search in the same way once one has timed out.
+The Java client's streams already raced their dials, but its lookups and import calls went through the nodes in turn. In another run one Java write took 18.7 s that way, as far as the record shows.
+They now search in the same way once one has timed out, or when they draw a node that has been lost.
 
 In three runs of that fault afterwards, twelve faults in all, the audit's longest Python wait for each fault was 2.0 to 8.4 s. Java's was 3.7 to 13.0 s, and that of HTTP and stock Flight up to 13.2 s. We did not trace those.

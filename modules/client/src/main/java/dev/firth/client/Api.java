@@ -115,11 +115,12 @@ public final class Api {
     Set<Node> tried = new HashSet<>();
     int timeouts = 0;
     for (int tries = 1; ; tries++) {
-      long leftMs = giveUpAfter.toMillis() - (IoThread.nowMs() - startMs);
-      Node node =
-          timeouts == 0
-              ? nodes.pickUntried(tried, IoThread.nowMs(), ThreadLocalRandom.current())
-              : NodeSearch.find(http, nodes, tried, Math.min(leftMs, Timeouts.HANDOFF_MS));
+      Node node = nodes.pickUntried(tried, IoThread.nowMs(), ThreadLocalRandom.current());
+      // A pause may outlast a node's shunning, so a lost one must answer before it gets work.
+      if (timeouts > 0 || node.isLost()) {
+        long leftMs = giveUpAfter.toMillis() - (IoThread.nowMs() - startMs);
+        node = NodeSearch.find(http, nodes, tried, Math.min(leftMs, Timeouts.HANDOFF_MS));
+      }
       // One silent node says nothing of the next. It takes several to show that the call is slow.
       if (tried.contains(node) || timeouts >= SILENT_BEFORE_SLOW) {
         tried.clear();
