@@ -83,4 +83,5 @@ A long call, such as an import's report, checks each second that its node is ali
 The Java client's streams already raced their dials, but its lookups and import calls went through the nodes in turn. In another run one Java write took 18.7 s that way, as far as the record shows.
 They now search in the same way once one has timed out, or when they draw a node that has been lost.
 
-In three runs of that fault afterwards, twelve faults in all, the audit's longest Python wait for each fault was 2.0 to 8.4 s. Java's was 3.7 to 13.0 s, and that of HTTP and stock Flight up to 13.2 s. We did not trace those.
+In five runs of that fault afterwards, twenty faults in all, the longest Python wait in a fault was 2.0 to 13.3 s, and Java's 3.7 to 13.0 s. In the two faults with those 13 s, HTTP and stock Flight waited as long.
+One run still broke the limit, with a stock Flight write that waited 15.6 s.
