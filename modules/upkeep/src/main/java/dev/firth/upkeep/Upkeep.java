@@ -22,7 +22,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Compacts small files, drops rows that are too old, and finds orphaned files, in the tables that
- * this node tends. Nothing here is on the path of a write, and all of it waits while the node is short of room. Used on the loop.
+ * this node tends. Nothing here is on the path of a write, and all of it waits while the node is
+ * short of room. Used on the loop.
  */
 public final class Upkeep {
   private static final Logger LOG = LoggerFactory.getLogger(Upkeep.class);

@@ -160,8 +160,9 @@ final class Connections {
   }
 
   /**
-   * Dials a bucket's owner at once if it has granted more than a stray write. After a handoff that is
-   * how a backlog comes to go straight to the new owners, and not all through the one that is home.
+   * Dials a bucket's owner at once if it has granted more than a stray write. After a handoff that
+   * is how a backlog comes to go straight to the new owners, and not all through the one that is
+   * home.
    */
   void expect(Route route, long grantedBytes, long nowMs) {
     Node owner = route.owner();
@@ -171,12 +172,12 @@ final class Connections {
     traffic.add(owner, grantedBytes);
     if (traffic.bestHome(home.node, nowMs) == owner) {
       wanted = owner;
-dial(owner);
-} else {
-traffic.goDirect(owner);
-dialBusyOwners(nowMs);
-}
-}
+      dial(owner);
+    } else {
+      traffic.goDirect(owner);
+      dialBusyOwners(nowMs);
+    }
+  }
 
   /** The next review opens the connection, so a node's clients do not all dial at once. */
   void goDirect(Route route) {
