@@ -33,9 +33,13 @@ Only the chosen ones were built.
 | Who splits a stale share again? | The node | One acknowledgement names one bucket and offset, and a ticket cannot follow two chains |
 | | Its sender | Chosen. The Java client walks its encoded rows. HTTP and Flight convert the write again. |
 | How is half of a retry compared with the whole share's digest? | Ask the sender for the share as it first was, as [planned](digests-for-life.md) | The Java client has lost the order of rows between halves once it has encoded them, and a released one cannot answer. Their true retries would get `id_reused`, and a program that then took a new ID would add its rows twice. |
-| | Leave the digests behind | Chosen. A retry is never refused, but other rows under an ID from before the doubling pass for a duplicate. That narrows a promise, and the manual says so. |
+| | Leave the digests behind | Built first. A retry was never refused, but all other rows under an ID from before the doubling passed for a duplicate, so a robot that reset its counter lost rows. |
+| | Keep them, and have the sender flag a share that has no sibling | A pair of keys that were always in different buckets would go uncompared, and one bit is no simpler than a number |
+| | Keep them with their N, and have the sender say down to which N its share is whole | Chosen. A share that is whole under the digest's N is byte for byte what a true first try was, so it is compared. |
 
-A way to win most of that back is to keep the digests, mark them as inherited, and have senders say when a share has no sibling.
+What remains uncompared under an old ID is a write whose rows a doubling has since parted, and any share of a released Java client, which does not say. The manual says so.
+A digest's key has no bit to spare, so the N is in its run's name, and inherited runs are never merged: each doubling leaves a bucket the runs that it had, for good.
+A share's frame grows by a byte or two, and its sender walks the write's parts once for each share. We have not measured that.
 
 ## Two traps that we found by reading
 

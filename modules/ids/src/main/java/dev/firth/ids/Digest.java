@@ -8,12 +8,21 @@ package dev.firth.ids;
  *
  * @param schemaId the schema that the rows were encoded in
  * @param crc the CRC32C of that encoding
+ * @param buckets the N that chose the rows, or 0 if their bucket has not been split since
  */
-public record Digest(int schemaId, int crc) {
+public record Digest(int schemaId, int crc, int buckets) {
   private static final int NUMBER_BITS = 16;
   private static final int SCHEMA_BITS = 15;
   private static final int DIGEST_BITS = SCHEMA_BITS + Integer.SIZE;
   private static final long DIGEST_MASK = (1L << DIGEST_BITS) - 1;
+
+  public Digest(int schemaId, int crc) {
+    this(schemaId, crc, 0);
+  }
+
+  Digest under(int count) {
+    return new Digest(schemaId, crc, count);
+  }
 
   /** The least key that a digest of this ID can have. */
   static IdKey first(IdKey id) {

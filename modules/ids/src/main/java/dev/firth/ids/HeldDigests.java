@@ -28,17 +28,27 @@ final class HeldDigests implements Runs {
 
   /** Takes two trips to the store, however many runs there are. */
   CompletableFuture<List<Digest>> find(IdKey id) {
-    return Futures.map(names, run -> reader.find(run.directory(), id))
+    return Futures.map(names, run -> findIn(run, id))
         .thenApply(found -> found.stream().flatMap(List::stream).distinct().toList());
+  }
+
+  private CompletableFuture<List<Digest>> findIn(IdSnapshot.Digests run, IdKey id) {
+    return reader
+        .find(run.directory(), id)
+        .thenApply(found -> found.stream().map(digest -> digest.under(run.buckets())).toList());
   }
 
   void close() {
     closed = true;
   }
 
+  /** Runs from before a split are never merged, as only their names say which N they are of. */
   @Override
   public List<SortedRun> runs() {
-    return names.stream().map(run -> SortedRun.unread(run.directory(), run.bytes())).toList();
+    return names.stream()
+        .filter(run -> run.buckets() == 0)
+        .map(run -> SortedRun.unread(run.directory(), run.bytes()))
+        .toList();
   }
 
   @Override
@@ -50,6 +60,6 @@ final class HeldDigests implements Runs {
   public void merged(List<SortedRun> inputs, SortedRun output) {
     List<IdSnapshot.Run> gone = inputs.stream().map(SortedRun::name).toList();
     names = names.stream().filter(run -> !gone.contains(run.directory())).toList();
-    add(new IdSnapshot.Digests(output.name(), output.storedBytes()));
+    add(new IdSnapshot.Digests(output.name(), output.storedBytes(), 0));
   }
 }

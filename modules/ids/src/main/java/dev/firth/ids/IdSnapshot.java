@@ -29,16 +29,21 @@ public record IdSnapshot(
   @JsonFormat(shape = JsonFormat.Shape.ARRAY)
   public record Details(String key, int position, int length, int checksum, long wallMs) {}
 
-  /** A run of digests, and the size of its blocks. */
+  /** A run of digests, the size of its blocks, and the {@link Digest#buckets} of them all. */
   @JsonFormat(shape = JsonFormat.Shape.ARRAY)
-  public record Digests(Run directory, long bytes) {}
+  public record Digests(Run directory, long bytes, int buckets) {
+    Digests closedUnder(int count) {
+      return buckets == 0 ? new Digests(directory, bytes, count) : this;
+    }
+  }
 
   /**
-   * What both halves of a split bucket start from. A half sees only its own rows of a retry, and
-   * those have neither the digest nor the offset that the whole share had.
+   * What both halves of one of so many buckets start from. A half sees only its own rows of a
+   * retry, so it is given no offsets, and must know which digests are of a wider bucket's rows.
    */
-  public IdSnapshot withoutDigests() {
-    return new IdSnapshot(through, runs, List.of(), List.of());
+  public IdSnapshot forHalves(int buckets) {
+    List<Digests> inherited = digests.stream().map(run -> run.closedUnder(buckets)).toList();
+    return new IdSnapshot(through, runs, List.of(), inherited);
   }
 
   /** Every object that the snapshot names. */

@@ -202,7 +202,7 @@ public final class StoredWriteIds implements WriteIds, AutoCloseable {
       return List.of();
     }
     SortedRun run = part.addDirectory(part.addDigests(blocks));
-    return List.of(new IdSnapshot.Digests(run.name(), run.storedBytes()));
+    return List.of(new IdSnapshot.Digests(run.name(), run.storedBytes(), 0));
   }
 
   private static List<IdSnapshot> snapshots(List<HeldIds.Cut> cuts, List<Added> added) {

@@ -1,6 +1,7 @@
 package dev.firth.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.firth.client.FirthClient;
 import dev.firth.client.TableLayout;
@@ -103,6 +104,52 @@ class DoublingTest {
           .contains("now has 2 buckets");
       assertThat(stale.written(upper, List.of("w:1", "w:2"))).containsExactly(true, false);
     }
+  }
+
+  @Test
+  void otherRowsUnderAnIdFromBeforeADoublingAreRefusedAndRetriesAreNot() throws Exception {
+    try (FirthClient client = cluster.client(0, null);
+        FirthClient late = cluster.client(1, null)) {
+      client.catalog().createTable("twice.reset", COLUMNS, "robot", 3);
+      TableWriter table = client.table("twice.reset");
+      // Each pair of robots is parted by the first doubling, by the second, or not at all.
+      Map<String, List<String>> writes = new HashMap<>();
+      for (String robot : ROBOTS) {
+        writes.put("pair-" + robot, List.of("r0", robot));
+        writes.put(robot + ":1", List.of(robot));
+      }
+      TableLayout first = table.layout();
+      writes.forEach((id, robots) -> table.write(id, rowsOf(robots, 1)).join());
+      for (int buckets : List.of(6, 12)) {
+        assertThat(setBuckets("reset", buckets).status()).isEqualTo(200);
+        for (var write : writes.entrySet()) {
+          String id = write.getKey();
+          List<String> robots = write.getValue();
+          assertThat(table.write(id, rowsOf(robots, 1)).join().duplicateRows())
+              .isEqualTo(robots.size());
+          assertThat(post(id, robots, 1).status()).isEqualTo(200);
+          if (robots.stream().map(first::bucketOf).distinct().count() == robots.size()) {
+            assertThatThrownBy(table.write(id, rowsOf(robots, 2))::join)
+                .hasMessageContaining("was used for other rows");
+            assertThat(post(id, robots, 2).text()).contains("id_reused");
+          }
+        }
+        assertThatThrownBy(client::flush).hasMessageContaining("writes failed");
+        table.write("all:" + buckets, rowsOf(ROBOTS, 1)).join();
+      }
+      assertThat(late.table("twice.reset").write("all:6", rowsOf(ROBOTS, 1)).join().duplicateRows())
+          .isEqualTo(ROBOTS.size());
+    }
+  }
+
+  private static List<Map<String, Object>> rowsOf(List<String> robots, int n) {
+    return robots.stream().map(robot -> Map.<String, Object>of("robot", robot, "n", n)).toList();
+  }
+
+  private static TestCluster.Reply post(String id, List<String> robots, int n) throws Exception {
+    List<String> rows =
+        robots.stream().map(r -> "{\"robot\": \"%s\", \"n\": %d}".formatted(r, n)).toList();
+    return cluster.write(0, "twice.reset", id, String.join("\n", rows));
   }
 
   private static List<Map<String, Object>> rows(int n) {

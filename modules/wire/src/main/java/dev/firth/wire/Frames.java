@@ -36,6 +36,9 @@ public final class Frames {
   public static final byte PING = 9;
   public static final byte PONG = 10;
 
+  /** Added to a share's type when {@link Share#wholeFrom()} follows its number of rows. */
+  private static final int SAYS_WHOLE = 64;
+
   /** Senders of the {@link #FIRST_PROTOCOL} use tickets if the upgrade's answer has this header. */
   public static final String TICKETS_HEADER = "firth-tickets";
 
@@ -90,7 +93,8 @@ public final class Frames {
   }
 
   public static boolean isShare(byte type) {
-    return type == SHARE || type == TICKETED_SHARE || type == GRANTED_SHARE;
+    int kind = type & ~SAYS_WHOLE;
+    return kind == SHARE || kind == TICKETED_SHARE || kind == GRANTED_SHARE;
   }
 
   public static void putPing(ByteBuffer out) {
@@ -116,7 +120,7 @@ public final class Frames {
     Place place = share.place();
     boolean tickets = place.ticket() != Place.NO_TICKET || place.afterTicket() != Place.NO_TICKET;
     byte type = share.granted() ? GRANTED_SHARE : tickets ? TICKETED_SHARE : SHARE;
-    int start = begin(out, type, tag);
+    int start = begin(out, share.wholeFrom() == 0 ? type : (byte) (type | SAYS_WHOLE), tag);
     if (type != SHARE) {
       out.putLong(place.ticket()).putLong(place.afterTicket());
     }
@@ -125,6 +129,9 @@ public final class Frames {
     putText(out, place.after() == null ? "" : place.after());
     Counts.put(out, share.schemaId());
     Counts.put(out, share.rowCount());
+    if (share.wholeFrom() != 0) {
+      Counts.put(out, share.wholeFrom());
+    }
     end(out, start, share.rows().remaining());
   }
 
@@ -134,7 +141,8 @@ public final class Frames {
    * @param known finds a table that the reader knows, which saves decoding its name
    */
   public static Share getShare(ByteBuffer frame, Function<UUID, @Nullable TableRef> known) {
-    boolean tickets = type(frame) != SHARE;
+    int kind = type(frame) & ~SAYS_WHOLE;
+    boolean tickets = kind != SHARE;
     if (frame.position(MIN_BYTES).remaining() < (tickets ? 4 : 2) * Long.BYTES) {
       throw invalid("The frame is cut short");
     }
@@ -146,6 +154,7 @@ public final class Frames {
     String after = getText(frame, Limits.WRITE_ID_BYTES, "preceding write ID");
     int schemaId = Counts.getInt(frame);
     int rowCount = Counts.getInt(frame);
+    int wholeFrom = kind == type(frame) ? 0 : Counts.getInt(frame);
     if (id.isEmpty() || rowCount == 0) {
       throw invalid("A share needs a write ID and at least one row");
     }
@@ -155,7 +164,15 @@ public final class Frames {
     }
     Place place = after.isEmpty() ? Place.first(ticket) : new Place(ticket, after, afterTicket);
     return new Share(
-        table, bucket, id, place, schemaId, rowCount, frame.slice(), type(frame) == GRANTED_SHARE);
+        table,
+        bucket,
+        id,
+        place,
+        schemaId,
+        rowCount,
+        frame.slice(),
+        kind == GRANTED_SHARE,
+        wholeFrom);
   }
 
   /** Reads an ask. {@code known} is as for {@link #getShare}. */

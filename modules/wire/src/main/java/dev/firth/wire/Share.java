@@ -1,6 +1,8 @@
 package dev.firth.wire;
 
 import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.function.ToIntFunction;
 
 /**
  * The rows of one write that fall in one bucket: the unit that is logged atomically and once.
@@ -10,6 +12,8 @@ import java.nio.ByteBuffer;
  * @param schemaId the Iceberg schema that the rows are encoded in
  * @param rows the encoded rows, from position to limit. Readers never move the position.
  * @param granted it is sent on an {@link Answer.Grant}, so the owner has kept room for it
+ * @param wholeFrom the least N under which its bucket would get these rows of the write and no
+ *     others, or 0 if the sender does not say
  */
 public record Share(
     TableRef table,
@@ -19,8 +23,30 @@ public record Share(
     int schemaId,
     int rowCount,
     ByteBuffer rows,
-    boolean granted)
+    boolean granted,
+    int wholeFrom)
     implements Request {
+
+  /**
+   * Finds {@link #wholeFrom()} for the part of a write that goes to this bucket.
+   *
+   * @param buckets any N that the table has had
+   * @param parts all of the write's
+   */
+  public static <T> int wholeFrom(
+      int bucket, int buckets, List<T> parts, ToIntFunction<T> bucketOf) {
+    // Every N that the table has had is this odd number times a power of two.
+    int odd = buckets / Integer.lowestOneBit(buckets);
+    int power = 1;
+    for (T part : parts) {
+      // Two parts are in one bucket under each N that divides their distance.
+      int distance = bucketOf.applyAsInt(part) - bucket;
+      if (Integer.lowestOneBit(distance) >= power && distance % odd == 0) {
+        power = 2 * Integer.lowestOneBit(distance);
+      }
+    }
+    return odd * power;
+  }
 
   public Share(
       TableRef table,
@@ -30,15 +56,15 @@ public record Share(
       int schemaId,
       int rowCount,
       ByteBuffer rows) {
-    this(table, bucket, id, place, schemaId, rowCount, rows, false);
+    this(table, bucket, id, place, schemaId, rowCount, rows, false, 0);
   }
 
   public Share asGranted() {
-    return new Share(table, bucket, id, place, schemaId, rowCount, rows, true);
+    return new Share(table, bucket, id, place, schemaId, rowCount, rows, true, wholeFrom);
   }
 
   public Share at(Place other) {
-    return new Share(table, bucket, id, other, schemaId, rowCount, rows, granted);
+    return new Share(table, bucket, id, other, schemaId, rowCount, rows, granted, wholeFrom);
   }
 
   /** This share with rows that outlive the network buffer it was read from. */
@@ -48,6 +74,7 @@ public record Share(
     }
     byte[] copy = new byte[rows.remaining()];
     rows.get(rows.position(), copy);
-    return new Share(table, bucket, id, place, schemaId, rowCount, ByteBuffer.wrap(copy), granted);
+    return new Share(
+        table, bucket, id, place, schemaId, rowCount, ByteBuffer.wrap(copy), granted, wholeFrom);
   }
 }

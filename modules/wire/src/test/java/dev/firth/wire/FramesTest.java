@@ -34,6 +34,17 @@ class FramesTest {
   }
 
   @Test
+  void aShareOfAnyKindCanSayThatItIsWhole() {
+    for (Place place : List.of(Place.ALONE, SHARE.place())) {
+      Share share = new Share(TABLE, 1, "w", place, 7, 3, SHARE.rows(), false, 768);
+      for (Share sent : List.of(share, share.asGranted())) {
+        assertThat(Frames.isForNode(Frames.type(frameOf(sent)))).isTrue();
+        assertThat(Frames.getShare(frameOf(sent), uuid -> null)).isEqualTo(sent);
+      }
+    }
+  }
+
+  @Test
   void asksGrantsAndFlagsSurviveTheTrip() {
     Ask ask = new Ask(TABLE, 7, 300, 1L << 33, 1 << 20, 4_000);
     assertThat(Frames.getAsk(frameOf(ask), uuid -> null)).isEqualTo(ask);

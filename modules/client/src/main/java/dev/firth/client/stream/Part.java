@@ -48,7 +48,19 @@ final class Part extends Attempt {
   Share share(@Nullable Part after, boolean granted) {
     Place place =
         after == null ? Place.first(ticket) : new Place(ticket, after.write.id(), after.ticket);
+    int wholeFrom =
+        write.buckets == 0
+            ? 0
+            : Share.wholeFrom(route.bucket(), write.buckets, write.parts, p -> p.route.bucket());
     return new Share(
-        route.table(), route.bucket(), write.id(), place, write.schemaId, rowCount, rows, granted);
+        route.table(),
+        route.bucket(),
+        write.id(),
+        place,
+        write.schemaId,
+        rowCount,
+        rows,
+        granted,
+        wholeFrom);
   }
 }

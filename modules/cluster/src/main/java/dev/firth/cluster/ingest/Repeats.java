@@ -45,6 +45,10 @@ final class Repeats {
   }
 
   private static boolean matches(StreamLayout layout, Share share, Digest first) {
+    if (first.buckets() != 0 && (share.wholeFrom() == 0 || share.wholeFrom() > first.buckets())) {
+      // The bucket has been split since, and some of the first try's rows may now be elsewhere.
+      return true;
+    }
     if (share.schemaId() == first.schemaId()) {
       return Entry.digestOf(share.rows()) == first.crc();
     }

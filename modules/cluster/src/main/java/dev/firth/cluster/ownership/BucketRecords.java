@@ -67,7 +67,7 @@ public final class BucketRecords {
 
   /** Closes a bucket, leaving the record of its lower half in a table of so many buckets. */
   CompletableFuture<Read> split(Read from, IdSnapshot ids, int buckets) {
-    return swap(from, null, false, ids.withoutDigests(), buckets);
+    return swap(from, null, false, ids.forHalves(buckets / 2), buckets);
   }
 
   /** Gives the upper half the same record, unless it has one. */

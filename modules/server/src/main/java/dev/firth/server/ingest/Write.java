@@ -53,6 +53,9 @@ public record Write(Target target, String id, List<BucketRows> parts, long bytes
         place,
         target.schema().schemaId(),
         part.rowCount(),
-        part.bytes());
+        part.bytes(),
+        false,
+        Share.wholeFrom(
+            part.bucket(), target.table().layout().buckets(), parts, BucketRows::bucket));
   }
 }

@@ -32,6 +32,8 @@ public final class Write {
   /** Its lower and upper halves once its bucket is split, of which one may have no rows. */
   List<Write> halves = List.of();
 
+  private int wholeFrom = 1;
+
   /** The epoch that closed its bucket. */
   long splitEpoch;
 
@@ -71,6 +73,11 @@ public final class Write {
     return keys[row];
   }
 
+  /** The least N under which it is all that its bucket gets of the original write. */
+  public int wholeFrom() {
+    return wholeFrom;
+  }
+
   public boolean isSplit() {
     return !halves.isEmpty();
   }
@@ -94,6 +101,7 @@ public final class Write {
             IntStream.of(own).map(row -> originals[row]).toArray(),
             IntStream.of(own).mapToLong(row -> keys[row]).toArray(),
             after);
+    part.wholeFrom = own.length == rowCount ? wholeFrom : buckets;
     part.sentMs = sentMs;
     part.sentWallMs = sentWallMs;
     part.sentAfterReplacement = sentAfterReplacement;

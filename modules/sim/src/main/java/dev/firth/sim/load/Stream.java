@@ -195,7 +195,9 @@ public final class Stream {
         Place.ALONE,
         table.layout().schemaId(),
         write.rowCount(),
-        Rows.encode(table.layout(), first, write));
+        Rows.encode(table.layout(), first, write),
+        false,
+        write.wholeFrom());
   }
 
   private long newTicket() {
