@@ -6,6 +6,7 @@ import static dev.firth.cluster.FlowLimits.LOG_MS;
 import static dev.firth.cluster.FlowLimits.WINDOW_PARTS;
 
 import dev.firth.cluster.Context;
+import dev.firth.cluster.FlowLimits;
 import dev.firth.cluster.log.LogWriter;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -80,6 +81,12 @@ public final class Backlog {
   /** With more active tables than this, the quiet ones flush less often, to save requests. */
   private static final int FEW_TABLES = 16;
 
+  /**
+   * The part of its window that a node without idle CPU lets be on the way: three quarters of what
+   * it takes while a grant lasts. Less would starve it whenever its senders are slow to answer.
+   */
+  private static final double IN_TRANSIT = 0.75 * FlowLimits.GRANT_MS / FlowLimits.DEBT_MS;
+
   /** The least heap that replaying a log is allowed, however small the buffer. */
   private static final long LEAST_REPLAY_BYTES = 4 << 20;
 
@@ -131,7 +138,7 @@ public final class Backlog {
    * unseen, and ahead of their writes to other tables.
    */
   public boolean hasRoomInTransit() {
-    return reserved < part() + idle() * (window.paid() + window.burst());
+    return reserved < (window.paid() + window.burst()) * (idle() + IN_TRANSIT);
   }
 
   /** The most for one sender. Room that is granted is lost for a while if nothing is then sent. */

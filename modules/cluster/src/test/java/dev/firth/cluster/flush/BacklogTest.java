@@ -79,13 +79,13 @@ class BacklogTest {
 
   @Test
   void lateReadingLetsLittleBeGrantedButWhatHasBeenReadIsTaken() {
-    flooded.reserve(8 * MB);
+    flooded.reserve(20 * MB);
     assertThat(backlog.hasRoomInTransit()).isTrue();
 
     backlog.review(2 * FlowLimits.LOG_MS);
 
     assertThat(backlog.hasRoomInTransit()).isFalse();
-    assertThat(backlog.room()).isEqualTo(56 * MB);
+    assertThat(backlog.room()).isEqualTo(44 * MB);
   }
 
   @Test

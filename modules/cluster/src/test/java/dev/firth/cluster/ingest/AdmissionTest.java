@@ -132,14 +132,14 @@ class AdmissionTest {
   void aNodeWithoutIdleCpuGrantsMoreOnlyAsGrantsArrive() {
     setRoom(32 * MB);
     ingest.backlog().setBusy(1);
-    IntStream.range(0, 10).forEach(n -> ask(bucket, "sender " + n, 0));
+    IntStream.range(0, 30).forEach(n -> ask(bucket, "sender " + n, 0));
     loop.advance(100);
-    assertThat(granted).hasSize(2);
+    assertThat(granted).hasSize(16);
 
     submit(bucket, share(bucket, "asked", null, ByteBuffer.allocate(MB)).asGranted());
     loop.advance(1);
 
-    assertThat(granted).hasSize(3);
+    assertThat(granted).hasSize(17);
   }
 
   @Test
