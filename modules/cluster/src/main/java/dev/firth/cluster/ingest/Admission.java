@@ -33,8 +33,8 @@ import org.jspecify.annotations.Nullable;
  * the order of a stream, this wait is like any delay in the network.
  */
 final class Admission {
-  /** How many waiters are served before the loop's other work gets a turn. */
-  private static final int SERVED_PER_TASK = 128;
+  /** How many waiters are served between the loop's other work: more than can arrive meanwhile. */
+private static final int SERVED_PER_TASK = 1_024;
 
   private final Context context;
   private final Backlog backlog;
@@ -135,9 +135,12 @@ final class Admission {
     return byArrival.isEmpty() ? 0 : context.loop().nowMs() - byArrival.getFirst().arrivedMs;
   }
 
-  /** While there is room, those that wait are being served, and a newcomer goes behind them. */
+  /**
+   * Those that wait are served as soon as there is room. Queueing newcomers behind them meanwhile
+   * would keep the line going by itself, at the price of copying every share.
+   */
   private boolean mayPass(OwnedTable table) {
-    return (!serving && backlog.room() > 0) || table.account().withinShare();
+    return backlog.room() > 0 || table.account().withinShare();
   }
 
   private Waiter enqueue(
