@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Admission {
   /** How many waiters are served between the loop's other work: more than can arrive meanwhile. */
-private static final int SERVED_PER_TASK = 1_024;
+  private static final int SERVED_PER_TASK = 1_024;
 
   private final Context context;
   private final Backlog backlog;
@@ -149,7 +149,9 @@ private static final int SERVED_PER_TASK = 1_024;
     OwnedTable table = line.bucket.table();
     tables.add(table);
     linesByTable.computeIfAbsent(table, _ -> new FairQueue<>()).add(line);
-    lines.add(line);
+    if (lines.add(line)) {
+      line.formedMs = waiter.arrivedMs;
+    }
     line.waiters.add(waiter);
     line.memoryBytes += waiter.memoryBytes;
     waitingBytes += waiter.memoryBytes;
@@ -216,7 +218,7 @@ private static final int SERVED_PER_TASK = 1_024;
   private long grant(Waiter waiter, Ask ask) {
     Line line = waiter.line;
     double part = 1;
-    if (!line.isEmpty()) {
+    if (line.crowded(context.loop().nowMs())) {
       long turnMs = TURN_MS + ask.waitedMs() / 2;
       part = (line.waiters.first().madeMs - waiter.madeMs + turnMs) / (ask.waitedMs() + 1.0);
     }

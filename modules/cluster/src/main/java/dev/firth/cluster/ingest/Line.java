@@ -48,6 +48,7 @@ final class Line {
   final TreeSet<Waiter> waiters =
       new TreeSet<>(comparingLong((Waiter w) -> w.madeMs).thenComparingLong(w -> w.number));
   long memoryBytes;
+  long formedMs;
 
   Line(OwnedBucket bucket) {
     this.bucket = bucket;
@@ -64,8 +65,9 @@ final class Line {
         .sum();
   }
 
-  boolean hasOlderThan(long sinceMs) {
-    return !waiters.isEmpty() && waiters.first().madeMs < sinceMs;
+  /** Whether it has not been empty for a while. Every ask stands in line for a moment. */
+  boolean crowded(long nowMs) {
+    return !isEmpty() && nowMs - formedMs > FlowLimits.TURN_MS;
   }
 
   boolean isEmpty() {

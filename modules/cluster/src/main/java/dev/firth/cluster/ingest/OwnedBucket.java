@@ -219,8 +219,8 @@ public final class OwnedBucket {
 
   private Answer ack(long offset, int rowCount, boolean duplicate) {
     // Asking costs two frames, so a short wait is better spent here.
-    long sinceMs = table.context().loop().nowMs() - FlowLimits.TURN_MS;
-    boolean crowded = asks.hasOlderThan(sinceMs) || shares.hasOlderThan(sinceMs);
+    long nowMs = table.context().loop().nowMs();
+    boolean crowded = asks.crowded(nowMs) || shares.crowded(nowMs);
     return new Answer.Ack(
         number, epoch, offset, rowCount, duplicate, table.context().self().url(), crowded);
   }

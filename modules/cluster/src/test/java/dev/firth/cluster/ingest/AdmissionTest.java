@@ -19,6 +19,7 @@ import dev.firth.wire.Share;
 import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -140,6 +141,20 @@ class AdmissionTest {
     loop.advance(1);
 
     assertThat(granted).hasSize(17);
+  }
+
+  @Test
+  void anAskThatIsAnsweredAtOnceMakesNoBucketSeemCrowded() {
+    store.release();
+    setRoom(32 * MB);
+    List<Answer> answers = new ArrayList<>();
+    ask(bucket, "old", 9_999);
+    ask(bucket, "older", 9_999);
+    bucket.accept(share(bucket, "a", null, SMALL), answers::add);
+    loop.advance(100);
+
+    assertThat(((Answer.Ack) answers.getFirst()).crowded()).isFalse();
+    assertThat(granted.values()).containsOnly(1_000_000L);
   }
 
   @Test
