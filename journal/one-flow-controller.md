@@ -50,6 +50,19 @@ The horizon would cost no frames, and is the thing to try if that matters more t
 
 The quiet tables' 3 s are not explained. None of their shares waited over 0.7 s in admission, and the log took at most about 1.3 s, so the rest is on the simulated link, whose loss of packets is fitted and not measured.
 
+## Where it is worse than 0.1
+
+`fleet-kill` on one machine has about two of 32 cores to spare. 0.1 comes back from the kill, with waits of up to 8.3 s. This controller stays at 1,000 to 1,300 of 1,500 MB/s, writes wait 25 to 30 s, and some are given up.
+We found this late, since we had tuned on the simulation and on small nodes, and had not run that workload.
+
+| Tried, one run each | Result |
+|---|---|
+| The protocol thread at the others' priority; no direct dials; no moves | None helped by itself |
+| 0.75 s of grants on the way, not 0.1 s; shares pass a line that is being served; "crowded" only once a line has lasted | Kept, as each was a fault. 1,105 to 1,294 MB/s after the kill. In the simulation's `overload`, quiet tables' p99 went from 2.7 to 5.2 s. |
+| Grant each sender its whole backlog | Recovered once, at 1,887 MB/s. The repeat stayed at 987 to 1,157, so it was not kept. Oddly, it changed no figure in three simulated scenarios. |
+
+Our best guess is that asking sustains itself: it doubles the frames, the machine has no CPU for them, and so writes stay late enough to be asked for. The horizon above is the design that would not have this cost.
+
 ## Hedges
 
 Five rules for when copies are harmful became one budget: ten requests that end on time earn one. A full link earns none, and a large copy overdraws it.

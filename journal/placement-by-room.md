@@ -32,9 +32,24 @@ and a full node shed. Each also cost all 64 owners of the table an extra flush. 
 | Rule | Result |
 |---|---|
 | Shed only when the backlog grows, or when load alone agrees with the CPU figures; stop on the table's tick | In the simulation, a hot bucket on a slow machine stayed at a wait of 25 s, since its backlog had stopped growing |
-| Also when the backlog is over two seconds of load, or does not shrink | See the runs below |
+| Also when the backlog is over two seconds of load, or does not shrink | Kept: 273 moves in the third run below |
 
 A restarted node was given dozens of tables at once while it was cold, and rows took 12.6 s to be visible in one `starved` seed of three. With offers that at most double its load, the worst of six was 8.1 s.
+
+## The runs on 70 machines
+
+Each is `fleet` for 180 s on 70 two-core nodes, with three imports of 45 GB. The hot owner is paused for 30 s, a committer is killed, and then seven nodes are.
+About 379 million rows were checked each time, and none was lost or doubled. The generator ran 0.4 to 1.0 s late in all of them, and the hosts took about a tenth of the CPU.
+
+| Build | Store and client machines | MB/s | Longest wait | Longest to be visible | Healthy nodes replaced | Imports |
+|---|---|---|---|---|---|---|
+| 2d66a52 | 64, 44 | 1,498 | 29.5 s | 8.9 s | 0 | 88, 64, 55 s |
+| f5de64d | 64, 44 | 1,453 | 68.5 s | 28.7 s | 11 | 83, 75, 87 s |
+| e6f1b4c | 116, 60 | 1,502 | 30.6 s | 8.5 s | 0 | 49, 50, 43 s |
+
+- In the first, our script paused two nodes where it should have paused one.
+- In the second, the store's machines were overloaded, and nodes took their slow puts for a fault of their own. The checker also reported P3, but the clients' clocks were 131 ms apart and it allows 50.
+- The third has both a later build and a larger store, so it does not say which of them helped. Its longest refusal, 22 s, is not explained. Lost swaps were not counted on these machines.
 
 ## Two ways for a bucket that its owner cannot carry
 
