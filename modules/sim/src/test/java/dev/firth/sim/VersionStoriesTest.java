@@ -165,6 +165,26 @@ class VersionStoriesTest {
   }
 
   @Stories
+  void oldRowsAreNotHeldAsNewOnesBecauseTheirOwnersClockIsAhead(long seed) {
+    Story story = new Story(seed, 16);
+    List<Stream> streams = streams(story, 0, 1, 2);
+    write(story, streams, 4_000);
+    story.world.run(4_000);
+    int bucket = story.owner(1) == story.committer() ? 2 : 1;
+    Host owner = story.owner(bucket);
+    story.keepTime();
+    story.rig.checks().wallClocksAreWrong(Story.DAY_MS);
+    owner.setWallError(3_600_000);
+
+    story.faults.hold(at(owner, Step.DATA), 4_000);
+    Write write = story.write(streams.get(bucket));
+    story.world.run(7_200);
+
+    assertThat(write.visible()).isTrue();
+    story.end();
+  }
+
+  @Stories
   void aClockThatIsSetBackJustAfterATickDelaysNoFlush(long seed) {
     Story story = new Story(seed, 16);
     List<Stream> streams = streams(story, 0, 1, 2);

@@ -70,14 +70,16 @@ final class Committer {
   }
 
   /** Queues a change. An urgent one waits neither for a tick nor for an outside writer. */
-  CompletableFuture<Outcome> submit(Change change, boolean urgent) {
+  CompletableFuture<Outcome> submit(Offer offer) {
     if (size() >= MAX_WAITING) {
       return failedFuture(
           new FirthException(ErrorCode.OVERLOADED, "Too many commits are waiting for " + name));
     }
     usedMs = loop.nowMs();
+    Change change = offer.change();
+    long holdableMs = holdableMs(change, Math.max(loop.wallMs(), offer.sentMs()));
     Waiting waiting =
-        new Waiting(change, usedMs + holdableMs(change), urgent, new CompletableFuture<>());
+        new Waiting(change, usedMs + holdableMs, offer.urgent(), new CompletableFuture<>());
     switch (change) {
       case Change.Flushes _ -> flushes.add(waiting);
       case Change.Outside _, Change.Create _ -> outside.add(waiting);
@@ -94,9 +96,9 @@ final class Committer {
   }
 
   /** Queues a change, and has the next swap name this node as the committer. */
-  CompletableFuture<Outcome> takeOver(String last, Change change, boolean urgent) {
+  CompletableFuture<Outcome> takeOver(String last, Offer offer) {
     replacing = last;
-    return submit(change, urgent);
+    return submit(offer);
   }
 
   void handTo(Peer next) {
@@ -116,11 +118,11 @@ final class Committer {
     return outside.size() + others.size() + flushes.size();
   }
 
-  private long holdableMs(Change change) {
+  private static long holdableMs(Change change, long wallMs) {
     return switch (change) {
       case Change.Flushes offer ->
           offer.flushes().stream()
-              .mapToLong(flush -> flush.oldestAckMs() + Timing.HOLD_MS - loop.wallMs())
+              .mapToLong(flush -> flush.oldestAckMs() + Timing.HOLD_MS - wallMs)
               .reduce(MAX_HELD_MS, Math::min);
       case Change.Rewrite _ -> MAX_HELD_MS;
       default -> 0;

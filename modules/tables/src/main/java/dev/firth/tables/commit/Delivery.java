@@ -129,7 +129,13 @@ final class Delivery {
   private CompletableFuture<Outcome> offer(Peer to, @Nullable String replacing) {
     Offer offer =
         new Offer(
-            ticket + replacing, role.table(), change, urgent, role.head().counter(), replacing);
+            ticket + replacing,
+            role.table(),
+            change,
+            urgent,
+            role.head().counter(),
+            loop.wallMs(),
+            replacing);
     if (to.equals(owners.self())) {
       return role.accept(offer).thenCompose(outcome -> answered(to, offer, outcome));
     }

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param ticket an offer that repeats one asks after the first
  * @param urgent whether writers wait for the change
  * @param counter that of the latest head that the sender knows of
+ * @param sentMs the sender's time of day, which tells the age of its rows if its clock is ahead
  * @param replacing null for an offer to the committer. For one to a candidate, the incarnation that
  *     it should replace, or {@link #NOBODY}.
  */
@@ -19,6 +20,7 @@ record Offer(
     Change change,
     boolean urgent,
     long counter,
+    long sentMs,
     @Nullable String replacing) {
   static final String OPERATION = "tables.offer";
 

@@ -127,7 +127,7 @@ final class Role {
       if (offer.change() instanceof Change.Flushes flushes) {
         considerResigning(flushes, head);
       }
-      return committer.submit(offer.change(), offer.urgent());
+      return committer.submit(offer);
     }
     String named = Offer.idOf(head.committer());
     if (!named.equals(offer.replacing())) {
@@ -137,13 +137,13 @@ final class Role {
         || owners.condition(named) == Owners.Condition.UNWELL
         || (offer.change() instanceof Change.Flushes flushes
             && (named.equals(flushes.sealed()) || flushes.fromSoleOwner(head)))) {
-      return committer.takeOver(named, offer.change(), offer.urgent());
+      return committer.takeOver(named, offer);
     }
     return (head.counter() > offer.counter() ? completedFuture(head) : rehearse(head))
         .thenCompose(
             after ->
                 after.counter() == offer.counter()
-                    ? committer.takeOver(named, offer.change(), offer.urgent())
+                    ? committer.takeOver(named, offer)
                     : heldIn(after)
                         ? accept(offer, after)
                         : completedFuture(Outcome.redirect(after)));
