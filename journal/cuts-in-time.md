@@ -60,3 +60,5 @@ Other changes were made between the two sets of runs, so a few percent in the re
 - We let only a sole owner skip every other tick. A new table's owner is not sole until its other buckets have been given out, so every table paid for an extra version. Any small table may now skip, and the committer's question brings the owner back to the tick.
 - A clock that is a day ahead would have left a time in the head that no later cut could pass. Times that are far in the future are now ignored.
 - A question from the committer moved the owner's timer to the time asked for, which was a day away on a clock that had just been set back. The node's rule of giving way after 8 s without a commit hid that from the seeds. A cut is now only ever brought forward.
+- One seed in about 28,000 took over 10 s. An owner's clock was 36 minutes ahead, so its rows looked new to the committer, which held them for the longest time. It was paused, and its successor held them again.
+  An offer now carries its sender's time, by which the rows' age is right. That seed went to 5.7 s. Our first story for it paused a committer, and passed without the fix too; the one that we kept delays the flush.

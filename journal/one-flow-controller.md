@@ -52,16 +52,16 @@ The quiet tables' 3 s are not explained. None of their shares waited over 0.7 s 
 
 ## Where it is worse than 0.1
 
-`fleet-kill` on one machine has about two of 32 cores to spare. 0.1 comes back from the kill, with waits of up to 8.3 s. This controller stays at 1,000 to 1,300 of 1,500 MB/s, writes wait 25 to 30 s, and some are given up.
+`fleet-kill` on one machine has about two of 32 cores to spare. 0.1 comes back from the kill, with waits of up to 8.3 s. This controller stayed at 1,000 to 1,300 of 1,500 MB/s, writes waited 25 to 30 s, and some were given up.
 We found this late, since we had tuned on the simulation and on small nodes, and had not run that workload.
 
 | Tried, one run each | Result |
 |---|---|
 | The protocol thread at the others' priority; no direct dials; no moves | None helped by itself |
-| 0.75 s of grants on the way, not 0.1 s; shares pass a line that is being served; "crowded" only once a line has lasted | Kept, as each was a fault. 1,105 to 1,294 MB/s after the kill. In the simulation's `overload`, quiet tables' p99 went from 2.7 to 5.2 s. |
-| Grant each sender its whole backlog | Recovered once, at 1,887 MB/s. The repeat stayed at 987 to 1,157, so it was not kept. Oddly, it changed no figure in three simulated scenarios. |
+| 0.75 s of grants on the way, not 0.1 s; shares pass a line that is being served; "crowded" only once a line has lasted | Kept. [Three runs of three](measuring-flow-control.md) then held on quiet machines, where six of six had not. On a slower one it still stayed at 1,105 to 1,294 MB/s. In the simulation's `overload`, quiet tables' p99 went from 2.7 to 5.2 s. |
+| Grant each sender its whole backlog | Recovered once, at 1,887 MB/s. The repeat stayed at 987 to 1,157, so it was not kept. It changed no figure in three simulated scenarios, where the grants that we sampled had no line behind them. |
 
-Our best guess is that asking sustains itself: it doubles the frames, the machine has no CPU for them, and so writes stay late enough to be asked for. The horizon above is the design that would not have this cost.
+Our best guess at what remains is that asking sustains itself: it doubles the frames, the machine has no CPU for them, and so writes stay late enough to be asked for. The horizon above is the design that would not have this cost.
 
 ## Hedges
 
