@@ -26,6 +26,7 @@ final class Router {
   private volatile @Nullable Layout layout;
   private volatile boolean heard;
   private volatile boolean padded;
+  private @Nullable CompletableFuture<Reply> probe;
 
   Router(URI origin, S3Caller caller) {
     this.origin = origin;
@@ -40,7 +41,7 @@ final class Router {
     if (heard) {
       return completedFuture(padded);
     }
-    return send(key, harmless.get(), PATIENCE_MS)
+    return probe(key, harmless)
         .thenApply(
             reply -> {
               if (!heard) {
@@ -48,6 +49,14 @@ final class Router {
               }
               return padded;
             });
+  }
+
+  /** Puts that start together share one probe, as a store may throttle a burst of them. */
+  private synchronized CompletableFuture<Reply> probe(String key, Supplier<S3Request> harmless) {
+    if (probe == null || probe.isDone()) {
+      probe = send(key, harmless.get(), PATIENCE_MS);
+    }
+    return probe;
   }
 
   /** Sends a request that concerns this key, or keys that start with it. */
