@@ -63,6 +63,8 @@ We found this late, since we had tuned on the simulation and on small nodes, and
 
 Our best guess at what remains is that asking sustains itself: it doubles the frames, the machine has no CPU for them, and so writes stay late enough to be asked for. The horizon above is the design that would not have this cost.
 
+Before the three changes that were kept, the longest wait in the simulated `peak` was 10 to 35 s over six seeds. Neither it nor `starved` was run to its end after them.
+
 ## Hedges
 
 Five rules for when copies are harmful became one budget: ten requests that end on time earn one. A full link earns none, and a large copy overdraws it.
