@@ -114,7 +114,7 @@ final class CostedStore implements Store {
 
   private <T> CompletableFuture<T> write(
       String key, ByteBuf body, Supplier<CompletableFuture<T>> request) {
-    meters.add(Count.PUTS, 1);
+    meters.put(key);
     body.retain();
     return send(key, weigh(key, body), request, _ -> 0).whenComplete((_, _) -> body.release());
   }

@@ -3,6 +3,7 @@ package dev.firth.sim.cost;
 import dev.firth.store.PutResult;
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * Totals over all of a cluster's machines. Bytes and writes are those that the sample stands for.
@@ -20,6 +21,7 @@ public final class Meters {
   }
 
   private final Map<Count, long[]> totals = new EnumMap<>(Count.class);
+  private final Map<String, Long> putsByKind = new TreeMap<>();
 
   public long get(Count count) {
     return cell(count)[0];
@@ -27,6 +29,19 @@ public final class Meters {
 
   public void reset() {
     totals.clear();
+    putsByKind.clear();
+  }
+
+  /** The puts so far, by the first folder of their keys. Deletes are free, and left out. */
+  public Map<String, Long> putsByKind() {
+    return new TreeMap<>(putsByKind);
+  }
+
+  void put(String key) {
+    add(Count.PUTS, 1);
+    String folder = key.substring(0, (key + "/").indexOf('/'));
+    String kind = key.endsWith(".parquet") ? "data" : folder.equals("tables") ? "metadata" : folder;
+    putsByKind.merge(kind, 1L, Long::sum);
   }
 
   void add(Count count, long amount) {

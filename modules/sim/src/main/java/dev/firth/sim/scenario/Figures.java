@@ -2,6 +2,7 @@ package dev.firth.sim.scenario;
 
 import dev.firth.sim.cost.OpenFiles;
 import java.util.List;
+import java.util.Map;
 
 /**
  * What a run with costs measured, in the real writes and bytes that its sample stands for.
@@ -25,6 +26,7 @@ record Figures(
     long lostSwaps,
     List<String> deposed,
     Traffic traffic,
+    Spread spread,
     Connections connections,
     Cpu cpu) {
 
@@ -38,6 +40,19 @@ record Figures(
 
   /** Bytes are parts of those acknowledged, and requests are for each node and second. */
   record Traffic(double resent, double forwarded, double puts, double gets, int mostForOneKey) {}
+
+  /**
+   * How the load lay on the cluster.
+   *
+   * @param owners how many nodes had buckets at the end
+   * @param moved how many buckets were handed on in planned moves
+   * @param puts the whole cluster's, for each second and kind
+   */
+  record Spread(long owners, long moved, Map<String, Long> puts) {
+    long allPuts() {
+      return puts.values().stream().mapToLong(Long::longValue).sum();
+    }
+  }
 
   /** The most that one process of each kind had open, and how many were dialled. */
   record Connections(int node, int store, int clients, long dials) {
@@ -68,6 +83,8 @@ record Figures(
           healthy nodes deposed   %d %s
           bytes received twice    %.1f%% from clients, %.1f%% forwarded
           store requests a node   %.0f puts/s, %.0f gets/s; at most %d/s for one key
+          puts a second in all    %d %s
+          placement               %d owners; %d buckets moved
           connections             %s
           CPU                     median node %.0f%%, busiest %.0f%%
         """
@@ -90,6 +107,10 @@ record Figures(
             traffic.puts(),
             traffic.gets(),
             traffic.mostForOneKey(),
+            spread.allPuts(),
+            spread.puts(),
+            spread.owners(),
+            spread.moved(),
             connections,
             100 * cpu.median(),
             100 * cpu.most());

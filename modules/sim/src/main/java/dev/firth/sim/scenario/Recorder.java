@@ -28,6 +28,7 @@ final class Recorder {
   private final List<Bucket> buckets;
   private final @Nullable PrintStream timeline;
   private final long startMs;
+  private final long movedBefore;
   private final List<Long> acknowledgedBytes = new ArrayList<>();
   private final Map<Machine, Map<String, Double>> firstUsedUs = new HashMap<>();
   private final Map<Machine, Map<String, Double>> lastUsedUs = new HashMap<>();
@@ -44,6 +45,7 @@ final class Recorder {
     this.buckets = buckets;
     this.timeline = timeline;
     startMs = world.nowMs();
+    movedBefore = moved();
     datacenter.meters().reset();
     buckets.forEach(Bucket::forgetWarmUp);
     datacenter.machines().forEach(machine -> firstUsedUs.put(machine, machine.usedUs()));
@@ -104,12 +106,28 @@ final class Recorder {
             meters.get(Count.PUTS) / nodeSeconds,
             meters.get(Count.GETS) / nodeSeconds,
             datacenter.store().mostForOneKey()),
+        spread(),
         new Figures.Connections(
             datacenter.machines().stream().mapToInt(Machine::mostConnections).max().orElse(0),
             datacenter.store().mostConnections(),
             robots.mostConnections(),
             meters.get(Count.DIALS)),
         cpu);
+  }
+
+  private Figures.Spread spread() {
+    Map<String, Long> puts = datacenter.meters().putsByKind();
+    puts.replaceAll((_, count) -> Math.round(count * 1e3 / (world.nowMs() - startMs)));
+    puts.values().removeIf(rate -> rate == 0);
+    long owners = buckets.stream().map(bucket -> bucket.owner).distinct().count();
+    return new Figures.Spread(owners, moved() - movedBefore, puts);
+  }
+
+  private long moved() {
+    return datacenter.machines().stream()
+        .filter(machine -> machine.host().started())
+        .mapToLong(machine -> machine.host().node().status().counters().get("buckets_moved"))
+        .sum();
   }
 
   private void sample() {
