@@ -25,7 +25,7 @@ once merged, as it also names its schema, and about 22 for a free-form ID.
 
 A digest says nothing of buckets or offsets, so both halves of a bucket can start from its runs, and a write of one key is recognised as it is. Half of a share of several keys is not.
 We weighed a digest for each key, which costs a hash for each row and a new log format, and a sum of rows' hashes, which half cannot check either. Neither is needed: the sender has the whole write,
-and can split it as it first was. `RepeatsTest` holds both properties. In the end [doubling](doubling.md) does not ask for that share: it compares only those that their sender knows to be whole.
+and can split it as it first was. `RepeatsTest` holds both properties. [That is how it is done](parted-repeats.md).
 
 ## What went wrong
 

@@ -37,7 +37,7 @@ Only the chosen ones were built.
 | | Keep them, and have the sender flag a share that has no sibling | A pair of keys that were always in different buckets would go uncompared, and one bit is no simpler than a number |
 | | Keep them with their N, and have the sender say down to which N its share is whole | Chosen. A share that is whole under the digest's N is byte for byte what a true first try was, so it is compared. |
 
-What remains uncompared under an old ID is a write whose rows a doubling has since parted, and any share of a released Java client, which does not say. The manual says so.
+That left uncompared a write whose rows a doubling had since parted, and any share of a released Java client. [Both were closed later](parted-repeats.md).
 A digest's key has no bit to spare, so the N is in its run's name, and inherited runs are never merged: each doubling leaves a bucket the runs that it had, for good.
 A share's frame grows by a byte or two, and its sender walks the write's parts once for each share. We have not measured that.
 

@@ -1,14 +1,25 @@
 package dev.firth.client;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toMap;
+
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.Limits;
+import dev.firth.wire.RowOrder;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** The encoded rows of one write, split by bucket. */
-public record Rows(TableLayout layout, List<Part> parts) {
+/**
+ * The encoded rows of one write, split by bucket.
+ *
+ * @param order how the parts' rows were interleaved, if that is known. Without it, a repeat that a
+ *     doubling has parted since its first try is refused with {@link ErrorCode#SHARE_PARTED}.
+ */
+public record Rows(TableLayout layout, List<Part> parts, @Nullable RowOrder order) {
   /** The rows of one bucket, from position to limit. The bytes must never change. */
   public record Part(int bucket, int rowCount, ByteBuffer bytes) {}
 
@@ -28,6 +39,10 @@ public record Rows(TableLayout layout, List<Part> parts) {
     checkSize(bytes);
   }
 
+  public Rows(TableLayout layout, List<Part> parts) {
+    this(layout, parts, null);
+  }
+
   /**
    * The fast path: rows that the caller has put in the row format, with {@link
    * dev.firth.wire.RowWriter} or otherwise. They are not copied, and only the node checks them.
@@ -39,6 +54,27 @@ public record Rows(TableLayout layout, List<Part> parts) {
   /** As the other, for several buckets. A malformed part does not stop the others. */
   public static Rows encoded(TableLayout layout, List<Part> parts) {
     return new Rows(layout, parts);
+  }
+
+  /** The same rows among any N that the table has had, or none if their order is not known. */
+  List<Part> among(int buckets) {
+    if (buckets >= layout.buckets()) {
+      return parts.stream()
+          .flatMap(part -> layout.split(part.rowCount(), part.bytes(), buckets).stream())
+          .toList();
+    } else if (order == null) {
+      return List.of();
+    }
+    List<Part> joined = new ArrayList<>();
+    for (var group : parts.stream().collect(groupingBy(p -> p.bucket() % buckets)).entrySet()) {
+      List<Part> own = group.getValue();
+      joined.add(
+          new Part(
+              group.getKey(),
+              own.stream().mapToInt(Part::rowCount).sum(),
+              order.join(own.stream().collect(toMap(Part::bucket, Part::bytes)))));
+    }
+    return joined;
   }
 
   static void checkSize(long bytes) {

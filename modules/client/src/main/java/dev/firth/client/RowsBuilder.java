@@ -1,6 +1,7 @@
 package dev.firth.client;
 
 import dev.firth.client.schema.Misfit;
+import dev.firth.wire.RowOrder;
 import dev.firth.wire.RowWriter;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,7 @@ public final class RowsBuilder {
 
   private final TableLayout layout;
   private final Map<Integer, Bucket> buckets = new TreeMap<>();
+  private final RowOrder order = new RowOrder();
   private int rowCount;
   private int bytes;
 
@@ -32,7 +34,7 @@ public final class RowsBuilder {
   public RowsBuilder add(Object row) {
     try {
       @Nullable Object[] values = layout.encoder().valuesOf(row);
-      append(values, buckets.computeIfAbsent(layout.bucketOfRow(values), unused -> new Bucket()));
+      append(values, layout.bucketOfRow(values));
       return this;
     } catch (Misfit e) {
       throw e.at("Row " + (rowCount + 1));
@@ -50,10 +52,11 @@ public final class RowsBuilder {
             .filter(entry -> entry.getValue().rowCount > 0)
             .map(e -> new Rows.Part(e.getKey(), e.getValue().rowCount, e.getValue().out.bytes()))
             .toList();
-    return new Rows(layout, parts);
+    return new Rows(layout, parts, parts.size() > 1 ? order.copy() : null);
   }
 
-  private void append(@Nullable Object[] values, Bucket bucket) {
+  private void append(@Nullable Object[] values, int number) {
+    Bucket bucket = buckets.computeIfAbsent(number, unused -> new Bucket());
     int start = bucket.out.size();
     try {
       layout.encoder().writeFields(values, bucket.out);
@@ -63,6 +66,7 @@ public final class RowsBuilder {
       throw e;
     }
     bytes += bucket.out.size() - start;
+    order.add(number, bucket.out.size() - start);
     bucket.rowCount++;
     rowCount++;
   }

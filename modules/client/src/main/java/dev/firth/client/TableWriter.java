@@ -159,7 +159,7 @@ public final class TableWriter {
     } else if (rows.parts().isEmpty()) {
       return CompletableFuture.completedFuture(new WriteResult(id, List.of()));
     }
-    Ending ending = new Ending(rows.layout());
+    Ending ending = new Ending(rows);
     Write write = new Write(id, rows.layout().schemaId(), ending);
     for (Rows.Part part : rows.parts()) {
       write.add(table.route(part.bucket()), part.rowCount(), part.bytes());
@@ -171,10 +171,12 @@ public final class TableWriter {
 
   private final class Ending implements Write.Listener, Splitter {
     final CompletableFuture<WriteResult> result = new CompletableFuture<>();
+    private final Rows all;
     private final TableLayout layout;
 
-    Ending(TableLayout layout) {
-      this.layout = layout;
+    Ending(Rows all) {
+      this.all = all;
+      this.layout = all.layout();
     }
 
     @Override
@@ -196,6 +198,13 @@ public final class TableWriter {
     }
 
     @Override
+    public void splitAll(int buckets, Write into) {
+      for (Rows.Part part : all.among(buckets)) {
+        into.add(table.route(part.bucket()), part.rowCount(), part.bytes());
+      }
+    }
+
+    @Override
     public void acknowledged(Write write, List<Answer.Ack> acks) {
       outbox.ended(write.bytes(), null);
       result.complete(new WriteResult(write.id(), acks));
@@ -205,6 +214,9 @@ public final class TableWriter {
     public void refused(Write write, Answer.Refusal refusal) {
       if (refusal.code() == ErrorCode.STALE_TABLE) {
         table.markGone();
+      } else if (refusal.code() == ErrorCode.CONFLICT) {
+        // The caller is told to encode the rows again, in the current schema.
+        table.refresh(api);
       }
       FirthException failure =
           new FirthException(refusal.code(), "Write " + write.id() + ": " + refusal.message());

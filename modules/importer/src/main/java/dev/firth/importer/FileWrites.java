@@ -13,10 +13,12 @@ import dev.firth.importer.input.ObjectStores;
 import dev.firth.importer.input.RowFeed;
 import dev.firth.importer.text.ReadOptions;
 import dev.firth.importer.text.TextPipe;
+import dev.firth.rows.BucketRows;
 import dev.firth.rows.RowSchema;
 import dev.firth.rows.StreamLayout;
 import dev.firth.rows.TextRows;
 import dev.firth.wire.FirthException;
+import dev.firth.wire.RowOrder;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayDeque;
@@ -120,11 +122,13 @@ public final class FileWrites {
   }
 
   private void send(TextRows rows) {
+    List<BucketRows> taken = rows.take();
+    RowOrder order = taken.isEmpty() ? null : taken.getFirst().order();
     List<Rows.Part> parts =
-        rows.take().stream().map(r -> new Rows.Part(r.bucket(), r.rowCount(), r.bytes())).toList();
+        taken.stream().map(r -> new Rows.Part(r.bucket(), r.rowCount(), r.bytes())).toList();
     String id = idPrefix == null ? table.nextId() : idPrefix + ":" + writes++;
     // A failure is thrown by the client's flush.
-    CompletableFuture<WriteResult> write = table.write(id, Rows.encoded(layout, parts));
+    CompletableFuture<WriteResult> write = table.write(id, new Rows(layout, parts, order));
     // Under a new ID, a duplicate is only this run's own retry.
     if (idPrefix != null) {
       uncounted.add(write);

@@ -5,32 +5,36 @@ import dev.firth.rows.format.Field;
 import dev.firth.rows.format.Kind;
 import dev.firth.rows.format.RowBytes;
 import java.nio.ByteBuffer;
-import java.util.Optional;
 
 /** Lets a retry be compared with its first try when the table's schema has changed between them. */
 public final class Retries {
   private final ByteBuffer in;
   private final Bytes out = new Bytes(256);
-  private boolean comparable = true;
+  private boolean widened;
 
   private Retries(ByteBuffer in) {
     this.in = in;
   }
 
   /**
-   * Rows of one schema as they would have been encoded in another. Rows that the other cannot hold
-   * come out as bytes that no rows of it have. Empty when a float stands for a double, since the
-   * double's lost digits cannot be known.
+   * Rows in another schema.
+   *
+   * @param widened a float stands for a double, and may have lost digits that the sender has
    */
-  public static Optional<ByteBuffer> encodedAs(
-      RowSchema from, RowSchema to, ByteBuffer rows, int rowCount) {
+  public record Encoded(ByteBuffer rows, boolean widened) {}
+
+  /**
+   * Rows of one schema as they would have been encoded in another. Rows that the other cannot hold
+   * come out as bytes that no rows of it have.
+   */
+  public static Encoded encodedAs(RowSchema from, RowSchema to, ByteBuffer rows, int rowCount) {
     Retries copy = new Retries(RowBytes.littleEndian(rows));
     int at = rows.position();
     for (int row = 0; row < rowCount; row++) {
       copy.value(from.row(), to.row(), at);
       at = RowBytes.skip(from.row(), copy.in, at);
     }
-    return Optional.of(copy.out.view()).filter(_ -> copy.comparable);
+    return new Encoded(copy.out.view(), copy.widened);
   }
 
   private void value(Field from, Field to, int at) {
@@ -48,7 +52,8 @@ public final class Retries {
     } else if (from.kind == Kind.DOUBLE) {
       out.putInt(Float.floatToRawIntBits((float) in.getDouble(at)));
     } else {
-      comparable = false;
+      out.putLong(Double.doubleToRawLongBits(in.getFloat(at)));
+      widened = true;
     }
   }
 

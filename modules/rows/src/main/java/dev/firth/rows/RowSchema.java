@@ -9,6 +9,7 @@ import dev.firth.rows.text.TextValues;
 import dev.firth.wire.BucketHash;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
+import dev.firth.wire.RowOrder;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -242,6 +243,7 @@ public final class RowSchema {
   private List<BucketRows> regroup(Bytes rows, int[] ends, int[] bucketOfRow) {
     Bytes[] shares = new Bytes[buckets];
     int[] counts = new int[buckets];
+    RowOrder order = new RowOrder();
     int at = 0;
     for (int i = 0; i < ends.length; i++) {
       int bucket = bucketOfRow[i];
@@ -249,12 +251,13 @@ public final class RowSchema {
         shares[bucket] = new Bytes(ends[i] - at);
       }
       shares[bucket].put(rows.array(), at, ends[i] - at);
+      order.add(bucket, ends[i] - at);
       at = ends[i];
     }
     List<BucketRows> parts = new ArrayList<>();
     for (int bucket = 0; bucket < buckets; bucket++) {
       if (counts[bucket] > 0) {
-        parts.add(new BucketRows(bucket, counts[bucket], shares[bucket].fitted()));
+        parts.add(new BucketRows(bucket, counts[bucket], shares[bucket].fitted(), order));
       }
     }
     return parts;

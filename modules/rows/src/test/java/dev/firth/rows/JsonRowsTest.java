@@ -57,7 +57,9 @@ class JsonRowsTest {
 
     byte[] body = MAPPER.writeValueAsBytes(plain(rows, table.random));
 
-    assertThat(JsonRows.parse(RowSchema.of(table.layout(), 0), body, false)).isEqualTo(expected);
+    assertThat(JsonRows.parse(RowSchema.of(table.layout(), 0), body, false))
+        .map(part -> new BucketRows(part.bucket(), part.rowCount(), part.bytes()))
+        .isEqualTo(expected);
   }
 
   @Test

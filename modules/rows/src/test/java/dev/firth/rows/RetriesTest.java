@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
 import java.util.Map;
-import java.util.Optional;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.types.Types;
@@ -35,28 +34,31 @@ class RetriesTest {
   @Test
   void theSameRowsMatchInBothDirections() {
     String rows = "[{'key':'a','n':-7,'xs':[1,2]},{'key':'b'}]";
-    assertThat(converted(rows, 1, 0)).contains(parsed(rows, 0).bytes());
-    assertThat(converted(rows, 0, 1)).contains(parsed(rows, 1).bytes());
+    assertThat(converted(rows, 1, 0)).isEqualTo(parsed(rows, 0).bytes());
+    assertThat(converted(rows, 0, 1)).isEqualTo(parsed(rows, 1).bytes());
   }
 
   @Test
-  void aDoubleIsRoundedAsItsTextWasButAFloatCannotBeCompared() {
+  void aDoubleIsRoundedAsItsTextWasAndAFloatMatchesIfItLostNothing() {
     String rows = "{'key':'a','f':0.1}";
-    assertThat(converted(rows, 1, 0)).contains(parsed(rows, 0).bytes());
-    assertThat(converted(rows, 0, 1)).isEmpty();
+    assertThat(converted(rows, 1, 0)).isEqualTo(parsed(rows, 0).bytes());
+    assertThat(converted(rows, 0, 1)).isNotEqualTo(parsed(rows, 1).bytes());
+    String exact = "{'key':'a','f':0.5}";
+    assertThat(converted(exact, 0, 1)).isEqualTo(parsed(exact, 1).bytes());
   }
 
   @Test
   void whatTheOldSchemaCannotHoldDoesNotMatch() {
     ByteBuffer first = parsed("{'key':'a','n':1}", 0).bytes();
-    assertThat(converted("{'key':'a','n':1,'added':'x'}", 1, 0).orElseThrow()).isNotEqualTo(first);
-    assertThat(converted("{'key':'a','n':4294967297}", 1, 0).orElseThrow()).isNotEqualTo(first);
+    assertThat(converted("{'key':'a','n':1,'added':'x'}", 1, 0)).isNotEqualTo(first);
+    assertThat(converted("{'key':'a','n':4294967297}", 1, 0)).isNotEqualTo(first);
   }
 
-  private static Optional<ByteBuffer> converted(String json, int from, int to) {
+  private static ByteBuffer converted(String json, int from, int to) {
     BucketRows rows = parsed(json, from);
     return Retries.encodedAs(
-        RowSchema.of(LAYOUT, from), RowSchema.of(LAYOUT, to), rows.bytes(), rows.rowCount());
+            RowSchema.of(LAYOUT, from), RowSchema.of(LAYOUT, to), rows.bytes(), rows.rowCount())
+        .rows();
   }
 
   private static BucketRows parsed(String json, int schemaId) {

@@ -3,6 +3,7 @@ package dev.firth.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.firth.client.FirthClient;
 import dev.firth.client.TableLayout;
 import dev.firth.client.TableWriter;
@@ -18,6 +19,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -118,7 +120,7 @@ class DoublingTest {
         writes.put("pair-" + robot, List.of("r0", robot));
         writes.put(robot + ":1", List.of(robot));
       }
-      TableLayout first = table.layout();
+      writes.put("crowd", Stream.concat(ROBOTS.stream(), ROBOTS.reversed().stream()).toList());
       writes.forEach((id, robots) -> table.write(id, rowsOf(robots, 1)).join());
       for (int buckets : List.of(6, 12)) {
         assertThat(setBuckets("reset", buckets).status()).isEqualTo(200);
@@ -128,17 +130,40 @@ class DoublingTest {
           assertThat(table.write(id, rowsOf(robots, 1)).join().duplicateRows())
               .isEqualTo(robots.size());
           assertThat(post(id, robots, 1).status()).isEqualTo(200);
-          if (robots.stream().map(first::bucketOf).distinct().count() == robots.size()) {
-            assertThatThrownBy(table.write(id, rowsOf(robots, 2))::join)
-                .hasMessageContaining("was used for other rows");
-            assertThat(post(id, robots, 2).text()).contains("id_reused");
-          }
+          assertThatThrownBy(table.write(id, rowsOf(robots, 2))::join)
+              .hasMessageContaining("was used for other rows");
+          assertThat(post(id, robots, 2).text()).contains("id_reused");
         }
         assertThatThrownBy(client::flush).hasMessageContaining("writes failed");
         table.write("all:" + buckets, rowsOf(ROBOTS, 1)).join();
       }
       assertThat(late.table("twice.reset").write("all:6", rowsOf(ROBOTS, 1)).join().duplicateRows())
           .isEqualTo(ROBOTS.size());
+    }
+  }
+
+  @Test
+  void aPartedBatchIsComparedWholeOnAFlightStreamAndInANewerSchema() throws Exception {
+    cluster.createTable("twice.flown", 1);
+    String[] robots = ROBOTS.toArray(String[]::new);
+    try (FlightWriter writer = new FlightWriter(cluster, 0, null, "twice.flown", "robot")) {
+      writer.send("w:1", robots);
+      assertThat(writer.read().at("/parts/0/rows").asInt()).isEqualTo(robots.length);
+    }
+    setBuckets("flown", 2);
+    setBuckets("flown", 4);
+    cluster.addColumn("twice", "flown", "note");
+    try (FlightWriter writer = new FlightWriter(cluster, 1, null, "twice.flown", "robot")) {
+      writer.send("w:1", robots);
+      writer.send("w:1", ROBOTS.reversed().toArray(String[]::new));
+      writer.send("w:2", robots);
+
+      JsonNode retried = writer.read().get("parts");
+      assertThat(retried).hasSize(1);
+      assertThat(retried.at("/0/duplicate").asBoolean()).isTrue();
+      assertThat(retried.at("/0/rows").asInt()).isEqualTo(robots.length);
+      assertThat(writer.read().at("/error/code").asText()).isEqualTo("id_reused");
+      assertThat(writer.read().findValuesAsText("duplicate")).hasSize(4).containsOnly("false");
     }
   }
 

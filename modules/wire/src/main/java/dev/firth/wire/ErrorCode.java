@@ -14,8 +14,13 @@ public enum ErrorCode {
   CONFLICT(409, false),
   TOO_LARGE(413, false),
   UNSUPPORTED_MEDIA_TYPE(415, false),
-  /** A recent write ID came back with different rows. */
+  /** A write ID came back with different rows. */
   ID_REUSED(422, false),
+  /**
+   * The share's ID was used before a doubling, which has parted its rows from others of the write.
+   * They can be compared with the first try only as one share, under fewer buckets.
+   */
+  SHARE_PARTED(409, false),
   /** The node, or this table's share of it, is full for now. */
   OVERLOADED(429, true),
   /** A bug or corrupt data. The outcome is unknown, so a retry must keep its ID. */

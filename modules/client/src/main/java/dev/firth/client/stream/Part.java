@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.firth.client.route.Route;
 import dev.firth.wire.Answer;
+import dev.firth.wire.ErrorCode;
 import dev.firth.wire.Place;
 import dev.firth.wire.Share;
 import dev.firth.wire.UnaskedWindow;
@@ -25,6 +26,15 @@ final class Part extends Attempt {
   /** Its last answer: an ack, or a refusal that is not retried. */
   @Nullable Answer outcome;
 
+  /** How many buckets it was made for, or 0 if that is not known. */
+  int buckets;
+
+  /** See {@link Share#wholeFrom()}. It is 0 until it has been worked out. */
+  int wholeFrom;
+
+  /** Whether another part now has its rows too, and the answer that counts. */
+  boolean joined;
+
   Part(Write write, Route route, int rowCount, ByteBuffer rows) {
     this.write = write;
     this.route = route;
@@ -35,6 +45,12 @@ final class Part extends Attempt {
   @Override
   Lane lane() {
     return requireNonNull(lane);
+  }
+
+  boolean isParted() {
+    return !joined
+        && outcome instanceof Answer.Refusal refusal
+        && refusal.code() == ErrorCode.SHARE_PARTED;
   }
 
   int bytes() {
@@ -48,10 +64,9 @@ final class Part extends Attempt {
   Share share(@Nullable Part after, boolean granted) {
     Place place =
         after == null ? Place.first(ticket) : new Place(ticket, after.write.id(), after.ticket);
-    int wholeFrom =
-        write.buckets == 0
-            ? 0
-            : Share.wholeFrom(route.bucket(), write.buckets, write.parts, p -> p.route.bucket());
+    if (wholeFrom == 0 && buckets != 0) {
+      wholeFrom = Share.wholeFrom(route.bucket(), buckets, write.parts, p -> p.route.bucket());
+    }
     return new Share(
         route.table(),
         route.bucket(),

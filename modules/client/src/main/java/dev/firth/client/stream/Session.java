@@ -209,6 +209,9 @@ public final class Session {
         Answer.Refusal wrong = new Answer.Refusal(ErrorCode.INTERNAL, "It was answered " + answer);
         refused(connection, attempt, wrong, nowMs);
       }
+      if (attempt instanceof Part part) {
+        part.write.joinParted(part).forEach(joined -> pump(enter(joined), nowMs));
+      }
       lanes.endWrites(lane);
       pump(lane, nowMs);
     }

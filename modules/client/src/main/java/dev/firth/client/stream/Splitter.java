@@ -14,4 +14,10 @@ public interface Splitter {
    * Adds the rows to the write, as they fall among so many buckets. Throws if they are malformed.
    */
   void split(int rowCount, ByteBuffer rows, int buckets, Write into);
+
+  /**
+   * Adds all the write's rows to an empty one, as they fall among so many buckets, unless their
+   * order is not known.
+   */
+  void splitAll(int buckets, Write into);
 }

@@ -2,7 +2,9 @@ package dev.firth.client.stream;
 
 import dev.firth.client.route.Route;
 import dev.firth.wire.Answer;
+import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
+import dev.firth.wire.Share;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,6 +38,7 @@ public final class Write {
   private final String id;
   private final Listener listener;
   private long bytes;
+  private boolean anyParted;
 
   public Write(String id, int schemaId, Listener listener) {
     this.id = id;
@@ -44,7 +47,9 @@ public final class Write {
   }
 
   public void add(Route route, int rowCount, ByteBuffer rows) {
-    parts.add(new Part(this, route, rowCount, rows.slice()));
+    Part part = new Part(this, route, rowCount, rows.slice());
+    part.buckets = buckets;
+    parts.add(part);
     bytes += PART_BYTES + rows.remaining();
   }
 
@@ -52,6 +57,7 @@ public final class Write {
   public void splitWith(Splitter splitter, int buckets) {
     this.splitter = splitter;
     this.buckets = buckets;
+    parts.forEach(part -> part.buckets = buckets);
   }
 
   /** Splits each part that has no last answer. None of them may be in a lane. */
@@ -62,6 +68,7 @@ public final class Write {
     long charged = bytes;
     List<Part> old = List.copyOf(parts);
     parts.clear();
+    buckets = count;
     for (Part part : old) {
       try {
         if (part.outcome == null) {
@@ -73,9 +80,45 @@ public final class Write {
       }
       parts.add(part);
     }
-    buckets = count;
     // The client gives back what it was charged when the write was submitted.
     bytes = charged;
+  }
+
+  /**
+   * Once every part is answered, joins those that were refused with {@link ErrorCode#SHARE_PARTED}
+   * as half as many buckets would have had them, and returns the new parts. These add no rows, so
+   * each gets a route and thus a lane of its own, while the old parts keep the write's place.
+   */
+  List<Part> joinParted(Part answered) {
+    anyParted |= answered.isParted();
+    if (!anyParted || splitter == null || parts.stream().anyMatch(part -> part.outcome == null)) {
+      return List.of();
+    }
+    // Parts of several doublings are joined from the finest up.
+    int finest = parts.stream().filter(Part::isParted).mapToInt(p -> p.buckets).max().orElse(0);
+    List<Part> parted = parts.stream().filter(p -> p.isParted() && p.buckets == finest).toList();
+    int fewer = finest / 2;
+    if (fewer == 0) {
+      return List.of();
+    }
+    Write coarse = new Write(id, schemaId, listener);
+    splitter.splitAll(fewer, coarse);
+    List<Part> added = new ArrayList<>();
+    for (Part whole : coarse.parts) {
+      int bucket = whole.route.bucket();
+      List<Part> own = parted.stream().filter(p -> p.route.bucket() % fewer == bucket).toList();
+      if (!own.isEmpty()) {
+        own.forEach(part -> part.joined = true);
+        Route route = new Route(whole.route.table(), bucket);
+        route.learn(whole.route.owner());
+        Part part = new Part(this, route, whole.rowCount, whole.rows);
+        part.buckets = fewer;
+        part.wholeFrom = Share.wholeFrom(bucket, fewer, coarse.parts, p -> p.route.bucket());
+        added.add(part);
+      }
+    }
+    parts.addAll(added);
+    return added;
   }
 
   public String id() {
@@ -89,13 +132,19 @@ public final class Write {
   /** Tells the listener, now that every part has its last answer. */
   void end() {
     List<Answer.Ack> acks = new ArrayList<>(parts.size());
+    Answer.Refusal refusal = null;
     for (Part part : parts) {
-      if (part.outcome instanceof Answer.Refusal refusal) {
-        listener.refused(this, refusal);
-        return;
+      if (part.outcome instanceof Answer.Ack ack) {
+        acks.add(ack);
+      } else if (!part.joined && (refusal == null || refusal.code() == ErrorCode.SHARE_PARTED)) {
+        // Any other refusal says more, as it may be why the parted shares were not joined.
+        refusal = (Answer.Refusal) part.outcome;
       }
-      acks.add((Answer.Ack) part.outcome);
     }
-    listener.acknowledged(this, acks);
+    if (refusal == null) {
+      listener.acknowledged(this, acks);
+    } else {
+      listener.refused(this, refusal);
+    }
   }
 }

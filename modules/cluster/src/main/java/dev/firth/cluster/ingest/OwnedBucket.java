@@ -129,18 +129,20 @@ public final class OwnedBucket {
       callback.accept(new Answer.Refusal(found.code(), found.getMessage()));
       return null;
     }
-    // This comes first, as an ID that is known here says nothing of the other half's rows.
-    if (half != null && !half.hasAll(table.known().current().layout(), share)) {
+    Sighting seen = ids.recall(share.id());
+    if (seen instanceof Sighting.Pending pending) {
+      return pending.ready();
+    }
+    // An ID says nothing of the other half's rows, unless it is from when they were this bucket's.
+    if (half != null
+        && !half.hasAll(table.known().current().layout(), share)
+        && !Repeats.fitsEarlierBucket(table.known().current().layout(), share, seen)) {
       callback.accept(
           new Answer.Refusal(
               ErrorCode.STALE_BUCKETS,
               "%s now has %d buckets. Open the table again, and send the write again under its ID."
                   .formatted(table.known(), half.buckets())));
       return null;
-    }
-    Sighting seen = ids.recall(share.id());
-    if (seen instanceof Sighting.Pending pending) {
-      return pending.ready();
     }
     if (Repeats.needsNewer(table.known().current().layout(), seen)) {
       return table.reload();
@@ -206,11 +208,9 @@ public final class OwnedBucket {
   }
 
   private Answer repeat(Share share, Sighting first) {
-    if (!Repeats.isRetry(table.known().current().layout(), share, first)) {
-      return new Answer.Refusal(
-          ErrorCode.ID_REUSED,
-          "The ID '%s' was used for other rows in %s. Each write needs its own ID."
-              .formatted(share.id(), this));
+    Repeats.Verdict verdict = Repeats.compare(table.known().current().layout(), share, first);
+    if (verdict != Repeats.Verdict.RETRY) {
+      return Repeats.refusal(verdict, share.id(), this);
     }
     table.context().counters().add(Counters.Name.DUPLICATES, 1);
     long offset = first instanceof Sighting.Recent recent ? recent.offset() : Answer.Ack.NO_OFFSET;

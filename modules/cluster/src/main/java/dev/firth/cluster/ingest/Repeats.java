@@ -6,17 +6,35 @@ import dev.firth.ids.Sighting;
 import dev.firth.rows.Retries;
 import dev.firth.rows.RowSchema;
 import dev.firth.rows.StreamLayout;
+import dev.firth.wire.Answer;
+import dev.firth.wire.ErrorCode;
 import dev.firth.wire.Share;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 
 /**
  * Tells a retry from other rows under the same ID. Equal rows in one schema have equal bytes,
  * whatever format they were sent in, so a retry is encoded in its first try's schema and compared
- * with that one's checksum. What cannot be compared counts as a retry.
+ * with that one's checksum. What cannot be compared is refused, unless its ID was stored without a
+ * checksum.
  */
 final class Repeats {
+  /** What a comparison shows. An ID may have several digests, and then the earliest here holds. */
+  enum Verdict {
+    RETRY,
+    /**
+     * A doubling has parted the share from other rows of its write, and its sender can join them.
+     */
+    PARTED,
+    /** The rows differ, but may be only part of a share, and the sender does not say. */
+    PERHAPS_PARTED,
+    /** The rows differ, but perhaps only by what an older schema could not hold. */
+    OLDER_SCHEMA,
+    OTHER_ROWS
+  }
+
   private Repeats() {}
 
   /** Whether the first try may be in a schema that is newer than this layout. */
@@ -28,12 +46,81 @@ final class Repeats {
     return digests(first).stream().anyMatch(digest -> digest.schemaId() > newest);
   }
 
-  static boolean isRetry(StreamLayout layout, Share share, Sighting first) {
+  /**
+   * Whether the share's rows all fell in one bucket when the first try, now inherited, was made.
+   */
+  static boolean fitsEarlierBucket(StreamLayout layout, Share share, Sighting first) {
+    return first instanceof Sighting.Old old
+        && old.digests().stream()
+            .mapToInt(Digest::buckets)
+            .anyMatch(
+                n ->
+                    n != 0
+                        && RowSchema.of(layout.withBuckets(n), share.schemaId())
+                            .allIn(share.rows(), share.rowCount(), share.bucket() % n));
+  }
+
+  static Verdict compare(StreamLayout layout, Share share, Sighting first) {
     if (first instanceof Sighting.Recent recent && recent.rowCount() != share.rowCount()) {
-      return false;
+      return Verdict.OTHER_ROWS;
     }
-    List<Digest> digests = digests(first);
-    return digests.isEmpty() || digests.stream().anyMatch(d -> matches(layout, share, d));
+    return digests(first).stream()
+        .map(digest -> compare(layout, share, digest))
+        .min(Comparator.naturalOrder())
+        .orElse(Verdict.RETRY);
+  }
+
+  private static Verdict compare(StreamLayout layout, Share share, Digest first) {
+    if (first.buckets() != 0 && share.wholeFrom() > first.buckets()) {
+      return Verdict.PARTED;
+    }
+    Retries.Encoded encoded = new Retries.Encoded(share.rows(), false);
+    if (share.schemaId() != first.schemaId()) {
+      if (!layout.schemas().keySet().containsAll(Set.of(share.schemaId(), first.schemaId()))) {
+        return Verdict.OLDER_SCHEMA;
+      }
+      encoded =
+          Retries.encodedAs(
+              RowSchema.of(layout, share.schemaId()),
+              RowSchema.of(layout, first.schemaId()),
+              share.rows(),
+              share.rowCount());
+    }
+    if (Entry.digestOf(encoded.rows()) == first.crc()) {
+      return Verdict.RETRY;
+    } else if (first.buckets() != 0 && share.wholeFrom() == 0) {
+      return Verdict.PERHAPS_PARTED;
+    }
+    return encoded.widened() ? Verdict.OLDER_SCHEMA : Verdict.OTHER_ROWS;
+  }
+
+  /** The refusal for any verdict but a retry. None of them changes the table. */
+  static Answer.Refusal refusal(Verdict verdict, String id, Object bucket) {
+    String used = "The ID '%s' was used in %s".formatted(id, bucket);
+    String parted =
+        used + " before its buckets were doubled, and these rows may be part of that write. ";
+    return switch (verdict) {
+      case PARTED ->
+          new Answer.Refusal(
+              ErrorCode.SHARE_PARTED,
+              parted + "To have them compared, send the write's rows unsplit under the same ID.");
+      // Such a sender knows only the codes of release 0.1.0, and would retry any other for ever.
+      case PERHAPS_PARTED ->
+          new Answer.Refusal(
+              ErrorCode.CONFLICT,
+              parted + "To have them compared, upgrade the client and send it under the same ID.");
+      case OLDER_SCHEMA ->
+          new Answer.Refusal(
+              ErrorCode.CONFLICT,
+              used
+                  + " with a newer schema. To have the rows compared, send them in the table's current schema under the same ID.");
+      case OTHER_ROWS ->
+          new Answer.Refusal(
+              ErrorCode.ID_REUSED,
+              "The ID '%s' was used for other rows in %s. Each write needs its own ID."
+                  .formatted(id, bucket));
+      case RETRY -> throw new IllegalArgumentException("A retry is not refused");
+    };
   }
 
   private static List<Digest> digests(Sighting first) {
@@ -42,25 +129,5 @@ final class Repeats {
       case Sighting.Old old -> old.digests();
       default -> throw new IllegalArgumentException("There is no first try in " + first);
     };
-  }
-
-  private static boolean matches(StreamLayout layout, Share share, Digest first) {
-    if (first.buckets() != 0 && (share.wholeFrom() == 0 || share.wholeFrom() > first.buckets())) {
-      // The bucket has been split since, and some of the first try's rows may now be elsewhere.
-      return true;
-    }
-    if (share.schemaId() == first.schemaId()) {
-      return Entry.digestOf(share.rows()) == first.crc();
-    }
-    if (!layout.schemas().keySet().containsAll(Set.of(share.schemaId(), first.schemaId()))) {
-      return true;
-    }
-    return Retries.encodedAs(
-            RowSchema.of(layout, share.schemaId()),
-            RowSchema.of(layout, first.schemaId()),
-            share.rows(),
-            share.rowCount())
-        .map(rows -> Entry.digestOf(rows) == first.crc())
-        .orElse(true);
   }
 }

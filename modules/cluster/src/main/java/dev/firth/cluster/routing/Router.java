@@ -221,7 +221,9 @@ public final class Router {
     public void accept(Answer answer) {
       // An owner finds an ID reused only in the share's turn, and says so only when that is
       // durable.
-      if (!(answer instanceof Answer.Refusal refusal) || refusal.code() == ErrorCode.ID_REUSED) {
+      if (!(answer instanceof Answer.Refusal refusal)
+          || refusal.code() == ErrorCode.ID_REUSED
+          || refusal.code() == ErrorCode.SHARE_PARTED) {
         settled.add(ticket);
       }
       sender.accept(forClient(answer));

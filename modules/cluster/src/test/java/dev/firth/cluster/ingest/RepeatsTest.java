@@ -11,6 +11,7 @@ import dev.firth.ids.Sighting;
 import dev.firth.rows.JsonRows;
 import dev.firth.rows.RowSchema;
 import dev.firth.rows.StreamLayout;
+import dev.firth.wire.ErrorCode;
 import dev.firth.wire.Place;
 import dev.firth.wire.Share;
 import dev.firth.wire.TableName;
@@ -33,12 +34,14 @@ class RepeatsTest {
           new Schema(
               0,
               required(1, "key", Types.IntegerType.get()),
-              optional(2, "n", Types.IntegerType.get())),
+              optional(2, "n", Types.IntegerType.get()),
+              optional(4, "f", Types.FloatType.get())),
           1,
           new Schema(
               1,
               optional(3, "added", Types.StringType.get()),
               optional(2, "n", Types.LongType.get()),
+              optional(4, "f", Types.DoubleType.get()),
               required(1, "key", Types.IntegerType.get())));
 
   @Test
@@ -87,6 +90,27 @@ class RepeatsTest {
     }
   }
 
+  /** These shares do not say whether they are whole, as those of release 0.1.0 do not. */
+  @Test
+  void aSilentSendersOtherRowsAreRefusedUnderAnInheritedIdWithACodeThatItKnows() {
+    Share first = split(rows(1, 7), 0, 3).getFirst();
+    Sighting inherited = new Sighting.Old(List.of(new Digest(0, Entry.digestOf(first.rows()), 3)));
+
+    assertThat(isRetry(split(rows(1, 7), 1, 6).getFirst(), inherited)).isTrue();
+    var verdict = Repeats.compare(layout(6), split(rows(1, 8), 1, 6).getFirst(), inherited);
+    assertThat(Repeats.refusal(verdict, "id", "a bucket").code()).isEqualTo(ErrorCode.CONFLICT);
+  }
+
+  @Test
+  void aFloatIsComparedWithTheDoubleOfAFirstTry() {
+    String row = "{\"key\": 1, \"f\": %s}";
+    Sighting first = stored(split(row.formatted(0.5), 1, 1).getFirst());
+
+    assertThat(isRetry(split(row.formatted(0.5), 0, 1).getFirst(), first)).isTrue();
+    assertThat(Repeats.compare(layout(1), split(row.formatted(0.7), 0, 1).getFirst(), first))
+        .isEqualTo(Repeats.Verdict.OLDER_SCHEMA);
+  }
+
   private static String rows(int keys, int value) {
     return IntStream.range(0, keys)
         .mapToObj(key -> "{\"key\": %d, \"n\": %d}".formatted(key, value))
@@ -109,6 +133,6 @@ class RepeatsTest {
   }
 
   private static boolean isRetry(Share share, Sighting first) {
-    return Repeats.isRetry(layout(1), share, first);
+    return Repeats.compare(layout(1), share, first) == Repeats.Verdict.RETRY;
   }
 }

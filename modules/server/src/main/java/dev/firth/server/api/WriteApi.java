@@ -13,6 +13,7 @@ import dev.firth.server.auth.Caller;
 import dev.firth.server.http.Router;
 import dev.firth.server.ingest.Crowds;
 import dev.firth.server.ingest.Intake;
+import dev.firth.server.ingest.PartedShares;
 import dev.firth.server.ingest.Receipt;
 import dev.firth.server.ingest.Spread;
 import dev.firth.server.ingest.Target;
@@ -148,7 +149,9 @@ public final class WriteApi implements Router.Upload {
       return send(recent)
           .thenCompose(
               receipt ->
-                  receipt.isRefused(ErrorCode.INVALID) || receipt.isRefused(ErrorCode.STALE_TABLE)
+                  receipt.isRefused(ErrorCode.INVALID)
+                          || receipt.isRefused(ErrorCode.STALE_TABLE)
+                          || receipt.isRefused(ErrorCode.CONFLICT)
                       ? tryAgain(recent, receipt)
                       : CompletableFuture.completedFuture(receipt));
     }
@@ -182,8 +185,7 @@ public final class WriteApi implements Router.Upload {
               .map(share -> granted ? share.asGranted() : share)
               .toList();
       Spread spread = Spread.of(write, body.length);
-      return intake
-          .submit(shares, io)
+      return PartedShares.submit(intake, write, shares, io)
           .thenApply(
               answers -> {
                 Receipt receipt = Receipt.of(id, answers);

@@ -8,6 +8,7 @@ import dev.firth.runtime.api.Access.Scope;
 import dev.firth.server.auth.Caller;
 import dev.firth.server.flight.FlightMessages.Data;
 import dev.firth.server.ingest.Intake;
+import dev.firth.server.ingest.PartedShares;
 import dev.firth.server.ingest.Receipt;
 import dev.firth.server.ingest.Spread;
 import dev.firth.server.ingest.Target;
@@ -242,7 +243,11 @@ final class PutStream extends ServerCall.Listener<byte[]> {
       List<Share> shares = order.send(write);
       boolean granted = allowance.spend(cost, messageBytes);
       var answers =
-          intake.submit(granted ? shares.stream().map(Share::asGranted).toList() : shares, home);
+          PartedShares.submit(
+              intake,
+              write,
+              granted ? shares.stream().map(Share::asGranted).toList() : shares,
+              home);
       List<Integer> buckets = write.parts().stream().map(BucketRows::bucket).toList();
       Results.Slot slot = results.reserve(write.bytes(), buckets.size());
       then(

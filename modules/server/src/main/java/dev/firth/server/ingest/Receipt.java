@@ -36,6 +36,8 @@ public record Receipt(
     Answer.Refusal worst = null;
     for (Answer answer : answers) {
       switch (answer) {
+        // Shares that were joined to be compared have one answer between them.
+        case Answer.Ack ack when ack.duplicate() && parts.contains(partOf(ack)) -> {}
         case Answer.Ack ack -> parts.add(partOf(ack));
         case Answer.Refusal refusal ->
             worst = worst == null || worst.code().retry() ? refusal : worst;

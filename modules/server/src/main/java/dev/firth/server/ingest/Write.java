@@ -46,6 +46,11 @@ public record Write(Target target, String id, List<BucketRows> parts, long bytes
   }
 
   public Share share(BucketRows part, Place place) {
+    int buckets = target.table().layout().buckets();
+    return share(part, place, Share.wholeFrom(part.bucket(), buckets, parts, BucketRows::bucket));
+  }
+
+  Share share(BucketRows part, Place place, int wholeFrom) {
     return new Share(
         target.table().ref(),
         part.bucket(),
@@ -55,7 +60,6 @@ public record Write(Target target, String id, List<BucketRows> parts, long bytes
         part.rowCount(),
         part.bytes(),
         false,
-        Share.wholeFrom(
-            part.bucket(), target.table().layout().buckets(), parts, BucketRows::bucket));
+        wholeFrom);
   }
 }

@@ -77,10 +77,25 @@ public final class Ledger {
 
   public void acknowledged(Write write, Answer.Ack ack) {
     if (!write.halves.isEmpty() && ack.epoch() > write.splitEpoch) {
-      if (write.half(1).rowCount > 0) {
+      if (write.half(1).rowCount == 0) {
+        acknowledged(write.half(0), ack);
+      } else if (!write.durable() || ack.rows() != write.rowCount) {
         world.fail("P2 not lost", write + " has rows of the upper half, and the lower took it");
+      } else {
+        write.halves.stream()
+            .filter(half -> half.rowCount > 0)
+            .forEach(
+                half ->
+                    acknowledged(
+                        half,
+                        new Answer.Ack(
+                            half.bucket(),
+                            ack.epoch(),
+                            ack.offset(),
+                            half.rowCount,
+                            ack.duplicate(),
+                            ack.owner())));
       }
-      acknowledged(write.half(0), ack);
       return;
     }
     world.digest(write.serial);

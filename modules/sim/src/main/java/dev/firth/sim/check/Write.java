@@ -1,5 +1,7 @@
 package dev.firth.sim.check;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.firth.wire.BucketHash;
 import java.util.List;
 import java.util.function.Predicate;
@@ -33,6 +35,7 @@ public final class Write {
   List<Write> halves = List.of();
 
   private int wholeFrom = 1;
+  private @Nullable Write parent;
 
   /** The epoch that closed its bucket. */
   long splitEpoch;
@@ -78,6 +81,15 @@ public final class Write {
     return wholeFrom;
   }
 
+  /** The write that it is a half of. */
+  public Write parent() {
+    return requireNonNull(parent);
+  }
+
+  public int bucket() {
+    return history.bucket;
+  }
+
   public boolean isSplit() {
     return !halves.isEmpty();
   }
@@ -102,6 +114,7 @@ public final class Write {
             IntStream.of(own).mapToLong(row -> keys[row]).toArray(),
             after);
     part.wholeFrom = own.length == rowCount ? wholeFrom : buckets;
+    part.parent = this;
     part.sentMs = sentMs;
     part.sentWallMs = sentWallMs;
     part.sentAfterReplacement = sentAfterReplacement;

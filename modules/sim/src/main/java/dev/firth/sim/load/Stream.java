@@ -190,7 +190,7 @@ public final class Stream {
     Schema first = firstSchemas.computeIfAbsent(write.id(), _ -> table.layout().schema());
     return new Share(
         table.ref(),
-        bucket,
+        write.bucket(),
         write.id(),
         Place.ALONE,
         table.layout().schemaId(),
@@ -231,8 +231,14 @@ public final class Stream {
                 (host, callback) -> host.node().writes().submit(share, callback))
             .thenAccept(
                 answer -> {
-                  judge(write, answer);
-                  then.accept(answer);
+                  if (answer instanceof Answer.Refusal refusal
+                      && refusal.code() == ErrorCode.SHARE_PARTED) {
+                    world.mark("a parted share is joined again");
+                    send(to, write.parent(), share(write.parent()), then);
+                  } else {
+                    judge(write, answer);
+                    then.accept(answer);
+                  }
                 }),
         "A client's write");
   }

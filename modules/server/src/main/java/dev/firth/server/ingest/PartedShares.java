@@ -1,0 +1,80 @@
+package dev.firth.server.ingest;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toMap;
+
+import dev.firth.rows.BucketRows;
+import dev.firth.wire.Answer;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.Place;
+import dev.firth.wire.Share;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
+
+/**
+ * Has a write compared with a first try from before a doubling. Shares that are refused with {@link
+ * ErrorCode#SHARE_PARTED} are joined as half as many buckets would have had them, and sent again.
+ * Their ID is used, so they add no rows and need no place in a stream's order.
+ */
+public final class PartedShares {
+  private PartedShares() {}
+
+  /** As {@link Intake#submit}, for one share of each of the write's parts. */
+  public static CompletableFuture<List<Answer>> submit(
+      Intake intake, Write write, List<Share> shares, Executor io) {
+    CompletableFuture<List<Answer>> answers = intake.submit(shares, io);
+    int buckets = write.target().table().layout().buckets();
+    // Any other write's rows are garbage as soon as they are logged.
+    return shares.size() < 2 || buckets == write.target().table().firstBuckets()
+        ? answers
+        : answers.thenCompose(all -> join(intake, write, all, buckets / 2, io));
+  }
+
+  private static CompletableFuture<List<Answer>> join(
+      Intake intake, Write write, List<Answer> answers, int buckets, Executor io) {
+    List<Integer> parted =
+        IntStream.range(0, answers.size())
+            .filter(
+                i ->
+                    answers.get(i) instanceof Answer.Refusal refusal
+                        && refusal.code() == ErrorCode.SHARE_PARTED)
+            .boxed()
+            .toList();
+    if (parted.isEmpty()) {
+      return CompletableFuture.completedFuture(answers);
+    }
+    Map<Integer, List<BucketRows>> groups =
+        write.parts().stream().collect(groupingBy(part -> part.bucket() % buckets));
+    List<Integer> all = List.copyOf(groups.keySet());
+    List<Integer> wanted =
+        parted.stream().map(i -> write.parts().get(i).bucket() % buckets).distinct().toList();
+    List<Share> joined = new ArrayList<>();
+    for (int bucket : wanted) {
+      BucketRows rows = joined(bucket, requireNonNull(groups.get(bucket)));
+      joined.add(write.share(rows, Place.ALONE, Share.wholeFrom(bucket, buckets, all, b -> b)));
+    }
+    return intake
+        .submit(joined, io)
+        .thenCompose(
+            results -> {
+              List<Answer> next = new ArrayList<>(answers);
+              for (int i : parted) {
+                next.set(i, results.get(wanted.indexOf(write.parts().get(i).bucket() % buckets)));
+              }
+              return join(intake, write, next, buckets / 2, io);
+            });
+  }
+
+  private static BucketRows joined(int bucket, List<BucketRows> parts) {
+    return new BucketRows(
+        bucket,
+        parts.stream().mapToInt(BucketRows::rowCount).sum(),
+        requireNonNull(parts.getFirst().order())
+            .join(parts.stream().collect(toMap(BucketRows::bucket, BucketRows::bytes))));
+  }
+}
