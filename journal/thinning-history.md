@@ -50,6 +50,19 @@ It also protects history that an earlier release cut, from the very commit of th
 
 Reading each version's own manifest would have cost two gets a commit. Firth's appends keep all entries, so a join reads only the last of each series of them.
 
+## No history without its beginning
+
+A root was at first always written after the fact. So for a while after an engine's expiry, and after an upgrade, a read with no start was short and gave no error.
+
+| Option | Verdict |
+|---|---|
+| A root at once, that shares the oldest version's manifests | Scans take only entries that the snapshot itself added, so every entry must be written again |
+| Accept the expiry, and keep the snapshots until the root is there | The engine is told that they went, and it needs a mark that lasts |
+| Hold loads until the root is there | Chosen for an upgrade, which happens once. After each night's expiry it would stop a large table's readers for minutes. |
+| **Write the root first, and put it in the expiry's own swap** | Chosen. Only the engine that expires waits. The node tries three times, as a join may change the oldest snapshot meanwhile. |
+
+The check on loads also catches any other way to a missing parent, such as a tag on a staged snapshot whose parent has gone.
+
 ## What it does not do
 
 A Spark stream names its place by a snapshot's ID, and a statement its start. We cannot know which IDs those are, so a long absence needs a tag. Without one it is an error.

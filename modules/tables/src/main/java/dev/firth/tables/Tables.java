@@ -68,14 +68,14 @@ public final class Tables {
             new StoreClock(loop, storage),
             this::thin);
     commits = new Commits(context, peers);
-    catalog = new RestCatalog(context, commits, readerConfig, answerBytes);
+    thinner = new Thinner(context, commits);
+    catalog = new RestCatalog(context, commits, thinner, readerConfig, answerBytes);
     pauses = new CompactionPauses(peers, owners);
     streams = new Streams(context, commits, pauses);
     imports = new ImportHeads(context, commits);
     files = new Rewrites(context, commits);
     damagedManifests = new DamagedManifests(context, peers);
     names = new NameList(loop, storage, context.heads(), owners);
-    thinner = new Thinner(context, commits);
     collector = new Collector(context, commits, thinner, names, graceMs);
   }
 

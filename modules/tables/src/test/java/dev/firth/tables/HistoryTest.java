@@ -12,6 +12,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.firth.runtime.Json;
 import dev.firth.runtime.ManualLoop;
 import dev.firth.tables.TableFiles.LiveFile;
+import dev.firth.tables.head.Head;
 import dev.firth.tables.head.Keys;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -200,7 +201,6 @@ final class HistoryTest {
         .isInstanceOf(BadRequestException.class)
         .hasMessageContaining("off from its branch");
     engine().expireSnapshots().expireOlderThan(Long.MAX_VALUE).commit();
-    cluster.loop.advance(5_000);
     assertThat(planned(cluster.read().newIncrementalAppendScan())).hasSize(4);
   }
 
@@ -230,19 +230,46 @@ final class HistoryTest {
   }
 
   @Test
-  void historyThatAnEarlierReleaseThinnedIsMendedByTheNextCheckpoint() {
+  void historyThatAnEarlierReleaseThinnedIsMendedBeforeItIsFirstLoaded() {
     table = cluster.create(1);
     stream(20);
     engine().updateProperties().set("a", "b").commit();
     leaveOnlyVersions(Set.of(1L, 9L, 18L, 19L, 20L));
-    assertThat(planned(cluster.read().newIncrementalAppendScan())).hasSize(3);
 
-    engine().updateProperties().set("a", "c").commit();
-    assertThat(cluster.read().refs()).as("what makes old engines careful").hasSize(2);
-    cluster.loop.advance(5_000);
-
-    checkEveryStart();
     assertThat(planned(cluster.read().newIncrementalAppendScan())).hasSize(20);
+    assertThat(cluster.read().refs()).as("what makes old engines careful").hasSize(2);
+    checkEveryStart();
+  }
+
+  @Test
+  void historyThatCannotBeMendedIsNotServed() {
+    table = cluster.create(1);
+    stream(3);
+    Snapshot oldest = cluster.read().currentSnapshot();
+    stream(1);
+    engine().updateProperties().set("a", "b").commit();
+    leaveOnlyVersions(Set.of(3L, 4L));
+    String list = oldest.manifestListLocation().substring(cluster.store.root().length());
+    cluster.store.memory.delete(List.of(list)).join();
+
+    assertThat(cluster.node(0).load(Map.of()).status()).isEqualTo(503);
+  }
+
+  @Test
+  void anEnginesExpiryAndTheRootsThatItNeedsAreOneChange() {
+    table = cluster.create(1);
+    stream(3);
+    long tagged = tag("early");
+    stream(3);
+    long counter = headCounter();
+
+    engine().expireSnapshots().expireOlderThan(Long.MAX_VALUE).commit();
+
+    assertThat(headCounter()).isEqualTo(counter + 1);
+    assertThat(planned(cluster.read().newIncrementalAppendScan())).hasSize(6);
+    assertThat(planned(cluster.read().newIncrementalAppendScan().toSnapshot(tagged))).hasSize(3);
+    collect();
+    Reachable.checkNothingElseIsLeft(cluster);
   }
 
   @Test
@@ -265,8 +292,10 @@ final class HistoryTest {
 
     cluster.node(0).tables.start();
     cluster.loop.advance(GRACE_MS / 4 + 1_000);
+    long mended = headCounter();
 
     checkEveryStart();
+    assertThat(headCounter()).as("no load had to mend it").isEqualTo(mended);
     assertThat(planned(cluster.read().newIncrementalAppendScan())).hasSize(20);
   }
 
@@ -283,6 +312,10 @@ final class HistoryTest {
     cluster.store.memory.delete(List.of(key)).join();
     cluster.store.putNow(key, Json.write(metadata));
     cluster.nodes.set(0, new TestNode(cluster, 0));
+  }
+
+  private long headCounter() {
+    return Json.read(stored(Keys.head(TestCluster.EVENTS)), Head.class).counter();
   }
 
   private byte[] stored(String key) {

@@ -17,6 +17,10 @@ import dev.firth.tables.head.Keys;
 import dev.firth.tables.head.Latest;
 import dev.firth.tables.head.Metadata;
 import dev.firth.tables.head.Recent;
+import dev.firth.tables.history.Thinner;
+import dev.firth.tables.rules.Gap;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
 import dev.firth.wire.TableName;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
@@ -35,8 +39,12 @@ final class Loads {
   private static final String NO_FILE = "no-metadata-file";
   private static final long TABLE_BYTES = 500;
 
+  /** A load waits this long for a root, well within any engine's patience, and is then refused. */
+  private static final long ROOT_WAIT_MS = 15_000;
+
   private final Context context;
   private final Commits commits;
+  private final Thinner thinner;
   private final String config;
   private final Recent<Loaded> loaded;
 
@@ -57,32 +65,69 @@ final class Loads {
       String key = table.history().metadata();
       String version =
           key.substring(key.lastIndexOf('/') + 1, key.length() - Keys.METADATA.length());
-      return '"' + version + (refsOnly ? "-refs" : "") + (withFile ? "" : "-bare") + '"';
+      // Release 0.1 had no suffix for all snapshots, and what it served may lack a root.
+      return '"' + version + (refsOnly ? "-refs" : "-all") + (withFile ? "" : "-bare") + '"';
     }
   }
+
+  /** An answer, and whether every branch and tag in it goes back to a snapshot without a parent. */
+  private record Rendered(ApiResponse response, boolean rooted) {}
 
   /** What is kept of a table's latest version. */
   private static final class Loaded {
     final Latest<Void> file = new Latest<>();
-    final Map<Form, Latest<byte[]>> bodies = new HashMap<>();
+    final Map<Form, Latest<Rendered>> bodies = new HashMap<>();
     long counter = Long.MIN_VALUE;
     long watchAgainMs = Long.MIN_VALUE;
 
     long bytes() {
       return TABLE_BYTES
-          + bodies.values().stream().mapToLong(body -> body.measure(b -> b.length)).sum();
+          + bodies.values().stream()
+              .mapToLong(body -> body.measure(b -> b.response().body().length))
+              .sum();
     }
   }
 
-  Loads(Context context, Commits commits, Map<String, String> readerConfig, long memoryBytes) {
+  Loads(
+      Context context,
+      Commits commits,
+      Thinner thinner,
+      Map<String, String> readerConfig,
+      long memoryBytes) {
     this.context = context;
     this.commits = commits;
+    this.thinner = thinner;
     this.config = new String(Json.write(new TreeMap<>(readerConfig)), UTF_8);
     this.loaded = new Recent<>(context.loop(), memoryBytes, IDLE_MS, Loaded::new);
   }
 
-  /** Answers with a head that is read after the request arrived. */
+  /**
+   * Answers with a head that is read after the request arrived. History that release 0.1 left
+   * without its beginning is mended first, as an incremental read of it would be short.
+   */
   CompletableFuture<ApiResponse> load(TableName name, ApiRequest request) {
+    return loadAsItIs(name, request)
+        .thenCompose(
+            first ->
+                first.rooted()
+                    ? completedFuture(first)
+                    : Futures.within(
+                            context.loop(), ROOT_WAIT_MS, "Mending", thinner.thin(name).copy())
+                        .exceptionally(_ -> null)
+                        .thenCompose(_ -> loadAsItIs(name, request)))
+        .thenApply(
+            last -> {
+              if (!last.rooted()) {
+                throw new FirthException(
+                    ErrorCode.UNAVAILABLE,
+                    "The history of %s lacks its oldest snapshot, which is being written. Try again shortly"
+                        .formatted(name));
+              }
+              return last.response();
+            });
+  }
+
+  private CompletableFuture<Rendered> loadAsItIs(TableName name, ApiRequest request) {
     Form form = Form.of(request);
     return context
         .heads()
@@ -96,14 +141,15 @@ final class Loads {
               }
               String etag = form.etag(table);
               return request.headers().getOrDefault("if-none-match", "").contains(etag)
-                  ? completedFuture(new ApiResponse(304, Map.of("ETag", etag), new byte[0]))
+                  ? completedFuture(
+                      new Rendered(new ApiResponse(304, Map.of("ETag", etag), new byte[0]), true))
                   : respond(name, table, form);
             });
   }
 
   /** The answer to a create or a commit. */
   CompletableFuture<ApiResponse> respond(TableName name, Head.Table table) {
-    return respond(name, table, new Form(false, true));
+    return respond(name, table, new Form(false, true)).thenApply(Rendered::response);
   }
 
   /** The answer for a table that is only staged, and so has no metadata file. */
@@ -126,7 +172,7 @@ final class Loads {
     known.counter = head.counter();
   }
 
-  private CompletableFuture<ApiResponse> respond(TableName name, Head.Table table, Form form) {
+  private CompletableFuture<Rendered> respond(TableName name, Head.Table table, Form form) {
     Loaded known = loaded.use(name);
     String key = table.history().metadata();
     CompletableFuture<Void> file =
@@ -134,17 +180,23 @@ final class Loads {
             ? Futures.done()
             : known.file.get(key, () -> publish(name, table));
     String uri = form.withFile() ? context.storage().uri(key) : null;
-    Function<Metadata, byte[]> render =
-        metadata -> body(uri, form.refsOnly() ? metadata.outline() : metadata);
+    Function<Metadata, Rendered> render =
+        metadata ->
+            new Rendered(
+                new ApiResponse(
+                    200,
+                    Map.of("ETag", form.etag(table)),
+                    body(uri, form.refsOnly() ? metadata.outline() : metadata)),
+                form.refsOnly() || Gap.missingRoots(metadata).isEmpty());
     return known
         .bodies
         .computeIfAbsent(form, _ -> new Latest<>())
         .get(key, () -> render(name, table, form.refsOnly(), render))
         .thenCombine(
             file,
-            (body, _) -> {
+            (rendered, _) -> {
               loaded.weigh(name, known.bytes());
-              return new ApiResponse(200, Map.of("ETag", form.etag(table)), body);
+              return rendered;
             });
   }
 
@@ -155,8 +207,8 @@ final class Loads {
         .thenCompose(json -> context.storage().put(table.history().metadata(), json));
   }
 
-  private CompletableFuture<byte[]> render(
-      TableName name, Head.Table table, boolean refsOnly, Function<Metadata, byte[]> renderer) {
+  private <T> CompletableFuture<T> render(
+      TableName name, Head.Table table, boolean refsOnly, Function<Metadata, T> renderer) {
     String uri = context.storage().uri(table.history().checkpoint());
     Heads heads = context.heads();
     return (refsOnly ? heads.outline(name, table) : heads.checkpoint(name, table))

@@ -8,6 +8,7 @@ import dev.firth.runtime.api.ApiRequest;
 import dev.firth.runtime.api.ApiResponse;
 import dev.firth.tables.commit.Commits;
 import dev.firth.tables.commit.Context;
+import dev.firth.tables.history.Thinner;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.TableName;
@@ -39,12 +40,16 @@ public final class RestCatalog implements ApiHandler {
   private final Map<String, String> readerConfig;
 
   public RestCatalog(
-      Context context, Commits commits, Map<String, String> readerConfig, long memoryBytes) {
+      Context context,
+      Commits commits,
+      Thinner thinner,
+      Map<String, String> readerConfig,
+      long memoryBytes) {
     this.readerConfig = readerConfig;
-    loads = new Loads(context, commits, readerConfig, memoryBytes);
+    loads = new Loads(context, commits, thinner, readerConfig, memoryBytes);
     Namespaces stored = new Namespaces(context);
     NamespaceCalls namespaces = new NamespaceCalls(stored);
-    TableCalls tables = new TableCalls(context, commits, stored, loads);
+    TableCalls tables = new TableCalls(context, commits, thinner, stored, loads);
     calls.put(Endpoint.V1_LOAD_TABLE, r -> tables.load(table(r), r));
     calls.put(Endpoint.V1_TABLE_EXISTS, r -> tables.exists(table(r), r));
     calls.put(Endpoint.V1_UPDATE_TABLE, r -> tables.commit(table(r), r));

@@ -18,6 +18,7 @@ import dev.firth.tables.head.Head;
 import dev.firth.tables.head.Keys;
 import dev.firth.tables.head.Metadata;
 import dev.firth.tables.head.Waves;
+import dev.firth.tables.history.Thinner;
 import dev.firth.tables.manifest.Manifest;
 import dev.firth.tables.manifest.ManifestList;
 import dev.firth.tables.rules.OutsideCommit;
@@ -37,15 +38,21 @@ final class TableCalls {
   /** A doubling is a handoff of every bucket, which takes at most this long. */
   private static final long DOUBLING_MS = 15_000;
 
+  /** An expiry can lose a race with Firth's own thinning, and not every engine tries again. */
+  private static final int EXPIRY_TRIES = 3;
+
   private final Context context;
   private final Commits commits;
+  private final Thinner thinner;
   private final Namespaces namespaces;
   private final Loads loads;
   private final Lifecycle lifecycle;
 
-  TableCalls(Context context, Commits commits, Namespaces namespaces, Loads loads) {
+  TableCalls(
+      Context context, Commits commits, Thinner thinner, Namespaces namespaces, Loads loads) {
     this.context = context;
     this.commits = commits;
+    this.thinner = thinner;
     this.namespaces = namespaces;
     this.loads = loads;
     this.lifecycle = new Lifecycle(context, commits);
@@ -129,10 +136,9 @@ final class TableCalls {
         .exceptionallyCompose(
             error ->
                 failedFuture(
-                    Futures.cause(error) instanceof FirthException e
-                            && e.code() == ErrorCode.CONFLICT
+                    isConflict(error)
                         ? new FirthException(
-                            e.code(), "Requirement failed: table already exists", e)
+                            ErrorCode.CONFLICT, "Requirement failed: table already exists", error)
                         : error))
         .thenCompose(
             vacancy ->
@@ -157,6 +163,12 @@ final class TableCalls {
   }
 
   private CompletableFuture<ApiResponse> update(TableName name, OutsideCommit commit, String json) {
+    return submit(name, commit, json, commit.removesSnapshots() ? EXPIRY_TRIES : 1)
+        .thenCompose(head -> awaitDoubling(name, head).thenCompose(_ -> respond(name, head)));
+  }
+
+  private CompletableFuture<Head> submit(
+      TableName name, OutsideCommit commit, String json, int tries) {
     return context
         .heads()
         .read(name)
@@ -166,9 +178,19 @@ final class TableCalls {
               Change.Once once =
                   new Change.Once(context.loop().nonce(), stored.head().applied().count());
               return checkLists(uuid, commit)
-                  .thenCompose(_ -> commits.submit(name, new Change.Outside(once, uuid, json)));
+                  .thenCompose(_ -> thinner.rootsFor(name, stored.head(), commit))
+                  .thenCompose(
+                      roots -> commits.submit(name, new Change.Outside(once, uuid, json, roots)));
             })
-        .thenCompose(head -> awaitDoubling(name, head).thenCompose(_ -> respond(name, head)));
+        .exceptionallyCompose(
+            error ->
+                tries > 1 && isConflict(error)
+                    ? submit(name, commit, json, tries - 1)
+                    : failedFuture(error));
+  }
+
+  private static boolean isConflict(Throwable error) {
+    return Futures.cause(error) instanceof FirthException e && e.code() == ErrorCode.CONFLICT;
   }
 
   /** The commit stands however this ends, and the table's owners finish what is left. */

@@ -85,8 +85,12 @@ public sealed interface Change {
   /** Leaves a tombstone in a table's place. */
   record Drop(UUID table, boolean purge) implements Change {}
 
-  /** An Iceberg engine's commit, as the REST catalog received it. */
-  record Outside(Once once, UUID table, String request) implements Change {}
+  /**
+   * An Iceberg engine's commit, as the REST catalog received it.
+   *
+   * @param roots take the place of the snapshots that it expires
+   */
+  record Outside(Once once, UUID table, String request, List<Splice> roots) implements Change {}
 
   /**
    * A version in which some manifests or files have been replaced, or files dropped.

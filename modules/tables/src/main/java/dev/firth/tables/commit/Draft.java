@@ -82,7 +82,9 @@ final class Draft {
               once(
                   outside.once(),
                   outside.table(),
-                  found -> found.commitOutside(new OutsideCommit(outside.request()), anyOpen()));
+                  found ->
+                      found.commitOutside(
+                          new OutsideCommit(outside.request()), outside.roots(), anyOpen()));
           case Change.Rewrite rewrite ->
               once(rewrite.once(), rewrite.table(), found -> found.rewrite(rewrite));
           case Change.Fence fence -> fence(fence.table());

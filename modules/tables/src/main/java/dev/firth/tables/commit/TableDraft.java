@@ -20,6 +20,7 @@ import dev.firth.tables.manifest.ManifestBuilder;
 import dev.firth.tables.manifest.ManifestList;
 import dev.firth.tables.rules.Expiry;
 import dev.firth.tables.rules.ExpiryGuard;
+import dev.firth.tables.rules.Gap;
 import dev.firth.tables.rules.NameMappings;
 import dev.firth.tables.rules.OutsideCommit;
 import dev.firth.tables.rules.StreamRules;
@@ -188,10 +189,17 @@ final class TableDraft {
             rewrite.removedBytes()));
   }
 
-  void commitOutside(OutsideCommit commit, boolean importOpen) {
+  void commitOutside(OutsideCommit commit, List<Splice> roots, boolean importOpen) {
     TableName name = definition.ref().name();
     Metadata before = history().append(tail);
     Metadata after = commit.apply(name, uploads.root(), before, progress, nowMs);
+    for (Splice root : roots) {
+      after = root.apply(after, Set.of(), uploads.counter()).orElse(after);
+    }
+    if (!Gap.rootsLost(before, after).isEmpty()) {
+      throw new FirthException(
+          ErrorCode.CONFLICT, "The history of " + name + " changed during the expiry. Try again");
+    }
     Definition next = after.definition(name);
     if (byName || importOpen) {
       NameMappings.refuseReuse(definition, next.schema());

@@ -5,12 +5,14 @@ import dev.firth.tables.Definition;
 import dev.firth.tables.commit.Change;
 import dev.firth.tables.commit.Commits;
 import dev.firth.tables.commit.Context;
+import dev.firth.tables.commit.Splice;
 import dev.firth.tables.head.Head;
 import dev.firth.tables.head.Keys;
 import dev.firth.tables.head.Metadata;
 import dev.firth.tables.head.Snap;
 import dev.firth.tables.rules.Expiry;
 import dev.firth.tables.rules.Gap;
+import dev.firth.tables.rules.OutsideCommit;
 import dev.firth.wire.TableName;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -54,6 +56,37 @@ public final class Thinner {
     return started;
   }
 
+  /**
+   * Writes the roots that a table will need once an engine's commit has expired its snapshots. They
+   * go into the same swap, so no reader finds the history without its beginning.
+   */
+  public CompletableFuture<List<Splice>> rootsFor(TableName name, Head head, OutsideCommit commit) {
+    Head.Table table = head.visible().orElse(null);
+    if (table == null || !commit.removesSnapshots()) {
+      return CompletableFuture.completedFuture(List.of());
+    }
+    long nowMs = context.clock().wallMs();
+    String root = context.root();
+    return Futures.both(
+        context.heads().definition(name, table),
+        context.heads().checkpoint(name, table),
+        (definition, checkpoint) ->
+            context
+                .loop()
+                .compute(
+                    () -> {
+                      Metadata before = checkpoint.append(table.history().tail());
+                      return Gap.rootsLost(
+                          before, commit.apply(name, root, before, table.progress(), nowMs));
+                    })
+                .thenCompose(gaps -> Futures.map(gaps, gap -> splice(head, definition, gap))));
+  }
+
+  private CompletableFuture<Splice> splice(Head head, Definition table, Gap gap) {
+    long deadline = head.counter() + Keys.LEASE * (1 + files(gap) / FILES_PER_LEASE);
+    return new Joiner(context, table, deadline).close(gap);
+  }
+
   /** Tries each gap once, so that one with a damaged manifest does not hold up the others. */
   private CompletableFuture<Void> next(TableName name, Head head, Set<List<Long>> tried) {
     Head.Table table = head.visible().orElse(null);
@@ -77,10 +110,8 @@ public final class Thinner {
     for (Gap gap : gaps) {
       Stream<Snap> snapshots = Stream.concat(gap.snapshots().stream(), Stream.of(gap.after()));
       if (tried.add(snapshots.map(Snap::id).toList())) {
-        long deadline = head.counter() + Keys.LEASE * (1 + files(gap) / FILES_PER_LEASE);
         CompletableFuture<Head> closed =
-            new Joiner(context, table, deadline)
-                .close(gap)
+            splice(head, table, gap)
                 .thenCompose(
                     splice -> commits.submit(name, new Change.Thin(table.ref().uuid(), splice)));
         return logged(name, closed)

@@ -5,6 +5,7 @@ import dev.firth.tables.head.Metadata;
 import dev.firth.tables.head.Snap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +50,28 @@ public record Gap(@Nullable Snap before, List<Snap> snapshots, Snap after) {
       }
     }
     return gaps;
+  }
+
+  /**
+   * The gaps before the snapshots that a branch or tag reaches and whose parents are gone. A read
+   * with no start would begin at such a snapshot, and silently miss all earlier rows.
+   */
+  public static List<Gap> missingRoots(Metadata metadata) {
+    Ancestry ancestry = new Ancestry(metadata);
+    Set<Long> reached = ancestry.withAncestors(metadata.referenced());
+    return metadata.snapshots().stream()
+        .filter(snap -> snap.parent() != null && ancestry.get(snap.parent()) == null)
+        .filter(snap -> reached.contains(snap.id()))
+        .map(snap -> new Gap(null, List.of(), snap))
+        .toList();
+  }
+
+  /** Those of {@link #missingRoots} that a change makes. */
+  public static List<Gap> rootsLost(Metadata before, Metadata after) {
+    Ancestry earlier = new Ancestry(before);
+    return missingRoots(after).stream()
+        .filter(gap -> earlier.get(gap.after().parent()) != null)
+        .toList();
   }
 
   /**

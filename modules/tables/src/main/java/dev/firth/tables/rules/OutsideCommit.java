@@ -43,6 +43,10 @@ public final class OutsideCommit {
         .anyMatch(UpdateRequirement.AssertTableDoesNotExist.class::isInstance);
   }
 
+  public boolean removesSnapshots() {
+    return request.updates().stream().anyMatch(MetadataUpdate.RemoveSnapshots.class::isInstance);
+  }
+
   public List<Snapshot> addedSnapshots() {
     return request.updates().stream()
         .filter(MetadataUpdate.AddSnapshot.class::isInstance)
