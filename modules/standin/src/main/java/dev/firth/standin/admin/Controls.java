@@ -1,5 +1,6 @@
 package dev.firth.standin.admin;
 
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -22,6 +23,7 @@ public final class Controls {
   private final Map<String, Long> lost = new ConcurrentHashMap<>();
   private final Map<Long, Long> lateMs = new ConcurrentHashMap<>();
   private final Set<String> rewritten = ConcurrentHashMap.newKeySet();
+  private final BusiestKeys busiest = new BusiestKeys();
   private volatile Latency latency;
   private volatile Faults faults = new Faults(List.of());
 
@@ -36,6 +38,7 @@ public final class Controls {
             requests.size() < MAX_NAMES ? visit.accessKey() : "others",
             _ -> new ConcurrentHashMap<>())
         .merge(visit.operation(), 1L, Long::sum);
+    busiest.count(visit.key(), Instant.now().getEpochSecond());
     for (Fault fault : faults.faults()) {
       if (fault.strikes(visit)) {
         return Optional.of(fault);
@@ -75,6 +78,7 @@ public final class Controls {
   }
 
   public Counts counts() {
-    return Counts.sum(List.of(new Counts(requests, lost, lateMs, List.copyOf(rewritten))));
+    return Counts.sum(
+        List.of(new Counts(requests, lost, lateMs, List.copyOf(rewritten), busiest.bySecond())));
   }
 }

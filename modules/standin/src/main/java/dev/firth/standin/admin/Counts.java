@@ -12,14 +12,25 @@ import java.util.TreeMap;
  * @param lost conditional writes that were answered 412, by the key's first folder
  * @param lateMs replies, by how long after their latency they were ready, rounded up to 1, 2, 4...
  * @param rewritten some keys whose bytes a write with no condition changed
+ * @param busiest for each recent second since 1970, the key that got the most requests in it
  */
 public record Counts(
     Map<String, Map<String, Long>> requests,
     Map<String, Long> lost,
     Map<Long, Long> lateMs,
-    List<String> rewritten) {
+    List<String> rewritten,
+    Map<Long, KeyCount> busiest) {
+  /** The requests for one key, or to list one prefix. */
+  public record KeyCount(String key, int requests) {
+    KeyCount max(KeyCount other) {
+      return other.requests > requests ? other : this;
+    }
+  }
+
   public static Counts sum(List<Counts> all) {
-    Counts sum = new Counts(new TreeMap<>(), new TreeMap<>(), new TreeMap<>(), new ArrayList<>());
+    Counts sum =
+        new Counts(
+            new TreeMap<>(), new TreeMap<>(), new TreeMap<>(), new ArrayList<>(), new TreeMap<>());
     for (Counts counts : all) {
       counts.requests.forEach(
           (accessKey, byOperation) ->
@@ -27,6 +38,7 @@ public record Counts(
       add(counts.lost, sum.lost);
       add(counts.lateMs, sum.lateMs);
       sum.rewritten.addAll(counts.rewritten);
+      counts.busiest.forEach((second, key) -> sum.busiest.merge(second, key, KeyCount::max));
     }
     return sum;
   }
