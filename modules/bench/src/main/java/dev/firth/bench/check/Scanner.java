@@ -4,6 +4,7 @@ import dev.firth.bench.Parallel;
 import dev.firth.bench.model.Scenario;
 import dev.firth.bench.model.TableModel;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.SchemaParser;
 import org.apache.iceberg.io.FileIO;
@@ -13,6 +14,17 @@ public final class Scanner {
   /** The reader holds a row group both packed and unpacked, and Iceberg's are up to this size. */
   private static final int ROW_GROUP_MB = 128;
 
+  /**
+   * The most that may be on its way from the store, which is 500 MB/s at its usual latency.
+   * Hundreds of large downloads at once overflow a network's queues, and then each stalls until it
+   * times out.
+   */
+  private static final int IN_FLIGHT_BYTES = 96 << 20;
+
+  /** About the most that TCP keeps in flight on one connection. */
+  private static final int WINDOW_BYTES = 4 << 20;
+
+  private final Semaphore inFlight = new Semaphore(IN_FLIGHT_BYTES, true);
   private final Scenario scenario;
   private final FileIO io;
   private final Violations violations;
@@ -35,8 +47,15 @@ public final class Scanner {
         task.files(),
         file -> {
           long needMb = 8 + 2 * Math.min(file.bytes() >> 20, ROW_GROUP_MB);
-          return heap.with(
-              needMb << 20, () -> new FileScan(scenario, table, schema, file, violations).run(io));
+          int window = (int) Math.min(file.bytes(), WINDOW_BYTES);
+          inFlight.acquire(window);
+          try {
+            return heap.with(
+                needMb << 20,
+                () -> new FileScan(scenario, table, schema, file, violations).run(io));
+          } finally {
+            inFlight.release(window);
+          }
         });
   }
 }
