@@ -1,0 +1,80 @@
+"""Starts, measures and ends the processes of one host. It needs Linux."""
+
+import json
+import os
+import subprocess
+import time
+import urllib.request
+from pathlib import Path
+from typing import Any
+
+FIRTH = Path(__file__).parents[2] / "bin" / "firth"
+TICKS_PER_S = os.sysconf("SC_CLK_TCK")
+
+
+def fetch(url: str) -> bytes | None:
+    try:
+        with urllib.request.urlopen(url, timeout=5) as reply:
+            return bytes(reply.read())
+    except OSError:
+        return None
+
+
+class Process:
+    def __init__(self, name: str, arguments: list[str], logs: Path, jvm_flags: list[str]) -> None:
+        self.name = name
+        self.log = logs / f"{name}.log"
+        self.most_files = 0
+        self._command = [str(FIRTH), *arguments]
+        self._environment = os.environ | {
+            # The stand-in counts requests by access key.
+            "AWS_ACCESS_KEY_ID": name,
+            "AWS_SECRET_ACCESS_KEY": os.environ["FIRTH_STORE_SECRET"],
+            "AWS_REGION": "us-east-1",
+            "AWS_EC2_METADATA_DISABLED": "true",
+            "FIRTH_JAVA_OPTS": " ".join([os.environ.get("FIRTH_JAVA_OPTS", ""), *jvm_flags]),
+        }
+        self.start()
+
+    def start(self) -> None:
+        with self.log.open("a") as log:
+            self.running = subprocess.Popen(
+                self._command, env=self._environment, stdout=log, stderr=subprocess.STDOUT
+            )
+
+    def kill(self) -> None:
+        self.running.kill()
+        self.running.wait()
+
+    def wait_until_ready(self, url: str) -> float:
+        """The time of day at which it was found to be ready."""
+        while fetch(f"{url}/ready") is None:
+            if self.running.poll() is not None:
+                raise RuntimeError(f"{self.name} has ended; see {self.log}")
+            time.sleep(0.25)
+        return time.time()
+
+    def sample(self) -> tuple[float, int]:
+        """Its CPU seconds and its open files, or zeros if it has ended."""
+        try:
+            stat = Path(f"/proc/{self.running.pid}/stat").read_text().rpartition(")")[2].split()
+            files = len(os.listdir(f"/proc/{self.running.pid}/fd"))
+        except OSError:
+            return 0, 0
+        self.most_files = max(self.most_files, files)
+        return (int(stat[11]) + int(stat[12])) / TICKS_PER_S, files
+
+
+def node_status(url: str) -> dict[str, Any]:
+    """A node's counters and the size of its roster, or nothing if it does not answer."""
+    if (reply := fetch(f"{url}/api/status")) is None:
+        return {}
+    status = json.loads(reply)
+    return {**status["counters"], "members": len(status["members"])}
+
+
+def machine_seconds() -> dict[str, float]:
+    """The CPU time that this machine has spent, and that a hypervisor has kept from it."""
+    fields = [int(ticks) / TICKS_PER_S for ticks in Path("/proc/stat").read_text().split()[1:9]]
+    user, nice, system, _, _, interrupts, soft_interrupts, stolen = fields
+    return {"busy": user + nice + system + interrupts + soft_interrupts, "stolen": stolen}
