@@ -4,6 +4,7 @@ import dev.firth.runtime.Futures;
 import dev.firth.runtime.Loop;
 import dev.firth.runtime.Peers;
 import dev.firth.server.auth.Caller;
+import dev.firth.server.net.DialBudget;
 import dev.firth.server.net.Dialer;
 import dev.firth.server.stream.Forwarder;
 import dev.firth.wire.Answer;
@@ -33,8 +34,8 @@ public final class NettyPeers implements Peers {
 
   public NettyPeers(Loop loop, Dialer dialer) {
     this.loop = loop;
-    this.dialer = dialer;
-    forwarder = new Forwarder(loop, dialer);
+    this.dialer = new DialBudget(loop, dialer);
+    forwarder = new Forwarder(loop, this.dialer);
   }
 
   @Override

@@ -6,7 +6,6 @@ import dev.firth.server.net.Dialer;
 import dev.firth.wire.Answer;
 import dev.firth.wire.Frames;
 import dev.firth.wire.Request;
-import dev.firth.wire.Timeouts;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
@@ -18,11 +17,6 @@ public final class Forwarder {
   private final Loop loop;
   private final Dialer dialer;
   private final Map<String, ForwardLink> links = new HashMap<>();
-
-  /**
-   * The nodes whose last dial failed. Many routes probe a dead node, and one dial tells them all.
-   */
-  private final Map<String, Long> dialAtMs = new HashMap<>();
 
   private final ByteBuffer scratch = ByteBuffer.allocate(Frames.HEAD_BYTES);
 
@@ -51,23 +45,10 @@ public final class Forwarder {
     ForwardLink link = new ForwardLink(loop, url, scratch, () -> links.remove(url));
     links.put(url, link);
     use.accept(link);
-    long pauseMs = dialAtMs.getOrDefault(url, loop.nowMs()) - loop.nowMs();
-    if (pauseMs > 0) {
-      loop.schedule(pauseMs, () -> dial(url, link));
-    } else {
-      dial(url, link);
-    }
-    return link;
-  }
-
-  private void dial(String url, ForwardLink link) {
-    dialAtMs.values().removeIf(atMs -> atMs <= loop.nowMs());
     Futures.on(
         dialer.dial(url, Frames.PATH, Frames.PEER_PROTOCOL),
         link::connected,
-        error -> {
-          dialAtMs.put(url, loop.nowMs() + Timeouts.REASSURE_MS / 2);
-          link.fail(String.valueOf(error.getMessage()));
-        });
+        error -> link.fail(String.valueOf(error.getMessage())));
+    return link;
   }
 }

@@ -10,6 +10,7 @@ import dev.firth.runtime.api.Access;
 import dev.firth.server.auth.Caller;
 import dev.firth.server.ingest.Targets;
 import dev.firth.server.net.BodyBudget;
+import dev.firth.server.peer.NettyPeers;
 import dev.firth.tables.StreamTable;
 import dev.firth.wire.Answer;
 import dev.firth.wire.Ask;
@@ -351,8 +352,8 @@ class StreamServerTest {
   @Test
   void manyRoutesToADeadNodeShareAFewDials() {
     AtomicInteger dials = new AtomicInteger();
-    Forwarder forwarder =
-        new Forwarder(
+    NettyPeers forwarder =
+        new NettyPeers(
             loop,
             (_, _, _) -> {
               dials.incrementAndGet();

@@ -36,7 +36,12 @@ public final class Connections implements AutoCloseable {
   /** The most that is read from a socket at once. It fits a core's second-level cache. */
   public static final int READ_BYTES = 256 << 10;
 
+  /** For each loop: twice the uploads that a node runs at once. */
   private static final int MAX_CONNECTIONS = 1024;
+
+  /** However many origins there are, each gets enough for a log's usual puts in flight. */
+  private static final int MIN_SHARE = 8;
+
   private static final int MAX_WAITING = 16_384;
   private static final int WAIT_MS = 10_000;
   private static final int CONNECT_MS = 3_000;
@@ -44,11 +49,12 @@ public final class Connections implements AutoCloseable {
   /** Below S3's 20 s, so that we seldom send on a connection that the server is closing. */
   private static final int IDLE_S = 15;
 
-  private record Route(EventLoop loop, URI origin) {}
+  private record Route(EventLoop loop, URI origin, int connections) {}
 
   private final Addresses addresses;
   private final Bootstrap bootstrap;
   private final Map<Route, FixedChannelPool> pools = new ConcurrentHashMap<>();
+  private volatile int share = MAX_CONNECTIONS;
   private @Nullable SslContext tls;
 
   /** Trusts the certificates that the JVM trusts. */
@@ -84,9 +90,17 @@ public final class Connections implements AutoCloseable {
     return new Exchange(pool(loop, origin), request, body, patienceMs).start();
   }
 
+  /**
+   * Divides the connections evenly among so many origins from now on. That bounds their sum, and an
+   * origin that stalls can take neither the others' connections nor more than its share of dials.
+   */
+  public void shareAmong(int origins) {
+    share = Math.max(MIN_SHARE, MAX_CONNECTIONS / origins);
+  }
+
   /** The pool itself, for a caller that streams. Its channels speak Netty's HTTP objects. */
   public ChannelPool pool(EventLoop loop, URI origin) {
-    return pools.computeIfAbsent(new Route(loop, origin), this::newPool);
+    return pools.computeIfAbsent(new Route(loop, origin, share), this::newPool);
   }
 
   @Override
@@ -118,7 +132,7 @@ public final class Connections implements AutoCloseable {
         ChannelHealthChecker.ACTIVE,
         FixedChannelPool.AcquireTimeoutAction.FAIL,
         WAIT_MS,
-        MAX_CONNECTIONS,
+        route.connections(),
         MAX_WAITING);
   }
 

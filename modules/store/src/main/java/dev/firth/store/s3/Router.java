@@ -101,6 +101,7 @@ final class Router {
           // A store must not talk its client out of TLS.
           if (offered.endpoints().stream()
               .allMatch(e -> origin.getScheme().equals(e.getScheme()))) {
+            caller.shareConnectionsAmong(offered.endpoints().size());
             layout = offered;
           }
         },

@@ -31,6 +31,11 @@ public final class S3Caller {
     this.credentials = new Credentials(credentials);
   }
 
+  /** See {@link Connections#shareAmong}. */
+  void shareConnectionsAmong(int origins) {
+    connections.shareAmong(origins);
+  }
+
   /** Answers with any response, or fails with a {@link StoreException} when none came. */
   public CompletableFuture<Reply> send(URI origin, S3Request request, long patienceMs) {
     EventLoop loop = group.next();
