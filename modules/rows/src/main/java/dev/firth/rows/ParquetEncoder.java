@@ -28,7 +28,6 @@ public final class ParquetEncoder {
 
   private static final int FETCHED_RUNS = 32;
   private static final int FETCHED_RUN_BYTES = 8 << 10;
-  private static final int FETCHED_ROW_BYTES = 1 << 10;
 
   /**
    * For how many columns a flush's files have metrics between them. Many files are small ones, and
@@ -174,7 +173,8 @@ public final class ParquetEncoder {
                 ? null
                 : new ParquetFile.Place(share.bucket(), share.offset() + run.firstRow());
         ByteBuffer rows = RowBytes.littleEndian(share.bytes());
-        file.add(finder.source(share), rows, run.start(), run.rowCount(), place);
+        file.add(
+            finder.source(share), rows, run.start(), run.rowCount(), share.meanRowBytes(), place);
       }
       FinishedFile finished = file.finish();
       Metrics metrics = finished.metrics(metricsColumns, filteredFields);
@@ -186,9 +186,8 @@ public final class ParquetEncoder {
   private void fetch(List<Run> runs, Prefetch prefetch) {
     for (Run run : runs) {
       LoggedRows share = shares.get(run.share());
-      int rowBytes = share.bytes().remaining() / share.rowCount();
-      // Most of a long row is a value that stays where it is.
-      int length = rowBytes > FETCHED_ROW_BYTES ? 1 : rowBytes * run.rowCount();
+      int rowBytes = share.meanRowBytes();
+      int length = rowBytes > ParquetFile.SHORT_ROW_BYTES ? 1 : rowBytes * run.rowCount();
       prefetch.range(share.bytes(), run.start(), Math.min(length, FETCHED_RUN_BYTES));
     }
   }

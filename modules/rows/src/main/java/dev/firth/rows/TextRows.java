@@ -96,7 +96,7 @@ public final class TextRows {
   /** Adds the rows to a file that has their columns and copies them, and forgets them. */
   void moveTo(ParquetFile file) {
     out.truncate(kept);
-    file.add(row(), out.view(), 0, rowCount, null);
+    file.add(row(), out.view(), 0, rowCount, Math.ceilDiv(kept, Math.max(1, rowCount)), null);
     clear();
   }
 

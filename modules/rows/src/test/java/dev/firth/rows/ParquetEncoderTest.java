@@ -201,6 +201,19 @@ class ParquetEncoderTest {
         .isBetween(0.66, 0.68);
   }
 
+  /** The rows are short on average, and their counts take one, two and three bytes. */
+  @Test
+  void longValuesAmongShortOnesSurviveWhereverTheCopiedBytesEnd() {
+    Random random = new Random(1);
+    int[] lengths = {0, 127, 128, 511, 512, 16_383, 16_384, 16_385, 70_000};
+
+    double share =
+        storedShare(
+            20_000, i -> noise(random, i % 50 == 0 ? lengths[i / 50 % lengths.length] : i % 40));
+
+    assertThat(share).isBetween(1.0, 1.05);
+  }
+
   @Test
   void aDictionaryThatOverflowsGivesWayToPlainPages() {
     Random random = new Random(1);

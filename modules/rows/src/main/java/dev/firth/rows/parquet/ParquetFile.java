@@ -13,6 +13,9 @@ public final class ParquetFile implements AutoCloseable {
   /** The version changes when Firth's own reader could no longer read what is written. */
   public static final String CREATED_BY = "firth version 1";
 
+  /** Most of a longer row is likely to be a value that stays where it is until the file's end. */
+  public static final int SHORT_ROW_BYTES = 1 << 10;
+
   /** Columns are asked whether their page is full after this many bytes or levels. */
   private static final int STRIDE = 64 << 10;
 
@@ -68,16 +71,25 @@ public final class ParquetFile implements AutoCloseable {
   /**
    * Adds checked rows, which start at the given index. Their fields find their columns by ID.
    *
+   * @param rowBytes about how long a row is. Only the speed depends on it.
    * @param place the first row's, or null if they were never in a log
    */
   public void add(
-      Field source, ByteBuffer littleEndian, int start, int count, @Nullable Place place) {
+      Field source,
+      ByteBuffer littleEndian,
+      int start,
+      int count,
+      int rowBytes,
+      @Nullable Place place) {
     Shredder shredder = shredderOf(source);
     int firstRow = rows;
     int at = start;
     while (rows < firstRow + count) {
       int fromRow = rows;
-      at = addStride(shredder, littleEndian, at, firstRow + count);
+      int strideRows = Math.min(firstRow + count - rows, STRIDE_ROWS);
+      int copiedBytes = rowBytes > SHORT_ROW_BYTES ? 0 : Math.min(rowBytes * strideRows, STRIDE);
+      shredder.open(littleEndian, at, Math.min(copiedBytes, littleEndian.limit() - at));
+      at = addStride(shredder, at, firstRow + count);
       if (place != null) {
         columns[bucketColumn].count(fromRow, rows, place.bucket, 0);
         columns[offsetColumn].count(fromRow, rows, place.offset + fromRow - firstRow, 1);
@@ -114,16 +126,18 @@ public final class ParquetFile implements AutoCloseable {
   private Shredder shredderOf(Field source) {
     if (current == null || source != currentSource) {
       endRuns();
-      current = shredders.computeIfAbsent(source, _ -> new Shredder(source, row, columns));
+      current =
+          shredders.computeIfAbsent(
+              source, _ -> new Shredder(source, row, columns, workspace.rows()));
       currentSource = source;
     }
     return current;
   }
 
-  private int addStride(Shredder shredder, ByteBuffer littleEndian, int start, int toRow) {
+  private int addStride(Shredder shredder, int start, int toRow) {
     int at = start;
     do {
-      int end = shredder.shred(littleEndian, at, rows++);
+      int end = shredder.shred(at, rows++);
       sinceStride += end - at + shredder.takeNestedLevels();
       at = end;
     } while (rows < toRow && !strideIsOver());

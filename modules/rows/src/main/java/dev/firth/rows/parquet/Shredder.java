@@ -49,19 +49,28 @@ final class Shredder {
 
   private static final Column[] NO_COLUMNS = {};
   private static final Node[] NO_NODES = {};
+  private static final int COUNTED = -1;
 
   private final Node[] fields;
   private final Presence presence;
 
-  /** By field: the width of one that is copied as it is and fits a long, else 0; and its values. */
+  /**
+   * By field: the width of one that is copied as it is and fits a long, {@link #COUNTED} for text
+   * and binary, or else 0; and its values.
+   */
   private final int[] shortWidths;
 
   private final Bytes[] shortValues;
+
+  private final Bytes copied;
   private ByteBuffer rows = ByteBuffer.allocate(0);
+  private int copiedFrom;
   private int row;
   private long nestedLevels;
 
-  Shredder(Field source, Field target, Column[] columns) {
+  /** {@code copied} is scratch space, which the shredders of one file may share. */
+  Shredder(Field source, Field target, Column[] columns, Bytes copied) {
+    this.copied = copied;
     fields = plan(source, target, columns, 0, 0).children;
     shortWidths = new int[fields.length];
     shortValues = new Bytes[fields.length];
@@ -72,33 +81,63 @@ final class Shredder {
       if (column != null && isPlainAlready(fields[i]) && fields[i].source.width <= Long.BYTES) {
         shortWidths[i] = fields[i].source.width;
         shortValues[i] = column.values;
+      } else if (column != null && fields[i].step == Step.BINARY) {
+        shortWidths[i] = COUNTED;
+        shortValues[i] = column.values;
       }
     }
     presence = new Presence(primitives);
   }
 
   /**
-   * Deals out the row that starts at the given index, and returns its end. Some of its levels wait
-   * for {@link #endRuns}.
+   * Takes the buffer that the next rows are in, and copies a range of it to the heap. An array is
+   * much cheaper to read a value at a time. What lies past that range is read from the buffer.
    */
-  int shred(ByteBuffer littleEndian, int bitmap, int rowNumber) {
-    int lastLong = littleEndian.limit() - Long.BYTES;
-    int at = bitmap + RowBytes.bitmapBytes(fields.length);
+  void open(ByteBuffer littleEndian, int from, int length) {
+    rows = littleEndian;
+    copiedFrom = from;
+    copied.truncate(0);
+    copied.put(littleEndian, from, length);
+  }
+
+  /**
+   * Deals out the row that starts at this index of the {@link #open} buffer, and returns its end.
+   * Some of its levels wait for {@link #endRuns}.
+   */
+  int shred(int bitmap, int rowNumber) {
+    row = rowNumber;
+    Bytes in = copied;
+    int from = copiedFrom;
+    int end = in.size();
+    int at = bitmap - from + RowBytes.bitmapBytes(fields.length);
     for (int first = 0; first < fields.length; first += 8) {
-      int present = littleEndian.get(bitmap + (first >>> 3)) & 0xFF;
+      int index = bitmap + (first >>> 3);
+      int present = (index - from < end ? in.array()[index - from] : rows.get(index)) & 0xFF;
       presence.see(rowNumber, first >>> 3, present);
       for (; present != 0; present &= present - 1) {
         int field = first + Integer.numberOfTrailingZeros(present);
         int width = shortWidths[field];
-        if (width > 0 && at <= lastLong) {
-          shortValues[field].putPrefix(littleEndian.getLong(at), width);
+        if (width > 0 && width <= end - at) {
+          shortValues[field].putPrefix(in.getLong(at), width);
           at += width;
-        } else {
-          at = topLevel(fields[field], littleEndian, at, rowNumber);
+          continue;
         }
+        if (width == COUNTED && at < end) {
+          // Of a count that has more than two bytes, this finds only that it is long.
+          int head = in.getInt(at);
+          int hasSecondByte = (head >>> 7) & 1;
+          int length = (head & 0x7F) | ((head >>> 1) & 0x7F80 & -hasSecondByte);
+          int start = at + 1 + hasSecondByte;
+          if (length < Column.LONG_VALUE && length <= end - start) {
+            shortValues[field].putCounted(in, start, length);
+            at = start + length;
+            continue;
+          }
+        }
+        at = topLevel(fields[field], from + at) - from;
       }
     }
-    return at;
+    return from + at;
   }
 
   /** Deals out a batch, to columns that copy long values. */
@@ -133,9 +172,7 @@ final class Shredder {
     return levels;
   }
 
-  private int topLevel(Node field, ByteBuffer littleEndian, int at, int rowNumber) {
-    rows = littleEndian;
-    row = rowNumber;
+  private int topLevel(Node field, int at) {
     Column column = field.column;
     return column == null ? nested(field, at, 0) : primitive(field, column, at);
   }

@@ -35,6 +35,7 @@ final class Workspace implements AutoCloseable {
       new ZstdCompressCtx().setLevel(1).setHashLog(8).setMinMatch(5);
   private final ZstdDecompressCtx unzstd = new ZstdDecompressCtx();
   private final Bytes page = new Bytes(1 << 16);
+  private final Bytes rows = new Bytes(1 << 16);
   private final Bytes flat = new Bytes(SAMPLE_BYTES);
   private final Bytes packed = new Bytes(1 << 16);
   private final int[] histogram = new int[256];
@@ -51,6 +52,11 @@ final class Workspace implements AutoCloseable {
   Bytes page() {
     page.truncate(0);
     return page;
+  }
+
+  /** Where rows are copied while they are dealt out. */
+  Bytes rows() {
+    return rows;
   }
 
   int[] ints(int count) {
