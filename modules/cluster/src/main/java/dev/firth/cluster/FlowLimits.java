@@ -41,7 +41,7 @@ public final class FlowLimits {
   /** A table takes no writes while a row of it has been invisible for this much of the 10 s. */
   public static final long LATE_MS = 6_500;
 
-  /** The longest that a share or an ask waits for room before it is answered. */
+  /** How long an ask for fresh writes waits for room. See {@code Line.Waiter} for the others. */
   public static final long WAIT_MS = 2_000;
 
   /** For how long room is kept for a sender that has been granted it. */
@@ -49,6 +49,9 @@ public final class FlowLimits {
 
   /** A grant covers a sender's writes up to this much younger than the next sender's oldest. */
   public static final long TURN_MS = 500;
+
+  /** A node that needs more than this part of its CPU has its senders gather their writes. */
+  public static final double LINGER_FROM = 0.5;
 
   /** A full node cuts flushes, and grants room, in this many parts of its window. */
   public static final int WINDOW_PARTS = 32;

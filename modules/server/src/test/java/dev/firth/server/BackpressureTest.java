@@ -192,7 +192,7 @@ class BackpressureTest {
   }
 
   private static Answer ack(boolean crowded) {
-    return new Answer.Ack(0, 1, 0, 1, false, "", crowded);
+    return new Answer.Ack(0, 1, 0, 1, false, "", crowded, false, 0);
   }
 
   private Socket post(String id, int length, String moreHeaders) throws IOException {

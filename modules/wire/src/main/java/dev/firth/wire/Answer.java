@@ -11,6 +11,8 @@ public sealed interface Answer {
    *     more
    * @param goDirect the node that forwarded it is short of room, so the sender should connect to
    *     the owner
+   * @param lingerMs how long the sender should gather requests for this connection before it sends
+   *     them. The node that it is connected to is short of CPU, and pays for each packet.
    */
   record Ack(
       int bucket,
@@ -20,32 +22,22 @@ public sealed interface Answer {
       boolean duplicate,
       String owner,
       boolean crowded,
-      boolean goDirect)
+      boolean goDirect,
+      int lingerMs)
       implements Answer {
     public static final long NO_OFFSET = -1;
 
     public Ack(int bucket, long epoch, long offset, int rows, boolean duplicate, String owner) {
-      this(bucket, epoch, offset, rows, duplicate, owner, false);
-    }
-
-    public Ack(
-        int bucket,
-        long epoch,
-        long offset,
-        int rows,
-        boolean duplicate,
-        String owner,
-        boolean crowded) {
-      this(bucket, epoch, offset, rows, duplicate, owner, crowded, false);
+      this(bucket, epoch, offset, rows, duplicate, owner, false, false, 0);
     }
 
     /** Whether it says anything about how to send the next shares. */
     public boolean hasAdvice() {
-      return crowded || goDirect;
+      return crowded || goDirect || lingerMs > 0;
     }
 
-    public Ack withAdvice(boolean isCrowded, boolean shouldGoDirect) {
-      return new Ack(bucket, epoch, offset, rows, duplicate, owner, isCrowded, shouldGoDirect);
+    public Ack withAdvice(boolean isCrowded, boolean direct, int newLingerMs) {
+      return new Ack(bucket, epoch, offset, rows, duplicate, owner, isCrowded, direct, newLingerMs);
     }
   }
 

@@ -12,6 +12,13 @@ import java.nio.ByteBuffer;
  */
 public record Ask(TableRef table, int bucket, int shares, long bytes, int firstBytes, long waitedMs)
     implements Request {
+  /**
+   * The least that is worth an ask, as a {@linkplain UnaskedWindow#costOf cost}. An ask and its
+   * grant cost both ends about as much as a share does, so asking for less would take from a full
+   * node the capacity that it needs to catch up.
+   */
+  public static final long LEAST_COST = 8 * Limits.SHARE_COST_BYTES;
+
   private static final ByteBuffer NO_ROWS = ByteBuffer.allocate(0);
 
   @Override

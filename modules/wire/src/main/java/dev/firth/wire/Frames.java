@@ -209,6 +209,7 @@ public final class Frames {
       putText(out, ack.owner().equals(lastOwner) ? "" : ack.owner());
       if (ack.hasAdvice()) {
         Counts.put(out, (ack.crowded() ? CROWDED : 0) | (ack.goDirect() ? GO_DIRECT : 0));
+        Counts.put(out, ack.lingerMs());
       }
     } else if (answer instanceof Answer.Grant grant) {
       Counts.put(out, grant.bytes());
@@ -249,7 +250,8 @@ public final class Frames {
         duplicate,
         owner,
         (advice & CROWDED) != 0,
-        (advice & GO_DIRECT) != 0);
+        (advice & GO_DIRECT) != 0,
+        type(frame) == ACK ? 0 : Counts.getInt(frame));
   }
 
   /** The {@code lastOwner} of the answer that follows this one. */

@@ -24,6 +24,9 @@ public final class Timeouts {
   /** A node that is reading, but has nothing to answer yet, says so this often. */
   public static final long REASSURE_MS = OVERDUE_MS / 2;
 
+  /** The longest that a sender gathers requests for a busy node. An ack is still not overdue. */
+  public static final long LINGER_MS = OVERDUE_MS * 3 / 10;
+
   /** A node holds a request for a bucket without an owner this long, so a sender tries thrice. */
   public static final long HOLD_MS = HANDOFF_MS * 2 / 5;
 

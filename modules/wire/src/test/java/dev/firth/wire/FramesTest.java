@@ -52,8 +52,9 @@ class FramesTest {
     for (Answer answer :
         List.of(
             new Answer.Grant(1L << 33, "http://node:1"),
-            new Answer.Ack(3, 1, 5, 20, false, "http://node:1", true),
-            new Answer.Ack(3, 1, 5, 20, false, "http://node:1", false, true),
+            new Answer.Ack(3, 1, 5, 20, false, "http://node:1", true, false, 0),
+            new Answer.Ack(3, 1, 5, 20, false, "http://node:1", false, true, 0),
+            new Answer.Ack(3, 1, 5, 20, false, "http://node:1", false, false, 300),
             Answer.PONG)) {
       assertThat(Frames.getAnswer(frameOf(answer, ""), "")).isEqualTo(answer);
     }

@@ -6,7 +6,9 @@ import java.lang.System.Logger.Level;
 import java.nio.ByteBuffer;
 import java.nio.channels.Selector;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
+import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -37,10 +39,14 @@ public final class IoThread extends Thread {
   final ByteBuffer cipherOut = ByteBuffer.allocateDirect(SEND_BYTES + TLS_SLACK_BYTES);
   final ByteBuffer socketIn = ByteBuffer.allocateDirect(RECEIVE_BYTES);
   final ByteBuffer plainIn = ByteBuffer.allocate(RECEIVE_BYTES + TLS_SLACK_BYTES);
+
+  private record Timer(long atMs, Runnable task) {}
+
   final Selector selector;
 
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final Queue<Runnable> endOfTurn = new ArrayDeque<>();
+  private final Queue<Timer> timers = new PriorityQueue<>(Comparator.comparingLong(Timer::atMs));
   private final Set<Runnable> tickers = new LinkedHashSet<>();
   private final AtomicBoolean asleep = new AtomicBoolean();
   private boolean finished;
@@ -91,6 +97,11 @@ public final class IoThread extends Thread {
     tickers.remove(ticker);
   }
 
+  /** For this thread only. */
+  void after(long delayMs, Runnable task) {
+    timers.add(new Timer(nowMs() + delayMs, task));
+  }
+
   /** Runs a task after this turn's others, so that their writes share a system call. */
   void atEndOfTurn(Runnable task) {
     endOfTurn.add(task);
@@ -106,8 +117,11 @@ public final class IoThread extends Thread {
       long tickAtMs = 0;
       while (!finished) {
         napIfBusy();
-        select(tickAtMs - nowMs());
+        select(Math.min(tickAtMs, nextTimerMs()) - nowMs());
         runSome(tasks, TASKS_PER_TURN);
+        for (long nowMs = nowMs(); nextTimerMs() <= nowMs; ) {
+          runSafely(timers.remove().task());
+        }
         if (nowMs() >= tickAtMs) {
           tickers.forEach(IoThread::runSafely);
           tickAtMs = nowMs() + Math.min(TICK_MS + tickers.size() / TICKS_PER_MS, SLOWEST_TICK_MS);
@@ -117,6 +131,10 @@ public final class IoThread extends Thread {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  private long nextTimerMs() {
+    return timers.isEmpty() ? Long.MAX_VALUE : timers.element().atMs();
   }
 
   /**

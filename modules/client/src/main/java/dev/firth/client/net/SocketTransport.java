@@ -36,6 +36,11 @@ public final class SocketTransport implements Transport {
   }
 
   @Override
+  public void after(long delayMs, Runnable task) {
+    thread.after(delayMs, task);
+  }
+
+  @Override
   public void startTicks(Runnable ticker) {
     thread.startTicks(ticker);
   }

@@ -2,10 +2,13 @@ package dev.firth.client.stream;
 
 import dev.firth.client.route.Node;
 import dev.firth.wire.Answer;
+import dev.firth.wire.Ask;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.Frames;
 import dev.firth.wire.Request;
 import dev.firth.wire.Silence;
+import dev.firth.wire.Timeouts;
+import dev.firth.wire.UnaskedWindow;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
@@ -26,6 +29,9 @@ final class Connection implements Link.Listener {
     void failed(Connection connection, FirthException cause);
   }
 
+  /** Past this, a packet's own cost is a small part of the whole, and waiting would save little. */
+  private static final long MOST_GATHERED_COST = 2 * Ask.LEAST_COST;
+
   final Node node;
   final long dialledAtMs;
 
@@ -36,6 +42,8 @@ final class Connection implements Link.Listener {
   private final Map<Integer, Attempt> unanswered = new HashMap<>(4);
   private final Queue<Link.Tagged> unsent = new ArrayDeque<>(2);
   private int lastTag;
+  private long lingerMs;
+  private long gatheredCost;
   private boolean opened;
   private boolean closed;
 
@@ -58,14 +66,19 @@ final class Connection implements Link.Listener {
 
   void send(Attempt attempt, Request request) {
     if (isIdle()) {
-      silence.begin(transport.nowMs());
+      silence.begin(transport.nowMs() + lingerMs);
     }
     lastTag = Frames.nextTag(lastTag);
     attempt.connection = this;
     attempt.tag = lastTag;
     unanswered.put(lastTag, attempt);
     unsent.add(new Link.Tagged(lastTag, request));
-    link.flushSoon();
+    gatheredCost += UnaskedWindow.costOf(request.rows().remaining(), 1);
+    if (lingerMs == 0 || gatheredCost > MOST_GATHERED_COST) {
+      link.flushSoon();
+    } else if (unsent.size() == 1) {
+      transport.after(lingerMs, link::flushSoon);
+    }
   }
 
   void forget(int tag) {
@@ -111,6 +124,7 @@ final class Connection implements Link.Listener {
 
   @Override
   public Link.@Nullable Tagged next() {
+    gatheredCost = 0;
     Link.Tagged next = unsent.poll();
     while (next != null && !unanswered.containsKey(next.tag())) {
       next = unsent.poll();
@@ -126,6 +140,9 @@ final class Connection implements Link.Listener {
   @Override
   public void answered(int tag, Answer answer) {
     progressed();
+    if (answer instanceof Answer.Ack ack) {
+      lingerMs = Math.min(ack.lingerMs(), Timeouts.LINGER_MS);
+    }
     Attempt attempt = unanswered.remove(tag);
     if (attempt != null) {
       attempt.connection = null;

@@ -21,9 +21,9 @@ import org.jspecify.annotations.Nullable;
  * before it, so the owner accepts them only in that order. When one must be sent again, so are all
  * that follow it.
  *
- * <p>A fresh write to a calm bucket is simply sent. For anything else the lane first sends an
- * {@link Ask}, and then only as much as the owner grants. So a backlog waits here, and not at a
- * node.
+ * <p>A fresh write to a calm bucket is simply sent. Otherwise the lane has one small batch out at a
+ * time, so the owner's acks set its pace at no cost. For more than that it first sends an {@link
+ * Ask}, and then only as much as the owner grants. So a backlog waits here, and not at a node.
  */
 final class Lane {
   final Route route;
@@ -85,14 +85,19 @@ final class Lane {
       sendNext(connection, true);
     }
     grantedBytes = 0;
-    while (!waiting.isEmpty() && maySendUnasked(nowMs)) {
+    boolean asBatch = sent.isEmpty() && refusals == 0 && !worthAsking();
+    while (!waiting.isEmpty() && (asBatch || maySendUnasked(nowMs))) {
       sendNext(connection, false);
     }
     if (waiting.isEmpty()) {
       rewound = false;
-    } else {
+    } else if (sent.isEmpty() || worthAsking()) {
       askForRoom(connection, nowMs);
     }
+  }
+
+  private boolean worthAsking() {
+    return UnaskedWindow.costOf(waitingBytes, waiting.size()) > Ask.LEAST_COST;
   }
 
   private boolean maySendUnasked(long nowMs) {

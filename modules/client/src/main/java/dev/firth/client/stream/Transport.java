@@ -15,6 +15,9 @@ public interface Transport {
 
   void execute(Runnable task);
 
+  /** Runs a task a little later. Only the transport's own thread may call. */
+  void after(long delayMs, Runnable task);
+
   /** Runs a task about every tenth of a second, until it is stopped. */
   void startTicks(Runnable ticker);
 

@@ -7,7 +7,9 @@ import dev.firth.wire.FirthException;
 import dev.firth.wire.Frames;
 import dev.firth.wire.Request;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
@@ -19,6 +21,7 @@ final class FakeTransport implements Transport {
   /** The URLs whose dials succeed, a tick later. Other dials get no answer. */
   Predicate<String> reachable = url -> true;
 
+  private final Map<Runnable, Long> timers = new LinkedHashMap<>();
   private final Random random = new Random(1);
   private Runnable ticker = () -> {};
   private long nowMs = 1;
@@ -93,6 +96,12 @@ final class FakeTransport implements Transport {
     for (long left = ms; left > 0; left -= 100) {
       nowMs += 100;
       List.copyOf(links).forEach(FakeLink::step);
+      for (Runnable task : List.copyOf(timers.keySet())) {
+        if (timers.get(task) <= nowMs) {
+          timers.remove(task);
+          task.run();
+        }
+      }
       ticker.run();
     }
   }
@@ -118,6 +127,11 @@ final class FakeTransport implements Transport {
   @Override
   public void execute(Runnable task) {
     task.run();
+  }
+
+  @Override
+  public void after(long delayMs, Runnable task) {
+    timers.put(task, nowMs + delayMs);
   }
 
   @Override

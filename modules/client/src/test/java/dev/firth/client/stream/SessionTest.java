@@ -39,21 +39,57 @@ class SessionTest {
     assertThat(link.requests()).allMatch(r -> r instanceof Share share && !share.granted());
     link.answerLast(ack(A, true));
 
-    write(route, 100);
+    write(route, 100_000);
     net.advance(500);
-    write(route, 200);
-    write(route, 300);
-    assertThat(link.last()).isEqualTo(new Ask(TABLE, 0, 1, 100, 100, 0));
+    write(route, 200_000);
+    write(route, 300_000);
+    assertThat(link.last()).isEqualTo(new Ask(TABLE, 0, 1, 100_000, 100_000, 0));
     link.answerLast(new Answer.Grant(0, A));
-    assertThat(link.last()).isEqualTo(new Ask(TABLE, 0, 3, 600, 100, 500));
+    assertThat(link.last()).isEqualTo(new Ask(TABLE, 0, 3, 600_000, 100_000, 500));
 
     int before = link.sent.size();
-    link.answerLast(new Answer.Grant(350, A));
+    link.answerLast(new Answer.Grant(350_000, A));
     assertThat(link.requests().subList(before, link.sent.size()))
         .satisfiesExactly(
             first -> assertThat(((Share) first).granted()).isTrue(),
             second -> assertThat(((Share) second).granted()).isTrue(),
-            rest -> assertThat(rest).isEqualTo(new Ask(TABLE, 0, 1, 300, 300, 0)));
+            rest -> assertThat(rest).isEqualTo(new Ask(TABLE, 0, 1, 300_000, 300_000, 0)));
+  }
+
+  @Test
+  void aCrowdedBucketGetsOneSmallBatchAtATimeAndNoAsks() {
+    FakeLink link = connectedTo(A, B);
+    write(route, 100);
+    link.answerLast(ack(A, true));
+    int before = link.sent.size();
+
+    IntStream.range(0, 4).forEach(n -> write(route, 100));
+    net.advance(5_000);
+    assertThat(link.sent).hasSize(before + 1);
+    link.answerLast(ack(A, true));
+
+    assertThat(link.requests()).hasSize(before + 4).allMatch(Share.class::isInstance);
+  }
+
+  @Test
+  void aBusyNodeGetsSmallWritesTogetherAndLargeOnesAtOnce() {
+    FakeLink link = connectedTo(A, B);
+    write(route, 100);
+    link.answerLast(new Answer.Ack(0, 1, 0, 1, false, A, false, false, 300));
+    int before = link.sent.size();
+
+    write(route, 100);
+    net.advance(200);
+    write(new Route(TABLE, 1), 100);
+    assertThat(link.sent).hasSize(before);
+    net.advance(100);
+    assertThat(link.sent).hasSize(before + 2);
+
+    write(route, 200_000);
+    assertThat(link.sent).hasSize(before + 3);
+    link.answerLast(ack(A, false));
+    write(route, 100);
+    assertThat(link.sent).hasSize(before + 4);
   }
 
   @Test
@@ -141,7 +177,7 @@ class SessionTest {
       write(minor, 100);
       FakeLink used = net.last().open ? net.last() : home;
       boolean asked = second >= 12 && used == home;
-      used.answerLast(new Answer.Ack(1, 1, 0, 1, false, B, false, asked));
+      used.answerLast(new Answer.Ack(1, 1, 0, 1, false, B, false, asked, 0));
       net.advance(1_000);
     }
     assertThat(net.links).hasSize(2).noneMatch(link -> link.closed);
@@ -244,6 +280,6 @@ class SessionTest {
   }
 
   private static Answer ack(String owner, boolean crowded) {
-    return new Answer.Ack(0, 1, 0, 1, false, owner, crowded);
+    return new Answer.Ack(0, 1, 0, 1, false, owner, crowded, false, 0);
   }
 }

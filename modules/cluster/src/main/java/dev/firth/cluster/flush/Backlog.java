@@ -7,7 +7,9 @@ import static dev.firth.cluster.FlowLimits.WINDOW_PARTS;
 
 import dev.firth.cluster.Context;
 import dev.firth.cluster.FlowLimits;
+import dev.firth.cluster.Usage;
 import dev.firth.cluster.log.LogWriter;
+import dev.firth.wire.Timeouts;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -144,6 +146,15 @@ public final class Backlog {
   /** The most for one sender. Room that is granted is lost for a while if nothing is then sent. */
   public long largestGrant() {
     return Math.max(part(), (long) (room() * idle() / 2));
+  }
+
+  /**
+   * How long senders should gather writes for one packet. A packet costs a node more than the small
+   * write in it, so the busier the node is, the less it has to do for each write.
+   */
+  public int lingerMs() {
+    double shortage = (1 - idle() - FlowLimits.LINGER_FROM) / (Usage.FULL - FlowLimits.LINGER_FROM);
+    return (int) (Timeouts.LINGER_MS * Math.clamp(shortage, 0, 1));
   }
 
   /** Sets the part of its CPU that the node has lately needed. */

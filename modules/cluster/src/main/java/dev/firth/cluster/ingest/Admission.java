@@ -68,10 +68,9 @@ final class Admission {
     if (hasGrant) {
       serveSoon();
     }
+    boolean first = isCalm() || bucket.shares.isEmpty();
     boolean inTurn =
-        hasGrant
-            ? bucket.shares.isEmpty() || bucket.tookPrevious(share)
-            : bucket.shares.isEmpty() && mayPass(bucket.table());
+        hasGrant ? first || bucket.tookPrevious(share) : first && mayPass(bucket.table());
     if (inTurn && account.stopReason() == null) {
       bucket.take(share, callback);
       return;
@@ -117,10 +116,19 @@ final class Admission {
     fullReviews +=
         !tables.isEmpty() && (backlog.room() <= 0 || !backlog.hasRoomInTransit()) ? 1 : 0;
     granted.removeIf(grants -> grants.expire(nowMs));
-    while (longestWaitMs() >= WAIT_MS) {
-      turnAway(byArrival.getFirst());
-    }
+    byArrival.stream()
+        .takeWhile(waiter -> nowMs - waiter.arrivedMs >= WAIT_MS)
+        .filter(waiter -> nowMs - waiter.arrivedMs >= waiter.patienceMs())
+        .toList()
+        .forEach(this::turnAwayIfWaiting);
     serveSoon();
+  }
+
+  /** The answer to one waiter may have closed the bucket of the next. */
+  private void turnAwayIfWaiting(Waiter waiter) {
+    if (byArrival.contains(waiter)) {
+      turnAway(waiter);
+    }
   }
 
   /** The part of the time since the last call for which senders have waited for want of room. */
@@ -129,6 +137,11 @@ final class Admission {
     reviews = 0;
     fullReviews = 0;
     return share;
+  }
+
+  /** Whether nothing waits for any bucket. That is cheaper to tell than a bucket's own lines. */
+  boolean isCalm() {
+    return waitingBytes == 0;
   }
 
   long longestWaitMs() {
@@ -223,7 +236,8 @@ final class Admission {
       part = (line.waiters.first().madeMs - waiter.madeMs + turnMs) / (ask.waitedMs() + 1.0);
     }
     double askedCost = ask.bytes() + (double) ask.shares() * SHARE_COST;
-    part = Math.min(Math.min(part, 1), backlog.largestGrant() / askedCost);
+    part = Math.min(part, backlog.largestGrant() / askedCost);
+    part = Math.min(1, Math.max(part, Ask.LEAST_COST / askedCost));
     long bytes = Math.max(ask.firstBytes(), (long) (ask.bytes() * part));
     long cost = bytes + Math.max(1, (long) (ask.shares() * part)) * SHARE_COST;
     Grants grants = line.bucket.table().grants;

@@ -6,6 +6,7 @@ import dev.firth.cluster.FlowLimits;
 import dev.firth.wire.Answer;
 import dev.firth.wire.Ask;
 import dev.firth.wire.Share;
+import dev.firth.wire.Timeouts;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,15 @@ final class Line {
       this.share = share;
       this.ask = ask;
       this.callback = callback;
+    }
+
+    /**
+     * How long it may wait. A share that is turned away must be received again, so it stays for all
+     * of the promised time. An ask stays as long as its writes are old, so that the longer a
+     * backlog lasts, the less often its senders repeat themselves.
+     */
+    long patienceMs() {
+      return ask == null ? Timeouts.HANDOFF_MS : Math.min(ask.waitedMs(), Timeouts.HANDOFF_MS);
     }
   }
 

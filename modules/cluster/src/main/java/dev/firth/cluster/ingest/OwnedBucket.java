@@ -218,11 +218,15 @@ public final class OwnedBucket {
   }
 
   private Answer ack(long offset, int rowCount, boolean duplicate) {
-    // Asking costs two frames, so a short wait is better spent here.
-    long nowMs = table.context().loop().nowMs();
-    boolean crowded = asks.crowded(nowMs) || shares.crowded(nowMs);
+    boolean crowded = !table.admission().isCalm() && crowded(table.context().loop().nowMs());
+    String url = table.context().self().url();
+    int lingerMs = table.admission().backlog().lingerMs();
     return new Answer.Ack(
-        number, epoch, offset, rowCount, duplicate, table.context().self().url(), crowded);
+        number, epoch, offset, rowCount, duplicate, url, crowded, false, lingerMs);
+  }
+
+  private boolean crowded(long nowMs) {
+    return asks.crowded(nowMs) || shares.crowded(nowMs);
   }
 
   Answer notOwner() {

@@ -125,12 +125,13 @@ public final class Router {
     }
   }
 
-  /** Forwarding a write costs about as much as owning it, and moving buckets away sheds none. */
+  /**
+   * Puts this node's advice in the owner's place, as the sender is connected here. Forwarding a
+   * write costs about as much as owning it, and moving buckets away sheds none.
+   */
   private Answer advised(Answer answer) {
-    return answer instanceof Answer.Ack ack
-            && !ack.owner().equals(context.self().url())
-            && ingest.shortOfRoom()
-        ? ack.withAdvice(ack.crowded(), true)
+    return answer instanceof Answer.Ack ack && !ack.owner().equals(context.self().url())
+        ? ack.withAdvice(ack.crowded(), ingest.shortOfRoom(), ingest.backlog().lingerMs())
         : answer;
   }
 

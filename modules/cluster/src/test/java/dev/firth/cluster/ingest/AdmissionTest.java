@@ -18,6 +18,7 @@ import dev.firth.wire.Place;
 import dev.firth.wire.Share;
 import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
+import dev.firth.wire.Timeouts;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -176,11 +177,32 @@ class AdmissionTest {
     send("a", "b");
     send("b", "a");
     ask(bucket, "sender", 0);
+    ask(bucket, "old sender", 6_000);
     loop.advance(FlowLimits.WAIT_MS + 100);
+    assertThat(granted).isEqualTo(Map.of("sender", 0L));
+    loop.advance(4_000);
+    assertThat(granted).isEqualTo(Map.of("sender", 0L, "old sender", 0L));
+    assertThat(refused).isEmpty();
+    loop.advance(Timeouts.HANDOFF_MS - 6_000);
 
     assertThat(refused).isEqualTo(Map.of("a", ErrorCode.OVERLOADED, "b", ErrorCode.OVERLOADED));
-    assertThat(granted).isEqualTo(Map.of("sender", 0L));
     assertThat(ingest.waitedMs()).isZero();
+  }
+
+  @Test
+  void theBusierTheNodeTheLongerItsSendersLinger() {
+    store.release();
+    setRoom(32 * MB);
+    List<Integer> advised = new ArrayList<>();
+    for (double busy : List.of(0.3, 0.7, 1.0)) {
+      ingest.backlog().setBusy(busy);
+      bucket.accept(
+          share(bucket, "at " + busy, null, SMALL),
+          answer -> advised.add(((Answer.Ack) answer).lingerMs()));
+    }
+    loop.advance(100);
+
+    assertThat(advised).containsExactly(0, 171, 300);
   }
 
   @Test

@@ -52,7 +52,7 @@ final class Answers {
   private static Answer plain(Answer answer) {
     return switch (answer) {
       case Answer.Pong _ -> new Answer.Refusal(ErrorCode.OVERLOADED, "The node is behind");
-      case Answer.Ack ack when ack.hasAdvice() -> ack.withAdvice(false, false);
+      case Answer.Ack ack when ack.hasAdvice() -> ack.withAdvice(false, false, 0);
       default -> answer;
     };
   }

@@ -88,7 +88,8 @@ class StreamServerTest {
         return;
       }
       submitted.add(share.id());
-      callback.accept(new Answer.Ack(0, 1, submitted.size(), 1, false, "http://owner", true));
+      callback.accept(
+          new Answer.Ack(0, 1, submitted.size(), 1, false, "http://owner", true, false, 0));
     }
 
     @Override

@@ -85,13 +85,18 @@ public final class StreamSocket {
   }
 
   public void send(int tag, @Nullable Request request) {
+    send(tag, request, true);
+  }
+
+  /** Frames that are written together are one message, which the first of them pays for. */
+  public void send(int tag, @Nullable Request request, boolean newMessage) {
     if (port instanceof StreamPort to && !closed) {
       bufferedBytes += bytesOf(request);
       int scale = to.machine.scale;
       to.machine.inbound.carry(
           this,
           (long) bytesOf(request) * scale,
-          request == null ? count : scale,
+          !newMessage ? 0 : request == null ? count : scale,
           () -> arrive(to, tag, request));
     }
   }

@@ -147,7 +147,7 @@ final class Recorder {
         datacenter.machines().stream()
             .max(Comparator.comparingDouble(machine -> busy(machine, lastUsedUs)))
             .orElseThrow();
-    return "%7d %5.0f MB/s  waiting %4.1f s (%s on %s)  invisible %4.1f s (%s on %s)  %d lost  %s %.0f%%: %s"
+    return "%7d %5.0f MB/s  waiting %4.1f s (%s on %s), bystanders %3.1f s  invisible %4.1f s (%s on %s)  %d lost  %s %.0f%%: %s"
         .formatted(
             nowMs,
             (acknowledgedBytes.getLast() - acknowledgedBytes.get(acknowledgedBytes.size() - 2))
@@ -155,6 +155,7 @@ final class Recorder {
             waiting.oldestUnansweredMs(nowMs) / 1e3,
             waiting,
             waiting.owner,
+            most(bucket -> bucket.hit ? 0 : bucket.oldestUnansweredMs(nowMs)) / 1e3,
             late.oldestInvisibleMs(nowMs) / 1e3,
             late,
             late.owner,

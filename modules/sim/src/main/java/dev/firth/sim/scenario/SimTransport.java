@@ -48,6 +48,11 @@ final class SimTransport implements Transport {
   }
 
   @Override
+  public void after(long delayMs, Runnable task) {
+    world.after(delayMs, task);
+  }
+
+  @Override
   public void startTicks(Runnable ticker) {
     tickers.add(ticker);
   }
@@ -87,8 +92,10 @@ final class SimTransport implements Transport {
     }
 
     private void flush() {
+      boolean first = true;
       while (socket.isOpen() && !socket.isFull() && listener.next() instanceof Tagged next) {
-        socket.send(next.tag(), next.request());
+        socket.send(next.tag(), next.request(), first);
+        first = false;
       }
     }
 
