@@ -58,7 +58,7 @@ public final class Load implements AutoCloseable {
     try (FirthClient client = group.newClient()) {
       Parallel.map(
           scenario.tables().stream().filter(TableModel::streams).toList(),
-          32,
+          Math.max(32, 4 * settings.urls().size()),
           table -> client.table(table.name().toString()).layout());
     }
   }

@@ -53,6 +53,9 @@ final class Coordinator {
   private static final double TAKEOVER_S = 10;
   private static final int CREATES_AT_ONCE = 48;
 
+  /** Calls go to random nodes, so more can be made at once when more nodes are known. */
+  private static final int CREATES_PER_NODE = 8;
+
   /** Processes on one machine read one clock, in whole milliseconds and at different moments. */
   private static final long ONE_CLOCK_ERROR_MICROS = 10_000;
 
@@ -105,7 +108,8 @@ final class Coordinator {
     List<TableModel> tables = scenario.tables().stream().filter(TableModel::streams).toList();
     out.accept("Creating " + tables.size() + " tables in the namespace " + scenario.namespace());
     create(client, tables.getFirst());
-    Parallel.map(tables.subList(1, tables.size()), CREATES_AT_ONCE, t -> create(client, t));
+    int atOnce = Math.max(CREATES_AT_ONCE, CREATES_PER_NODE * access.client().urls().size());
+    Parallel.map(tables.subList(1, tables.size()), atOnce, t -> create(client, t));
 
     List<String> nodes = testbed == null ? List.of() : access.client().urls();
     String workload = new String(Json.write(scenario.workload()), UTF_8);
