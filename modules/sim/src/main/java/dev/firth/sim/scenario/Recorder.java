@@ -126,7 +126,8 @@ final class Recorder {
   private long moved() {
     return datacenter.machines().stream()
         .filter(machine -> machine.host().started())
-        .mapToLong(machine -> machine.host().node().status().counters().get("buckets_moved"))
+        .mapToLong(
+            machine -> machine.host().node().status().counters().getOrDefault("buckets_moved", 0L))
         .sum();
   }
 
