@@ -84,8 +84,7 @@ public final class S3Request {
     } else if (method == SdkHttpMethod.PUT) {
       headers.put(CHECKSUM, checksum());
     }
-    String parameters =
-        query.entrySet().stream().map(q -> q.getKey() + "=" + q.getValue()).collect(joining("&"));
+    String parameters = query.isEmpty() ? "" : parameters();
     signer.sign(method.name(), path, parameters, headers, credentials, now);
     HttpRequest request =
         new DefaultHttpRequest(
@@ -97,6 +96,12 @@ public final class S3Request {
       request.headers().set(HttpHeaderNames.CONTENT_LENGTH, length());
     }
     return request;
+  }
+
+  private String parameters() {
+    return query.entrySet().stream()
+        .map(q -> q.getKey() + "=" + q.getValue())
+        .collect(joining("&"));
   }
 
   private void pad() {

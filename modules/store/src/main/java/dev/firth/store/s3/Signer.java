@@ -26,16 +26,38 @@ final class Signer {
   private static final DateTimeFormatter TIME =
       DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss'Z'", Locale.ROOT).withZone(ZoneOffset.UTC);
 
-  /** The key of one secret for one day. */
-  private record Key(String secret, String scope, SecretKeySpec derived) {
-    @Override
-    public String toString() {
-      return scope;
+  /**
+   * What one thread's requests share within one second. Finding the algorithms and spelling the
+   * time cost more than a signature does.
+   */
+  private static final class Second {
+    final long epochSecond;
+    final String secret;
+    final String time;
+    final String scope;
+    final MessageDigest sha256 = MessageDigest.getInstance("SHA-256");
+    final Mac hmac = Mac.getInstance("HmacSHA256");
+
+    Second(Instant now, String secret, String region) throws GeneralSecurityException {
+      this.epochSecond = now.getEpochSecond();
+      this.secret = secret;
+      time = TIME.format(now);
+      scope = time.substring(0, 8) + "/" + region + "/s3/aws4_request";
+      setKey(("AWS4" + secret).getBytes(UTF_8));
+      for (String part : scope.split("/", -1)) {
+        setKey(hmac.doFinal(part.getBytes(UTF_8)));
+      }
+    }
+
+    private void setKey(byte[] key) throws GeneralSecurityException {
+      hmac.init(new SecretKeySpec(key, hmac.getAlgorithm()));
     }
   }
 
   private final String region;
-  private volatile @Nullable Key latest;
+
+  @SuppressWarnings("ThreadLocalUsage") // Each signer has a region of its own.
+  private final ThreadLocal<@Nullable Second> latest = new ThreadLocal<>();
 
   Signer(String region) {
     this.region = region;
@@ -52,9 +74,8 @@ final class Signer {
       SortedMap<String, String> headers,
       AwsCredentials credentials,
       Instant now) {
-    String time = TIME.format(now);
-    String scope = time.substring(0, 8) + "/" + region + "/s3/aws4_request";
-    headers.put("x-amz-date", time);
+    Second second = second(now, credentials.secretAccessKey());
+    headers.put("x-amz-date", second.time);
     if (credentials instanceof AwsSessionCredentials session) {
       headers.put("x-amz-security-token", session.sessionToken());
     }
@@ -62,42 +83,29 @@ final class Signer {
     StringBuilder lines = new StringBuilder(256);
     headers.forEach((name, value) -> lines.append(name).append(':').append(value).append('\n'));
     String canonical = String.join("\n", method, path, query, lines, names, headers.get(PAYLOAD));
-    try {
-      byte[] digest = MessageDigest.getInstance("SHA-256").digest(canonical.getBytes(UTF_8));
-      String text = String.join("\n", "AWS4-HMAC-SHA256", time, scope, hex(digest));
-      String signature = hex(hmac(key(credentials.secretAccessKey(), scope), text));
-      headers.put(
-          "authorization",
-          "AWS4-HMAC-SHA256 Credential="
-              + (credentials.accessKeyId() + "/" + scope)
-              + (", SignedHeaders=" + names)
-              + (", Signature=" + signature));
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException("This JVM cannot sign requests", e);
-    }
+    String digest = hex(second.sha256.digest(canonical.getBytes(UTF_8)));
+    String text = String.join("\n", "AWS4-HMAC-SHA256", second.time, second.scope, digest);
+    headers.put(
+        "authorization",
+        "AWS4-HMAC-SHA256 Credential="
+            + (credentials.accessKeyId() + "/" + second.scope)
+            + (", SignedHeaders=" + names)
+            + (", Signature=" + hex(second.hmac.doFinal(text.getBytes(UTF_8)))));
   }
 
-  private SecretKeySpec key(String secret, String scope) throws GeneralSecurityException {
-    Key key = latest;
-    if (key == null || !key.scope().equals(scope) || !key.secret().equals(secret)) {
-      SecretKeySpec derived = spec(("AWS4" + secret).getBytes(UTF_8));
-      for (String part : scope.split("/", -1)) {
-        derived = spec(hmac(derived, part));
+  private Second second(Instant now, String secret) {
+    Second second = latest.get();
+    if (second == null
+        || second.epochSecond != now.getEpochSecond()
+        || !second.secret.equals(secret)) {
+      try {
+        second = new Second(now, secret, region);
+      } catch (GeneralSecurityException e) {
+        throw new IllegalStateException("This JVM cannot sign requests", e);
       }
-      key = new Key(secret, scope, derived);
-      latest = key;
+      latest.set(second);
     }
-    return key.derived();
-  }
-
-  private static byte[] hmac(SecretKeySpec key, String text) throws GeneralSecurityException {
-    Mac mac = Mac.getInstance(key.getAlgorithm());
-    mac.init(key);
-    return mac.doFinal(text.getBytes(UTF_8));
-  }
-
-  private static SecretKeySpec spec(byte[] bytes) {
-    return new SecretKeySpec(bytes, "HmacSHA256");
+    return second;
   }
 
   private static String hex(byte[] bytes) {

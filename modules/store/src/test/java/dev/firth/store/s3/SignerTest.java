@@ -32,11 +32,17 @@ class SignerTest {
     "http://[::1]:80, /lake/key=1, ?"
   })
   void signsAsAmazonsOwnSignerDoes(URI origin, String path, String value) {
+    // Requests follow each other within a second, and then across a change of the day or the keys.
     for (AwsCredentials keys :
         List.of(
             AwsBasicCredentials.create("access", "secret"),
             AwsSessionCredentials.create("other", "rotated", "token/+="))) {
-      for (String time : List.of("2027-01-01T23:59:59Z", "2027-01-02T00:00:00Z")) {
+      for (String time :
+          List.of(
+              "2027-01-01T23:59:59Z",
+              "2027-01-01T23:59:59.5Z",
+              "2027-01-02T00:00:00Z",
+              "2027-01-01T23:59:59Z")) {
         Instant now = Instant.parse(time);
         HttpRequest ours =
             new S3Request(SdkHttpMethod.GET, path)
