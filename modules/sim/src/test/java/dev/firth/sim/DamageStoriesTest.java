@@ -170,6 +170,28 @@ class DamageStoriesTest {
   }
 
   @Stories
+  void aMissingSegmentStopsOnlyTheTablesThatHadRowsInIt(long seed) {
+    Story story = new Story(seed, 1);
+    Stream other = besideOnOneNode(story);
+    story.write(other);
+    story.write(story.stream(0));
+    Host owner = story.owner(0);
+    story.faults.hold(at(owner, Step.HEAD), FOREVER);
+    Write write = story.write(story.stream(0));
+    Write spared = story.write(other);
+    // A heartbeat now says that the log reaches past both.
+    story.world.run(1_000);
+    story.faults.crash(owner, FOREVER);
+    String segment = lastSegmentWith(story, write);
+    story.faults.hide(segment::equals, FOREVER);
+    startAll(story);
+    Write refused = assertStopped(story, segment, "is missing");
+    assertThat(spared.visible()).isTrue();
+    assertServed(story, other);
+    endWith(story, write, refused);
+  }
+
+  @Stories
   void aMissingManifestThatOneNodeFindsStopsItsTableOnAll(long seed) {
     Story story = new Story(seed, 1, 600_000);
     Stream stream = story.stream(0);
@@ -242,10 +264,7 @@ class DamageStoriesTest {
   /** One node has both tables, and the byte is counted from where the segment's rows start. */
   private static void flipInASegment(long seed, int at) {
     Story story = new Story(seed, 1);
-    story.rig.running().stream().skip(1).forEach(Host::drain);
-    story.until(() -> story.rig.running().size() == 1);
-    story.world.run(3_000);
-    Stream other = story.another("other");
+    Stream other = besideOnOneNode(story);
     Write spared = story.write(other);
     Write write = dieWithAWriteInTheLog(story);
     String segment = lastSegmentWith(story, write);
@@ -261,6 +280,13 @@ class DamageStoriesTest {
     assertServed(story, other);
     restore.run();
     endWith(story, write, refused);
+  }
+
+  private static Stream besideOnOneNode(Story story) {
+    story.rig.running().stream().skip(1).forEach(Host::drain);
+    story.until(() -> story.rig.running().size() == 1);
+    story.world.run(3_000);
+    return story.another("other");
   }
 
   private static Write dieWithAWriteInTheLog(Story story) {

@@ -69,7 +69,7 @@ public final class DeadLog {
     long limit = Math.max(position, firstUnread(replayStart)) + PROBE_SLOTS;
     List<Long> unread =
         LongStream.range(replayStart, limit).boxed().filter(s -> !slots.containsKey(s)).toList();
-    return Futures.each(unread, this::readSlot)
+    return Futures.each(unread, slot -> readSlot(slot, position))
         .thenApply(
             _ -> {
               long end = firstUnread(replayStart);
@@ -95,15 +95,15 @@ public final class DeadLog {
               won ->
                   won
                       ? completedFuture(new Sealed(end, parts(replayStart, end)))
-                      : readSlot(end).thenCompose(_ -> seal(replayStart, position)));
+                      : readSlot(end, position).thenCompose(_ -> seal(replayStart, position)));
     }
     return peek(replayStart, position)
-        .thenRun(
-            () -> {
+        .thenCompose(
+            _ -> {
               long reached = firstUnread(replayStart);
-              if (reached < position) {
-                throw DamagedException.missing(Segment.key(incarnation, reached));
-              }
+              return reached < position
+                  ? keepCopy(reached, DamagedException.missing(Segment.key(incarnation, reached)))
+                  : Futures.done();
             })
         .whenComplete((_, error) -> storage.damage().report(null, error))
         .thenCompose(_ -> seal(replayStart, position));
@@ -126,7 +126,7 @@ public final class DeadLog {
    * a failure is no sign of damage.
    */
   public CompletableFuture<List<LoggedRows>> rows(TableRef table, long slot) {
-    return readSlot(slot)
+    return readSlot(slot, 0)
         .thenCompose(
             _ -> {
               Part part =
@@ -204,7 +204,8 @@ public final class DeadLog {
                     .orElseThrow(() -> Segment.corrupt(key, "it is cut short")));
   }
 
-  private CompletableFuture<Void> readSlot(long slot) {
+  /** The slots below {@code position} are known to have held data. */
+  private CompletableFuture<Void> readSlot(long slot, long position) {
     String key = Segment.key(incarnation, slot);
     return storage
         .getRange(key, 0, FIRST_READ_BYTES / loop.scale())
@@ -219,27 +220,30 @@ public final class DeadLog {
         .exceptionallyCompose(
             error ->
                 Futures.cause(error) instanceof DamagedException damage
-                    ? keepTrailer(slot, damage)
+                    ? keepTrailer(slot, position, damage)
                     : CompletableFuture.failedFuture(error));
   }
 
   /** Learns which buckets a segment with a corrupt index stops, so that the others can go on. */
-  private CompletableFuture<Void> keepTrailer(long slot, DamagedException damage) {
-    return last(damage.key(), SegmentTrailer.END_BYTES)
+  private CompletableFuture<Void> keepTrailer(long slot, long position, DamagedException damage) {
+    return SegmentTrailer.read(storage, damage.key(), slot)
         .thenCompose(
-            end ->
-                last(
-                    damage.key(),
-                    Math.clamp(SegmentTrailer.claimedLength(end), 1, SegmentTrailer.MAX_BYTES)))
-        .thenApply(trailer -> SegmentTrailer.decode(slot, trailer).orElseThrow(() -> damage))
-        .thenAccept(
-            parts -> slots.put(slot, new Read(new Segment(false, parts), new byte[0], damage)));
+            parts ->
+                // A later slot may hold a damaged seal, which the writer's next segment knows
+                // nothing of.
+                parts.isEmpty() && slot < position
+                    ? keepCopy(slot, damage)
+                    : Futures.done().thenRun(() -> keepDamaged(slot, parts, damage)));
   }
 
-  private CompletableFuture<byte[]> last(String key, int length) {
-    return storage
-        .getRange(key, -length, length)
-        .thenApply(found -> found.map(Blob::bytes).orElseGet(() -> new byte[0]));
+  private CompletableFuture<Void> keepCopy(long slot, DamagedException damage) {
+    return SegmentTrailer.readCopy(storage, Segment.key(incarnation, slot + 1), slot)
+        .thenAccept(parts -> keepDamaged(slot, parts, damage));
+  }
+
+  private void keepDamaged(long slot, Optional<List<Part>> parts, DamagedException damage) {
+    slots.put(
+        slot, new Read(new Segment(false, parts.orElseThrow(() -> damage)), new byte[0], damage));
   }
 
   private CompletableFuture<Void> keep(long slot, Blob front) {

@@ -67,6 +67,7 @@ public final class LogWriter {
   private long replayBytes;
   private int putting;
   private Batch open = new Batch(0);
+  private byte[] lastTrailer = new byte[0];
   private long lastCloseMs;
   private long position;
   private long trimmed;
@@ -188,12 +189,17 @@ public final class LogWriter {
     if (open != batch || !hasRoomFor(batch) || inDoubt()) {
       return;
     }
+    List<Section> sections = List.copyOf(batch.sections.values());
+    byte[] trailer = SegmentTrailer.encode(batch.slot, sections);
     ByteBuf body =
         Segment.encode(
             batch.slot,
             context.loop().wallMs(),
-            List.copyOf(batch.sections.values()),
-            context.allocator());
+            sections,
+            context.allocator(),
+            lastTrailer,
+            trailer);
+    lastTrailer = trailer;
     open = new Batch(batch.slot + 1);
     replayBytesBefore.put(open.slot, replayBytes);
     inFlight.addLast(batch);

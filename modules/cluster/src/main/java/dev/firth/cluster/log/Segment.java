@@ -13,6 +13,7 @@ import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
@@ -20,7 +21,8 @@ import java.util.UUID;
 
 /**
  * The format of a log's objects: a header, an index of every share, then the rows, table by table,
- * and a {@link SegmentTrailer}. A seal is a header alone. See docs/storage-format.md.
+ * the {@link SegmentTrailer} of the segment before, and its own. A seal is a header alone. See
+ * docs/storage-format.md.
  *
  * @param parts where each table's shares lie, in the order stored
  */
@@ -53,9 +55,14 @@ public record Segment(boolean seal, List<Part> parts) {
    * Encodes a segment that shares the sections' chunks. The caller releases it.
    *
    * @param wallMs the time now, which is after each share was sent and before it is acknowledged
+   * @param trailers the previous segment's, if there is one, and this one's
    */
   static ByteBuf encode(
-      long slot, long wallMs, List<Section> sections, ByteBufAllocator allocator) {
+      long slot,
+      long wallMs,
+      List<Section> sections,
+      ByteBufAllocator allocator,
+      byte[]... trailers) {
     // Small sections go first and together, so that an heir reads them all in one request.
     List<Section> bySize =
         sections.stream().sorted(Comparator.comparingInt(Section::rowBytes)).toList();
@@ -75,8 +82,9 @@ public record Segment(boolean seal, List<Part> parts) {
     SummedBody body = new SummedBody(allocator);
     body.add(allocator.ioBuffer(front.capacity()).writeBytes(finish(front)));
     bySize.forEach(section -> section.addRowsTo(body));
-    ByteBuffer trailer = SegmentTrailer.encode(slot, bySize);
-    body.add(allocator.ioBuffer(trailer.remaining()).writeBytes(trailer));
+    ByteBuf end = allocator.ioBuffer(Arrays.stream(trailers).mapToInt(t -> t.length).sum());
+    Arrays.stream(trailers).forEach(end::writeBytes);
+    body.add(end);
     return body;
   }
 
@@ -94,6 +102,7 @@ public record Segment(boolean seal, List<Part> parts) {
     return checkHeader(key, start).getShort(6) != DATA;
   }
 
+  /** A segment that is cut short behind its index passes, so that only the rows it lacks fail. */
   static Segment decode(String key, long slot, Blob front) {
     int frontBytes = frontBytes(key, front.bytes());
     if (frontBytes > front.bytes().length) {
@@ -112,11 +121,6 @@ public record Segment(boolean seal, List<Part> parts) {
     while (in.hasRemaining()) {
       parts.add(readPart(in, slot, position));
       position += parts.getLast().length();
-    }
-    // The first release wrote no trailer.
-    long size = position + SegmentTrailer.length(parts);
-    if (front.objectSize() != size && front.objectSize() != position) {
-      throw corrupt(key, "it has " + front.objectSize() + " bytes, not " + size);
     }
     return new Segment(isSeal(key, front.bytes()), parts);
   }

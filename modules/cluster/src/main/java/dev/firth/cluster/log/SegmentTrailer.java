@@ -3,31 +3,36 @@ package dev.firth.cluster.log;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.firth.runtime.Crc;
+import dev.firth.store.Blob;
+import dev.firth.store.Storage;
 import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 
 /**
- * The end of a segment, which says once more which buckets have rows in it. It is read only when
- * the index is corrupt. Without it, every bucket of the segment's writer would have to stop.
+ * Says once more which buckets have rows in a segment. It ends that segment, and the next repeats
+ * it. It is read only when the index is corrupt or the segment missing. Without it, every bucket of
+ * the segment's writer would have to stop.
  */
 final class SegmentTrailer {
   /** The trailer ends with its segment's slot, its own length and its checksum. */
-  static final int END_BYTES = Long.BYTES + 2 * Integer.BYTES;
+  private static final int END_BYTES = Long.BYTES + 2 * Integer.BYTES;
 
   /** Far more than the tables of any segment take. It bounds what a corrupt length can cost. */
-  static final int MAX_BYTES = 16 << 20;
+  private static final int MAX_BYTES = 16 << 20;
 
   private static final int TABLE_FIXED_BYTES = 2 * Long.BYTES + 2 * Short.BYTES;
 
   private SegmentTrailer() {}
 
-  static ByteBuffer encode(long slot, List<Section> sections) {
+  static byte[] encode(long slot, List<Section> sections) {
     int length = END_BYTES;
     for (Section section : sections) {
       length += tableBytes(section.table(), section.buckets().length());
@@ -41,21 +46,43 @@ final class SegmentTrailer {
       out.putShort((short) buckets.length).put(buckets);
     }
     out.putLong(slot).putInt(length);
-    return out.putInt(Crc.of(out.slice(0, length - Integer.BYTES))).flip();
+    return out.putInt(Crc.of(out.slice(0, length - Integer.BYTES))).array();
   }
 
-  /** The length of the trailer of a segment with these parts. */
-  static int length(List<Part> parts) {
-    int length = END_BYTES;
-    for (Part part : parts) {
-      int highest = part.entries().stream().mapToInt(Entry::bucket).max().orElse(-1);
-      length += tableBytes(part.table(), highest + 1);
-    }
-    return length;
+  /**
+   * Reads the trailer of a slot from the end of its segment.
+   *
+   * @see #decode
+   */
+  static CompletableFuture<Optional<List<Part>>> read(Storage storage, String key, long slot) {
+    return endingAt(storage, key, 0).thenApply(trailer -> decode(slot, trailer));
   }
 
-  /** How long the trailer says that it is, from a segment's last bytes. It may be nonsense. */
-  static int claimedLength(byte[] end) {
+  /** As {@link #read}, from the copy in the segment that follows the slot. */
+  static CompletableFuture<Optional<List<Part>>> readCopy(
+      Storage storage, String nextKey, long slot) {
+    return endingAt(storage, nextKey, 0)
+        .thenCompose(own -> endingAt(storage, nextKey, own.length))
+        .thenApply(trailer -> decode(slot, trailer));
+  }
+
+  /** What claims to be a trailer that ends so many bytes before its object does. */
+  private static CompletableFuture<byte[]> endingAt(Storage storage, String key, int skipped) {
+    return last(storage, key, END_BYTES, skipped)
+        .thenCompose(
+            end -> last(storage, key, Math.clamp(claimedLength(end), 1, MAX_BYTES), skipped));
+  }
+
+  private static CompletableFuture<byte[]> last(
+      Storage storage, String key, int length, int skipped) {
+    return storage
+        .getRange(key, -(length + skipped), length + skipped)
+        .thenApply(found -> found.map(Blob::bytes).orElseGet(() -> new byte[0]))
+        .thenApply(bytes -> Arrays.copyOf(bytes, Math.max(0, bytes.length - skipped)));
+  }
+
+  /** How long the trailer says that it is, from its last bytes. It may be nonsense. */
+  private static int claimedLength(byte[] end) {
     return end.length < END_BYTES ? 0 : ByteBuffer.wrap(end).getInt(end.length - 2 * Integer.BYTES);
   }
 
@@ -63,7 +90,7 @@ final class SegmentTrailer {
    * Parts that stand for the segment's unknown shares, or nothing if this is no sound trailer. Each
    * bucket gets an entry that no head can cover, so its rescue must ask for the rows, and fail.
    */
-  static Optional<List<Part>> decode(long slot, byte[] trailer) {
+  private static Optional<List<Part>> decode(long slot, byte[] trailer) {
     ByteBuffer in = ByteBuffer.wrap(trailer);
     int checksumAt = trailer.length - Integer.BYTES;
     if (trailer.length <= END_BYTES

@@ -83,12 +83,50 @@ class LogTest {
   }
 
   @Test
-  void aMissingSegmentIsNeverSkipped() {
+  void aLostSegmentFailsOnlyTheTablesThatTheNextSaysItHad() {
+    TableRef other = new TableRef(new UUID(3, 4), new TableName("a", "other"));
+    write(10);
+    append(other, 10);
+    loop.advance(100);
+    byte[] good = loop.await(context.storage().get(key(0))).orElseThrow().bytes();
+    List<Runnable> losses =
+        List.of(
+            () -> loop.await(context.storage().delete(List.of(key(0)))),
+            () -> replace(Arrays.copyOf(good, 30)),
+            () -> replace(Arrays.copyOf(good, good.length - 45)),
+            () -> replace(new byte[good.length]));
+    for (Runnable loss : losses) {
+      loss.run();
+      DeadLog heir = heir();
+      List<Part> parts = loop.await(heir.seal(0, 2)).parts();
+
+      assertThat(parts).extracting(Part::table).containsExactly(TABLE, other);
+      assertThatThrownBy(() -> loop.await(heir.rows(parts.getFirst())))
+          .hasMessageContaining(key(0));
+      assertThat(loop.await(heir.rows(parts.getLast()))).hasSize(1);
+    }
+  }
+
+  @Test
+  void aMissingSegmentThatNothingDescribesIsNeverSkipped() {
     write(10);
     write(10);
-    loop.await(context.storage().delete(List.of(key(0))));
+    loop.await(context.storage().delete(List.of(key(1))));
 
     assertThatThrownBy(() -> loop.await(heir().seal(0, 2))).hasMessageContaining("is missing");
+  }
+
+  @Test
+  void aDamagedSealIsNotTakenForTheSegmentThatLostItsSlot() {
+    store.hold(key(0));
+    write(10);
+    write(10);
+    loop.await(heir().seal(0, 0));
+    store.release();
+    loop.advance(100);
+    replace(new byte[Segment.HEADER_BYTES]);
+
+    assertThatThrownBy(() -> loop.await(heir().seal(0, 0))).hasMessageContaining("is corrupt");
   }
 
   @Test
@@ -108,8 +146,7 @@ class LogTest {
         replace(flipped);
         assertThat(loop.await(read(heir()))).isEqualTo(rows);
       }
-      // Cut exactly there, it is a segment as the first release wrote it.
-      if (bit / 8 == rowsEnd) {
+      if (bit / 8 >= rowsEnd) {
         replace(Arrays.copyOf(good, bit / 8));
         assertThat(loop.await(read(heir()))).isEqualTo(rows);
       } else {
