@@ -13,6 +13,7 @@ import dev.firth.tables.head.Contents;
 import dev.firth.tables.head.Head;
 import dev.firth.tables.head.Keys;
 import dev.firth.tables.head.Metadata;
+import dev.firth.tables.head.Progress;
 import dev.firth.tables.head.Purge;
 import dev.firth.tables.manifest.Entries;
 import dev.firth.tables.manifest.Manifest;
@@ -20,6 +21,7 @@ import dev.firth.tables.rules.OutsideCommit;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.TableName;
+import dev.firth.wire.TableRef;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -57,13 +59,16 @@ final class Draft {
       @Nullable List<Manifest> manifests,
       Map<String, List<Entries>> appended) {}
 
+  /** Without contents, a head's table is left out, and must be {@link #dropUnread dropped}. */
   Draft(TableName name, Head head, @Nullable Contents contents, Uploads uploads, long nowMs) {
     this.name = name;
     this.uploads = uploads;
     this.nowMs = nowMs;
     Head.Table stored = head.table();
     table =
-        stored == null ? null : new TableDraft(uploads, nowMs, stored, requireNonNull(contents));
+        stored == null || contents == null
+            ? null
+            : new TableDraft(uploads, nowMs, stored, contents);
     imports = new TreeMap<>(head.imports());
     named = head.committer();
     dropped = head.dropped();
@@ -108,6 +113,20 @@ final class Draft {
     if (!changed && Objects.equals(committer, named)) {
       return Optional.empty();
     }
+    return Optional.of(next(publish, committer));
+  }
+
+  /** The next head, without a table whose files cannot be read. */
+  Next dropUnread(Head.Table stored, boolean purge) {
+    Progress progress = stored.progress();
+    drop(
+        new TableRef(stored.uuid(), name),
+        progress.buckets() * (progress.doubling() ? 2 : 1),
+        purge);
+    return next(false, null);
+  }
+
+  private Next next(boolean publish, @Nullable Peer committer) {
     Head head =
         new Head(
             Head.FORMAT,
@@ -120,17 +139,16 @@ final class Draft {
             cleared,
             applied);
     byte[] bytes = Json.write(head);
-    return Optional.of(
-        table == null
-            ? new Next(head, bytes, uploads.objects(), null, null, null, Map.of())
-            : new Next(
-                head,
-                bytes,
-                uploads.objects(),
-                table.definition(),
-                table.newCheckpoint(),
-                table.manifests(),
-                table.appended()));
+    return table == null
+        ? new Next(head, bytes, uploads.objects(), null, null, null, Map.of())
+        : new Next(
+            head,
+            bytes,
+            uploads.objects(),
+            table.definition(),
+            table.newCheckpoint(),
+            table.manifests(),
+            table.appended());
   }
 
   private Optional<TableDraft> find(UUID uuid) {
@@ -171,24 +189,35 @@ final class Draft {
 
   private boolean dropVisible(Change.Drop drop) {
     TableDraft found = find(drop.table()).orElse(null);
-    if (found != null && drop.purge() && !found.definition().collectsGarbage()) {
-      throw new FirthException(
-          ErrorCode.INVALID,
-          name + " cannot be purged while gc.enabled is false. Set it, or drop without a purge");
+    if (found != null && drop.purge()) {
+      requirePurgeable(found.definition());
     }
     return found != null && drop(drop.purge());
   }
 
+  static void requirePurgeable(Definition table) {
+    if (!table.collectsGarbage()) {
+      throw new FirthException(
+          ErrorCode.INVALID,
+          table.ref().name()
+              + " cannot be purged while gc.enabled is false. Set it, or drop without a purge");
+    }
+  }
+
   private boolean drop(boolean purge) {
     TableDraft gone = requireNonNull(table);
+    return drop(gone.definition().ref(), gone.reserved() ? 0 : gone.bucketRecords(), purge);
+  }
+
+  private boolean drop(TableRef gone, int buckets, boolean purge) {
     if (purge) {
       uploads.add(
           Keys.PURGES + uploads.nonce(),
-          Json.write(new Purge(Purge.FORMAT, gone.definition().ref(), uploads.counter(), null)));
+          Json.write(new Purge(Purge.FORMAT, gone, uploads.counter(), null)));
     }
     imports.replaceAll(
         (_, mark) -> mark.state() == State.OPEN ? new Mark(State.ABORTED, mark.table(), 0) : mark);
-    dropped = new Head.Dropped(gone.uuid(), gone.reserved() ? 0 : gone.bucketRecords());
+    dropped = new Head.Dropped(gone.uuid(), buckets);
     table = null;
     return true;
   }

@@ -112,8 +112,16 @@ public final class Lifecycle {
                 return close(name, stored.head())
                     .thenCompose(_ -> failedFuture(Refusals.noSuchTable(name)));
               }
+              Change.Drop drop = new Change.Drop(table.uuid(), purge);
               return commits
-                  .submit(name, new Change.Drop(table.uuid(), purge))
+                  .submit(name, drop)
+                  // Damage that the committer met comes back as an internal error.
+                  .exceptionallyCompose(
+                      error ->
+                          Futures.cause(error) instanceof FirthException e
+                                  && e.code() == ErrorCode.INTERNAL
+                              ? new DamagedDrop(context, name, drop).run()
+                              : failedFuture(error))
                   .thenCompose(head -> close(name, head));
             });
   }

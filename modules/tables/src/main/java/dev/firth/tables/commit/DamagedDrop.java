@@ -1,0 +1,80 @@
+package dev.firth.tables.commit;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.firth.runtime.Futures;
+import dev.firth.store.DamagedException;
+import dev.firth.store.Storage;
+import dev.firth.tables.head.Head;
+import dev.firth.tables.head.Keys;
+import dev.firth.tables.head.StoredHead;
+import dev.firth.wire.TableName;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Drops a table for which no committer can make a change, as its metadata file or manifest list
+ * cannot be read. A drop needs only the head, so this node swaps that itself.
+ */
+final class DamagedDrop {
+  private static final Logger LOG = LoggerFactory.getLogger(DamagedDrop.class);
+
+  private final Context context;
+  private final TableName name;
+  private final Change.Drop drop;
+
+  DamagedDrop(Context context, TableName name, Change.Drop drop) {
+    this.context = context;
+    this.name = name;
+    this.drop = drop;
+  }
+
+  /** Answers with a head that no longer has the table. */
+  CompletableFuture<Head> run() {
+    return context
+        .heads()
+        .read(name)
+        .thenCompose(
+            stored ->
+                stored
+                    .head()
+                    .visible(drop.table())
+                    .map(table -> mayPurge(table).thenCompose(purge -> swap(stored, table, purge)))
+                    .orElseGet(() -> completedFuture(stored.head())));
+  }
+
+  /** Files stay if it cannot be known whether {@code gc.enabled} protects them. */
+  private CompletableFuture<Boolean> mayPurge(Head.Table table) {
+    if (!drop.purge()) {
+      return completedFuture(false);
+    }
+    return context
+        .heads()
+        .definition(name, table)
+        .thenAccept(Draft::requirePurgeable)
+        .thenApply(_ -> true)
+        .exceptionallyCompose(
+            error -> {
+              if (!(Futures.cause(error) instanceof DamagedException)) {
+                return failedFuture(error);
+              }
+              String folder = context.storage().uri(Keys.table(table.uuid()));
+              LOG.warn("{} cannot be read, so its drop leaves the files in {}", name, folder);
+              return completedFuture(false);
+            });
+  }
+
+  private CompletableFuture<Head> swap(StoredHead stored, Head.Table table, boolean purge) {
+    Head head = stored.head();
+    Storage storage = context.storage();
+    Uploads uploads =
+        new Uploads(context.root(), head.counter() + 1, context.loop().random().nextLong());
+    Draft.Next next =
+        new Draft(name, head, null, uploads, context.clock().wallMs()).dropUnread(table, purge);
+    return Futures.each(next.uploads().entrySet(), o -> storage.put(o.getKey(), o.getValue()))
+        .thenCompose(_ -> storage.swap(Keys.head(name), stored.etag(), next.bytes()))
+        .thenCompose(_ -> run());
+  }
+}
