@@ -14,6 +14,7 @@ import dev.firth.server.net.Connections;
 import dev.firth.server.net.Tls;
 import dev.firth.store.MemoryStore;
 import dev.firth.wire.Frames;
+import io.netty.channel.EventLoopGroup;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
 import java.io.IOException;
@@ -29,6 +30,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.DoublePredicate;
 import javax.net.ssl.SSLContext;
@@ -56,6 +58,7 @@ final class TestCluster implements AutoCloseable {
   private final MemoryStore store = new MemoryStore(System::currentTimeMillis);
   private final List<NodeServer> servers = new ArrayList<>();
   private final List<Integer> ports = new ArrayList<>();
+  private final List<EventLoopGroup> storeThreads = new ArrayList<>();
   private final HttpClient http;
   private final Connections.Limits connections;
 
@@ -97,6 +100,11 @@ final class TestCluster implements AutoCloseable {
         leaf.toTempCertChainPem().toPath(),
         leaf.toTempPrivateKeyPem().toPath(),
         root.toTempRootCertPem().toPath());
+  }
+
+  /** Ends the thread that the node has for its store, which this cluster's store does not use. */
+  void endAThread(int node) {
+    storeThreads.get(node).next().shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
   }
 
   int port(int node) {
@@ -234,7 +242,10 @@ final class TestCluster implements AutoCloseable {
                 tls,
                 tokens,
                 false),
-            _ -> store);
+            threads -> {
+              storeThreads.add(threads);
+              return store;
+            });
     server.start();
     servers.add(server);
     ports.add(port);

@@ -1,0 +1,24 @@
+package dev.firth.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class HealthTest {
+  @Test
+  void aNodeThatHasLostAThreadAsksToBeRestarted() throws Exception {
+    try (TestCluster cluster = new TestCluster(1, null)) {
+      assertThat(cluster.send(0, "GET", "/health", "").status()).isEqualTo(200);
+      assertThat(cluster.send(0, "GET", "/ready", "").status()).isEqualTo(200);
+
+      cluster.endAThread(0);
+
+      TestCluster.Reply health = cluster.send(0, "GET", "/health", "");
+      assertThat(health.status()).isEqualTo(503);
+      assertThat(health.json().get("reason").asText()).contains("threads has ended");
+      assertThat(cluster.send(0, "GET", "/ready", "").status()).isEqualTo(503);
+    }
+  }
+}
