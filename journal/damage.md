@@ -47,6 +47,15 @@ where the object was right all along. A missing object is reported only if it is
 **A trailer on each segment** names the buckets with rows in it, at about 40 bytes a table. With a corrupt index, nothing else tells which of a dead node's tables may go on.
 A second copy of the index would have added about 50 bytes to every write. Reading what is left of a corrupt index would be trusting it.
 
+**The next segment repeats that trailer,** since a segment that is missing or cut short takes its own with it, and then stopped every table of its node. Gaps in the offsets would clear only
+tables that were written again later. A list in the heartbeat would also cover the last segment, but thousands of tables would ride on every probe. The copy is trusted only below the recorded position:
+above it the damaged object may be a seal, and the copy would describe a segment that never landed. A segment's size is no longer checked, so a cut fails only the rows that it took.
+
+**A drop needs only the head.** It went through the committer, which reads the metadata first, so the table that one most wants to be rid of could not be dropped. The node now swaps the head itself when the committer reports damage.
+
+**A late node of release 0.1** could not join, but served the catalog, and its swaps would have cut history and forgotten doublings. Nothing on the store makes it exit, so heads now have a format that it refuses,
+and the upgrade rewrites them all. It can still make namespaces, and tables under names that were never used, which are then what they would have been before the upgrade.
+
 ## Not done
 
 - A process that has never seen the newer head serves an old one to readers, and its collector may act on it, unless the table takes streams and a bucket changes hands.

@@ -6,7 +6,11 @@ import static dev.firth.node.SampleStore.WIDENED;
 import static dev.firth.node.SampleStore.WRITES;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.firth.runtime.Json;
 import dev.firth.runtime.ManualLoop;
+import dev.firth.store.Storage;
+import dev.firth.tables.head.Head;
+import dev.firth.tables.head.Keys;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Path;
@@ -32,6 +36,23 @@ final class EarlierStoresTest {
   @ValueSource(strings = {"0.1.0"})
   void aNodeFindsEverythingThatAReleaseStored(String release) throws IOException {
     findEverything(StoreDump.read(Path.of("src/test/resources/stores", release + ".jsonl")));
+  }
+
+  /**
+   * That release refuses a head of any format but 1, and serves the catalog though it cannot join.
+   */
+  @Test
+  void noHeadIsLeftThatALateNodeOfTheFirstReleaseCouldChange() throws IOException {
+    StoreDump dump = StoreDump.read(Path.of("src/test/resources/stores/0.1.0.jsonl"));
+    ManualLoop loop = new ManualLoop(2, dump.lastModifiedMs());
+    var store = dump.restore(loop::wallMs);
+    var _ = new LoneNode("upgraded", loop, store);
+
+    Storage storage = new Storage(loop, store);
+    assertThat(loop.await(storage.list(Keys.HEADS)))
+        .isNotEmpty()
+        .map(head -> loop.await(storage.get(head.key())).orElseThrow().bytes())
+        .allMatch(head -> Json.read(head, Head.class).format() > 1);
   }
 
   @Test

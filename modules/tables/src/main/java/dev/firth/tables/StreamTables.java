@@ -58,4 +58,7 @@ public interface StreamTables {
 
   /** Fetches what {@link #rescue} would need, because it is likely to be called soon. */
   CompletableFuture<Void> warm(TableRef table);
+
+  /** Keeps nodes of release 0.1 from changing any table that there is. This reads every head. */
+  CompletableFuture<Void> upgradeHeads();
 }

@@ -67,6 +67,7 @@ public final class StoredRoster {
                 body.format() == FORMAT
                     ? Futures.done()
                     : Upgrade.fence(context, body.members())
+                        .thenCompose(_ -> context.streams().upgradeHeads())
                         .thenCompose(_ -> write(body.members()))
                         .thenCompose(_ -> open()));
   }

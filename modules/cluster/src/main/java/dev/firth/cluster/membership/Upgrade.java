@@ -11,8 +11,8 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Keeps nodes of an earlier release from running beside these. Its members must all be stopped, and
- * are frozen in case they are only paused. Then the roster gets a format that they refuse to read,
- * so none can join again.
+ * are frozen in case they are only paused. Then the heads and the roster get formats that they
+ * refuse to read, so none can change a table or join again.
  */
 public final class Upgrade {
   /** The cause of a refusal to start, which no retry would change. */

@@ -12,6 +12,7 @@ import dev.firth.tables.Owners;
 import dev.firth.tables.StreamTable;
 import dev.firth.tables.StreamTables;
 import dev.firth.tables.head.Head;
+import dev.firth.tables.head.HeadUpgrade;
 import dev.firth.tables.head.Heads;
 import dev.firth.tables.head.Progress;
 import dev.firth.tables.head.StoredHead;
@@ -35,6 +36,7 @@ public final class Streams implements StreamTables {
   private final Commits commits;
   private final CompactionPauses pauses;
   private final Damage damage;
+  private final HeadUpgrade upgrade;
   private final Set<UUID> met = new HashSet<>();
 
   public Streams(Context context, Commits commits, CompactionPauses pauses) {
@@ -43,6 +45,12 @@ public final class Streams implements StreamTables {
     this.owners = context.owners();
     this.commits = commits;
     this.damage = context.storage().damage();
+    this.upgrade = new HeadUpgrade(context.loop(), context.storage(), heads);
+  }
+
+  @Override
+  public CompletableFuture<Void> upgradeHeads() {
+    return upgrade.run();
   }
 
   @Override

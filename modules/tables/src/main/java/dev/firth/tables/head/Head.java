@@ -29,14 +29,17 @@ public record Head(
     Map<String, Mark> imports,
     long cleared,
     Applied applied) {
-  public static final int FORMAT = 1;
+  /**
+   * Format 1 has the same meaning. Release 0.1 refuses this one, and so cannot change the table.
+   */
+  public static final int FORMAT = 2;
 
   /** What a name that was never used stands for. */
   public static final Head ABSENT =
       new Head(FORMAT, 0, "", 0, null, null, Map.of(), 0, new Applied(0, List.of()));
 
   public Head {
-    if (format != FORMAT) {
+    if (format < 1 || format > FORMAT) {
       throw new IllegalArgumentException("This Firth cannot read a head of format " + format);
     }
   }
@@ -113,6 +116,12 @@ public record Head(
   /** Whether a node may swap this head without taking the committer's role over. */
   public boolean openTo(Peer node) {
     return visible().isEmpty() || node.equals(committer());
+  }
+
+  /** The next head, which differs only in having today's format. */
+  public Head upgraded(String newNonce) {
+    return new Head(
+        FORMAT, counter + 1, newNonce, generation, table, dropped, imports, cleared, applied);
   }
 
   /** A much smaller head, which still tells the table's offsets, definition and committer. */

@@ -1,0 +1,53 @@
+package dev.firth.tables.head;
+
+import dev.firth.runtime.Futures;
+import dev.firth.runtime.Json;
+import dev.firth.runtime.Loop;
+import dev.firth.store.DamagedException;
+import dev.firth.store.Storage;
+import dev.firth.wire.TableName;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Gives every head today's format. A node of release 0.1 serves the catalog even while it cannot
+ * join, and the head is all that it reads before it changes a table.
+ */
+public final class HeadUpgrade {
+  private final Loop loop;
+  private final Storage storage;
+  private final Heads heads;
+
+  public HeadUpgrade(Loop loop, Storage storage, Heads heads) {
+    this.loop = loop;
+    this.storage = storage;
+    this.heads = heads;
+  }
+
+  /** Any number of nodes may do this at once. */
+  public CompletableFuture<Void> run() {
+    return heads
+        .names(Keys.HEADS)
+        .thenCompose(all -> Waves.each(all, Waves.RECORDS, this::upgrade));
+  }
+
+  /** A damaged head stops only its own table. Once restored, its next swap upgrades it. */
+  private CompletableFuture<Void> upgrade(TableName name) {
+    return heads
+        .read(name)
+        .thenCompose(
+            stored ->
+                stored.head().format() == Head.FORMAT
+                    ? Futures.done()
+                    : storage
+                        .swap(
+                            Keys.head(name),
+                            stored.etag(),
+                            Json.write(stored.head().upgraded(loop.nonce())))
+                        .thenCompose(_ -> upgrade(name)))
+        .exceptionallyCompose(
+            error ->
+                Futures.cause(error) instanceof DamagedException
+                    ? Futures.done()
+                    : CompletableFuture.failedFuture(error));
+  }
+}
