@@ -88,6 +88,8 @@ The other two were nested JSON, which was level with pyarrow, and JSON with ever
 Dates with month names, dates that are not ISO 8601 in JSON, and numbers of over 18 digits in inferred columns still take the general paths.
 
 - A first check of UTF-8, which set the top bits of eight bytes side by side, helped only Cyrillic. It was replaced.
+- The state machine was once suspected of a wrong answer after compilation, and no input was kept. `Utf8Test` compared it with the JDK's decoder on 252 million ranges of heap and direct buffers, in 42 JVMs (Temurin 25.0.3, x86):
+  with the defaults, a node's options, an import's, each compiler alone, AVX2, and C2's stress modes. None differed, so it stays.
 - **zstd was left as it is.** It is 19% of a CSV job and 37% of a text job, and costs pyarrow the same. Our files are 0.96 to 0.99 times the size of pyarrow's.
   A hash table of 4,096 entries saves about a tenth of its time on text and stores up to 4% more, which is 3% of a job for a cost that is paid for good. Level -1 stores 12 to 81% more text.
 - **gzip** is 29% of its job. We found no well-kept library for Java that inflates a stream faster than the JDK's zlib on both x86 and ARM. The binding of libdeflate is at version 0.1, and libdeflate takes only whole buffers.
