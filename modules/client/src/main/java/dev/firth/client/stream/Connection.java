@@ -3,6 +3,7 @@ package dev.firth.client.stream;
 import dev.firth.client.route.Node;
 import dev.firth.wire.Answer;
 import dev.firth.wire.Ask;
+import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.Frames;
 import dev.firth.wire.Request;
@@ -139,7 +140,12 @@ final class Connection implements Link.Listener {
 
   @Override
   public void answered(int tag, Answer answer) {
-    progressed();
+    // A node that stutters may refuse a request now and then, and never get round to the ping.
+    boolean unavailable =
+        answer instanceof Answer.Refusal refusal && refusal.code() == ErrorCode.UNAVAILABLE;
+    if (!unavailable || tag == Frames.PING_TAG) {
+      progressed();
+    }
     if (answer instanceof Answer.Ack ack) {
       lingerMs = Math.min(ack.lingerMs(), Timeouts.LINGER_MS);
     }

@@ -167,6 +167,22 @@ class SessionTest {
   }
 
   @Test
+  void aNodeThatRefusesOldWritesNowAndThenButAnswersNoPingIsLeft() {
+    FakeLink stuttering = connectedTo(A, B, C);
+    stuttering.answersPings = false;
+    for (int n = 0; n < 5; n++) {
+      write(route, 100);
+    }
+    for (int n = 1; n <= 3; n++) {
+      net.advance(900);
+      stuttering.answer(n, new Answer.Refusal(ErrorCode.UNAVAILABLE, "out of service"));
+    }
+    net.advance(900);
+
+    assertThat(stuttering.closed).isTrue();
+  }
+
+  @Test
   void anOwnerOfAFewWritesGetsAConnectionOnlyWhileTheForwarderAsksAndTheyGoOn() {
     FakeLink home = connectedTo(A, B);
     Route minor = new Route(TABLE, 1);
