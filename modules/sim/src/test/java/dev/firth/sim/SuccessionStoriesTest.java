@@ -4,9 +4,16 @@ import static dev.firth.sim.Story.FOREVER;
 import static dev.firth.sim.Story.at;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.firth.sim.faults.Mishap;
 import dev.firth.sim.faults.Step;
 import dev.firth.sim.load.Robot;
+import dev.firth.sim.load.Stream;
 import dev.firth.sim.world.Host;
+import dev.firth.sim.world.Request;
+import dev.firth.tables.head.Keys;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
 
 /** A committer is judged by whether the head moves, and is followed by one node. */
 class SuccessionStoriesTest {
@@ -62,6 +69,46 @@ class SuccessionStoriesTest {
     assertThat(total(story, "committer_changes") + total(story, "commit_conflicts")).isZero();
     robot.stop();
     story.end();
+  }
+
+  @Stories
+  void aCommitterThatWakesWithAVersionInHandDoesNotSwap(long seed) {
+    Story story = new Story(seed, 1);
+    assertThat(putsAfterPauseAt(story, Step.MANIFEST)).noneMatch(k -> k.startsWith(Keys.HEADS));
+    story.end();
+  }
+
+  @Stories
+  void aSoleOwnerThatWakesAndLosesItsSwapLeavesTheRoleToItsHeir(long seed) {
+    Story story = new Story(seed, 1);
+    assertThat(putsAfterPauseAt(story, Step.HEAD)).noneMatch(key -> key.endsWith(".avro"));
+    story.end();
+  }
+
+  /** Pauses the owner at a step until it has an heir, and gives what it puts before it rejoins. */
+  private static List<String> putsAfterPauseAt(Story story, Step step) {
+    Stream stream = story.stream(0);
+    story.writeFor(stream, 3_000);
+    Host old = story.owner(0);
+    Predicate<Request> ofCommit = request -> !request.key().endsWith(".json");
+    story.faults.trap(at(old, step).and(ofCommit), Mishap.PAUSE_BEFORE, 8_000);
+    story.writeFor(stream, 7_500);
+    assertThat(story.committer()).isNotSameAs(old);
+    List<String> keys = new ArrayList<>();
+    Runnable stop =
+        story
+            .rig
+            .store()
+            .intercept(
+                exchange -> {
+                  if (exchange.request().from() == old && exchange.request().writes()) {
+                    keys.add(exchange.request().key());
+                  }
+                  return false;
+                });
+    story.until(() -> total(story, "incarnations") > 3 && old.node().status().ready());
+    stop.run();
+    return keys;
   }
 
   private static long total(Story story, String counter) {

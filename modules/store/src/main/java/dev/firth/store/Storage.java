@@ -11,7 +11,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
@@ -124,7 +126,31 @@ public final class Storage {
    */
   public CompletableFuture<Swap> swap(String key, @Nullable String etag, byte[] record) {
     byte[] bytes = Checksums.add(record);
-    Attempts<PutResult> attempts = putIf(key, etag, Unpooled.wrappedBuffer(bytes));
+    return swap(key, bytes, putIf(key, etag, Unpooled.wrappedBuffer(bytes)));
+  }
+
+  /**
+   * As {@link #swap}, but it reads the object before it repeats the put. On a full link it is
+   * mostly the answer that is late, and a second put would only lose to the first.
+   */
+  public CompletableFuture<Swap> swapSparingly(String key, @Nullable String etag, byte[] record) {
+    byte[] bytes = Checksums.add(record);
+    ByteBuf body = Unpooled.wrappedBuffer(bytes);
+    AtomicBoolean sent = new AtomicBoolean();
+    Function<Optional<Blob>, CompletableFuture<PutResult>> putIfUnchanged =
+        found ->
+            found.isPresent() && !found.get().etag().equals(etag)
+                ? completedFuture(new PutResult.Lost())
+                : store.putIf(key, etag, body);
+    Supplier<CompletableFuture<PutResult>> attempt =
+        () ->
+            sent.getAndSet(true)
+                ? store.get(key).thenComposeAsync(putIfUnchanged, loop)
+                : store.putIf(key, etag, body);
+    return swap(key, bytes, writing(key, bytes.length, attempt));
+  }
+
+  private CompletableFuture<Swap> swap(String key, byte[] bytes, Attempts<PutResult> attempts) {
     return attempts
         .run()
         .thenCompose(
@@ -197,13 +223,17 @@ public final class Storage {
   }
 
   Attempts<PutResult> putIf(String key, @Nullable String etag, ByteBuf body) {
+    return writing(key, body.readableBytes(), () -> store.putIf(key, etag, body));
+  }
+
+  private Attempts<PutResult> writing(
+      String key, long bytes, Supplier<CompletableFuture<PutResult>> put) {
     Attempts<PutResult> attempts =
         transfer(
             "write " + key,
-            body.readableBytes(),
+            bytes,
             () ->
-                store
-                    .putIf(key, etag, body)
+                put.get()
                     .thenApply(
                         result -> {
                           if (result instanceof PutResult.Unknown(String reason)) {

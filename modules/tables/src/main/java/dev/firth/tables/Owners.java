@@ -39,7 +39,7 @@ public interface Owners {
    */
   CompletableFuture<Ends> ends(TableRef table, List<Integer> buckets, long cutMs);
 
-  /** Whether this node's heartbeats are landing. If not, its commits are unlikely to. */
+  /** Whether this incarnation goes on and its heartbeats land. If not, it may have heirs. */
   boolean reachesStore();
 
   /**

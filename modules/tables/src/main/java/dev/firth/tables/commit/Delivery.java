@@ -102,8 +102,10 @@ final class Delivery {
     return chosen.thenCompose(candidate -> offer(candidate, replacing));
   }
 
+  /** To a node that is out of the cluster itself, all others seem to have gone. */
   private boolean gone(Peer node) {
-    return node.id().equals(sealed()) || owners.condition(node.id()) == Owners.Condition.UNWELL;
+    return node.id().equals(sealed())
+        || (owners.reachesStore() && owners.condition(node.id()) == Owners.Condition.UNWELL);
   }
 
   /**
@@ -197,6 +199,12 @@ final class Delivery {
         });
   }
 
+  /** Whether the heartbeats land, and are still those of the incarnation that made the flushes. */
+  private boolean inTouch() {
+    return owners.reachesStore()
+        && !(change instanceof Change.Flushes offer && !offer.sender().equals(owners.self()));
+  }
+
   private boolean madeIn(Head head) {
     return change instanceof Change.Flushes offer && offer.madeIn(head);
   }
@@ -211,6 +219,10 @@ final class Delivery {
     role.learn(outcome.head());
     if (!outcome.redirected()) {
       return completedFuture(outcome);
+    }
+    if (change instanceof Change.Flushes && !inTouch()) {
+      // The role may have gone to an heir, from which these flushes must not take it back.
+      return failedFuture(Refusals.outOfTouch());
     }
     ticket = loop.nonce();
     // A node that the head names, and that says it is not the one, has started again since.
@@ -232,7 +244,7 @@ final class Delivery {
               if (madeIn(head)) {
                 return completedFuture(new Outcome(head, null, false));
               }
-              if (!owners.reachesStore()) {
+              if (!inTouch()) {
                 // The silence may have been this node's own pause, and heirs may now be at work.
                 return failedFuture(Refusals.outOfTouch());
               }

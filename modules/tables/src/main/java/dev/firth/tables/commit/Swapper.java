@@ -166,7 +166,8 @@ final class Swapper {
         StoredHead stored, Drafted drafted, Draft.Next next) {
       Storage storage = context.storage();
       return Futures.each(next.uploads().entrySet(), o -> storage.put(o.getKey(), o.getValue()))
-          .thenCompose(_ -> storage.swap(Keys.head(name), stored.etag(), next.bytes()))
+          .thenRun(this::requireInTouch)
+          .thenCompose(_ -> storage.swapSparingly(Keys.head(name), stored.etag(), next.bytes()))
           .thenCompose(
               swap -> {
                 if (swap instanceof Swap.Won(Blob written)) {
@@ -175,6 +176,24 @@ final class Swapper {
                 }
                 return lost(swap.current());
               });
+    }
+
+    /**
+     * A node that has been paused or has given way may have a successor, with whose swaps its own
+     * would race. It goes on only for a client that waits, as all else is offered again.
+     */
+    private void requireInTouch() {
+      boolean ownWork =
+          changes.stream()
+              .allMatch(
+                  c ->
+                      c instanceof Change.Flushes
+                          || c instanceof Change.Rewrite
+                          || c instanceof Change.Expire
+                          || c instanceof Change.Thin);
+      if (ownWork && !(context.owners().reachesStore() && self.equals(context.owners().self()))) {
+        throw Refusals.outOfTouch();
+      }
     }
 
     private void won(Head before, Draft.Next next, Blob written) {
