@@ -113,7 +113,7 @@ final class Incarnation {
   }
 
   boolean reachesStore() {
-    return pulse.landing();
+    return pulse.landing() && !context.life().over();
   }
 
   NodeStatus status() {
@@ -163,6 +163,7 @@ final class Incarnation {
             .mapToLong(table -> table.flusher().oldestInvisibleMs())
             .max()
             .orElse(0);
+    health.reportBusy(backlog.busy());
     health.report(
         checkpointer.progress(),
         ingest.tables().stream().anyMatch(table -> !table.buckets().isEmpty()),

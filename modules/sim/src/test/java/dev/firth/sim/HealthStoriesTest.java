@@ -39,7 +39,17 @@ class HealthStoriesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1300, 200", "1300, 20", "1000, 400", "700, 100", "400, 50", "1700, 300"})
+  @CsvSource({
+    "1300, 200",
+    "1300, 20",
+    "1000, 400",
+    "700, 100",
+    "400, 50",
+    "1700, 300",
+    "245, 47",
+    "150, 20",
+    "70, 10"
+  })
   void anOwnerThatStuttersIsReplacedInTime(long stoppedMs, long runningMs) {
     Story story = new Story(stoppedMs + runningMs, 1);
     Stream stream = story.stream(0);
@@ -144,6 +154,23 @@ class HealthStoriesTest {
   }
 
   @Stories
+  void anOwnerWhoseLogHasAHoleThatItCannotFillIsReplacedInTime(long seed) {
+    Story story = new Story(seed, 1);
+    Stream stream = story.stream(0);
+    story.keepTime();
+    story.write(stream);
+    Host old = story.owner(0);
+    List<String> keys = new ArrayList<>();
+    story.faults.cutFromStore(
+        Story.at(old, Step.SEGMENT).and(r -> keys.add(r.key()) && r.key().equals(keys.getFirst())),
+        false,
+        FOREVER);
+    story.writeFor(stream, 8_000);
+    assertThat(story.owner(0)).isNotSameAs(old);
+    story.end();
+  }
+
+  @Stories
   void nobodyIsDeposedWhenEveryonesDataPutsFail(long seed) {
     Story story = new Story(seed, 16);
     List<Stream> streams = streams(story, 3);
@@ -243,7 +270,8 @@ class HealthStoriesTest {
       story.world.run(3_000);
       long resumedMs = story.world.nowMs();
       story.until(() -> incarnations(host) > before && host.node().status().ready());
-      outMs.add(story.world.nowMs() - resumedMs);
+      // The stay ends at 30 s, and what joining adds to that varies.
+      outMs.add(Math.min(story.world.nowMs() - resumedMs, 30_000));
       story.world.run(1_000);
     }
 

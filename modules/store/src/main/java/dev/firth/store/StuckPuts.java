@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -46,6 +47,14 @@ public final class StuckPuts {
   /** For how long the oldest put has been overdue, whatever became of others like it. */
   public long longestMs() {
     return troubled.values().stream().mapToLong(p -> loop.nowMs() - p.sinceMs()).max().orElse(0);
+  }
+
+  /** When the oldest put under a prefix was found overdue, whatever became of others like it. */
+  public OptionalLong overdueSinceMs(String prefix) {
+    return troubled.values().stream()
+        .filter(put -> put.key().startsWith(prefix))
+        .mapToLong(Put::sinceMs)
+        .min();
   }
 
   public List<Stuck> kinds() {

@@ -162,6 +162,10 @@ public final class Backlog {
     idleCpu = 1 - busy;
   }
 
+  public double busy() {
+    return 1 - idleCpu;
+  }
+
   /**
    * Looks at the ages that admission goes by, so that a write need not.
    *

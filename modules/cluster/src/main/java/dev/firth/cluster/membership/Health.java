@@ -66,6 +66,11 @@ public final class Health {
     selfCheck.review(noCommitMs);
   }
 
+  /** Takes in the part of its CPU that this node has just needed, which explains some delays. */
+  public void reportBusy(double busy) {
+    stalls.setBusy(busy);
+  }
+
   /** Whether a node is on the roster, with nothing seen against it. */
   public boolean seemsWell(Member member) {
     return roster.contains(member) && !suspect(member);

@@ -72,14 +72,8 @@ final class SelfCheck {
     return storeCheck.cleared();
   }
 
-  /**
-   * One key may lie on a machine of the store that has stalled, and so may a whole log, which no
-   * heir could seal meanwhile. A stuck log also holds back no row that has been acknowledged.
-   */
+  /** One key alone may lie on a machine of the store that has stalled, and so gets longer. */
   private static long deadlineMs(StuckPuts.Stuck put) {
-    if (put.key().startsWith(Segment.PREFIX)) {
-      return put.sinceMs() + Timing.NO_COMMIT_MS;
-    }
     // A large put is overdue only after seconds, and its rows have been waiting meanwhile.
     long aloneMs = Math.min(put.sinceMs(), put.sentMs() + Timing.BEAT_MS) + 2 * Timing.HINDERED_MS;
     return put.keys() > 1 ? Math.min(aloneMs, put.sinceMs() + Timing.HINDERED_MS) : aloneMs;
@@ -92,10 +86,18 @@ final class SelfCheck {
     // While the store is down for everyone, giving way would only add a takeover to the recovery.
     long nowMs = context.loop().nowMs();
     long storeUpSinceMs = pulse.landingSinceMs();
-    for (StuckPuts.Stuck put : context.storage().stuckPuts().kinds()) {
-      // Where reads have failed too, the store check can tell whose fault that is.
+    // Where reads have failed too, the store check can tell whose fault that is.
+    long ownFaultSinceMs = Math.max(storeUpSinceMs, storeCheck.blindMs());
+    StuckPuts puts = context.storage().stuckPuts();
+    // A log is as stuck as its first segment, however many later ones land or hang.
+    long logSinceMs = puts.overdueSinceMs(Segment.PREFIX).orElse(nowMs);
+    if (nowMs - logSinceMs >= 2 * Timing.HINDERED_MS && logSinceMs > ownFaultSinceMs) {
+      return "it cannot write its log";
+    }
+    for (StuckPuts.Stuck put : puts.kinds()) {
       if (nowMs >= deadlineMs(put)
-          && put.sinceMs() > Math.max(storeUpSinceMs, storeCheck.blindMs())
+          && put.sinceMs() > ownFaultSinceMs
+          && !put.key().startsWith(Segment.PREFIX)
           && !StoredRoster.holds(put.key())) {
         return "it cannot write " + put.key();
       }

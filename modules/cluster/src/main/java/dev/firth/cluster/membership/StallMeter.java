@@ -4,15 +4,27 @@ import dev.firth.runtime.Loop;
 import java.util.ArrayDeque;
 import java.util.Queue;
 
-/** Measures how much time this process's loop has lately lost to stalls, whatever caused them. */
+/**
+ * Measures how much time this process's loop has lately lost to stalls, whatever their cause and
+ * rhythm. It sets timers at uneven intervals, and counts each interval whose timer is late as lost.
+ * So many short stalls count for as much as a few long ones.
+ */
 public final class StallMeter {
   private static final long TICK_MS = Timing.ROUND_MS / 2;
 
-  private record Stall(long endMs, long lengthMs) {}
+  /** The scheduler and the garbage collector delay even an idle node's timers by this much. */
+  private static final long JITTER_MS = 20;
+
+  private record Stall(long endMs, long lengthMs, long lateMs) {}
 
   private final Loop loop;
   private final Queue<Stall> stalls = new ArrayDeque<>();
   private long tickedMs;
+  private long dueMs;
+  private long ticks;
+
+  /** The delay that the node's own work explains. */
+  private long excusedMs = Timing.ROUND_MS;
 
   /** When it had last lost little. */
   private long fairMs;
@@ -20,7 +32,17 @@ public final class StallMeter {
   public StallMeter(Loop loop) {
     this.loop = loop;
     this.tickedMs = loop.nowMs();
+    this.dueMs = tickedMs;
     tick();
+  }
+
+  /**
+   * Takes in the part of its CPU that the node has just needed. A full node's timers are late by up
+   * to a trip to the store. A node that is late while its CPU is idle is being stopped.
+   */
+  void setBusy(double busy) {
+    excusedMs = Math.max(JITTER_MS, (long) (busy * Timing.ROUND_MS));
+    stalls.removeIf(stall -> stall.lateMs() <= excusedMs);
   }
 
   /** The time lost within {@link Timing#STALL_WINDOW_MS}. */
@@ -45,19 +67,22 @@ public final class StallMeter {
 
   private void tick() {
     fairMs = lostMs() < Timing.HINDERED_MS / 2 ? loop.nowMs() : fairMs;
-    loop.schedule(TICK_MS, this::tick);
+    // Steps of about the golden ratio spread the intervals evenly, and fall in with no rhythm.
+    long intervalMs = TICK_MS / 2 + ticks++ * 61 % TICK_MS;
+    tickedMs = loop.nowMs();
+    dueMs = tickedMs + intervalMs;
+    loop.schedule(intervalMs, this::tick);
   }
 
-  /**
-   * A delay shorter than a trip to the store hides behind one, and is what a busy node has. A long
-   * pause is capped, since it is the watchers' business and one alone is no stutter.
-   */
+  /** A long pause is capped, since it is the watchers' business and one alone is no stutter. */
   private void note() {
     long gapMs = loop.nowMs() - tickedMs;
-    tickedMs = loop.nowMs();
-    if (gapMs > TICK_MS + Timing.ROUND_MS) {
+    long lateMs = loop.nowMs() - dueMs;
+    if (lateMs > excusedMs) {
+      tickedMs = loop.nowMs();
+      dueMs = tickedMs;
       fairMs += Math.max(0, gapMs - Timing.SILENT_MS);
-      stalls.add(new Stall(tickedMs, Math.min(gapMs, Timing.SILENT_MS)));
+      stalls.add(new Stall(tickedMs, Math.min(gapMs, Timing.SILENT_MS), lateMs));
     }
   }
 }

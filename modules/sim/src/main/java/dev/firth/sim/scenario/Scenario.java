@@ -61,6 +61,10 @@ public enum Scenario {
               Troubles.stutter(
                   trial, trial.committerOf(trial.hottest().table), 1_300, 200, 27_000))),
 
+  /** An owner stops for 190 ms and runs for 12, so that no one stall is long. */
+  QUICK_STUTTER(
+      ordinary(trial -> Troubles.stutter(trial, trial.ownerOf(trial.hottest()), 190, 12, 27_000))),
+
   /** Three nodes are paused, 2.8 s apart. */
   THREE_PAUSES(
       ordinary(
@@ -84,6 +88,9 @@ public enum Scenario {
   /** A node's puts of data files fail, and nothing else does. */
   DATA_PUTS(
       ordinary(trial -> Troubles.failDataPuts(trial, trial.ownerOf(trial.hottest()), 30_000))),
+
+  /** One segment of a node's log never lands, while those after it do. */
+  LOG_HOLE(ordinary(trial -> Troubles.failSegment(trial, trial.ownerOf(trial.hottest()), 30_000))),
 
   /** With 3,000 tables and one store process, six of 18 nodes are cut from the store. */
   STORE_CUT(

@@ -1,7 +1,10 @@
 package dev.firth.sim.scenario;
 
 import dev.firth.sim.faults.Faults;
+import dev.firth.sim.faults.Step;
 import dev.firth.sim.world.Host;
+import java.util.HashSet;
+import java.util.Set;
 
 /** The faults that scenarios and seeds with costs share. Each returns at once. */
 final class Troubles {
@@ -31,6 +34,20 @@ final class Troubles {
     trial
         .strike(host, "is cut from the store")
         .cutFromStore(request -> request.from() == host, false, ms);
+  }
+
+  /** Every put of the next segment of its log fails. */
+  static void failSegment(Trial trial, Host host, long ms) {
+    Set<String> first = new HashSet<>();
+    trial
+        .strike(host, "cannot put one segment")
+        .cutFromStore(
+            request ->
+                request.from() == host
+                    && Step.of(request) == Step.SEGMENT
+                    && (first.isEmpty() ? first.add(request.key()) : first.contains(request.key())),
+            false,
+            ms);
   }
 
   /** Its heartbeats, its log and its reads go on working. */
