@@ -86,6 +86,7 @@ final class ServeCommand implements Callable<Integer> {
     store.followEnvironment(System.getenv());
     ServerSettings settings = settings();
     S3Settings s3 = store.settings(location);
+    CompilerDirectives.install();
     NodeServer server = new NodeServer(settings, threads -> new S3Store(s3, threads));
     server.start();
     NodeSettings node = settings.node();
