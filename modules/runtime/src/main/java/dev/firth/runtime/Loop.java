@@ -67,6 +67,14 @@ public interface Loop extends Executor {
     return 0;
   }
 
+  /**
+   * What the last call of {@link #busy} found, with the kernel's work for the node's packets
+   * counted as the node's. Unlike that figure, this one rises in proportion to the load.
+   */
+  default double utilization() {
+    return 0;
+  }
+
   default CompletableFuture<Void> sleep(long delayMs) {
     CompletableFuture<Void> done = new CompletableFuture<>();
     schedule(delayMs, () -> done.complete(null));

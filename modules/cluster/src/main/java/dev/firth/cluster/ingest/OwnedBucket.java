@@ -48,6 +48,7 @@ public final class OwnedBucket {
   final Line asks = new Line(this);
 
   private long nextOffset;
+  private long takenCost;
   private int heldCount;
   private boolean accepting = true;
 
@@ -203,7 +204,9 @@ public final class OwnedBucket {
     taken.add(share.place().ticket());
     nextOffset += rowCount;
     bytes.add(length);
-    load.add(length + FlowLimits.SHARE_COST + filesCost);
+    long cost = length + FlowLimits.SHARE_COST + filesCost;
+    load.add(cost);
+    takenCost += cost;
     table.log().answer(ack(offset, rowCount, false), callback);
   }
 
@@ -350,6 +353,11 @@ public final class OwnedBucket {
   /** The work that the bucket brings, in bytes a second or their equivalent. */
   public long load() {
     return load.perSecond();
+  }
+
+  /** The cost of all that the bucket has taken on this node. */
+  public long takenCost() {
+    return takenCost;
   }
 
   /** The cost of all that senders are waiting to send to the bucket. */

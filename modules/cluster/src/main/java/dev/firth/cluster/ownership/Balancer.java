@@ -1,36 +1,40 @@
 package dev.firth.cluster.ownership;
 
-import static java.util.Comparator.comparingDouble;
-import static java.util.Comparator.comparingLong;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.cluster.Context;
 import dev.firth.cluster.Member;
-import dev.firth.cluster.Usage;
 import dev.firth.cluster.ingest.Ingest;
 import dev.firth.cluster.ingest.OwnedBucket;
 import dev.firth.cluster.membership.Health;
+import dev.firth.cluster.ownership.Capacity.Report;
+import dev.firth.cluster.ownership.Shedding.Need;
 import dev.firth.runtime.Futures;
-import dev.firth.wire.Timeouts;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
+import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Sheds load from this node when it is clearly fuller than a sample of the others. Each node
- * decides only for itself. A move must leave its target emptier than the source was, by a margin,
- * and what has just moved stays put, so buckets do not flap.
+ * Decides when this node gives buckets away: at once if it is offered more than it can carry, at
+ * leisure if it is clearly fuller than others, and all of them if the cluster has long not needed
+ * it. Each node decides only for itself.
  */
 public final class Balancer {
-  private static final long PAUSE_MS = 1_500;
-  private static final int SAMPLE = 8;
-  private static final double TOLERANCE = 1.15;
+  private static final long LOOK_MS = 1_000;
+
+  /** How often a node that copes compares itself with others, if it has reason to. */
+  private static final long SURVEY_MS = 3_000;
+
+  /** How old the list of nodes that would help with a rescue may grow. */
+  private static final long HELPERS_MS = 15_000;
+
+  /** Enough to find room among lumpy loads, and a fast machine. */
+  private static final int SAMPLE = 16;
+
+  private static final int HELPERS = 4;
 
   /**
    * Once nothing has changed for a while, a node near the tolerance is not to cross it by chance.
@@ -42,252 +46,231 @@ public final class Balancer {
   /** Below this load, about a hundred small writes a second, balance is not worth a move. */
   private static final long MIN_LOAD = 1_000_000;
 
-  /** How long a bucket's load is measured before it may move. */
+  /** How long a bucket stays after a handoff, so that its writers have found it and caught up. */
   private static final long SETTLE_MS = 5_000;
 
-  /** The time in which a node should work off what it holds back: a third of the 15 s. */
-  private static final long CATCH_UP_S = Timeouts.HANDOFF_MS / 3_000;
-
   /** A handoff's backlog appears at one look, and may still be arriving at the next. */
-  private static final int LOSING_LOOKS = 3;
+  private static final int TREND_LOOKS = 3;
 
-  /** Buckets that move together. See {@link Placement#group}. */
-  private record Unit(List<OwnedBucket> buckets, long load) {
-    Unit(List<OwnedBucket> buckets) {
-      // A full node's load shows only what it can take. The rest is waiting.
-      this(
-          buckets, buckets.stream().mapToLong(b -> b.load() + b.heldBackCost() / CATCH_UP_S).sum());
-    }
-  }
+  /** An owner that is emptier than this is mostly paying for being one. */
+  private static final double LIGHT = 0.2;
 
-  /** This node and some others, emptiest first, and how full they would all be if even. */
-  private record Survey(Capacity own, List<Capacity> others, double even) {
-    static Survey of(List<Capacity> ownFirst) {
-      double load = ownFirst.stream().mapToLong(Capacity::load).sum();
-      return new Survey(
-          ownFirst.getFirst(),
-          ownFirst.stream().skip(1).sorted(comparingDouble(node -> node.fullness(0))).toList(),
-          load / ownFirst.stream().mapToDouble(Capacity::most).sum());
-    }
+  /** Nodes are packed no fuller than this, so that their load can double before they shed. */
+  private static final double PACKED = Capacity.HIGH / 2;
 
-    double meanOwnedLoad() {
-      return Stream.concat(Stream.of(own), others.stream())
-          .mapToLong(Capacity::ownedLoad)
-          .average()
-          .orElseThrow();
-    }
-
-    long fairLoad(Capacity node) {
-      return (long) (even * node.most());
-    }
-  }
+  /** A lull is not to shrink the cluster, since growing again makes writers wait. */
+  private static final long LIGHT_MS = 300_000;
 
   private final Context context;
   private final Ingest ingest;
   private final Health health;
   private final Mover mover;
+  private final Offers offers;
+  private final Demand demand;
+
+  /** The node's backlog at the last few looks, oldest first. */
+  private final ArrayDeque<Long> backlogs = new ArrayDeque<>();
+
+  private int busyLooks;
+  private boolean surveying;
+  private long surveyedMs;
   private long lastLoad;
-  private boolean moving;
-  private long heldBack;
-
-  /** How many recent looks have found a backlog that had not clearly shrunk. */
-  private int losingLooks;
-
   private List<Integer> lastCounts = List.of();
   private long changedAtMs;
+  private long neededAtMs;
 
   public Balancer(Context context, Ingest ingest, Health health, Mover mover) {
     this.context = context;
     this.ingest = ingest;
     this.health = health;
     this.mover = mover;
+    this.offers = mover.offers();
+    this.demand = offers.demand();
   }
 
   public void start() {
-    long pauseMs = PAUSE_MS + context.loop().random().nextLong(PAUSE_MS);
-    context.life().every(pauseMs, () -> Futures.logFailure(look(), "Balancing"));
+    neededAtMs = context.loop().nowMs();
+    surveyedMs = neededAtMs - context.loop().random().nextLong(HELPERS_MS);
+    context.life().every(LOOK_MS, this::look);
   }
 
-  private CompletableFuture<Void> look() {
-    boolean steady = Math.abs(ingest.load() - lastLoad) <= lastLoad * (TOLERANCE - 1);
-    lastLoad = ingest.load();
-    long before = heldBack;
-    heldBack = ingest.buckets().stream().mapToLong(OwnedBucket::heldBackCost).sum();
-    boolean losing = heldBack > ingest.load() / 4 && heldBack * TOLERANCE > before;
-    losingLooks = losing ? losingLooks + 1 : heldBack == 0 ? 0 : losingLooks / 2;
-    List<Integer> counts = List.of(health.healthy().size(), ingest.buckets().size());
+  private void look() {
+    long nowMs = context.loop().nowMs();
+    Report report = demand.report();
+    Capacity own = Capacity.of(List.of(report)).getFirst();
+    double fullness = own.fullness(0);
+    backlogs.addLast(demand.backlog());
+    if (backlogs.size() > TREND_LOOKS) {
+      backlogs.removeFirst();
+    }
+    busyLooks = ingest.shortOfRoom() && !givenWithin(SETTLE_MS) ? busyLooks + 1 : 0;
+    neededAtMs = report.load() == 0 || fullness > LIGHT ? nowMs : neededAtMs;
+    if (surveying || report.load() == 0 || ingest.draining()) {
+      return;
+    }
+    List<Member> healthy = health.healthy();
+    boolean keepSpares = Placement.keepsSpares(healthy.size());
+    boolean loaded = report.load() >= MIN_LOAD / context.loop().scale();
+    boolean mayBeUneven =
+        loaded && (!keepSpares || (fullness > Capacity.HIGH && !givenWithin(REST_MS)));
+    long sinceMs = nowMs - surveyedMs;
+    if ((loaded && need(own) != null)
+        || ((mayBeUneven || ingest.shortOfRoom()) && sinceMs >= SURVEY_MS)
+        || (loaded && sinceMs >= HELPERS_MS)) {
+      boolean steady = steady(report, healthy.size());
+      survey(
+          Placement.candidates(healthy, context.self(), SAMPLE, context.loop().random()),
+          nodes ->
+              balance(
+                  nodes,
+                  loaded ? need(nodes.getFirst()) : null,
+                  mayBeUneven && steady,
+                  keepSpares));
+    } else if (keepSpares && nowMs - neededAtMs > LIGHT_MS && sinceMs >= SURVEY_MS) {
+      survey(
+          Placement.seniors(healthy, context.self(), SAMPLE, context.loop().random()),
+          this::standDown);
+    }
+  }
+
+  private @Nullable Need need(Capacity own) {
+    boolean losing =
+        backlogs.size() == TREND_LOOKS
+            && backlogs.getFirst() > own.load() / 4
+            && backlogs.getLast() * Shedding.TOLERANCE > backlogs.getFirst();
+    boolean full = own.fullness(0) > Capacity.FULL || saturated(own);
+    return losing ? Need.LOSING : full ? Need.FULL : null;
+  }
+
+  /**
+   * Whether the node's own load has been taking all its CPU. What it cannot even read is in no
+   * backlog that it knows of.
+   */
+  private boolean saturated(Capacity own) {
+    return busyLooks >= TREND_LOOKS && own.fullness(0) > Capacity.HIGH;
+  }
+
+  /** A node that has just been given buckets is busy with their backlog. */
+  private boolean givenWithin(long ms) {
+    long nowMs = context.loop().nowMs();
+    return ingest.buckets().stream().anyMatch(bucket -> nowMs - bucket.adoptedMs() < ms);
+  }
+
+  /**
+   * While load climbs, each node seems the fullest. One that is catching up is left to do so, since
+   * a move would only add a backlog.
+   */
+  private boolean steady(Report report, int nodes) {
+    boolean steady = Math.abs(report.load() - lastLoad) <= lastLoad * (Shedding.TOLERANCE - 1);
+    lastLoad = report.load();
+    List<Integer> counts = List.of(nodes, ingest.buckets().size());
     if (!steady || !counts.equals(lastCounts)) {
       lastCounts = counts;
       changedAtMs = context.loop().nowMs();
     }
-    if (ingest.load() < MIN_LOAD / context.loop().scale() || ingest.draining()) {
-      return Futures.done();
-    }
-    // The others' figures are a second older than ours, so while load climbs each seems the
-    // fullest. A node that is catching up is left to do so: a move would only add a backlog.
-    boolean mayMove = overloaded() || (steady && heldBack == 0 && !health.recovering());
-    return health.sample(SAMPLE).thenCompose(peers -> act(peers, mayMove));
+    return steady && demand.backlog() == 0 && !health.recovering();
   }
 
-  /** Whether the node is falling behind, or has for some time had no room for a burst. */
-  private boolean overloaded() {
-    return fallingBehind() || (heldBack == 0 && ingest.usage().busy() > Usage.FULL);
+  private interface Step {
+    CompletableFuture<Void> take(List<Capacity> ownFirst);
   }
 
-  /** A backlog of seconds of the node's whole load will not go in time, whatever its trend. */
-  private boolean fallingBehind() {
-    return losingLooks >= LOSING_LOOKS || heldBack > 2 * ingest.load();
+  private void survey(List<Member> members, Step then) {
+    surveying = true;
+    surveyedMs = context.loop().nowMs();
+    Futures.logFailure(
+        offers
+            .survey(members)
+            .thenApply(all -> Stream.concat(Stream.of(demand.report()), all.stream()).toList())
+            .thenCompose(all -> all.size() == 1 ? Futures.done() : then.take(Capacity.of(all)))
+            .whenComplete((_, _) -> surveying = false),
+        "Balancing");
   }
 
-  private CompletableFuture<Void> act(List<Health.Peer> peers, boolean mayMove) {
-    Stream<Capacity.Report> own =
-        Stream.of(new Capacity.Report(context.self(), ingest.load(), ingest.usage()));
-    Survey survey =
-        Survey.of(
-            Capacity.of(Stream.concat(own, peers.stream().map(Capacity.Report::of)).toList()));
+  private CompletableFuture<Void> balance(
+      List<Capacity> nodes, @Nullable Need need, boolean mayBeUneven, boolean keepSpares) {
+    List<Capacity> others =
+        nodes.stream().skip(1).filter(node -> !node.report().pressed()).toList();
     ingest
         .backlog()
         .sharedFlushes()
         .setHelpers(
-            survey.others().stream()
-                .filter(node -> node.fullness(0) < Usage.SHORT_OF_ROOM)
-                .limit(SAMPLE / 2)
+            others.stream()
+                .filter(node -> node.fullness(0) < Capacity.HIGH)
+                // A spare would be slow at first, and would stay a spare for less.
+                .sorted(Comparator.comparing(Capacity::spare).thenComparing(n -> n.fullness(0)))
+                .limit(HELPERS)
                 .map(Capacity::member)
                 .toList());
-    if (!mayMove || moving || peers.isEmpty()) {
+    if (need == null && !(mayBeUneven && uneven(nodes, keepSpares))) {
       return Futures.done();
     }
-    moving = true;
-    return Futures.done().thenCompose(_ -> shed(survey)).whenComplete((_, _) -> moving = false);
+    Shedding shedding = new Shedding(nodes, need == null ? Need.UNEVEN : need, keepSpares);
+    List<Packing.Target> plan = shedding.plan(movable());
+    return Futures.each(plan, target -> give(target, shedding.ceiling(), "had more room"));
   }
 
-  private CompletableFuture<Void> shed(Survey survey) {
-    long own = survey.own().load();
-    long fair = survey.fairLoad(survey.own());
-    boolean starved = survey.others().getFirst().fullness(0) < survey.even() / 2;
+  private boolean uneven(List<Capacity> nodes, boolean keepSpares) {
+    double even = Capacity.even(nodes, 0);
+    boolean starved = nodes.stream().anyMatch(node -> node.fullness(0) < even / 2);
     boolean atRest = context.loop().nowMs() - changedAtMs > REST_MS;
-    double tolerance = starved ? 1.05 : atRest ? TOLERANCE_AT_REST : TOLERANCE;
-    // CPU figures are noisy, and a move stops its buckets for a second or two. So a node that copes
-    // sheds only if its load alone says the same.
-    boolean uneven =
-        own > fair * tolerance
-            && (overloaded() || ingest.load() > survey.meanOwnedLoad() * tolerance);
-    if (!uneven && !fallingBehind()) {
-      return Futures.done();
-    }
-    List<Unit> units = units(fair);
-    List<CompletableFuture<Void>> moves = new ArrayList<>();
-    // A little past even is allowed, since units are lumpy, but never up to our own fullness.
-    double fullest =
-        Math.min(survey.even() * 13 / 12, (survey.own().fullness(0) + survey.even()) / 2);
-    long excess = Math.max(0, own - fair);
-    if (fallingBehind()) {
-      // With senders waiting, any room is better than none.
-      excess += heldBack / CATCH_UP_S;
-      fullest = (Usage.SHORT_OF_ROOM + Usage.FULL) / 2;
-    } else {
-      // Among nodes that are all nearly full, moves would only add their backlogs.
-      fullest = Math.min(fullest, Usage.SHORT_OF_ROOM);
-    }
-    for (Capacity peer : survey.others()) {
-      long ceiling = (long) (fullest * peer.most());
-      long ownedCeiling = ceiling - peer.otherLoad();
-      long room =
-          Math.min(ceiling - peer.load(), Mover.largestStep(peer.ownedLoad(), ownedCeiling));
-      Unit parcel = take(units, Math.min(excess + fair / 24, room), fair / 50);
-      excess -= parcel.load();
-      if (parcel.load() > 0) {
-        moves.add(give(parcel, peer.member(), ownedCeiling, 0));
-      }
-    }
-    if (moves.isEmpty()
-        ? own > fair * TOLERANCE || fallingBehind()
-        : losingLooks > 2 * LOSING_LOOKS) {
-      moves.add(moveHotBucket(survey));
-    }
-    return Futures.each(moves, move -> move);
+    double tolerance = starved ? 1.05 : atRest ? TOLERANCE_AT_REST : Shedding.TOLERANCE;
+    double meanLoad = nodes.stream().mapToLong(node -> node.report().load()).average().orElse(0);
+    Capacity own = nodes.getFirst();
+    // CPU figures are noisy, and a move stops its buckets for a second or two. So a node with room
+    // to spare sheds only if its load alone says the same.
+    return own.fullness(0) > even * tolerance
+        && (keepSpares || own.report().load() > meanLoad * tolerance);
   }
 
-  /**
-   * Moves a bucket that no peer has room for, to a peer that will then shed its light ones. That is
-   * done to part two hot buckets, or to give one that fills this machine a faster one.
-   */
-  private CompletableFuture<Void> moveHotBucket(Survey survey) {
-    long fair = survey.fairLoad(survey.own());
-    long lightLoad = fair / 4;
-    List<OwnedBucket> hot =
-        movable().stream()
-            .filter(bucket -> bucket.load() >= lightLoad)
-            .sorted(comparingLong(OwnedBucket::load))
-            .toList();
-    if (new Unit(hot).load() <= fair * TOLERANCE) {
+  /** Becomes a spare, if owners that come before this one have room for all its buckets. */
+  private CompletableFuture<Void> standDown(List<Capacity> nodes) {
+    Packing packing =
+        Packing.forMoves(nodes.stream().skip(1).filter(n -> !n.spare()).toList(), true);
+    List<BucketLoad> all = movable().stream().map(Shedding.Movable::bucket).toList();
+    if (!BucketLoad.groups(all).stream().allMatch(group -> packing.place(group, PACKED))) {
+      neededAtMs = context.loop().nowMs() - LIGHT_MS + HELPERS_MS;
       return Futures.done();
     }
-    Unit lightest = new Unit(List.of(hot.getFirst()));
-    List<Capacity> others = survey.others();
-    if (hot.size() > 1) {
-      Capacity peer = others.get(context.loop().random().nextInt(others.size()));
-      return give(lightest, peer.member(), survey.fairLoad(peer), lightLoad);
-    }
-    Capacity fastest = Collections.max(others, comparingDouble(Capacity::most));
-    // A move adds seconds to the backlog, so a node that is gaining on it keeps the bucket.
-    boolean worthIt =
-        losingLooks > LOSING_LOOKS && fastest.most() > survey.own().most() * TOLERANCE;
-    return worthIt
-        ? give(lightest, fastest.member(), lightest.load() + fair / 2, lightLoad)
-        : Futures.done();
+    return Futures.each(packing.parcels(), to -> give(to, PACKED, "could do this node's work too"));
   }
 
   /** A node that shares do not reach has the least load of all, and would accept every offer. */
-  private CompletableFuture<Void> give(Unit parcel, Member to, long ceiling, long lightLoad) {
+  private CompletableFuture<Void> give(Packing.Target target, double ceiling, String cause) {
+    Member to = target.node.member();
+    List<BucketLoad.Key> keys = target.buckets.stream().map(BucketLoad::key).toList();
     return context
         .peers()
         .canForward(to.url())
         .thenCompose(
             can ->
-                can ? mover.offer(to, parcel.load(), ceiling, lightLoad) : completedFuture(false))
-        .thenCompose(willing -> willing ? mover.moveOnTicks(parcel.buckets(), to) : Futures.done());
+                can
+                    ? offers.reserve(target.node.report(), target.buckets, target.slack(ceiling))
+                    : completedFuture(new Offers.Reply(false, null)))
+        .thenCompose(
+            reply ->
+                reply.accepted()
+                    ? mover.moveOnTicks(
+                        ingest.buckets().stream()
+                            .filter(b -> keys.contains(BucketLoad.Key.of(b)))
+                            .toList(),
+                        to,
+                        to.name() + " " + cause)
+                    : Futures.done());
   }
 
-  /** Removes the heaviest units that fit the room, leaving those too light to be worth a move. */
-  private static Unit take(List<Unit> heaviestFirst, long room, long minLoad) {
-    List<OwnedBucket> taken = new ArrayList<>();
-    long left = room;
-    for (Iterator<Unit> units = heaviestFirst.iterator(); units.hasNext() && left >= minLoad; ) {
-      Unit unit = units.next();
-      if (unit.load() <= left && unit.load() >= minLoad / 4) {
-        taken.addAll(unit.buckets());
-        left -= unit.load();
-        units.remove();
-      }
-    }
-    return new Unit(taken);
-  }
-
-  private List<OwnedBucket> movable() {
+  private List<Shedding.Movable> movable() {
     long nowMs = context.loop().nowMs();
     return ingest.buckets().stream()
         .filter(bucket -> bucket.accepting() && nowMs - bucket.adoptedMs() >= SETTLE_MS)
+        .map(this::describe)
         .toList();
   }
 
-  /**
-   * What may move, heaviest first. Splitting a unit makes its robots' writes take a detour, so only
-   * a node that is overloaded splits one, and only if a peer is unlikely to have room for it.
-   */
-  private List<Unit> units(long fair) {
-    Map<Object, List<OwnedBucket>> groups = new LinkedHashMap<>();
-    for (OwnedBucket bucket : movable()) {
-      groups.computeIfAbsent(Placement.group(bucket), _ -> new ArrayList<>()).add(bucket);
-    }
-    return groups.values().stream()
-        .map(Unit::new)
-        .flatMap(
-            unit ->
-                overloaded() && unit.load() > fair / SAMPLE
-                    ? unit.buckets().stream().map(bucket -> new Unit(List.of(bucket)))
-                    : Stream.of(unit))
-        .sorted(comparingLong(Unit::load).reversed())
-        .collect(Collectors.toCollection(ArrayList::new));
+  private Shedding.Movable describe(OwnedBucket bucket) {
+    BucketLoad load = demand.of(bucket);
+    boolean measured =
+        context.loop().nowMs() - bucket.adoptedMs() >= Demand.ARRIVAL_MS + TREND_LOOKS * LOOK_MS;
+    return new Shedding.Movable(load, demand.backlog(bucket) > load.load(), measured);
   }
 }

@@ -32,8 +32,6 @@ import java.util.stream.IntStream;
  * this node's. So no bucket depends on anyone having seen an event: a write is enough to revive it.
  */
 public final class Directory {
-  private record Key(TableRef table, int bucket) {}
-
   private final Context context;
   private final KnownTables tables;
   private final Ingest ingest;
@@ -42,7 +40,9 @@ public final class Directory {
   private final BucketRecords records;
   private final Adoption adoption;
   private final News news;
-  private final Map<Key, CompletableFuture<Read>> locating = new HashMap<>();
+  private final Offers offers;
+  private final Successors successors;
+  private final Map<BucketLoad.Key, CompletableFuture<Read>> locating = new HashMap<>();
   private final Map<News.Change, CompletableFuture<Void>> adopting = new HashMap<>();
 
   /** What the sealed incarnations that this node is taking over have left. */
@@ -60,6 +60,8 @@ public final class Directory {
     this.health = health;
     this.records = new BucketRecords(context);
     this.adoption = new Adoption(context, ingest, records);
+    this.offers = new Offers(context, ingest, health);
+    this.successors = new Successors(context, health, offers);
     this.states =
         new SharedReads<>(
             id -> NodeRecord.read(context.storage(), id).thenApply(r -> r.value().state()));
@@ -78,7 +80,7 @@ public final class Directory {
   public CompletableFuture<Read> locate(TableRef table, int bucket) {
     return shared(
         locating,
-        new Key(table, bucket),
+        new BucketLoad.Key(table, bucket),
         () ->
             Futures.both(
                 tables.find(table),
@@ -154,6 +156,14 @@ public final class Directory {
   /** The listener hears of each table in which a bucket is found closed for a doubling. */
   void onClosed(Consumer<TableRef> listener) {
     onClosed = listener;
+  }
+
+  Offers offers() {
+    return offers;
+  }
+
+  Successors successors() {
+    return successors;
   }
 
   BucketRecords records() {

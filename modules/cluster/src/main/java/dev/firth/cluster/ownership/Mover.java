@@ -1,7 +1,5 @@
 package dev.firth.cluster.ownership;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import dev.firth.cluster.Context;
 import dev.firth.cluster.Counters;
 import dev.firth.cluster.KnownTable;
@@ -13,7 +11,6 @@ import dev.firth.cluster.ingest.OwnedTable;
 import dev.firth.cluster.membership.Health;
 import dev.firth.ids.IdSnapshot;
 import dev.firth.runtime.Futures;
-import dev.firth.runtime.Json;
 import dev.firth.tables.Ticks;
 import dev.firth.wire.TableRef;
 import java.util.ArrayList;
@@ -31,22 +28,8 @@ import org.slf4j.LoggerFactory;
 public final class Mover {
   private static final Logger LOG = LoggerFactory.getLogger(Mover.class);
 
-  private static final String OFFER = "offer";
-  private static final long OFFER_TIMEOUT_MS = 1_000;
-
   /** Long enough for the last writes to become durable. */
   private static final long BEFORE_TICK_MS = 300;
-
-  /** For how long load that was promised may not yet show in the measured rate. */
-  private static final long PROMISE_MS = 6_000;
-
-  /**
-   * Asks an incarnation to take on load.
-   *
-   * @param ceiling the load past which it should say no
-   * @param lightLoad its buckets that are lighter than this do not count, as it can pass them on
-   */
-  record Offer(String incarnation, long load, long ceiling, long lightLoad) {}
 
   /** Replaces the record of a bucket whose rows are committed and whose write IDs are stored. */
   private interface Swap {
@@ -55,36 +38,28 @@ public final class Mover {
 
   private final Context context;
   private final Ingest ingest;
-  private final Health health;
   private final Directory directory;
   private CompletableFuture<Void> allMoves = Futures.done();
-  private long promised;
 
   public Mover(Context context, Ingest ingest, Health health, Directory directory) {
     this.context = context;
     this.ingest = ingest;
-    this.health = health;
     this.directory = directory;
-    context.peers().serve(OFFER, request -> completedFuture(Json.write(consider(request))));
   }
 
   /** Hands every bucket to nodes that answer, or leaves it without an owner if none does. */
   public CompletableFuture<Void> drain() {
     ingest.startDraining();
-    List<Successors.Bucket> loads = ingest.buckets().stream().map(Mover::describe).toList();
-    return Successors.plan(health, context.self(), loads)
+    return directory
+        .successors()
+        .ofOwn(ingest.buckets().stream().map(offers().demand()::of).toList())
         .thenCompose(
             plan -> move(ingest.buckets(), bucket -> successor(bucket, plan), "it was drained"))
         .thenCompose(_ -> allMoves);
   }
 
-  /** Whether the member is up and will take this much more load. */
-  CompletableFuture<Boolean> offer(Member member, long load, long ceiling, long lightLoad) {
-    byte[] request = Json.write(new Offer(member.id(), load, ceiling, lightLoad));
-    return context
-        .peers()
-        .call(member.url(), OFFER, request, OFFER_TIMEOUT_MS)
-        .handle((answer, error) -> error == null && Json.read(answer, Boolean.class));
+  Offers offers() {
+    return directory.offers();
   }
 
   CompletableFuture<Void> move(
@@ -149,10 +124,10 @@ public final class Mover {
   }
 
   /**
-   * Hands buckets to a node with more room. Those of a spread table stop just before its tick: the
-   * version that they must wait for is then made anyway, and its other owners flush no more often.
+   * Hands buckets to another node. Those of a spread table stop just before its tick: the version
+   * that they must wait for is then made anyway, and its other owners flush no more often.
    */
-  CompletableFuture<Void> moveOnTicks(List<OwnedBucket> buckets, Member to) {
+  CompletableFuture<Void> moveOnTicks(List<OwnedBucket> buckets, Member to, String cause) {
     long nowMs = context.loop().wallMs();
     Map<Long, List<OwnedBucket>> byDelayMs = new TreeMap<>();
     for (OwnedBucket bucket : buckets) {
@@ -169,8 +144,7 @@ public final class Mover {
             context
                 .loop()
                 .sleep(due.getKey())
-                .thenCompose(
-                    _ -> move(due.getValue(), _ -> Optional.of(to), to.name() + " had more room")));
+                .thenCompose(_ -> move(due.getValue(), _ -> Optional.of(to), cause)));
   }
 
   private CompletableFuture<Void> committed(OwnedTable table) {
@@ -188,44 +162,10 @@ public final class Mover {
             });
   }
 
-  private static Successors.Bucket describe(OwnedBucket bucket) {
-    return new Successors.Bucket(
-        bucket.table().known().ref(), bucket.number(), Placement.group(bucket), bucket.load());
-  }
-
-  private static Optional<Member> successor(OwnedBucket bucket, Successors plan) {
-    KnownTable table = bucket.table().known();
-    return plan.of(table.ref(), table.buckets(), bucket.number());
-  }
-
-  /**
-   * The most that a node takes on at once. One with little load may be cold, and has not shown its
-   * speed, so it starts with a quarter of what it should carry, and then at most doubles.
-   */
-  static long largestStep(long load, long ceiling) {
-    return Math.max(load, ceiling / 4);
-  }
-
-  private boolean consider(byte[] request) {
-    Offer offer = Json.read(request, Offer.class);
-    long kept =
-        ingest.buckets().stream()
-            .mapToLong(OwnedBucket::load)
-            .filter(load -> load >= offer.lightLoad())
-            .sum();
-    boolean willing =
-        offer.incarnation().equals(context.self().id())
-            && !context.life().over()
-            && !ingest.draining()
-            && !ingest.shortOfRoom()
-            && kept + promised + offer.load() <= offer.ceiling()
-            && (offer.lightLoad() > 0
-                || promised + offer.load() <= largestStep(kept, offer.ceiling()));
-    if (willing) {
-      promised += offer.load();
-      context.life().after(PROMISE_MS, () -> promised -= offer.load());
-    }
-    return willing;
+  /** A bucket that has come since the plan was made goes with any other. */
+  private static Optional<Member> successor(OwnedBucket bucket, Map<BucketLoad.Key, Member> plan) {
+    return Optional.ofNullable(plan.get(BucketLoad.Key.of(bucket)))
+        .or(() -> plan.values().stream().findAny());
   }
 
   private void report(int buckets, String cause, long tookMs) {

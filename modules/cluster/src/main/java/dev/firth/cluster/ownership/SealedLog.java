@@ -47,7 +47,7 @@ final class SealedLog {
   private final long sealedMs;
   private final String cause;
   private final Map<TableRef, Phase> phases = new HashMap<>();
-  private final CompletableFuture<Successors> successors;
+  private final CompletableFuture<Map<BucketLoad.Key, Member>> successors;
   private final List<TableRef> untold = new ArrayList<>();
   private ReadAhead source;
   private ReadAhead.Contents contents;
@@ -72,11 +72,9 @@ final class SealedLog {
     this.cause = cause;
     contents.tables().forEach(table -> phases.put(table.ref(), Phase.WAITING));
     tools.directory().sealed(dead, contents.tables());
-    List<Successors.Bucket> logged =
-        contents.tables().stream().flatMap(TableRecovery::costs).toList();
+    List<BucketLoad> logged = contents.tables().stream().flatMap(TableRecovery::costs).toList();
     this.successors =
-        Successors.plan(
-            tools.health(), dead, Successors.apportion(contents.progress().load(), logged));
+        tools.directory().successors().ofDead(dead, contents.progress().load(), logged);
   }
 
   long end() {
@@ -207,9 +205,7 @@ final class SealedLog {
               .formatted(read.bucket(), read.table(), committed, ids.through()));
     }
     Member next =
-        successors
-            .join()
-            .of(read.table(), head.layout().buckets(), read.bucket())
+        Optional.ofNullable(successors.join().get(new BucketLoad.Key(read.table(), read.bucket())))
             .filter(tools.health()::seemsWell)
             .orElseGet(() -> directory.place(read, head.layout().buckets()));
     return directory.records().handOver(read, next, ids);

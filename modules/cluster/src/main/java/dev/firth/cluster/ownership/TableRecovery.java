@@ -59,14 +59,13 @@ record TableRecovery(
   }
 
   /** The buckets, each with the cost of its shares in the log. */
-  Stream<Successors.Bucket> costs() {
+  Stream<BucketLoad> costs() {
     return entries.entrySet().stream()
         .map(
             bucket ->
-                new Successors.Bucket(
-                    ref,
-                    bucket.getKey(),
-                    Placement.group(ref, bucketCount, bucket.getKey()),
+                new BucketLoad(
+                    new BucketLoad.Key(ref, bucket.getKey()),
+                    bucketCount,
                     bucket.getValue().stream()
                         .mapToLong(e -> (long) e.length() + FlowLimits.SHARE_COST)
                         .sum()));

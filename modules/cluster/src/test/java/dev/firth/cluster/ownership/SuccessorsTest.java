@@ -1,59 +1,48 @@
 package dev.firth.cluster.ownership;
 
+import static dev.firth.cluster.ownership.Surveys.group;
+import static dev.firth.cluster.ownership.Surveys.node;
+import static dev.firth.cluster.ownership.Surveys.owners;
+import static dev.firth.cluster.ownership.Surveys.spare;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.firth.cluster.Member;
-import dev.firth.cluster.Usage;
-import dev.firth.wire.TableName;
-import dev.firth.wire.TableRef;
 import java.util.List;
-import java.util.UUID;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class SuccessorsTest {
-  private static final int BUCKETS = 64;
-  private static final long MB = 1_000_000;
-
   @Test
   void aHotBucketGoesToTheFastMachineThoughASlowOneHasLessLoad() {
-    List<Capacity> nodes = Capacity.of(List.of(node("slow", 18, 0.7), node("fast", 22, 0.35)));
+    assertThat(place(group(7, 49), node("slow", 18, 0.7), node("fast", 22, 0.35)))
+        .containsExactly("fast");
+  }
 
-    assertThat(owners(nodes, 49)).containsExactly("fast");
+  @Test
+  void aHotBucketThatFitsNowhereDisplacesTheLightOnesOfAFastMachine() {
+    assertThat(place(group(7, 49), node("slow", 4, 0.15), node("fast", 45, 0.6)))
+        .containsExactly("fast");
   }
 
   @Test
   void aRobotsBucketsStayTogetherWhereTheyFit() {
-    List<Capacity> nodes = Capacity.of(List.of(node("a", 20, 0.2), node("b", 21, 0.25)));
-
-    assertThat(owners(nodes, 5, 4, 3, 2)).containsOnly("a");
+    assertThat(place(group(7, 5, 4, 3, 2), node("a", 20, 0.2), node("b", 21, 0.25)))
+        .containsOnly("a");
   }
 
   @Test
   void theyAreSpreadWhereNoNodeHasRoomForThemAndTheirBacklog() {
-    List<Capacity> nodes =
-        Capacity.of(List.of(node("a", 30, 0.6), node("b", 30, 0.6), node("full", 30, 1)));
-
-    assertThat(owners(nodes, 5, 4, 3, 2)).containsExactly("a", "b", "b", "a");
+    assertThat(
+            place(
+                group(7, 5, 4, 3, 2), node("a", 30, 0.6), node("b", 30, 0.6), node("full", 30, 1)))
+        .containsExactly("a", "b", "b", "b");
   }
 
-  /** The successors of one numbered bucket of several tables, which have these loads. */
-  private static List<String> owners(List<Capacity> nodes, long... loadsMb) {
-    List<Successors.Bucket> buckets =
-        IntStream.range(0, loadsMb.length)
-            .mapToObj(
-                i -> {
-                  TableRef table = new TableRef(new UUID(1, i), new TableName("a", "t" + i));
-                  return new Successors.Bucket(
-                      table, 7, Placement.group(table, BUCKETS, 7), loadsMb[i] * MB);
-                })
-            .toList();
-    Successors plan = new Successors(buckets, nodes);
-    return buckets.stream().map(b -> plan.of(b.table(), BUCKETS, 7).orElseThrow().name()).toList();
+  @Test
+  void aSpareIsUsedOnlyWhenNoOwnerHasRoom() {
+    assertThat(place(group(7, 5, 4), node("owner", 20, 0.3), spare("spare"))).containsOnly("owner");
+    assertThat(place(group(7, 5, 4), node("owner", 40, 0.6), spare("spare"))).containsOnly("spare");
   }
 
-  private static Capacity.Report node(String name, long loadMb, double busy) {
-    Member member = new Member(name, name, "http://" + name, "grpc://" + name);
-    return new Capacity.Report(member, loadMb * MB, new Usage(loadMb * MB, busy));
+  private static List<String> place(List<BucketLoad> buckets, Capacity.Report... nodes) {
+    return owners(buckets, Successors.pack(buckets, Capacity.of(List.of(nodes)), true), "nobody");
   }
 }

@@ -14,6 +14,7 @@ final class CpuMeter {
   private long lastWallNs = System.nanoTime();
   private long lastProcessNs = system.getProcessCpuTime();
   private long lastLoopNs;
+  private double utilization;
 
   /** Runs work that can wait, and whose CPU therefore counts as room. */
   void runInBackground(Runnable task) {
@@ -37,6 +38,18 @@ final class CpuMeter {
     int cores = Runtime.getRuntime().availableProcessors();
     double available = Math.min(cores, used + cores * (1 - Math.max(0, system.getCpuLoad())));
     double busy = Math.max(needed / available, loop);
-    return busy > 0 ? Math.min(busy, 1) : 0;
+    // The kernel's time for packets is charged to no process, and can be twice the node's own.
+    double network = Math.min(cores - available, 2 * used);
+    utilization = part(Math.max((needed + network) / (available + network), loop));
+    return part(busy);
+  }
+
+  double utilization() {
+    return utilization;
+  }
+
+  /** A reading over no time at all is not a number. */
+  private static double part(double reading) {
+    return reading > 0 ? Math.min(reading, 1) : 0;
   }
 }

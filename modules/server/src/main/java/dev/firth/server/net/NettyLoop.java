@@ -118,6 +118,11 @@ public final class NettyLoop implements Loop {
     return cpu.busy();
   }
 
+  @Override
+  public double utilization() {
+    return cpu.utilization();
+  }
+
   private <T> CompletableFuture<T> runOn(Executor executor, Callable<T> work) {
     CompletableFuture<T> result = new CompletableFuture<>();
     Futures.on(

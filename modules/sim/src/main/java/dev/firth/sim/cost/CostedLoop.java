@@ -21,6 +21,7 @@ final class CostedLoop implements Loop {
   private final Queue<Runnable> admitted = new ArrayDeque<>();
   private Map<String, Double> measured = Map.of();
   private long measuredAtMs;
+  private double utilization;
 
   CostedLoop(Machine machine, SimThread thread, Loop free) {
     this.machine = machine;
@@ -98,7 +99,15 @@ final class CostedLoop implements Loop {
     double all = cores.values().stream().mapToDouble(Double::doubleValue).sum();
     double needed = all - kernel - cores.getOrDefault("background", 0.0);
     double available = Math.max(0.01, machine.hardware().cores() - kernel);
-    return Math.min(1, Math.max(needed / available, cores.getOrDefault(thread.name, 0.0)));
+    double loop = cores.getOrDefault(thread.name, 0.0);
+    double network = Math.min(kernel, 2 * (all - kernel));
+    utilization = Math.min(1, Math.max((needed + network) / (available + network), loop));
+    return Math.min(1, Math.max(needed / available, loop));
+  }
+
+  @Override
+  public double utilization() {
+    return utilization;
   }
 
   @Override
