@@ -14,8 +14,10 @@ import dev.firth.wire.Request;
 import dev.firth.wire.Share;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -36,6 +38,7 @@ final class Detours {
   private final Letterbox letterbox;
   private final LetterCalls calls;
   private final Map<Integer, Sent> unanswered = new LinkedHashMap<>();
+  private final Set<Member> failed = new LinkedHashSet<>();
   private final ByteBuffer scratch = ByteBuffer.allocate(Frames.HEAD_BYTES);
   private int lastTag;
 
@@ -58,7 +61,7 @@ final class Detours {
   /** As {@link dev.firth.runtime.Peers#forward}. */
   void forward(Member owner, Request request, Consumer<Answer> callback) {
     context.counters().add(Counters.Name.FORWARDED, 1);
-    boolean outOfReach = health.outOfReach(owner);
+    boolean outOfReach = outOfReach(owner);
     // Until its letters have been answered or called back, the direct way would pass them.
     if (!outOfReach && (unanswered.isEmpty() || !hasLettersTo(owner))) {
       context.peers().forward(owner.url(), request, callback);
@@ -71,6 +74,20 @@ final class Detours {
     if (outOfReach) {
       health.doubt(owner);
     }
+  }
+
+  /** Notes that a request which was forwarded to this owner got no answer. */
+  void failed(Member owner) {
+    failed.add(owner);
+    health.doubt(owner);
+  }
+
+  /**
+   * A late commit casts doubt on a node too. That is no reason to leave a link that works: letters
+   * cost far more, and the node may only be full.
+   */
+  private boolean outOfReach(Member owner) {
+    return !failed.isEmpty() && failed.contains(owner) && health.outOfReach(owner);
   }
 
   private boolean hasLettersTo(Member owner) {
@@ -115,7 +132,8 @@ final class Detours {
   /** Shares are also called back when their owner is in reach again, or later ones would pass. */
   private void giveUp() {
     long lateMs = context.loop().nowMs() - Letterbox.PATIENCE_MS;
-    refuse(sent -> !health.outOfReach(sent.to()), ErrorCode.NOT_OWNER, "its way has changed");
+    failed.removeIf(owner -> !health.outOfReach(owner));
+    refuse(sent -> !outOfReach(sent.to()), ErrorCode.NOT_OWNER, "its way has changed");
     refuse(sent -> sent.atMs() < lateMs, ErrorCode.UNAVAILABLE, "no answer came through the store");
   }
 

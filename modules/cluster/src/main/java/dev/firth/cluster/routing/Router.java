@@ -43,7 +43,6 @@ public final class Router {
   private final Context context;
   private final Ingest ingest;
   private final Directory directory;
-  private final Health health;
   private final Detours detours;
   private final Map<TableRef, Map<Integer, Route>> routes = new LinkedHashMap<>();
 
@@ -59,7 +58,6 @@ public final class Router {
       Ingest ingest,
       Directory directory,
       Health health) {
-    this.health = health;
     this.context = context;
     this.ingest = ingest;
     this.settled = new Tickets(context);
@@ -197,7 +195,7 @@ public final class Router {
   }
 
   void doubt(Member owner) {
-    health.doubt(owner);
+    detours.failed(owner);
   }
 
   /**
