@@ -51,7 +51,7 @@ public final class FlowLimits {
   public static final long TURN_MS = 500;
 
   /** A node that needs more than this part of its CPU has its senders gather their writes. */
-  public static final double LINGER_FROM = 0.5;
+  public static final double LINGER_FROM = 0.6;
 
   /** A full node cuts flushes, and grants room, in this many parts of its window. */
   public static final int WINDOW_PARTS = 32;

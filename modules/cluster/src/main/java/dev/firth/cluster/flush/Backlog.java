@@ -153,7 +153,8 @@ public final class Backlog {
    * write in it, so the busier the node is, the less it has to do for each write.
    */
   public int lingerMs() {
-    double shortage = (1 - idle() - FlowLimits.LINGER_FROM) / (Usage.FULL - FlowLimits.LINGER_FROM);
+    double busy = Math.max(1 - idle(), context.loop().utilization());
+    double shortage = (busy - FlowLimits.LINGER_FROM) / (Usage.FULL - FlowLimits.LINGER_FROM);
     return (int) (Timeouts.LINGER_MS * Math.clamp(shortage, 0, 1));
   }
 
@@ -180,9 +181,9 @@ public final class Backlog {
     active.forEach(table -> table.account().late = table.oldestInvisibleMs() > LATE_MS);
   }
 
-  /** Whether work is queueing, so that the window is closing. */
+  /** Whether work is queueing: to be read, or so that the window is closing. */
   public boolean behind() {
-    return window.lateness() > 1;
+    return readsLate || window.lateness() > 1;
   }
 
   /**

@@ -104,6 +104,16 @@ final class Route {
     return !settled;
   }
 
+  boolean waitsFor(Member member) {
+    return !isEmpty() && member.equals(owner);
+  }
+
+  /** Holds new requests, and polls the bucket's record until it or an answer settles the route. */
+  void lookAgain() {
+    rereadAtMs = Long.MIN_VALUE;
+    unsettle();
+  }
+
   void add(Request request, Consumer<Answer> callback, boolean mayForward) {
     Pending pending = new Pending(request, callback, mayForward, context.loop().nowMs());
     unanswered.add(pending);
@@ -174,8 +184,7 @@ final class Route {
         router.doubt(owner);
         unsettleForSilence();
       } else {
-        rereadAtMs = Long.MIN_VALUE;
-        unsettle();
+        lookAgain();
       }
       return;
     }

@@ -44,6 +44,7 @@ public final class Router {
   private final Ingest ingest;
   private final Directory directory;
   private final Detours detours;
+  private final QuietOwners quiet;
   private final Map<TableRef, Map<Integer, Route>> routes = new LinkedHashMap<>();
 
   /** The tickets of the shares that came in here, and whose owners have durably taken them. */
@@ -66,6 +67,7 @@ public final class Router {
     this.detours =
         new Detours(
             context, tables, owners, health, (request, answer) -> submit(request, false, answer));
+    this.quiet = new QuietOwners(context, this);
     context.peers().serve(WRITTEN, this::writtenAsked);
     directory.news().listen(this::heard);
     context
@@ -191,7 +193,16 @@ public final class Router {
   }
 
   void forward(Member owner, Request request, Consumer<Answer> callback) {
-    detours.forward(owner, request, callback);
+    detours.forward(owner, request, quiet.expect(owner, callback));
+  }
+
+  /** Has the routes that wait for a frozen owner look for its successor. */
+  void replaced(Member owner) {
+    routes.values().stream()
+        .flatMap(ofTable -> ofTable.values().stream())
+        .filter(route -> route.waitsFor(owner))
+        .toList()
+        .forEach(Route::lookAgain);
   }
 
   void doubt(Member owner) {

@@ -202,7 +202,7 @@ class AdmissionTest {
     }
     loop.advance(100);
 
-    assertThat(advised).containsExactly(0, 171, 300);
+    assertThat(advised).containsExactly(0, 119, 300);
   }
 
   @Test
