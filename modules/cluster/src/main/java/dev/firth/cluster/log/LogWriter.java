@@ -34,6 +34,19 @@ public final class LogWriter {
   private static final long LINGER_MS = 4;
 
   private static final int SEGMENT_BYTES = 16 << 20;
+
+  /**
+   * Each owner's log costs about $220 a month at the full rate. So a segment stays open for one
+   * {@code SEGMENT_MS} for every so many nodes.
+   */
+  private static final int NODES_PER_BEAT = 16;
+
+  /** That adds at most as much to an acknowledgement as one slow trip to the store. */
+  private static final int MOST_BEATS = 4;
+
+  /** A larger segment is worth its put, and waiting for more would only make that put slower. */
+  private static final int WORTHWHILE_BYTES = SEGMENT_BYTES / 2;
+
   private static final int MAX_IN_FLIGHT = 24;
 
   /**
@@ -50,6 +63,7 @@ public final class LogWriter {
     long bytes;
     long firstShareMs;
     boolean stored;
+    boolean urgent;
 
     Batch(long slot) {
       this.slot = slot;
@@ -69,6 +83,11 @@ public final class LogWriter {
   private Batch open = new Batch(0);
   private byte[] lastTrailer = new byte[0];
   private long lastCloseMs;
+
+  /** When a segment was last closed, or left open for more. */
+  private long lastBeatMs;
+
+  private long pauseMs = SEGMENT_MS;
   private long position;
   private long trimmed;
 
@@ -78,8 +97,18 @@ public final class LogWriter {
     this.heartbeatsLand = heartbeatsLand;
     this.durable = durable;
 
-    this.lastCloseMs = context.loop().nowMs() - SEGMENT_MS;
+    this.lastCloseMs = context.loop().nowMs() - MOST_BEATS * SEGMENT_MS;
+    this.lastBeatMs = lastCloseMs;
     context.life().onEnd(this::abandon);
+  }
+
+  /**
+   * In a large cluster, segments close less often.
+   *
+   * @param hurry whether writers are catching up, which takes them several acknowledgements in turn
+   */
+  public void setPace(int nodes, boolean hurry) {
+    pauseMs = SEGMENT_MS * (hurry ? 1 : Math.clamp(nodes / NODES_PER_BEAT, 1, MOST_BEATS));
   }
 
   /** Logs a share, and returns the memory that it takes. Follow it with {@link #answer}. */
@@ -121,6 +150,7 @@ public final class LogWriter {
   /** Completes once everything appended so far is durable. */
   public CompletableFuture<Void> durable() {
     CompletableFuture<Void> done = new CompletableFuture<>();
+    open.urgent |= !open.sections.isEmpty();
     answer(
         new Answer.Ack(0, 0, 0, 0, false, ""),
         answer -> {
@@ -135,7 +165,7 @@ public final class LogWriter {
 
   /** When the open segment closes at the earliest, unless it fills. */
   public long nextCloseMs() {
-    return lastCloseMs + SEGMENT_MS;
+    return lastBeatMs + SEGMENT_MS;
   }
 
   /** Whether this node may have been frozen without having heard of it yet. */
@@ -177,11 +207,23 @@ public final class LogWriter {
         .after(
             delayMs,
             () -> {
-              closeIfAllowed(batch);
+              if (open == batch && mayGather(batch)) {
+                // This wait is by choice, and no sign that the log is slow.
+                lastBeatMs = context.loop().nowMs();
+                batch.firstShareMs = lastBeatMs;
+              } else {
+                closeIfAllowed(batch);
+              }
               if (open == batch) {
                 scheduleClose(batch, SEGMENT_MS);
               }
             });
+  }
+
+  private boolean mayGather(Batch batch) {
+    return context.loop().nowMs() - lastCloseMs < pauseMs
+        && batch.bytes < WORTHWHILE_BYTES / context.loop().scale()
+        && !batch.urgent;
   }
 
   /** A node that may have been frozen holds back, so that whoever seals it need not chase it. */
@@ -204,6 +246,7 @@ public final class LogWriter {
     replayBytesBefore.put(open.slot, replayBytes);
     inFlight.addLast(batch);
     lastCloseMs = context.loop().nowMs();
+    lastBeatMs = lastCloseMs;
     context.counters().add(Counters.Name.SEGMENTS, 1);
     String key = key(batch.slot);
     putting++;

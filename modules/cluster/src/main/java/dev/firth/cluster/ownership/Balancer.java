@@ -105,10 +105,14 @@ public final class Balancer {
     }
     busyLooks = ingest.shortOfRoom() && !givenWithin(SETTLE_MS) ? busyLooks + 1 : 0;
     neededAtMs = report.load() == 0 || fullness > LIGHT ? nowMs : neededAtMs;
-    if (surveying || report.load() == 0 || ingest.draining()) {
+    if (report.load() == 0 || ingest.draining()) {
       return;
     }
     List<Member> healthy = health.healthy();
+    ingest.log().setPace(healthy.size(), demand.catchingUp());
+    if (surveying) {
+      return;
+    }
     boolean keepSpares = Placement.keepsSpares(healthy.size());
     boolean loaded = report.load() >= MIN_LOAD / context.loop().scale();
     boolean mayBeUneven =

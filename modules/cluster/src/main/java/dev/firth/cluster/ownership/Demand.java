@@ -81,6 +81,17 @@ final class Demand {
     return meters.values().stream().mapToLong(meter -> meter.backlog).sum();
   }
 
+  /** Whether writers have a backlog here, or are about to bring one. */
+  boolean catchingUp() {
+    return !promises.isEmpty()
+        || backlog() > machine.load() / 4
+        || meters.entrySet().stream().anyMatch(e -> arriving(e.getKey(), e.getValue()));
+  }
+
+  private boolean arriving(OwnedBucket bucket, Meter meter) {
+    return meter.promised && sampledMs - bucket.adoptedMs() < ARRIVAL_MS;
+  }
+
   Capacity.Report report() {
     List<Long> loads =
         Stream.concat(
@@ -135,7 +146,7 @@ final class Demand {
     long untaken = meter.offered - bucket.takenCost();
     meter.backlog = Math.max(bucket.heldBackCost(), untaken * 3 / 4);
     long offered = bucket.takenCost() + meter.backlog;
-    if (!meter.promised || sampledMs - bucket.adoptedMs() >= ARRIVAL_MS) {
+    if (!arriving(bucket, meter)) {
       meter.ageMs = Math.min(MEMORY_MS, meter.ageMs + elapsedMs);
       double weight = Math.min(1, (double) elapsedMs / meter.ageMs);
       meter.load += weight * ((offered - meter.offered) * 1e3 / elapsedMs - meter.load);

@@ -1,5 +1,6 @@
 package dev.firth.cluster.log;
 
+import static dev.firth.cluster.Writes.SEGMENT_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -43,6 +44,36 @@ class LogTest {
     store.release();
     loop.advance(100);
     assertThat(answers).extracting(a -> ((Answer.Ack) a).offset()).containsExactly(0L, 1L, 2L);
+  }
+
+  @Test
+  void aLargeClustersLogsCloseSegmentsLessOften() {
+    assertThat(segmentsIn2400Ms(8, 10)).isBetween(39L, 41L);
+    assertThat(segmentsIn2400Ms(32, 10)).isBetween(19L, 21L);
+    assertThat(segmentsIn2400Ms(1_000, 10)).isBetween(9L, 11L);
+    assertThat(segmentsIn2400Ms(1_000, 800_000)).as("when they are large").isBetween(19L, 21L);
+  }
+
+  @Test
+  void aMoveDoesNotWaitForASegmentToGatherMore() {
+    log.setPace(1_000, false);
+    write(10);
+    append(TABLE, 10);
+
+    var _ = log.durable();
+    loop.advance(SEGMENT_MS);
+
+    assertThat(log.openSlot()).isEqualTo(2);
+  }
+
+  private long segmentsIn2400Ms(int nodes, int bytesEach10Ms) {
+    log.setPace(nodes, false);
+    long before = log.openSlot();
+    for (int i = 0; i < 240; i++) {
+      append(TABLE, bytesEach10Ms);
+      loop.advance(10);
+    }
+    return log.openSlot() - before;
   }
 
   @Test

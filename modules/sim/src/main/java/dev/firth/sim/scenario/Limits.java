@@ -11,7 +11,18 @@ import java.util.List;
  * @param lostSwaps the part of all swaps of heads
  * @param goodput the worst ten seconds of a flood, as a part of the best
  */
-record Limits(long waitMs, long visibleMs, long bystandersMs, double lostSwaps, double goodput) {
+record Limits(
+    long waitMs, long visibleMs, long bystandersMs, double lostSwaps, double goodput, Bill bill) {
+  /**
+   * What a run may cost.
+   *
+   * @param puts the whole cluster's, for each second
+   * @param forwarded the part of the bytes that passes through a second node
+   */
+  record Bill(long owners, long puts, double forwarded) {
+    static final Bill ANY = new Bill(Long.MAX_VALUE, Long.MAX_VALUE, Double.MAX_VALUE);
+  }
+
   static final long ANY_MS = Long.MAX_VALUE;
 
   /** The part of the bytes that nodes may receive from clients more than once. */
@@ -22,6 +33,10 @@ record Limits(long waitMs, long visibleMs, long bystandersMs, double lostSwaps, 
 
   /** Writes wait for as long as the cluster is full, but those that it has taken must not. */
   static final Limits FULL = new Limits(ANY_MS, 10_000, ANY_MS, 0.05, 0);
+
+  Limits(long waitMs, long visibleMs, long bystandersMs, double lostSwaps, double goodput) {
+    this(waitMs, visibleMs, bystandersMs, lostSwaps, goodput, Bill.ANY);
+  }
 
   /** The broken ones, each as a rule's name, a colon and the figure. */
   List<String> brokenBy(Figures run) {
@@ -42,6 +57,10 @@ record Limits(long waitMs, long visibleMs, long bystandersMs, double lostSwaps, 
     double resent = run.traffic().resent();
     check(broken, resent <= MOST_RESENT, "received twice: %.0f%%".formatted(100 * resent));
     check(broken, !run.connections().ranOut(), "open files: " + run.connections());
+    check(broken, run.spread().owners() <= bill.owners(), "owners: " + run.spread().owners());
+    check(broken, run.spread().allPuts() <= bill.puts(), "puts: " + run.spread().allPuts() + "/s");
+    double forwarded = run.traffic().forwarded();
+    check(broken, forwarded <= bill.forwarded(), "forwarded: %.0f%%".formatted(100 * forwarded));
     return broken;
   }
 

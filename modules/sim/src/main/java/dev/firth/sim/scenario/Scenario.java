@@ -28,6 +28,34 @@ public enum Scenario {
           new Limits(6_000, 8_000, 1_000, 0.01, 0),
           trial -> threeFaults(trial, 1))),
 
+  /** The whole fleet on 70 small machines, with no fault. */
+  FLEET(
+      new Plan(
+          new Site(70, Scenario::anySmallMachine, 8, Size.spread(64), 100, 45_000),
+          Workload.fleet(1, 16),
+          new Limits(6_000, 8_000, 1_000, 0.01, 0, new Limits.Bill(70, 1_500, 0.1)),
+          trial -> trial.run(60_000))),
+
+  /** The whole fleet on 1,000 small machines. Seven of those that have buckets are killed. */
+  SPARES(
+      new Plan(
+          new Site(1_000, Scenario::anySmallMachine, 8, Size.spread(64), 100, 30_000),
+          Workload.fleet(1, 16),
+          new Limits(6_000, 8_000, 1_000, 0.01, 0, new Limits.Bill(100, 2_000, 0.1)),
+          trial -> {
+            trial.run(10_000);
+            for (int i = 0; i < 7; i++) {
+              Troubles.kill(trial, trial.healthyOwner());
+            }
+            trial.run(20_000);
+          })),
+
+  /** Eight machines, each with its part of the fleet's large tables and with four quiet ones. */
+  EIGHT_NODES(inProportion(8)),
+
+  /** The same for each of 64, which should make no more requests each. */
+  SIXTY_FOUR_NODES(inProportion(64)),
+
   /** Sixteen nodes with half a core each are nearly full, and two are killed. */
   STARVED(
       new Plan(
@@ -146,6 +174,14 @@ public enum Scenario {
       Troubles.kill(trial, trial.healthyNode());
     }
     trial.run(30_000);
+  }
+
+  private static Plan inProportion(int nodes) {
+    return new Plan(
+        new Site(nodes, _ -> Hardware.small(0.8), 8, Size.spread(nodes), 64, 45_000),
+        Workload.mixed(20.0 * nodes, Math.max(16, nodes), 1, 4 * nodes),
+        Limits.PROMISES,
+        trial -> trial.run(30_000));
   }
 
   /** Six equal machines, which take about 330 MB/s together and 60 alone. */

@@ -27,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -138,6 +139,13 @@ final class Trial {
   /** Any running node that no fault has struck. */
   Host healthyNode() {
     return world.pick(healthyNodes());
+  }
+
+  /** Any such node that has buckets. */
+  Host healthyOwner() {
+    Set<String> owners = buckets.stream().map(bucket -> bucket.owner).collect(Collectors.toSet());
+    return world.pick(
+        healthyNodes().stream().filter(host -> owners.contains(host.name())).toList());
   }
 
   /** Waits for a healthy node to take a step of a takeover, and gives that node. */
