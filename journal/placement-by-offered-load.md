@@ -1,0 +1,56 @@
+# Placement by offered load, with reserved room
+
+This replaces most of [placement by room](placement-by-room.md). All figures are from the simulation with costs. None of it had run on separate machines when this was written.
+
+## The problem
+
+In the simulated `peak`, writes waited 13 to 22 s, and 298 to 667 buckets moved in two minutes. We had blamed the takeovers. A line for each node and second showed otherwise:
+in two seeds of four, the hot bucket's writers were already 12 s behind before the first fault. It lay alone on a slow machine, while machines twice as fast were a third full.
+
+| Cause | Change |
+|---|---|
+| "Busy" was the node's CPU as a part of what the kernel left it. With two thirds going to the network, a half-full machine read 25%, and its speed seemed to fall as it filled. | Placement goes by `utilization`, which counts the kernel's share. |
+| Speed was load over CPU, but an owner's segments, files and commits cost the same at any load. So a fast node with little load seemed no faster than a full slow one. | That overhead counts as load. |
+| Load was what a node took: too little when it is full, too much when it catches up. | Load is what was taken plus the backlog's growth. For 8 s after a handoff it is what the last owner said. |
+| Plans for nodes that died together could not see each other, so each used only half of a node's room, and split groups. | Room is reserved on the target, which refuses if it has taken on more since it reported. |
+| Any node 15% above the mean shed, though all had room. | In a cluster of over eight nodes, only one that is over 80% full does. |
+
+## Who plans
+
+| Option | Verdict |
+|---|---|
+| One planner for the cluster | Not built. It packs best, but it may be among the dead, and only its neighbours would know. |
+| Each heir plans and reserves | Not built. Their surveys differ a little, so they would split groups and reserve twice. |
+| The first heir plans for all. Another plans for itself if it gets no answer in 0.6 s. | Chosen. The plan is made during the rescue, so it usually costs no time. |
+
+## Steps
+
+The longest wait in `peak`, by seed. "Slow" has machines a quarter slower, about 60% busy, and 48 quiet tables in place of 288 so that it runs sooner. We did not run the old code on it.
+Changes to admission came in between the rows too, so the rows do not isolate each step.
+
+| Step | `peak` | Buckets moved | Slow |
+|---|---|---|---|
+| Before | 21.9, 18.3, 21.9, 12.7 | 667, 298, 549, 580 | |
+| All of the above | Not run at full size | | 11.5, 9.3, 10.8 |
+| A node without idle CPU sheds though it knows of no backlog. A group may part from its hot bucket sooner. | 9.9, 6.2 | 159, 299 | 7.1, 9.4, 9.4 |
+| An unproven node counts as 80% of the usual speed. A hot bucket moves only for a quarter more. Light tables stay. | 5.0, 6.6 | 20, 74 | 7.6, 7.5, 7.5 |
+| No offers to a node that has no room at this moment. A backlog is forgotten by degrees. | 6.2, 6.3 | 36, 62 | 6.2, 6.4 |
+
+What is left is the pause of the hot owner. Its takeover ends after about 3.5 s, and its writers need 1.5 to 2.5 s more to reach the new owner and be granted room.
+
+## Wrong turns
+
+- **A backlog is often invisible.** One node's writers were 7 s and 150 MB behind while it knew of none: all of it was in their connections. So a node that has had no idle CPU for three seconds sheds too.
+- **It also appears late,** five seconds after a handoff, and then seems to grow. A hot bucket moved on to a machine of the same speed for that, and waited 10.7 s.
+- **And it flickers,** as senders between a grant and their next ask are not in line. In `overload` a full node's load read anything from 14 to 470, the full nodes traded 218 and 313 buckets, and waits rose from 43 to 60 s. Now it is about 60 buckets and 40 s, as before.
+- **The hot bucket went to a nearly idle node,** whose speed was unknown, and which was the slowest.
+- **We dropped the gradual offers,** thinking that a lower assumed speed would cover a cold node. In `starved`, nine nodes filled a restarted one within a second, and writes waited 88 s. With them back it is 29 and 55 s, against 59 and 53 before.
+  That node still gives way as hindered, 4 to 6 times in a run where it was 1 or 2. This is not solved.
+
+## Spares
+
+New tables go to the first 64 nodes in an order that follows from their names. A smaller start would be cheaper, but a load often arrives all at once, and growing makes writers wait.
+For the same reason a node stands down only after five light minutes. `spares` is `fleet` on 1,000 nodes, with seven owners killed: 63 had buckets at the end, two buckets moved, and the longest wait was 3.8 s.
+Clients needed no change, as they move to the owner of most of their bytes: 5.6% of the bytes were forwarded, mostly those of quiet tables.
+
+Not shown: a large load that comes suddenly to a cluster that has shrunk to eight owners.
