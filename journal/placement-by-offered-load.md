@@ -35,8 +35,10 @@ Changes to admission came in between the rows too, so the rows do not isolate ea
 | A node without idle CPU sheds though it knows of no backlog. A group may part from its hot bucket sooner. | 9.9, 6.2 | 159, 299 | 7.1, 9.4, 9.4 |
 | An unproven node counts as 80% of the usual speed. A hot bucket moves only for a quarter more. Light tables stay. | 5.0, 6.6 | 20, 74 | 7.6, 7.5, 7.5 |
 | No offers to a node that has no room at this moment. A backlog is forgotten by degrees. | 6.2, 6.3 | 36, 62 | 6.2, 6.4 |
+| Gradual offers again, and [fewer log segments](puts-of-a-large-cluster.md) | 7.2, 6.6 | 49, 39 | 6.4, 8.2 |
 
-What is left is the pause of the hot owner. Its takeover ends after about 3.5 s, and its writers need 1.5 to 2.5 s more to reach the new owner and be granted room.
+From the third row on, `peak` has seeds 0 and 3. The goal of 6 s is not met. What is left is the pause of the hot owner: its takeover ends after about 4.4 s, its writers need 1 to 1.5 s more to reach the new owner
+and be granted room, and the bucket nearly fills even a fast machine. After the seven kills the longest wait is 3.2 to 3.9 s, or 4.5 to 5.9 s on the slow machines.
 
 ## Wrong turns
 

@@ -1,5 +1,7 @@
 # Placement by room, and the hot bucket
 
+Measuring and planning have since been [reworked](placement-by-offered-load.md).
+
 ## The problem
 
 Release 0.1 balanced bytes, and gave all of a dead node's buckets to one other. Machines of one kind differ in speed by a factor of two, and a slow one cannot carry the fleet's

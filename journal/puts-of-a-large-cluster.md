@@ -31,7 +31,9 @@ A segment is left open for whole beats of 60 ms, so the threads that read connec
 The median acknowledgement in `peak` went from 0.21 to 0.34 s, and the p99 of buckets that did not move from 0.67 to 0.82 s. The sample has twice the real share of writes to quiet tables, and those
 are the slow ones, so the real p99 should be lower. It has not been measured.
 
-The longest wait after a takeover also rose by about 0.8 s in three runs of four, since a writer catches up in several batches, one after the other. So a node that has just been given buckets, or has a backlog, keeps the full rate.
+A writer catches up in several batches, one after the other, so a node that has just been given buckets, or has a backlog, keeps the full rate. Over four runs, that took the seconds in which some write had waited
+over 2 s after the seven kills from 27 to 14. It did nothing for the longest wait, which comes after the hot owner's pause: 6.2 to 6.4 s before this change, 5.8 to 7.2 s without that rule, and 6.4 to 8.2 s with it.
+Other changes came in between, and one seed varies by a second from build to build, so we do not know how much of that is the segments'.
 
 ## For each node
 
