@@ -56,6 +56,14 @@ public interface Loop extends Executor {
     return compute(work);
   }
 
+  /**
+   * Like {@link #compute}, for work that readers can cause at will. It ranks with new writes, so
+   * that no crowd of readers delays a commit.
+   */
+  default <T> CompletableFuture<T> serve(Callable<T> work) {
+    return compute(work);
+  }
+
   /** Like {@link #compute}, for work that can wait and gets a bounded share of the CPU. */
   <T> CompletableFuture<T> background(Callable<T> work);
 

@@ -31,13 +31,21 @@ public final class NettyLoop implements Loop {
   private final EventLoop events;
   private final Executor compute;
   private final Executor bulk;
+  private final Executor readers;
   private final Executor background;
   private final CpuMeter cpu;
   private final RandomGenerator random;
   private final Queue<Runnable> admitted = new ConcurrentLinkedQueue<>();
   private final AtomicInteger admittedCount = new AtomicInteger();
 
-  NettyLoop(EventLoop events, Executor compute, Executor bulk, Executor background, CpuMeter cpu) {
+  NettyLoop(
+      EventLoop events,
+      Executor compute,
+      Executor bulk,
+      Executor readers,
+      Executor background,
+      CpuMeter cpu) {
+    this.readers = readers;
     this.cpu = cpu;
     this.bulk = bulk;
     this.events = events;
@@ -106,6 +114,11 @@ public final class NettyLoop implements Loop {
   @Override
   public <T> CompletableFuture<T> bulk(Callable<T> work) {
     return runOn(bulk, work);
+  }
+
+  @Override
+  public <T> CompletableFuture<T> serve(Callable<T> work) {
+    return runOn(readers, work);
   }
 
   @Override

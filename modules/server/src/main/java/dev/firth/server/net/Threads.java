@@ -35,6 +35,7 @@ public final class Threads implements AutoCloseable {
       pool("compute", Math.clamp(CORES / 2, 2, 4), Thread.NORM_PRIORITY);
   private final ExecutorService bulk = pool("bulk", Math.clamp(CORES, 2, 8), FLUSHES);
   private final ExecutorService parsers = pool("parse", Math.clamp(CORES / 2, 1, 4), NEW_WORK);
+  private final ExecutorService readers = pool("readers", Math.clamp(CORES / 2, 1, 4), NEW_WORK);
   private final ExecutorService background = pool("background", 1, NEW_WORK);
   private final CpuMeter cpu = new CpuMeter();
   private final NettyLoop protocol = loopOn(protocolGroup);
@@ -113,7 +114,7 @@ public final class Threads implements AutoCloseable {
 
   @Override
   public void close() {
-    List.of(compute, bulk, parsers, background).forEach(ExecutorService::shutdownNow);
+    List.of(compute, bulk, parsers, readers, background).forEach(ExecutorService::shutdownNow);
     List.of(io, streams, forwarded, protocolGroup, pulseGroup, store).stream()
         .map(group -> group.shutdownGracefully(0, 1, TimeUnit.SECONDS))
         .toList()
@@ -122,7 +123,12 @@ public final class Threads implements AutoCloseable {
 
   private NettyLoop loopOn(EventLoopGroup group) {
     return new NettyLoop(
-        group.next(), compute, bulk, task -> background.execute(() -> runThenRest(task)), cpu);
+        group.next(),
+        compute,
+        bulk,
+        readers,
+        task -> background.execute(() -> runThenRest(task)),
+        cpu);
   }
 
   /** Resting as long as the task ran holds background work to half a core. */

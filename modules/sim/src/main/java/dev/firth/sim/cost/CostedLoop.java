@@ -126,6 +126,11 @@ final class CostedLoop implements Loop {
   }
 
   @Override
+  public <T> CompletableFuture<T> serve(Callable<T> work) {
+    return runOn(machine.readers, Prices.FILE_BYTE, work);
+  }
+
+  @Override
   public <T> CompletableFuture<T> background(Callable<T> work) {
     return runOn(machine.background, Prices.MERGE_BYTE, work);
   }

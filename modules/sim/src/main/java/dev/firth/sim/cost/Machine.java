@@ -29,6 +29,7 @@ public final class Machine {
   final SimThread protocol;
   final Pool compute;
   final Pool bulk;
+  final Pool readers;
   final Pool background;
   final StreamPort clients;
   final StreamPort peers;
@@ -49,6 +50,7 @@ public final class Machine {
     protocol = processor.newThread("protocol", NORMAL);
     compute = new Pool(this, "compute", Math.clamp(cores / 2, 2, 4), NORMAL, false);
     bulk = new Pool(this, "bulk", Math.clamp(cores, 2, 8), FLUSHING, false);
+    readers = new Pool(this, "readers", Math.clamp(cores / 2, 1, 4), RECEIVING, false);
     background = new Pool(this, "background", 1, RECEIVING, true);
     SimThread pulse = processor.newThread("pulse", NORMAL);
     SimThread store = processor.newThread("store", NORMAL);

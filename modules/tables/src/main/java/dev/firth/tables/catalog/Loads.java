@@ -216,7 +216,7 @@ final class Loads {
             base ->
                 context
                     .loop()
-                    .compute(() -> renderer.apply(base.publish(uri, table.history().tail()))));
+                    .serve(() -> renderer.apply(base.publish(uri, table.history().tail()))));
   }
 
   private byte[] body(@Nullable String location, Metadata metadata) {
