@@ -32,6 +32,9 @@ public final class FlowLimits {
   /** What a node may owe on top of that, so that an idle one takes a burst and a busy one grows. */
   public static final long BURST_COST = 64 << 20;
 
+  /** The same for commits: what a slow core makes in about a tick. */
+  public static final int BURST_COMMITS = 256;
+
   /** Writes that take longer than this to be logged are queueing: three slow puts. */
   public static final long LOG_MS = 600;
 

@@ -27,6 +27,7 @@ public final class Backlog {
     public final FileAccount files = new FileAccount(context.loop(), fileBacklog);
     private long debt;
     private boolean late;
+    private boolean flushOpen;
 
     /** Counts memory that is held for the table, or with a negative number, freed. */
     public void hold(long memoryBytes) {
@@ -37,12 +38,20 @@ public final class Backlog {
     public void owe(long cost) {
       debt += cost;
       totalDebt += cost;
+      setFlushOpen(cost > 0 || (flushOpen && debt > 0));
     }
 
     /** Counts room that has been promised to a sender, or with a negative cost, given back. */
     public void reserve(long cost) {
       debt += cost;
       reserved += cost;
+      setFlushOpen(cost > 0 || (flushOpen && debt > 0));
+    }
+
+    /** Notes whether the table has rows, or room for them, whose commit has yet to fall due. */
+    void setFlushOpen(boolean open) {
+      commits.begin(Boolean.compare(open, flushOpen));
+      flushOpen = open;
     }
 
     /**
@@ -64,6 +73,9 @@ public final class Backlog {
     public @Nullable String stopReason() {
       if (late) {
         return "its earlier writes are still being committed";
+      }
+      if (!flushOpen && !commits.hasRoom()) {
+        return "the node has all the tables that it can commit";
       }
       return memoryUsed() >= context.bufferBytes()
           ? "the node's write buffer is full"
@@ -98,6 +110,7 @@ public final class Backlog {
   private final Window window;
   private final FlushQueue flushes;
   private final FileBacklog fileBacklog;
+  private final CommitBacklog commits;
   private final Set<TableFlusher> active = new LinkedHashSet<>();
   private final SharedFlushes shared;
   private long totalDebt;
@@ -115,6 +128,7 @@ public final class Backlog {
     this.roomMade = roomMade;
     this.window = new Window(context.loop());
     this.fileBacklog = new FileBacklog(context.loop());
+    this.commits = new CommitBacklog(context.loop());
     this.flushes = new FlushQueue(context.loop(), () -> Math.max(totalDebt, window.burst()) / 2);
     this.shared = new SharedFlushes(context, this);
     this.lastCommitMs = context.loop().nowMs();
@@ -178,6 +192,7 @@ public final class Backlog {
     window.review(Math.max(logging, (double) flushes.delayMs() / FLUSH_MS));
     flushes.startNext();
     fileBacklog.review();
+    commits.review();
     active.forEach(table -> table.account().late = table.oldestInvisibleMs() > LATE_MS);
   }
 
@@ -251,6 +266,17 @@ public final class Backlog {
       active.remove(table);
       table.account().late = false;
     }
+  }
+
+  /** Counts a commit as owed until the future ends. */
+  void oweCommit(CompletableFuture<Void> committed) {
+    commits.fallDue();
+    var _ =
+        committed.whenComplete(
+            (_, _) -> {
+              commits.pay();
+              roomMade.run();
+            });
   }
 
   void committed() {

@@ -149,6 +149,7 @@ public final class TableFlusher {
       jobs.addLast(job);
       backlog.setActive(this, true);
     }
+    account.setFlushOpen(true);
     job.sections.add(section);
     job.newestAckWallMs = wallMs;
     job.bytes += section.memoryBytes();
@@ -267,6 +268,8 @@ public final class TableFlusher {
     cut(throughMs);
     if (jobs.peekLast() instanceof Job last && !last.due) {
       last.throughMs = throughMs;
+      account.setFlushOpen(false);
+      backlog.oweCommit(last.committed);
     }
     jobs.forEach(job -> job.due = true);
     maybeOffer();

@@ -20,13 +20,23 @@ final class Window {
   private record Payment(long atMs, long cost) {}
 
   private final Loop loop;
+  private final long spanMs;
+  private final long burst;
   private final ArrayDeque<Payment> payments = new ArrayDeque<>();
   private long paid;
   private double lateness;
   private long reviewedMs;
 
+  /** A window of cost. */
   Window(Loop loop) {
+    this(loop, DEBT_MS, BURST_COST / loop.scale());
+  }
+
+  /** Payments count for {@code spanMs}. */
+  Window(Loop loop, long spanMs, long burst) {
     this.loop = loop;
+    this.spanMs = spanMs;
+    this.burst = burst;
     this.reviewedMs = loop.nowMs();
   }
 
@@ -41,7 +51,7 @@ final class Window {
    */
   void review(double latenessNow) {
     long nowMs = loop.nowMs();
-    while (!payments.isEmpty() && nowMs - payments.getFirst().atMs() > DEBT_MS) {
+    while (!payments.isEmpty() && nowMs - payments.getFirst().atMs() > spanMs) {
       paid -= payments.removeFirst().cost();
     }
     double faded = lateness - (double) (nowMs - reviewedMs) / DEBT_MS;
@@ -53,13 +63,13 @@ final class Window {
     return (long) ((paid + burst()) * Math.min(1, SHUT - lateness));
   }
 
-  /** The cost that has been paid in the last {@link dev.firth.cluster.FlowLimits#DEBT_MS}. */
+  /** What has lately been paid. */
   long paid() {
     return paid;
   }
 
   long burst() {
-    return BURST_COST / loop.scale();
+    return burst;
   }
 
   double lateness() {

@@ -1,0 +1,56 @@
+package dev.firth.cluster.flush;
+
+import static dev.firth.cluster.FlowLimits.BURST_COMMITS;
+import static dev.firth.cluster.FlowLimits.FLUSH_MS;
+
+import dev.firth.runtime.Loop;
+import dev.firth.tables.Ticks;
+import java.util.ArrayDeque;
+
+/**
+ * The commits that a node owes. A table's first write in a tick costs a flush and a commit, however
+ * small it is, so these have a {@link Window} of their own. When that is full, tables take turns to
+ * begin a flush, and those that have begun one go on taking writes.
+ */
+final class CommitBacklog {
+  /** A quiet table's rows wait two ticks, and then for their flush. */
+  private static final long SPAN_MS = 2 * Ticks.TICK_MS + FLUSH_MS;
+
+  private final Loop loop;
+  private final Window window;
+
+  /**
+   * When commits fell due. Any that ends takes off the oldest, so a few tables that wait for other
+   * nodes count for no more than their number.
+   */
+  private final ArrayDeque<Long> dueMs = new ArrayDeque<>();
+
+  private int begun;
+
+  CommitBacklog(Loop loop) {
+    this.loop = loop;
+    this.window = new Window(loop, SPAN_MS, BURST_COMMITS);
+  }
+
+  boolean hasRoom() {
+    return begun + dueMs.size() < Math.max(BURST_COMMITS, window.size());
+  }
+
+  /** Counts a table that has begun a flush or, with -1, one whose flush is no longer open. */
+  void begin(int tables) {
+    begun += tables;
+  }
+
+  void fallDue() {
+    dueMs.addLast(loop.nowMs());
+  }
+
+  void pay() {
+    dueMs.removeFirst();
+    window.pay(1);
+  }
+
+  void review() {
+    window.review(dueMs.isEmpty() ? 0 : (double) (loop.nowMs() - dueMs.getFirst()) / FLUSH_MS);
+  }
+}
