@@ -10,6 +10,7 @@ import dev.firth.sim.load.Robot;
 import dev.firth.sim.load.Stream;
 import dev.firth.sim.world.Host;
 import dev.firth.sim.world.Request;
+import dev.firth.tables.Ticks;
 import dev.firth.tables.head.Keys;
 import java.util.ArrayList;
 import java.util.List;
@@ -85,6 +86,41 @@ class SuccessionStoriesTest {
     story.end();
   }
 
+  @Stories
+  void theOtherOwnersFlushForARescueWhileItIsStillBeingWritten(long seed) {
+    Story story = new Story(seed, 16);
+    Robot robot = new Robot(story.rig.clients(), "robot", Story.TABLE, 10);
+    story.world.run(6_000);
+    Host dead = story.owner(0);
+    String rescued = story.incarnation(0);
+    long wallMs = dead.loop().wallMs();
+    story.world.run(Ticks.from(story.table.ref(), wallMs) - wallMs + 500);
+    story.faults.crash(dead, FOREVER);
+    story.faults.hold(r -> Step.of(r) == Step.DATA && r.key().contains(rescued), 1_250);
+
+    List<Request> puts = new ArrayList<>();
+    Runnable stop = record(story, request -> Step.of(request) == Step.DATA, puts);
+    story.world.run(1_250);
+    stop.run();
+
+    assertThat(puts).as("before the next tick").anyMatch(put -> !put.key().contains(rescued));
+    robot.stop();
+    story.end();
+  }
+
+  private static Runnable record(Story story, Predicate<Request> which, List<Request> seen) {
+    return story
+        .rig
+        .store()
+        .intercept(
+            exchange -> {
+              if (which.test(exchange.request())) {
+                seen.add(exchange.request());
+              }
+              return false;
+            });
+  }
+
   /** Pauses the owner at a step until it has an heir, and gives what it puts before it rejoins. */
   private static List<String> putsAfterPauseAt(Story story, Step step) {
     Stream stream = story.stream(0);
@@ -94,21 +130,11 @@ class SuccessionStoriesTest {
     story.faults.trap(at(old, step).and(ofCommit), Mishap.PAUSE_BEFORE, 8_000);
     story.writeFor(stream, 7_500);
     assertThat(story.committer()).isNotSameAs(old);
-    List<String> keys = new ArrayList<>();
-    Runnable stop =
-        story
-            .rig
-            .store()
-            .intercept(
-                exchange -> {
-                  if (exchange.request().from() == old && exchange.request().writes()) {
-                    keys.add(exchange.request().key());
-                  }
-                  return false;
-                });
+    List<Request> puts = new ArrayList<>();
+    Runnable stop = record(story, request -> request.from() == old && request.writes(), puts);
     story.until(() -> total(story, "incarnations") > 3 && old.node().status().ready());
     stop.run();
-    return keys;
+    return puts.stream().map(Request::key).toList();
   }
 
   private static long total(Story story, String counter) {

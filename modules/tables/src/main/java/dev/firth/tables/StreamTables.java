@@ -59,6 +59,12 @@ public interface StreamTables {
   /** Fetches what {@link #rescue} would need, because it is likely to be called soon. */
   CompletableFuture<Void> warm(TableRef table);
 
+  /**
+   * Gives notice of a {@link #rescue} of rows up to a time of day. The table's other owners then
+   * flush for the cut that it needs while it is still being written.
+   */
+  void expectRescue(TableRef table, long throughMs, String incarnation);
+
   /** Keeps nodes of release 0.1 from changing any table that there is. This reads every head. */
   CompletableFuture<Void> upgradeHeads();
 }

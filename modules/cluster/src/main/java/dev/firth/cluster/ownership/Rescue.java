@@ -63,7 +63,21 @@ final class Rescue {
   /** Writes files but changes no table, so the log need not be sealed yet. */
   CompletableFuture<Begun> begin(DeadLog log, TableRef table, List<Part> parts) {
     return running.during(
-        context.streams().load(table).thenCompose(head -> begin(log, head, parts)));
+        context
+            .streams()
+            .load(table)
+            .thenCompose(
+                head -> {
+                  head.ifPresent(found -> giveNotice(found, log, parts));
+                  return begin(log, head, parts);
+                }));
+  }
+
+  /** A spread table's other owners must flush too before its rescue can be committed. */
+  private void giveNotice(StreamTable head, DeadLog log, List<Part> parts) {
+    if (Placement.spreads(head.layout().buckets()) && !pieces(head, parts).isEmpty()) {
+      context.streams().expectRescue(head.ref(), parts.getLast().loggedWallMs(), log.incarnation());
+    }
   }
 
   /** Answers with a head that covers the parts, or with nothing if the table has been dropped. */

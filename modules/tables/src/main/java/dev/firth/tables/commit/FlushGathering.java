@@ -2,6 +2,7 @@ package dev.firth.tables.commit;
 
 import static dev.firth.tables.Ticks.TICK_MS;
 
+import dev.firth.runtime.Futures;
 import dev.firth.runtime.Loop;
 import dev.firth.tables.Ticks;
 import dev.firth.tables.head.Head;
@@ -10,6 +11,7 @@ import dev.firth.wire.TableRef;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -104,6 +106,22 @@ final class FlushGathering {
     return Optional.empty();
   }
 
+  /** Asks the owners now for the cut that a rescue of rows up to a time is going to need. */
+  void prepareCut(TableRef table, int buckets, long throughMs) {
+    Stragglers owners = stragglers(table);
+    List<Integer> all = IntStream.range(0, buckets).boxed().toList();
+    Futures.logFailure(
+        owners
+            .locateUnknown(all)
+            .thenRun(
+                () -> {
+                  if (setExtraCut(table, throughMs)) {
+                    owners.ask(all, extraCutMs, false);
+                  }
+                }),
+        "Preparing a cut of " + name);
+  }
+
   /** Answers an offer if the head has settled it. Otherwise it goes on waiting. */
   void settle(Waiting offer, Outcome outcome) {
     Change.Flushes flushes = flushes(offer);
@@ -120,11 +138,8 @@ final class FlushGathering {
     TableRef table = missing.table();
     long wallMs = loop.wallMs();
     for (Waiting offer : waiting) {
-      long neededMs = cuts.earliestMs(flushes(offer));
-      boolean tickIsFar = Ticks.from(table, neededMs) > wallMs + 2 * Timing.TRIP_MS;
-      if (offer.urgent() && tickIsFar && neededMs > extraCutMs && loop.nowMs() >= nextExtraCutMs) {
-        extraCutMs = wallMs + NOTICE_MS;
-        nextExtraCutMs = loop.nowMs() + TICK_MS;
+      if (offer.urgent()) {
+        setExtraCut(table, cuts.earliestMs(flushes(offer)));
       }
     }
     List<Long> wanted = cuts.times().stream().map(ms -> firstCutFrom(table, ms)).toList();
@@ -134,6 +149,18 @@ final class FlushGathering {
           wanted.stream().filter(ms -> ms <= wallMs + TICK_MS).findFirst().orElse(wanted.getLast());
       missing.ask(cuts.incomplete(cutMs), cutMs, cutMs != extraCutMs);
     }
+  }
+
+  /** Sets a cut between ticks for rows up to a time, unless one is near or none may be had. */
+  private boolean setExtraCut(TableRef table, long neededMs) {
+    long wallMs = loop.wallMs();
+    boolean tickIsFar = Ticks.from(table, neededMs) > wallMs + 2 * Timing.TRIP_MS;
+    if (!tickIsFar || neededMs <= extraCutMs || loop.nowMs() < nextExtraCutMs) {
+      return false;
+    }
+    extraCutMs = wallMs + NOTICE_MS;
+    nextExtraCutMs = loop.nowMs() + TICK_MS;
+    return true;
   }
 
   private long firstCutFrom(TableRef table, long wallMs) {

@@ -7,6 +7,7 @@ import dev.firth.runtime.Loop;
 import dev.firth.tables.Owners;
 import dev.firth.tables.head.Head;
 import dev.firth.wire.TableName;
+import dev.firth.wire.TableRef;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -111,6 +112,19 @@ final class Role {
 
   boolean idleFor(long ms) {
     return committer.idleFor(ms) && loop.nowMs() - heardMs > ms;
+  }
+
+  /** Gets ready to commit a rescue. If anything fails here, the commit will report it. */
+  void prepareCut(TableRef ref, long throughMs) {
+    Head cached = cached();
+    var _ =
+        (cached.visible(ref.uuid()).isPresent() ? completedFuture(cached) : read())
+            .thenAccept(
+                head ->
+                    head.visible(ref.uuid())
+                        .ifPresent(
+                            found ->
+                                committer.prepareCut(ref, found.progress().buckets(), throughMs)));
   }
 
   /** Commits the offer's change, if this node is the committer or should become it. */

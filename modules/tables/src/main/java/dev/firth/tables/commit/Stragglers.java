@@ -124,7 +124,7 @@ final class Stragglers {
     for (int number : incomplete) {
       Bucket bucket = bucket(number);
       if (bucket.doubted && nowMs >= bucket.readAgainMs) {
-        locate(number, bucket);
+        var _ = locate(number, bucket);
       }
       if (bucket.owner != null && !(bucket.flushing && nowMs < graceEndMs)) {
         byOwner.computeIfAbsent(bucket.owner, _ -> new ArrayList<>()).add(number);
@@ -139,6 +139,16 @@ final class Stragglers {
         });
   }
 
+  /** Completes once the records have been read of those buckets whose owners are unknown. */
+  CompletableFuture<Void> locateUnknown(List<Integer> numbers) {
+    return Futures.each(
+        numbers.stream()
+            .filter(number -> bucket(number).owner == null)
+            .filter(number -> loop.nowMs() >= bucket(number).readAgainMs)
+            .toList(),
+        number -> locate(number, bucket(number)));
+  }
+
   private Bucket bucket(int number) {
     return buckets.computeIfAbsent(number, _ -> new Bucket());
   }
@@ -150,7 +160,9 @@ final class Stragglers {
     bucket.doubted = false;
   }
 
-  private void locate(int number, Bucket bucket) {
+  /** Completes when the read has ended, in whatever way. */
+  private CompletableFuture<Void> locate(int number, Bucket bucket) {
+    CompletableFuture<Void> ended = new CompletableFuture<>();
     long readMs = loop.wallMs();
     bucket.readAgainMs = Long.MAX_VALUE;
     Futures.on(
@@ -163,6 +175,7 @@ final class Stragglers {
             speaksFor(owner, number, false);
           }
           heard.run();
+          ended.complete(null);
         },
         error -> {
           // After any other failure, the version goes on without the bucket in the end, and says
@@ -173,7 +186,9 @@ final class Stragglers {
             bucket.doubted = true;
             heard.run();
           }
+          ended.complete(null);
         });
+    return ended;
   }
 
   private void ask(Peer owner, Asked last, Question question) {

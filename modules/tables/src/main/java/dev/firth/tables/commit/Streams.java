@@ -111,6 +111,11 @@ public final class Streams implements StreamTables {
   }
 
   @Override
+  public void expectRescue(TableRef table, long throughMs, String incarnation) {
+    commits.expectRescue(table, throughMs, incarnation);
+  }
+
+  @Override
   public CompletableFuture<Void> warm(TableRef table) {
     return heads
         .read(table.name())
