@@ -102,6 +102,21 @@ class CutStoriesTest {
     story.end();
   }
 
+  @Stories
+  void aLateWitnessDeposesNobodyWhenAKeyIsStuckForEveryone(long seed) {
+    Story story = new Story(seed, 1);
+    Stream stream = story.stream(0);
+    story.write(stream);
+    story.world.run(3_000);
+    Host owner = story.owner(0);
+    story.faults.hold(DATA, 7_500);
+    story.faults.stutter(another(story, owner), 600, 30, 7_500);
+    story.writeFor(stream, 7_500);
+    assertThat(owner.node().status().ready()).isTrue();
+    assertThat(counter(owner, "incarnations")).isOne();
+    story.end();
+  }
+
   /** Many tables make a node flush seldom, so that rows are old when an engine has them held. */
   @Stories
   void anOwnerLosesPartOfTheStoreAsAHoldForAnEngineEnds(long seed) {

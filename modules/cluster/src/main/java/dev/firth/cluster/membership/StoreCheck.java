@@ -4,7 +4,9 @@ import dev.firth.cluster.Context;
 import dev.firth.cluster.Member;
 import dev.firth.cluster.membership.Probes.Outcome;
 import dev.firth.runtime.Futures;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -35,6 +37,7 @@ final class StoreCheck {
   private CompletableFuture<Void> cleared = Futures.done();
   private long blindMs = Watch.NEVER;
   private boolean looking;
+  private int hanging;
 
   StoreCheck(Context context, Health health, Probes probes, Pulse pulse, Consumer<String> giveWay) {
     this.context = context;
@@ -61,13 +64,22 @@ final class StoreCheck {
     }
     looking = true;
     CompletableFuture<Void> answered = new CompletableFuture<>();
-    read(key, answered);
+    keepReading(key, answered);
+    List<Member> witnesses = health.witnesses(context.self(), Timing.WITNESSES / 2);
+    Set<Member> silent = new HashSet<>(witnesses);
     // Most slow requests are only unlucky, and those must not cost any other node a read.
     Futures.logFailure(
         outrun(answered, 2)
-            .thenCompose(outrun -> askIf(outrun, key))
-            .thenCompose(before -> outrun(answered, before == Testimony.NONE ? 0 : patience()))
-            .thenCompose(outrun -> askIf(outrun, key))
+            .thenCompose(outrun -> askIf(outrun, key, witnesses, silent))
+            .thenCompose(
+                before -> {
+                  if (before == Testimony.READABLE) {
+                    // The key may have come back only now, while the earlier reads still hang.
+                    read(key, answered);
+                  }
+                  return outrun(answered, before == Testimony.NONE ? 0 : patience());
+                })
+            .thenCompose(outrun -> askIf(outrun, key, witnesses, silent))
             .thenAccept(after -> conclude(key, after, answered)),
         "Looking into " + key);
   }
@@ -95,11 +107,23 @@ final class StoreCheck {
     }
   }
 
-  private void read(String key, CompletableFuture<Void> answered) {
+  /** Each read that hangs holds a connection, so the more of them do, the rarer they become. */
+  private void keepReading(String key, CompletableFuture<Void> answered) {
     if (!answered.isDone()) {
-      var _ = pulse.reads(key).thenApply(read -> read && answered.complete(null));
-      context.loop().schedule(Timing.ROUND_MS, () -> read(key, answered));
+      read(key, answered);
+      context
+          .loop()
+          .schedule(Timing.ROUND_MS * Math.max(1, hanging), () -> keepReading(key, answered));
     }
+  }
+
+  private void read(String key, CompletableFuture<Void> answered) {
+    hanging++;
+    var _ =
+        pulse
+            .reads(key)
+            .whenComplete((_, _) -> hanging--)
+            .thenApply(read -> read && answered.complete(null));
   }
 
   /** Whether so many heartbeats, at least one, land before a read is answered. */
@@ -125,21 +149,39 @@ final class StoreCheck {
             });
   }
 
-  private CompletableFuture<Testimony> askIf(boolean worthAsking, String key) {
+  /**
+   * Leaves in {@code silent} only the witnesses that have been so each time that they were asked.
+   */
+  private CompletableFuture<Testimony> askIf(
+      boolean worthAsking, String key, List<Member> chosen, Set<Member> silent) {
     blindMs = worthAsking ? context.loop().nowMs() : blindMs;
-    List<Member> witnesses =
-        worthAsking ? health.witnesses(context.self(), Timing.WITNESSES / 2) : List.of();
+    List<Member> witnesses = worthAsking ? chosen : List.of();
     CompletableFuture<Testimony> testimony = new CompletableFuture<>();
     Futures.pipe(
-        Futures.map(witnesses, witness -> ask(witness, key, testimony))
+        Futures.map(
+                witnesses,
+                witness ->
+                    ask(witness, key, testimony)
+                        .thenApply(
+                            cutOff -> {
+                              if (!cutOff) {
+                                silent.remove(witness);
+                              }
+                              return silent.contains(witness);
+                            }))
             .thenApply(cutOff -> cutOff.contains(true) ? Testimony.CUT_OFF : Testimony.NONE),
         testimony);
     return testimony;
   }
 
-  /** Answers whether the witness is cut off from this node. */
+  /**
+   * Answers whether the witness is cut off from this node. A key that is stuck for everyone makes
+   * busy witnesses late, so one counts only if it leaves a plain probe unanswered too.
+   */
   private CompletableFuture<Boolean> ask(
       Member witness, String key, CompletableFuture<Testimony> testimony) {
+    CompletableFuture<Boolean> reached =
+        probes.probe(witness).thenApply(outcome -> outcome instanceof Outcome.Answered);
     return probes
         .askToRead(witness, key)
         .thenApply(
@@ -147,7 +189,9 @@ final class StoreCheck {
               if (outcome instanceof Outcome.Answered answer && answer.passed()) {
                 testimony.complete(Testimony.READABLE);
               }
-              return outcome instanceof Outcome.Silent && health.seemsWell(witness);
+              return outcome instanceof Outcome.Silent
+                  && !reached.getNow(false)
+                  && health.seemsWell(witness);
             });
   }
 }
