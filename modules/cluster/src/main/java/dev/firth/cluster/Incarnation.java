@@ -96,7 +96,7 @@ final class Incarnation {
               joined = true;
               heir.start();
               balancer.start();
-              ingest.backlog().sharedFlushes().serve();
+              ingest.backlog().sharedFlushes().start(health);
             });
   }
 
@@ -113,7 +113,7 @@ final class Incarnation {
   }
 
   boolean reachesStore() {
-    return pulse.landing() && !context.life().over();
+    return health.inTouch();
   }
 
   NodeStatus status() {

@@ -48,7 +48,8 @@ class HealthStoriesTest {
     "1700, 300",
     "245, 47",
     "150, 20",
-    "70, 10"
+    "70, 10",
+    "1700, 1400"
   })
   void anOwnerThatStuttersIsReplacedInTime(long stoppedMs, long runningMs) {
     Story story = new Story(stoppedMs + runningMs, 1);

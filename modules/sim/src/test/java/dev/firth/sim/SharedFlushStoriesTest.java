@@ -4,6 +4,7 @@ import static dev.firth.sim.Story.FOREVER;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.firth.sim.check.Write;
+import dev.firth.sim.faults.Mishap;
 import dev.firth.sim.faults.Step;
 import dev.firth.sim.load.Stream;
 import dev.firth.sim.world.Host;
@@ -43,6 +44,20 @@ class SharedFlushStoriesTest {
     writeFor(12_000);
 
     assertThat(sharedFlushes(owner)).isPositive();
+    story.end();
+  }
+
+  @Stories
+  void aPausedHelperIsNotWaitedOut(long seed) {
+    begin(seed, 0.8);
+    long beforeMs = story.rig.ledger().deadlines().slowestVisibleMs();
+    story.faults.trap(
+        request -> Step.of(request) == Step.READ_LOG && request.from() != owner,
+        Mishap.PAUSE_BEFORE,
+        12_000);
+    writeFor(10_000);
+    assertThat(story.count("trap of PAUSE_BEFORE")).isOne();
+    assertThat(story.rig.ledger().deadlines().slowestVisibleMs()).isLessThan(beforeMs + 1_400);
     story.end();
   }
 

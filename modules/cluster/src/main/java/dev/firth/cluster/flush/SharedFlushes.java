@@ -8,6 +8,7 @@ import dev.firth.cluster.KnownTables;
 import dev.firth.cluster.Member;
 import dev.firth.cluster.log.DeadLog;
 import dev.firth.cluster.log.Section;
+import dev.firth.cluster.membership.Health;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
 import dev.firth.tables.Flush;
@@ -19,6 +20,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets other nodes write a hot table's flushes while its owner is short of room. They read the rows
@@ -47,6 +49,7 @@ public final class SharedFlushes {
   private final Backlog backlog;
   private final Backlog.Account account;
   private final ArrayDeque<Member> helpers = new ArrayDeque<>();
+  private @Nullable Health health;
   private boolean shortOfRoom;
 
   SharedFlushes(Context context, Backlog backlog) {
@@ -55,8 +58,9 @@ public final class SharedFlushes {
     this.account = backlog.openAccount();
   }
 
-  /** Starts to answer other nodes. */
-  public void serve() {
+  /** Starts to answer other nodes, and to ask them. */
+  public void start(Health judge) {
+    health = judge;
     context
         .peers()
         .serve(FLUSH, body -> help(Json.read(body, Request.class)).thenApply(Json::write));
@@ -90,14 +94,18 @@ public final class SharedFlushes {
 
   /** Has a helper write a flush, if one will. */
   public CompletableFuture<Optional<Flush>> delegate(Request request) {
-    if (helpers.isEmpty()) {
+    Health judge = health;
+    helpers.removeIf(member -> judge == null || !judge.seemsWell(member));
+    if (judge == null || helpers.isEmpty()) {
       return CompletableFuture.completedFuture(Optional.empty());
     }
     Member helper = helpers.removeFirst();
     helpers.addLast(helper);
-    return context
-        .peers()
-        .call(helper.url(), FLUSH, Json.write(request), 2 * FLUSH_MS)
+    CompletableFuture<byte[]> reply = new CompletableFuture<>();
+    Futures.pipe(
+        context.peers().call(helper.url(), FLUSH, Json.write(request), 2 * FLUSH_MS), reply);
+    watch(judge, helper, reply);
+    return reply
         .thenApply(
             answer -> {
               context.counters().add(Counters.Name.SHARED_FLUSHES, 1);
@@ -108,6 +116,24 @@ public final class SharedFlushes {
               helpers.remove(helper);
               return Optional.empty();
             });
+  }
+
+  /** A helper that is late must show that it is well, or a pause would cost the whole timeout. */
+  private void watch(Health judge, Member helper, CompletableFuture<byte[]> reply) {
+    var _ =
+        context
+            .loop()
+            .sleep(FLUSH_MS / 2)
+            .thenCompose(_ -> judge.survey(reply.isDone() ? List.of() : List.of(helper)))
+            .thenAccept(
+                well -> {
+                  if (well.isEmpty()) {
+                    reply.completeExceptionally(
+                        new FirthException(ErrorCode.UNAVAILABLE, helper.name() + " is unwell"));
+                  } else {
+                    watch(judge, helper, reply);
+                  }
+                });
   }
 
   /** The work is a debt like this node's own, so it takes room from new writes. */

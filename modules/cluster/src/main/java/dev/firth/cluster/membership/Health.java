@@ -71,6 +71,14 @@ public final class Health {
     stalls.setBusy(busy);
   }
 
+  /**
+   * Whether this node has no reason to think that it has heirs. After a long pause, a heartbeat
+   * that was sent before it proves nothing.
+   */
+  public boolean inTouch() {
+    return pulse.landing() && !context.life().over() && pulse.provenMs() >= stalls.wokeMs();
+  }
+
   /** Whether a node is on the roster, with nothing seen against it. */
   public boolean seemsWell(Member member) {
     return roster.contains(member) && !suspect(member);
@@ -230,8 +238,15 @@ public final class Health {
    * split, freezes nobody.
    */
   private CompletableFuture<Void> freezeIfIsolated(Member member) {
-    return Futures.map(witnesses(member, Timing.WITNESSES), w -> probes.askToReach(w, member))
-        // By then this node's own probe has shown whether it is simply gone.
+    // This node's own probe soon shows whether it is simply gone, and then no witness need dial it.
+    return context
+        .loop()
+        .sleep(Timing.ROUND_MS)
+        .thenCompose(
+            _ ->
+                Futures.map(
+                    witnesses(member, outOfReach(member) ? Timing.WITNESSES : 0),
+                    witness -> probes.askToReach(witness, member)))
         .thenCombine(context.loop().sleep(Timing.BEAT_MS), (outcomes, _) -> outcomes)
         .thenCompose(
             outcomes ->

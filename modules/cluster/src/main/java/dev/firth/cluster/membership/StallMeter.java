@@ -22,6 +22,10 @@ public final class StallMeter {
   private long tickedMs;
   private long dueMs;
   private long ticks;
+  private long wokeMs = Watch.NEVER;
+
+  /** Whether the last long pause followed closely on another, so that the cap hides its cost. */
+  private boolean pausedAgain;
 
   /** The delay that the node's own work explains. */
   private long excusedMs = Timing.ROUND_MS;
@@ -57,7 +61,15 @@ public final class StallMeter {
    * It has lost most of its time just now, or a good part of it for longer than a pause explains.
    */
   boolean stutters() {
-    return lostMs() >= Timing.HINDERED_MS || loop.nowMs() - fairMs > 3 * Timing.STALL_WINDOW_MS / 2;
+    return lostMs() >= Timing.HINDERED_MS
+        || (pausedAgain && loop.nowMs() - wokeMs < Timing.SILENT_MS)
+        || loop.nowMs() - fairMs > 3 * Timing.STALL_WINDOW_MS / 2;
+  }
+
+  /** When the last stall ended that was long enough to get the node frozen. */
+  long wokeMs() {
+    note();
+    return wokeMs;
   }
 
   /** Far from stuttering, so that of two nodes with the same trouble neither seems the better. */
@@ -81,6 +93,10 @@ public final class StallMeter {
     if (lateMs > excusedMs) {
       tickedMs = loop.nowMs();
       dueMs = tickedMs;
+      if (gapMs >= Timing.SILENT_MS) {
+        pausedAgain = tickedMs - gapMs - wokeMs < Timing.SILENT_MS;
+        wokeMs = tickedMs;
+      }
       fairMs += Math.max(0, gapMs - Timing.SILENT_MS);
       stalls.add(new Stall(tickedMs, Math.min(gapMs, Timing.SILENT_MS), lateMs));
     }

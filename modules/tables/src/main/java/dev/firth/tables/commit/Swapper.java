@@ -68,7 +68,7 @@ final class Swapper {
   private final class Batch {
     private final List<Change> changes;
     private final @Nullable Cut cut;
-    private final @Nullable String replacing;
+    private @Nullable String replacing;
     private final Peer successor;
     private final Peer self = context.owners().self();
     private int losses;
@@ -166,7 +166,7 @@ final class Swapper {
         StoredHead stored, Drafted drafted, Draft.Next next) {
       Storage storage = context.storage();
       return Futures.each(next.uploads().entrySet(), o -> storage.put(o.getKey(), o.getValue()))
-          .thenRun(this::requireInTouch)
+          .thenCompose(_ -> onceInTouch(loop.nowMs() + Timing.CALL_MS))
           .thenCompose(_ -> storage.swapSparingly(Keys.head(name), stored.etag(), next.bytes()))
           .thenCompose(
               swap -> {
@@ -180,9 +180,9 @@ final class Swapper {
 
     /**
      * A node that has been paused or has given way may have a successor, with whose swaps its own
-     * would race. It goes on only for a client that waits, as all else is offered again.
+     * would race. So it waits for a heartbeat, unless a client is waiting for the change.
      */
-    private void requireInTouch() {
+    private CompletableFuture<Void> onceInTouch(long untilMs) {
       boolean ownWork =
           changes.stream()
               .allMatch(
@@ -191,9 +191,12 @@ final class Swapper {
                           || c instanceof Change.Rewrite
                           || c instanceof Change.Expire
                           || c instanceof Change.Thin);
-      if (ownWork && !(context.owners().reachesStore() && self.equals(context.owners().self()))) {
-        throw Refusals.outOfTouch();
+      if (!ownWork || (context.owners().reachesStore() && self.equals(context.owners().self()))) {
+        return Futures.done();
       }
+      return loop.nowMs() < untilMs
+          ? loop.sleep(Timing.TRIP_MS / 4).thenCompose(_ -> onceInTouch(untilMs))
+          : failedFuture(Refusals.outOfTouch());
     }
 
     private void won(Head before, Draft.Next next, Blob written) {
@@ -227,6 +230,8 @@ final class Swapper {
     private CompletableFuture<List<Outcome>> lost(Optional<Blob> current) {
       context.counters().add(Counters.Event.COMMIT_CONFLICTS, 1);
       StoredHead stored = context.heads().seen(name, current);
+      // The committer has moved the head after all, so its senders must judge it anew.
+      replacing = null;
       return losses++ == 0
           ? attempt(stored, true)
           : loop.sleep(loop.random().nextLong(2 * Timing.TRIP_MS))
