@@ -3,6 +3,7 @@ package dev.firth.cli;
 import dev.firth.standin.StandIn;
 import dev.firth.standin.StandInSettings;
 import dev.firth.standin.admin.Latency;
+import dev.firth.standin.group.Admission;
 import dev.firth.standin.s3.Throttle;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -64,7 +65,7 @@ final class StoreCommand implements Callable<Integer> {
       names = "--together",
       paramLabel = "REGEX",
       description = "Matches the folders that are each kept on one process, to be cheap to list.")
-  Pattern together = Pattern.compile(StandInSettings.TOGETHER);
+  @Nullable Pattern together;
 
   @Option(
       names = "--writes-per-prefix",
@@ -104,13 +105,19 @@ final class StoreCommand implements Callable<Integer> {
     return 0;
   }
 
-  private StandInSettings settings() {
+  private StandInSettings settings() throws IOException {
     if (secret.isBlank()) {
       throw new IllegalArgumentException("The store needs a secret key. Set FIRTH_STORE_SECRET.");
     }
     if ((certificate == null) != (key == null)) {
       throw new IllegalArgumentException("--tls-cert and --tls-key go together");
     }
+    // The default follows Firth's folders from release to release, but a store's keys stay put.
+    Pattern folders =
+        together != null
+            ? together
+            : Admission.recordedTogether(directory)
+                .orElse(Pattern.compile(StandInSettings.TOGETHER));
     return new StandInSettings(
         directory,
         new InetSocketAddress(host, port),
@@ -119,7 +126,7 @@ final class StoreCommand implements Callable<Integer> {
         Latency.parse(latency),
         peers,
         index,
-        together,
+        folders,
         new Throttle.Limits(writesPerPrefix, bucketWrites, bucketReads, connectionMbPerS),
         certificate == null || key == null ? null : new StandInSettings.Tls(certificate, key));
   }

@@ -51,8 +51,9 @@ class StoreCommandTest {
     int port = Ports.reserve(2);
     peers.add(URI.create("http://127.0.0.1:" + port));
     peers.add(URI.create("http://127.0.0.1:" + (port + 1)));
-    launch(0, "p0");
-    launch(1, "p1");
+    // As if made by a release with another default, which the restarts must not impose.
+    launch(0, "p0", "--together=1/");
+    launch(1, "p1", "--together=1/");
   }
 
   @AfterEach
@@ -88,7 +89,7 @@ class StoreCommandTest {
       }
     }
     processes.get(1).kill();
-    FirthProcess emptied = launch(1, "empty");
+    FirthProcess emptied = launch(1, "empty", "--together=1/");
     assertThat(emptied.waitFor()).isEqualTo(1);
     assertThat(emptied.log()).content().contains("Refusing to serve");
   }
@@ -159,15 +160,17 @@ class StoreCommandTest {
     }
   }
 
-  private FirthProcess launch(int index, String folder) throws IOException {
+  private FirthProcess launch(int index, String folder, String... options) throws IOException {
     List<String> arguments =
-        List.of(
-            "store",
-            "--dir=" + directory.resolve(folder),
-            "--port=" + peers.get(index).getPort(),
-            "--latency=0-5",
-            "--peers=" + peers.getFirst() + "," + peers.getLast(),
-            "--index=" + index);
+        new ArrayList<>(
+            List.of(
+                "store",
+                "--dir=" + directory.resolve(folder),
+                "--port=" + peers.get(index).getPort(),
+                "--latency=0-5",
+                "--peers=" + peers.getFirst() + "," + peers.getLast(),
+                "--index=" + index));
+    arguments.addAll(List.of(options));
     FirthProcess process =
         FirthProcess.start(
             arguments,

@@ -48,6 +48,7 @@ public final class StandIn implements AutoCloseable {
         settings.peers().isEmpty()
             ? List.of(url(settings, settings.address().getPort()))
             : settings.peers();
+    connections.shareAmong(endpoints.size());
     Layout layout = new Layout(endpoints, settings.together());
     Group group =
         new Group(

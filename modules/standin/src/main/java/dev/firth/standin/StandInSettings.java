@@ -32,7 +32,7 @@ public record StandInSettings(
   /** The folders that nodes list often. Logs, data and heads are too busy for one process. */
   public static final String TOGETHER =
       "(.*/)?(joining|leaving|catalog/(namespaces|purges)|imports/pending"
-          + "|(probes|holdings|imports/parts)/[^/]+|tables/[^/]+/meta)/";
+          + "|(probes|holdings|letters|imports/parts)/[^/]+|tables/[^/]+/meta)/";
 
   /** PEM files. The processes also trust this certificate in each other. */
   public record Tls(Path certificate, Path key) {}

@@ -36,6 +36,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import software.amazon.awssdk.services.s3.S3Client;
 
 @Timeout(60)
@@ -94,9 +96,10 @@ class GroupTest {
     assertThatThrownBy(() -> store.list("", "").join()).hasCauseInstanceOf(StoreException.class);
   }
 
-  @Test
-  void aFolderThatIsKeptTogetherIsListedByItsHolderAlone() throws IOException {
-    String folder = nameOn(0, "cluster/holdings/%d/");
+  @ParameterizedTest
+  @ValueSource(strings = {"cluster/holdings/%d/", "cluster/letters/%d/"})
+  void aFolderThatIsKeptTogetherIsListedByItsHolderAlone(String name) throws IOException {
+    String folder = nameOn(0, name);
     List<String> keys = IntStream.range(0, 10).mapToObj(n -> folder + n).toList();
     keys.forEach(key -> store.put(key, body("")).join());
     running.remove(1).close();

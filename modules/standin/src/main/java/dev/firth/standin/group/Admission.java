@@ -11,12 +11,14 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,6 +33,8 @@ import org.slf4j.LoggerFactory;
 public final class Admission implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Admission.class);
   private static final int VERSION = 1;
+  private static final String FILE = "identity.json";
+  private static final String TOGETHER = " processes, together ";
   private static final int WITNESSES = 2;
   private static final long RETRY_MS = 200;
   private static final long REPORT_MS = 1_000;
@@ -51,11 +55,8 @@ public final class Admission implements AutoCloseable {
   public Admission(Group group, Disk disk, Path folder) throws IOException {
     this.group = group;
     this.disk = disk;
-    this.file = folder.resolve("identity.json");
-    String layout =
-        group.size() == 1
-            ? "1"
-            : group.size() + " processes, together " + group.layout().together();
+    this.file = folder.resolve(FILE);
+    String layout = group.size() == 1 ? "1" : group.size() + TOGETHER + group.layout().together();
     if (!Files.exists(file)) {
       save(new Identity(VERSION, UUID.randomUUID().toString(), group.self(), layout, false));
     }
@@ -75,6 +76,17 @@ public final class Admission implements AutoCloseable {
             Witness.Claim.class,
             Witness.Verdict.class,
             claim -> Futures.callOn(threads, () -> witness.judge(claim)));
+  }
+
+  /** Which folders are kept together, if this is the disk of one of several processes. */
+  public static Optional<Pattern> recordedTogether(Path folder) throws IOException {
+    Path file = folder.resolve(FILE);
+    if (!Files.exists(file)) {
+      return Optional.empty();
+    }
+    String[] layout =
+        Json.read(Files.readAllBytes(file), Identity.class).layout().split(TOGETHER, 2);
+    return layout.length < 2 ? Optional.empty() : Optional.of(Pattern.compile(layout[1]));
   }
 
   /** Completes when the process may serve, and fails if it never may. */
