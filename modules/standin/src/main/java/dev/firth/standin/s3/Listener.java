@@ -36,10 +36,12 @@ public final class Listener {
         new HttpDecoderConfig()
             .setMaxInitialLineLength(MAX_LINE_BYTES)
             .setMaxChunkSize(Connections.READ_BYTES);
+    ConnectionLimit limit = ConnectionLimit.ofThisProcess();
     ChannelFuture bound =
         new ServerBootstrap()
             .group(loops)
             .channel(Transport.serverSocket(loops))
+            .handler(limit)
             .option(ChannelOption.SO_REUSEADDR, true)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childOption(
@@ -60,7 +62,7 @@ public final class Listener {
                             new IdleStateHandler(true, 0, 0, IDLE_S, TimeUnit.SECONDS),
                             new HttpServerCodec(decoding),
                             new BulkReads(),
-                            new Session(dispatcher));
+                            new Session(dispatcher, limit));
                   }
                 })
             .bind(address)

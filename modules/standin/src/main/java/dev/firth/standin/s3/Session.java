@@ -28,12 +28,14 @@ final class Session extends ChannelDuplexHandler {
   private static final Logger LOG = LoggerFactory.getLogger(Session.class);
 
   private final Dispatcher dispatcher;
+  private final ConnectionLimit limit;
   private @Nullable Receiver receiver;
   private boolean busy;
   private boolean keepAlive;
   private int unsentResponses;
 
-  Session(Dispatcher dispatcher) {
+  Session(Dispatcher dispatcher, ConnectionLimit limit) {
+    this.limit = limit;
     this.dispatcher = dispatcher;
   }
 
@@ -110,6 +112,7 @@ final class Session extends ChannelDuplexHandler {
   public void write(ChannelHandlerContext ctx, Object message, ChannelPromise promise) {
     if (message instanceof HttpResponse head) {
       unsentResponses++;
+      keepAlive &= limit.mayKeepAlive();
       HttpUtil.setKeepAlive(head, keepAlive);
       if (dispatcher.offersLayout()) {
         head.headers().set(Layout.HEADER, Layout.PATH);
