@@ -184,7 +184,15 @@ final class Probes {
       return reaches(member);
     }
     if (request.read() instanceof String key) {
-      var reads = Futures.map(Collections.nCopies(Timing.TRIAL_READS, key), pulse::reads);
+      // One read goes ahead, since each would hold a connection to a store machine that has
+      // stalled.
+      List<String> rest = Collections.nCopies(Timing.TRIAL_READS - 1, key);
+      var reads =
+          pulse
+              .reads(key)
+              .thenCompose(
+                  first ->
+                      first ? Futures.map(rest, pulse::reads) : completedFuture(List.of(false)));
       return Futures.within(context.loop(), Timing.LATE_MS, "Reading " + key, reads)
           .handle((read, error) -> error == null && !read.contains(false));
     }
