@@ -5,8 +5,11 @@ package dev.firth.wire;
  * with the acks to twice what is in use. So a steady flow never asks, and a burst does.
  */
 public final class UnaskedWindow {
-  /** Enough for a robot's largest usual write, or for about a hundred small ones. */
-  private static final long LEAST_COST = 1 << 20;
+  /** A robot's largest usual write, which may go unasked if nothing else is out. */
+  private static final long LONE_COST = 1 << 20;
+
+  /** A few small writes. Thousands of senders may use it at once, before any hears of trouble. */
+  private static final long LEAST_COST = 4 * Ask.LEAST_COST;
 
   private long limit = LEAST_COST;
   private long out;
@@ -16,7 +19,7 @@ public final class UnaskedWindow {
   }
 
   public boolean fits(long cost) {
-    return out + cost <= limit;
+    return out + cost <= (out == 0 ? Math.max(limit, LONE_COST) : limit);
   }
 
   public void sent(long cost) {

@@ -105,7 +105,7 @@ final class Lane {
     return !crowded
         && !rewound
         && (owner == null || !owner.isLost())
-        && nowMs - requireNonNull(oldest()).write.submittedAtMs < Timeouts.SILENT_MS
+        && nowMs - requireNonNull(oldest()).write.submittedAtMs < Timeouts.OVERDUE_MS
         && window.fits(waiting.getFirst().cost());
   }
 

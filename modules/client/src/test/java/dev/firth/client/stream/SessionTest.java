@@ -111,7 +111,7 @@ class SessionTest {
     for (int n = 0; n < 30; n++) {
       write(route, 100_000);
     }
-    assertThat(link.sent.size() - start).isEqualTo(10);
+    assertThat(link.sent.size() - start).isEqualTo(3);
     link.answerLast(new Answer.Grant(3_000_000, A));
 
     // Thirty are out now. Each ack is followed by one more write, as in a steady flow.

@@ -167,8 +167,7 @@ public final class Backlog {
    * write in it, so the busier the node is, the less it has to do for each write.
    */
   public int lingerMs() {
-    double busy = Math.max(1 - idle(), context.loop().utilization());
-    double shortage = (busy - FlowLimits.LINGER_FROM) / (Usage.FULL - FlowLimits.LINGER_FROM);
+    double shortage = (1 - idle() - FlowLimits.LINGER_FROM) / (Usage.FULL - FlowLimits.LINGER_FROM);
     return (int) (Timeouts.LINGER_MS * Math.clamp(shortage, 0, 1));
   }
 
@@ -288,7 +287,7 @@ public final class Backlog {
    * threads that read are full, whatever the other cores do.
    */
   private double idle() {
-    return readsLate ? 0 : idleCpu;
+    return readsLate ? 0 : Math.min(idleCpu, 1 - context.loop().utilization());
   }
 
   /** The step by which a full node moves: about a tenth of a second of its work. */
