@@ -9,11 +9,22 @@ public final class Crc {
   private static final int MODULUS = 0x82F63B78;
 
   private static final int ONE = 1 << 31;
+  private static final long EVERY_FOURTH = 0x1111111111111111L;
+
+  /** For each value of a polynomial's eight highest terms, their product with x^8, reduced. */
+  private static final int[] TIMES_X8 = new int[256];
 
   /** At [k][n], x to the power of the number of bits in n * 256^k bytes. */
   private static final int[][] SHIFTS = new int[Integer.BYTES][256];
 
   static {
+    for (int n = 0; n < TIMES_X8.length; n++) {
+      int term = n;
+      for (int i = 0; i < Byte.SIZE; i++) {
+        term = (term >>> 1) ^ (MODULUS & -(term & 1));
+      }
+      TIMES_X8[n] = term;
+    }
     int step = ONE >>> Byte.SIZE;
     for (int[] shifts : SHIFTS) {
       int power = ONE;
@@ -45,12 +56,25 @@ public final class Crc {
     return shifted ^ second;
   }
 
+  /**
+   * Each write takes two of these. With only every fourth bit of each factor, an ordinary product's
+   * carries stay in the gaps, so sixteen such products make one without carries.
+   */
   private static int multiply(int a, int b) {
-    int product = 0;
-    for (int i = 0, term = b; i < Integer.SIZE; i++) {
-      product ^= term & (a << i >> 31);
-      term = (term >>> 1) ^ (MODULUS & -(term & 1));
+    long product = 0;
+    for (int i = 0; i < 4; i++) {
+      long some = a & (EVERY_FOURTH >>> Integer.SIZE << i);
+      for (int j = 0; j < 4; j++) {
+        long others = b & (EVERY_FOURTH >>> Integer.SIZE << j);
+        product ^= (some * others) & (EVERY_FOURTH << ((i + j) & 3));
+      }
     }
-    return product;
+    // The upper half then holds x^0 to x^31, and the lower half the terms that must be reduced.
+    product <<= 1;
+    int high = (int) product;
+    for (int i = 0; i < Integer.BYTES; i++) {
+      high = TIMES_X8[high & 0xFF] ^ (high >>> Byte.SIZE);
+    }
+    return high ^ (int) (product >>> Integer.SIZE);
   }
 }
