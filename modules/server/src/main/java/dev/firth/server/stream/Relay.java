@@ -8,8 +8,10 @@ import dev.firth.server.net.Refusals;
 import dev.firth.wire.Answer;
 import dev.firth.wire.Frames;
 import dev.firth.wire.Request;
+import dev.firth.wire.Share;
 import dev.firth.wire.Timeouts;
 import io.netty.buffer.ByteBuf;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -87,6 +89,10 @@ final class Relay {
 
   // Used on the protocol loop.
   private List<Trip> outbound = new ArrayList<>();
+
+  /** Keeps the compiler from dropping the reads that fetch requests. */
+  @SuppressWarnings("UnusedVariable")
+  private long fetched;
 
   /**
    * @param flush sends what the connections' {@link Answers} have gathered
@@ -173,7 +179,7 @@ final class Relay {
     }
     for (int from = 0; from < trips.size(); from += SHARES_PER_TASK) {
       List<Trip> some = trips.subList(from, Math.min(from + SHARES_PER_TASK, trips.size()));
-      loop.admit(() -> some.forEach(this::takeIn));
+      loop.admit(() -> takeIn(some));
     }
     loop.admit(
         () -> {
@@ -184,6 +190,23 @@ final class Relay {
           room.release(kb);
           naps.aimAt(writes.nextSegmentMs());
         });
+  }
+
+  /**
+   * Another core has just made these requests. A loop that only touches them waits for many of
+   * their cache lines at once, where taking each in would wait for one at a time.
+   */
+  private void takeIn(List<Trip> trips) {
+    long touched = 0;
+    for (int i = 0; i < trips.size(); i++) {
+      if (trips.get(i).request instanceof Share share) {
+        ByteBuffer rows = share.rows();
+        touched += share.id().charAt(0) + share.place().ticket() + rows.get(rows.position());
+        touched += rows.get((rows.position() + rows.limit()) >>> 1) + rows.get(rows.limit() - 1);
+      }
+    }
+    fetched = touched;
+    trips.forEach(this::takeIn);
   }
 
   private void takeIn(Trip trip) {
