@@ -92,7 +92,7 @@ public final class OwnedBucket {
   }
 
   /** Whether the share is known, without a lookup, to wait for no other. */
-  boolean tookPrevious(Share share) {
+  public boolean tookPrevious(Share share) {
     return share.place().after() == null || taken.contains(share.place().afterTicket());
   }
 

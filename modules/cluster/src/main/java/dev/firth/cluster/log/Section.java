@@ -8,6 +8,7 @@ import dev.firth.wire.TableRef;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Iterator;
@@ -79,6 +80,8 @@ public final class Section {
   static LoggedRows take(Entry entry, ByteBuffer from) {
     ByteBuffer bytes = from.slice(from.position(), entry.length());
     from.position(from.position() + entry.length());
+    // In the order in which a flush reads them, which would otherwise make two more views of each.
+    bytes.order(ByteOrder.LITTLE_ENDIAN);
     return new LoggedRows(
         entry.bucket(), entry.offset(), entry.rowCount(), entry.schemaId(), bytes);
   }

@@ -95,7 +95,8 @@ public final class Pulse {
   }
 
   public boolean landing() {
-    return context.loop().nowMs() - landingSinceMs() >= 0;
+    Landed last = landed;
+    return last != null && unbroken(last, context.loop().nowMs());
   }
 
   /** Since when heartbeats have landed without a gap; far in the future if they do not now. */

@@ -94,7 +94,7 @@ public final class Router {
         Consumer<Answer> callback =
             mayForward ? new Noting(settled, share.place().ticket(), sender) : sender;
         if (local != null && (memory.isEmpty() || route(share).isClear())) {
-          local.accept(vouchedFor(share), callback);
+          local.accept(local.tookPrevious(share) ? share : vouchedFor(share), callback);
         } else {
           passOn(share, mayForward, answer -> callback.accept(advised(answer)));
         }
