@@ -15,6 +15,12 @@ import java.util.function.Supplier;
  * evenly, so the oldest rows are stored soonest if newer ones wait.
  */
 final class FlushQueue {
+  /**
+   * A flush whose rows are this old starts whatever is under way, which may be stuck. The rest of
+   * the 10 s is enough for a slow upload and a commit.
+   */
+  private static final long START_BY_MS = 6_000;
+
   private record Waiter(long sinceMs, long number, long cost, CompletableFuture<Void> turn) {}
 
   /** When the total cost of all flushes so far reached a figure. */
@@ -45,6 +51,10 @@ final class FlushQueue {
     CompletableFuture<T> result =
         waiter.turn().thenCompose(_ -> flush.get()).whenComplete((_, _) -> end(cost));
     startNext();
+    if (!waiter.turn().isDone()) {
+      Loop.Timer due = loop.schedule(sinceMs + START_BY_MS - loop.nowMs(), this::startNext);
+      var _ = waiter.turn().thenRun(due::cancel);
+    }
     return result;
   }
 
@@ -57,7 +67,8 @@ final class FlushQueue {
   }
 
   void startNext() {
-    while (!waiting.isEmpty() && running < limit.getAsLong()) {
+    while (waiting.peek() instanceof Waiter first
+        && (running < limit.getAsLong() || loop.nowMs() - first.sinceMs() >= START_BY_MS)) {
       Waiter next = waiting.remove();
       running += next.cost();
       next.turn().complete(null);

@@ -119,6 +119,38 @@ class BacklogTest {
   }
 
   @Test
+  void onAFullLinkTheLogGetsNoRoomAndALesserFloodIsHeldBackToo() {
+    var _ = flush(flooded, 200 * MB);
+    Backlog.Account lesser = backlog.openAccount();
+    lesser.owe(5 * MB);
+    quiet.owe(MB);
+    pass(3_000);
+
+    assertThat(backlog.room()).isNegative();
+    assertThat(lesser.withinShare()).isFalse();
+    assertThat(quiet.withinShare()).isTrue();
+  }
+
+  /** Reviews stop with the incarnation, and only its upload releases a flush's rows. */
+  @Test
+  void aFlushWaitsForAStuckUploadOnlyUntilItsOwnRowsAreOldThoughNothingReviewsTheBacklog() {
+    CompletableFuture<Void> stuck = flush(flooded, 200 * MB);
+    loop.advance(3_000);
+    CompletableFuture<Void> first = quiet.pay(8 * MB, loop.nowMs(), Futures::done);
+    loop.advance(2_000);
+    CompletableFuture<Void> second = quiet.pay(8 * MB, loop.nowMs(), Futures::done);
+    loop.advance(3_900);
+    assertThat(first).isNotDone();
+
+    loop.advance(200);
+    assertThat(first).isDone();
+    assertThat(second).isNotDone();
+    stuck.completeExceptionally(new IllegalStateException("The incarnation has ended"));
+    loop.advance(1);
+    assertThat(second).isDone();
+  }
+
+  @Test
   void tinyWritesUseUpTheRoomByTheirNumberUntilTheirIdsAreStored() {
     long taken = 0;
     while (backlog.room() > 0) {
