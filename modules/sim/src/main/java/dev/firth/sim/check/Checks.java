@@ -122,6 +122,8 @@ public final class Checks {
       deleted(path, key);
     } else if (path[0].equals("nodes")) {
       records.nodeChanged(cause, path[1], bytes);
+    } else if (key.equals("roster")) {
+      records.rosterChanged(bytes);
     } else if (path[0].equals("buckets")) {
       records.bucketChanged(UUID.fromString(path[1]), Integer.parseInt(path[2]), bytes);
     } else if (HeadView.isHead(key)) {

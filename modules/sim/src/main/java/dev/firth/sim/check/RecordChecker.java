@@ -1,5 +1,6 @@
 package dev.firth.sim.check;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.firth.cluster.membership.NodeRecord;
 import dev.firth.cluster.ownership.BucketRecord;
 import dev.firth.cluster.ownership.Holdings;
@@ -8,8 +9,10 @@ import dev.firth.runtime.Json;
 import dev.firth.sim.world.Request;
 import dev.firth.sim.world.SimStore;
 import dev.firth.sim.world.World;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -21,6 +24,9 @@ final class RecordChecker {
   private final Ledger ledger;
   private final LogChecker logs;
   private final Map<String, NodeRecord> nodes = new TreeMap<>();
+
+  /** The incarnations that are on the roster, or once were. */
+  private final Set<String> joined = new HashSet<>();
 
   /** The write IDs that each bucket record names. */
   private final Map<History, IdSnapshot> recorded = new LinkedHashMap<>();
@@ -68,6 +74,10 @@ final class RecordChecker {
     }
   }
 
+  void rosterChanged(byte[] bytes) {
+    joined.addAll(Json.read(bytes, JsonNode.class).path("members").findValuesAsText("id"));
+  }
+
   void bucketChanged(UUID table, int bucket, byte[] bytes) {
     BucketRecord next = Json.read(bytes, BucketRecord.class);
     History history = ledger.history(table, bucket);
@@ -80,9 +90,10 @@ final class RecordChecker {
       world.fail("a split is whole", history + " became " + next);
     } else if (next.owner() != null && next.buckets() > ledger.buckets(table)) {
       world.fail("a split is whole", history + " got an owner before the head was doubled");
-    } else if (next.owner() != null && !nodes.containsKey(next.owner().id())) {
+    } else if (next.owner() != null
+        && !(nodes.containsKey(next.owner().id()) && joined.contains(next.owner().id()))) {
       world.fail(
-          "every owner has heirs", history + " went to " + next.owner() + ", which has no record");
+          "every owner has heirs", history + " went to " + next.owner() + ", which has not joined");
     } else if (next.epoch() != history.epoch + 1) {
       world.fail("P6 one owner", history + " went from epoch " + history.epoch + " to " + next);
     } else if (next.closed() && !ledger.dropped(table)) {

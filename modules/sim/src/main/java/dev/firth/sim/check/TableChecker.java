@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.stream.Collectors;
 
 /**
  * Reads every version in full at the moment that a head first names it, and then makes sure that
@@ -41,12 +42,19 @@ final class TableChecker {
     final long id;
     final String manifestList;
     final Set<String> keys;
+    final Map<Integer, BitSet> rows;
     long releasedMs = RETAINED;
 
-    Version(JsonNode snapshot, Set<String> keys) {
+    Version(JsonNode snapshot, Versions.Contents contents) {
       this.id = snapshot.required("snapshot-id").asLong();
       this.manifestList = snapshot.required("manifest-list").asText();
-      this.keys = keys;
+      this.keys = contents.keys();
+      this.rows = contents.rows();
+    }
+
+    /** Its manifests and data files. */
+    Set<String> files() {
+      return keys.stream().filter(key -> !manifestList.endsWith(key)).collect(Collectors.toSet());
     }
   }
 
@@ -137,7 +145,7 @@ final class TableChecker {
       Version known = table.versions.get(number);
       if (known == null) {
         Versions.Contents contents = table.reader.read(manifestList);
-        table.versions.put(number, new Version(snapshot, contents.keys()));
+        table.versions.put(number, new Version(snapshot, contents));
         if (snapshot.path("summary").path("operation").asText().equals("replace")) {
           world.mark("files are compacted");
         }
@@ -151,7 +159,11 @@ final class TableChecker {
         // Its list was copied. The old one is kept for the grace period, under a number of no
         // version.
         table.versions.put(Long.MIN_VALUE + table.versions.size(), known);
-        table.versions.put(number, new Version(snapshot, table.reader.read(manifestList).keys()));
+        Version copy = new Version(snapshot, table.reader.read(manifestList));
+        table.versions.put(number, copy);
+        if (!copy.rows.equals(known.rows) || !copy.files().equals(known.files())) {
+          world.fail("P5 whole", "version " + number + " of " + head.name() + " has changed");
+        }
       } else if (known.releasedMs != RETAINED || !known.manifestList.equals(manifestList)) {
         world.fail("P5 forward", "version " + number + " of " + head.name() + " was made twice");
       }

@@ -14,7 +14,9 @@ import dev.firth.runtime.api.ApiResponse;
 import dev.firth.sim.world.Host;
 import dev.firth.sim.world.Network;
 import dev.firth.sim.world.World;
+import dev.firth.tables.Owners;
 import dev.firth.wire.FirthException;
+import dev.firth.wire.TableRef;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -52,6 +54,19 @@ public final class Api {
   /** Runs a request on any node's loop, once. */
   public <T> CompletableFuture<T> once(Function<Node, CompletableFuture<T>> request) {
     return network.call(Network.CLIENTS, anyNode(), TIMEOUT_MS, h -> request.apply(h.node()));
+  }
+
+  /**
+   * Has each node that is still joining look for a bucket's owner. It does so when it is asked to
+   * commit, which needs no place on the roster.
+   */
+  void locateOnJoiningNodes(TableRef table, int bucket) {
+    for (Host host : network.hosts()) {
+      if (host.alive() && !host.started()) {
+        Owners owners = (Owners) host.node().writes();
+        var _ = Futures.enter(host.loop(), () -> owners.locate(table, bucket));
+      }
+    }
   }
 
   /** A node whose process runs, if there is one. It may be paused or cut off. */

@@ -1,5 +1,7 @@
 package dev.firth.sim.load;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.firth.runtime.Futures;
 import dev.firth.sim.world.World;
 import dev.firth.tables.StreamTable;
@@ -77,6 +79,7 @@ public final class Robot {
       return;
     }
     int bucket = world.random().nextInt(streams.size());
+    clients.api().locateOnJoiningNodes(requireNonNull(known).ref(), bucket);
     Stream stream = streams.get(bucket);
     if (world.chance(0.15)) {
       stream.repeatAny();
