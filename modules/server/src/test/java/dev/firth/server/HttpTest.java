@@ -174,12 +174,14 @@ class HttpTest {
   }
 
   @Test
-  void takesMemoryBackFromAnUploadThatHasStalled() throws Exception {
+  void shedsLargeBodiesWhileMemoryIsFullUntilTheUploadThatHoldsItHasStalled() throws Exception {
     String large = row("r", 1) + " ".repeat(8 << 20);
     try (Socket hog = connect()) {
       hog.getOutputStream()
           .write((head("w:0", Limits.WRITE_BYTES) + " ".repeat(30 << 20)).getBytes(UTF_8));
       cluster.awaitBodyBytes(bytes -> bytes >= 30 << 20);
+
+      assertThat(cluster.write(0, table, "w:1", large).status()).isEqualTo(429);
       assertThat(cluster.write(0, table, "w:2", row("r", 2)).status()).isEqualTo(200);
 
       int status = 429;

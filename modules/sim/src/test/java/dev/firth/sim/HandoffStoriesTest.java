@@ -5,16 +5,21 @@ import static dev.firth.sim.Story.FOREVER;
 import static dev.firth.sim.Story.at;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.firth.runtime.Futures;
+import dev.firth.runtime.Json;
 import dev.firth.sim.check.Write;
 import dev.firth.sim.faults.Mishap;
 import dev.firth.sim.faults.Step;
 import dev.firth.sim.load.Stream;
 import dev.firth.sim.world.Host;
 import dev.firth.sim.world.Network;
+import dev.firth.sim.world.SimStore;
 import dev.firth.tables.Owners;
 import dev.firth.wire.Answer;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** Ways in which logs and handoffs have lost or doubled rows elsewhere. */
 class HandoffStoriesTest {
@@ -271,9 +276,7 @@ class HandoffStoriesTest {
     story.writeFor(stream, 30_000);
     // A minute of checkpoints is kept for their offsets. About 40 packs have been written by now.
     int checkpointsInAMinute = 15;
-    // Digests outgrow the smallest tier sooner than IDs do, and then have packs of their own.
-    int ofRuns = 14 + 2;
-    assertThat(story.rig.store().keysUnder("ids/")).hasSizeLessThan(ofRuns + checkpointsInAMinute);
+    assertPacksBelow(story, 14 + checkpointsInAMinute);
 
     // A handoff after a quiet minute leaves none of those named.
     story.world.run(61_000);
@@ -282,7 +285,29 @@ class HandoffStoriesTest {
     story.faults.crash(story.owner(0), 3_000);
     story.writeFor(stream, 20_000);
     assertThat(story.count("write IDs are collected")).isGreaterThan(20);
-    assertThat(story.rig.store().keysUnder("ids/")).hasSizeLessThan(ofRuns);
+    assertPacksBelow(story, 14);
     story.end();
+  }
+
+  /** Packs that are kept for their digests alone are counted apart. All garbage counts as IDs. */
+  private static void assertPacksBelow(Story story, int ofIds) {
+    SimStore store = story.rig.store();
+    Set<String> ofDigests = new HashSet<>();
+    Set<String> others = new HashSet<>();
+    for (String prefix : List.of("holdings/", "buckets/")) {
+      for (String key : store.keysUnder(prefix)) {
+        for (JsonNode ids : Json.read(store.peek(key), JsonNode.class).findValues("ids")) {
+          ids.path("digests").forEach(run -> ofDigests.add(run.at("/0/0").asText()));
+          ids.path("runs").forEach(run -> others.add(run.get(0).asText()));
+          ids.path("recent").forEach(details -> others.add(details.get(0).asText()));
+        }
+      }
+    }
+    ofDigests.removeAll(others);
+    assertThat(store.keysUnder("ids/"))
+        .filteredOn(key -> !ofDigests.contains(key))
+        .hasSizeLessThan(ofIds);
+    // Digests outgrow the smallest tier sooner than IDs do, and then have packs of their own.
+    assertThat(store.keysUnder("ids/")).hasSizeLessThan(ofIds + 2);
   }
 }

@@ -2,13 +2,36 @@ package dev.firth.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.firth.runtime.ManualLoop;
+import io.netty.buffer.Unpooled;
+import java.lang.reflect.Proxy;
+import java.util.HashMap;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class HedgesTest {
   private static final long LARGE = 30 << 20;
   private static final long SMALL = 1_000;
 
+  private static final byte[] BODY = new byte[(int) LARGE];
+
   private final Hedges hedges = new Hedges(3);
+  private final ManualLoop loop = new ManualLoop(1);
+  private final Map<String, Integer> sent = new HashMap<>();
+  private long takesMs;
+
+  /** On a store that takes only puts, each in the same time. */
+  private final Storage storage =
+      new Storage(
+          loop,
+          (Store)
+              Proxy.newProxyInstance(
+                  Store.class.getClassLoader(),
+                  new Class<?>[] {Store.class},
+                  (_, _, arguments) -> {
+                    sent.merge((String) arguments[0], 1, Integer::sum);
+                    return loop.sleep(takesMs).thenApply(_ -> new PutResult.Won("etag"));
+                  }));
 
   @Test
   void aLullOnAFullLinkLetsNoLargeCopyGo() {
@@ -19,6 +42,34 @@ class HedgesTest {
     hedges.succeeded(300, LARGE);
 
     assertThat(hedges.trySpend(LARGE)).isFalse();
+  }
+
+  @Test
+  void onAFullLinkLargeCopiesStopWhileAStuckSmallRequestIsStillSentAgain() {
+    for (int i = 0; i < 10; i++) {
+      put("large", LARGE, 10_000);
+      for (int small = 0; small < 500; small++) {
+        put("small", SMALL, 10);
+      }
+    }
+    assertThat(sent.get("large")).as("one copy, before any has ended late").isEqualTo(11);
+
+    put("stuck", SMALL, 800);
+    assertThat(sent.get("stuck")).isEqualTo(2);
+  }
+
+  @Test
+  void whileEveryRequestIsLateNoCopiesAreEarned() {
+    for (int i = 0; i < 100; i++) {
+      put("early", SMALL, 800);
+    }
+    put("large", LARGE, 10_000);
+    for (int i = 0; i < 100; i++) {
+      put("late", SMALL, 800);
+      put("late", LARGE, 10_000);
+    }
+
+    assertThat(sent.get("late")).isEqualTo(200);
   }
 
   @Test
@@ -43,5 +94,10 @@ class HedgesTest {
     }
 
     assertThat(copies).isEqualTo(3);
+  }
+
+  private void put(String key, long bytes, long ms) {
+    takesMs = ms;
+    loop.await(storage.put(key, Unpooled.wrappedBuffer(BODY, 0, (int) bytes)));
   }
 }

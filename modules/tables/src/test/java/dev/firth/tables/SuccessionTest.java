@@ -17,7 +17,7 @@ final class SuccessionTest {
       flushAll(cluster, table, 0);
       cluster.committer().paused = true;
       // The first candidate is found by letting it succeed once.
-      flushAll(cluster, table, 1);
+      assertThat(flushAll(cluster, table, 1)).isLessThan(3_000);
       TestNode second = cluster.committer();
       TestCluster again = new TestCluster(seed, 64);
       table = again.create(64);
@@ -31,6 +31,24 @@ final class SuccessionTest {
       assertThat(again.count("committer_changes")).isOne();
       assertThat(again.count("commit_conflicts")).isZero();
     }
+  }
+
+  @Test
+  void oneOwnerReplacesAPausedCommitterWithinThreeSecondsAndAsksItOnce() {
+    TestCluster cluster = new TestCluster(1, 3);
+    StreamTable table = cluster.create(4);
+    flushAll(cluster, table, 0);
+    cluster.committer().paused = true;
+    int owner = cluster.node(2).paused ? 1 : 2;
+    long startMs = cluster.loop.nowMs();
+
+    cluster.commit(owner, table, cluster.flush(table, owner, 1, 2));
+    assertThat(cluster.loop.nowMs() - startMs).isLessThan(3_000);
+    assertThat(cluster.commit(owner, table, cluster.flush(table, owner, 2, 3)).get(owner))
+        .isEqualTo(3);
+
+    assertThat(cluster.count("committer_changes")).isOne();
+    assertThat(cluster.count("commit_failovers")).as("the silent node is asked once").isOne();
   }
 
   @Test

@@ -1,123 +1,34 @@
 package dev.firth.server.stream;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.firth.cluster.Writes;
-import dev.firth.rows.StreamLayout;
 import dev.firth.runtime.ManualLoop;
 import dev.firth.runtime.api.Access;
 import dev.firth.server.auth.Caller;
 import dev.firth.server.ingest.Targets;
-import dev.firth.server.net.BodyBudget;
-import dev.firth.server.peer.NettyPeers;
-import dev.firth.tables.StreamTable;
-import dev.firth.wire.Answer;
 import dev.firth.wire.Ask;
-import dev.firth.wire.ErrorCode;
 import dev.firth.wire.Frames;
 import dev.firth.wire.Place;
-import dev.firth.wire.Request;
-import dev.firth.wire.RowWriter;
 import dev.firth.wire.Share;
-import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
 import dev.firth.wire.Timeouts;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.embedded.EmbeddedChannel;
-import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import org.apache.iceberg.PartitionSpec;
-import org.apache.iceberg.Schema;
-import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class StreamServerTest {
-  private static final TableRef TABLE = new TableRef(new UUID(1, 1), new TableName("a", "t"));
-  private static final TableRef OTHER = new TableRef(new UUID(2, 2), new TableName("a", "u"));
-  private static final long RELOAD_MS = 100;
-
-  private final ManualLoop loop = new ManualLoop(1);
-  private final BodyBudget budget = new BodyBudget(1 << 20, loop::nowMs);
-  private final List<String> submitted = new ArrayList<>();
-  private Answer pingAnswer = Answer.PONG;
-  private final Writes writes = new FakeWrites();
-  private final StreamServer server =
-      new StreamServer(loop, loop, writes, new Targets(loop, writes), budget);
-  private final EmbeddedChannel channel = connect(Caller.UNRESTRICTED);
-
-  /** Knows schema 0 of each table. A reload, which takes time, also finds schema 1. */
-  private final class FakeWrites implements Writes {
-    @Override
-    public CompletableFuture<StreamTable> table(TableName name) {
-      return completedFuture(described(name, 0));
-    }
-
-    @Override
-    public CompletableFuture<StreamTable> reload(TableName name) {
-      return loop.sleep(RELOAD_MS).thenApply(_ -> described(name, 1));
-    }
-
-    @Override
-    public Answer ping() {
-      return pingAnswer;
-    }
-
-    @Override
-    public void submit(Request request, Consumer<Answer> callback) {
-      if (!(request instanceof Share share)) {
-        callback.accept(new Answer.Grant(((Ask) request).bytes(), "http://owner"));
-        return;
-      }
-      submitted.add(share.id());
-      callback.accept(
-          new Answer.Ack(0, 1, submitted.size(), 1, false, "http://owner", true, false, 0));
-    }
-
-    @Override
-    public void submitForwarded(Request request, Consumer<Answer> callback) {
-      if (request instanceof Share share) {
-        callback.accept(new Answer.Refusal(ErrorCode.NOT_OWNER, share.id()));
-      }
-    }
-
-    @Override
-    public long waitedMs() {
-      return 0;
-    }
-
-    @Override
-    public void readLate(long delayMs) {}
-
-    @Override
-    public long nextSegmentMs() {
-      return -SEGMENT_MS;
-    }
-
-    @Override
-    public CompletableFuture<List<Boolean>> written(TableRef table, int bucket, List<String> ids) {
-      throw new UnsupportedOperationException();
-    }
-  }
-
+class StreamServerTest extends StreamFixture {
   @Test
   void framesAreReadHoweverTheyAreSplit() {
     Random random = new Random(1);
@@ -306,72 +217,6 @@ class StreamServerTest {
   }
 
   @Test
-  void forwarderBatchesAndThenFailsOnSilence() {
-    EmbeddedChannel near = new EmbeddedChannel();
-    EmbeddedChannel far = new EmbeddedChannel();
-    server.accept(far, Caller.UNRESTRICTED, Sender.PEER);
-    Forwarder forwarder = new Forwarder(loop, (_, _, _) -> completedFuture(near));
-    List<Answer> answers = new ArrayList<>();
-    forwarder.forward("http://far", share("opens the link"), answers::add);
-    send(far, near.readOutbound());
-    near.writeInbound(far.<ByteBuf>readOutbound());
-
-    forwarder.forward("http://far", share("w:1"), answers::add);
-    forwarder.forward("http://far", share("w:2"), answers::add);
-    loop.advance(50);
-    send(far, near.readOutbound());
-    near.writeInbound(far.<ByteBuf>readOutbound());
-    forwarder.forward("http://far", share("unanswered"), answers::add);
-    loop.advance(Timeouts.SILENT_MS + 200);
-
-    assertThat(answers)
-        .containsExactly(
-            new Answer.Refusal(ErrorCode.NOT_OWNER, "opens the link"),
-            new Answer.Refusal(ErrorCode.NOT_OWNER, "w:1"),
-            new Answer.Refusal(ErrorCode.NOT_OWNER, "w:2"),
-            new Answer.Refusal(ErrorCode.UNAVAILABLE, "http://far did not answer in time"));
-    assertThat(near.isOpen()).isFalse();
-  }
-
-  @Test
-  void forwarderWaitsForAnOwnerThatAnswersPingsAndNotForOneThatCannotServe() {
-    EmbeddedChannel near = new EmbeddedChannel();
-    EmbeddedChannel far = new EmbeddedChannel();
-    server.accept(far, Caller.UNRESTRICTED, Sender.PEER);
-    List<Answer> answers = new ArrayList<>();
-    new Forwarder(loop, (_, _, _) -> completedFuture(near))
-        .forward("http://far", new Ask(TABLE, 0, 1, 9, 9, 0), answers::add);
-
-    shuttle(near, far, 2 * Timeouts.HANDOFF_MS);
-    assertThat(answers).isEmpty();
-
-    pingAnswer = new Answer.Refusal(ErrorCode.UNAVAILABLE, "no store");
-    shuttle(near, far, Timeouts.SILENT_MS);
-    assertThat(answers).containsExactly(pingAnswer);
-  }
-
-  @Test
-  void manyRoutesToADeadNodeShareAFewDials() {
-    AtomicInteger dials = new AtomicInteger();
-    NettyPeers forwarder =
-        new NettyPeers(
-            loop,
-            (_, _, _) -> {
-              dials.incrementAndGet();
-              return CompletableFuture.failedFuture(new IOException("refused"));
-            });
-    List<Answer> answers = new ArrayList<>();
-    for (int n = 0; n < 1_000; n++) {
-      forwarder.forward("http://dead", share("w:" + n), answers::add);
-      loop.advance(1);
-    }
-    loop.advance(Timeouts.OVERDUE_MS);
-
-    assertThat(answers).hasSize(1_000);
-    assertThat(dials.get()).isLessThan(10);
-  }
-
-  @Test
   void askIsCheckedLikeAShare() {
     EmbeddedChannel other =
         connect(new Caller(Set.of(Access.Scope.WRITE), List.of("a.u"), "k", false, Caller.NEVER));
@@ -404,100 +249,5 @@ class StreamServerTest {
     }
 
     assertThat(types).containsExactly(life, life, ack);
-  }
-
-  private void shuttle(EmbeddedChannel near, EmbeddedChannel far, long forMs) {
-    for (long ms = 0; ms < forMs; ms += 50) {
-      loop.advance(50);
-      while (near.readOutbound() instanceof ByteBuf bytes) {
-        send(far, bytes);
-      }
-      while (far.readOutbound() instanceof ByteBuf bytes) {
-        near.writeInbound(bytes);
-      }
-    }
-  }
-
-  @Test
-  void forwarderKeepsASlowDialAndReportsAFailedOne() {
-    Map<String, CompletableFuture<Channel>> dials =
-        Map.of("http://slow", new CompletableFuture<>(), "http://deaf", new CompletableFuture<>());
-    Forwarder forwarder = new Forwarder(loop, (url, _, _) -> dials.get(url));
-    List<Answer> answers = new ArrayList<>();
-    forwarder.forward("http://slow", share("too early"), answers::add);
-    var slow = forwarder.canForward("http://slow");
-    var deaf = forwarder.canForward("http://deaf");
-    loop.advance(Timeouts.SILENT_MS + 200);
-    assertThat(answers).hasSize(1);
-
-    EmbeddedChannel near = new EmbeddedChannel();
-    dials.get("http://slow").complete(near);
-    dials.get("http://deaf").completeExceptionally(new IOException("no answer"));
-
-    assertThat(slow).isCompletedWithValue(true);
-    assertThat(deaf).isCompletedWithValue(false);
-    assertThat(near.isOpen()).isTrue();
-    assertThat(near.outboundMessages()).as("what was refused is not sent").isEmpty();
-  }
-
-  private EmbeddedChannel connect(Caller caller) {
-    EmbeddedChannel opened = new EmbeddedChannel();
-    server.accept(opened, caller, Sender.CLIENT);
-    return opened;
-  }
-
-  private void send(EmbeddedChannel to, ByteBuf bytes) {
-    to.writeInbound(bytes);
-    loop.advance(0);
-  }
-
-  /** By tag: the kind of answer, or a refusal's code. */
-  private static Map<Integer, String> answers(EmbeddedChannel from) {
-    Map<Integer, String> answers = new HashMap<>();
-    for (ByteBuf out = from.readOutbound(); out != null; out = from.readOutbound()) {
-      while (out.isReadable()) {
-        ByteBuffer frame = out.readSlice(out.readInt()).nioBuffer();
-        Answer answer = Frames.getAnswer(frame, "");
-        answers.put(
-            Frames.tag(frame),
-            answer instanceof Answer.Refusal r
-                ? r.code().text()
-                : answer.getClass().getSimpleName().toLowerCase(Locale.ROOT));
-      }
-      out.release();
-    }
-    return answers;
-  }
-
-  private static StreamTable described(TableName name, int schemaId) {
-    Map<Integer, Schema> schemas = new HashMap<>();
-    for (int id = 0; id <= schemaId; id++) {
-      schemas.put(
-          id,
-          new Schema(
-              id,
-              Types.NestedField.required(1, "key", Types.StringType.get()),
-              Types.NestedField.optional(2, "_bucket", Types.IntegerType.get()),
-              Types.NestedField.optional(3, "_offset", Types.LongType.get())));
-    }
-    StreamLayout layout = new StreamLayout(schemas, schemaId, PartitionSpec.unpartitioned(), 1, 1);
-    return new StreamTable(name.equals(OTHER.name()) ? OTHER : TABLE, layout, "data/", List.of(0L));
-  }
-
-  private static Share share(String id) {
-    return share(TABLE, id, 0, "k");
-  }
-
-  private static Share share(TableRef table, String id, int schemaId, String key) {
-    RowWriter row = new RowWriter(16);
-    row.setPresent(row.putBitmap(1), 0);
-    row.putString(key);
-    return new Share(table, 0, id, Place.ALONE, schemaId, 1, row.bytes());
-  }
-
-  private static ByteBuf frame(int tag, Request share) {
-    ByteBuffer head = ByteBuffer.allocate(Frames.HEAD_BYTES);
-    Frames.putHead(head, tag, share);
-    return Unpooled.directBuffer().writeBytes(head.flip()).writeBytes(share.rows().duplicate());
   }
 }
