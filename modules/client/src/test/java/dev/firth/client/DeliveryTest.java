@@ -23,6 +23,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The client against nodes that refuse, hang up and fall silent. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -76,19 +78,27 @@ class DeliveryTest {
     }
   }
 
-  @Test
-  void repeatOfAnOldWriteLetsNothingOvertakeARefusedOne() {
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+  void repeatOfAnOldWriteLetsNothingOvertakeOneThatIsRefusedOrLost(boolean lost, boolean marked) {
     try (FirthClient client = FirthClient.connect(cluster.settings())) {
       TableWriter table = client.table(TABLE);
       table.write("old", rows(table, 10, 0)).join();
       AtomicInteger tries = new AtomicInteger();
-      cluster.refusals =
-          share ->
-              share.id().equals("a") && tries.incrementAndGet() < 3 ? ErrorCode.OVERLOADED : null;
+      if (lost) {
+        cluster.owner(0).ignores = share -> share.id().equals("a") && tries.incrementAndGet() == 1;
+        // A share is lost only with its connection, which here still carries the next two.
+        cluster.owner(0).losesAnswerTo = share -> tries.get() == 1;
+        cluster.owner(0).hangsUpAfter = share -> tries.get() == 1 && share.id().equals("b");
+      } else {
+        cluster.refusals =
+            share ->
+                share.id().equals("a") && tries.incrementAndGet() < 3 ? ErrorCode.OVERLOADED : null;
+      }
 
       var unusedA = table.write("a", rows(table, 10, 0));
       Rows old = rows(table, 10, 0);
-      var repeat = table.write("old", old);
+      var repeat = marked ? table.resend("old", old) : table.write("old", old);
       table.write("b", rows(table, 10, 0)).join();
 
       assertThat(repeat.join().parts().get(0).duplicate()).isTrue();
@@ -141,6 +151,26 @@ class DeliveryTest {
     }
   }
 
+  /** A node answers every request, and refuses one whose owner it has found no way to. */
+  @Test
+  void writeGoesStraightToAnOwnerThatItsPeersCannotReach() {
+    cluster.owner(0).unreachableBucket = 1;
+    try (FirthClient client = FirthClient.connect(cluster.settings())) {
+      TableWriter table = client.table(TABLE);
+      table.write(rows(table, 10, 0)).join();
+
+      var stuck = table.write("w:1", rows(table, 10, 1));
+      while (!stuck.isDone()) {
+        table.write(rows(table, 10, 0)).join();
+        Waits.sleep(100);
+      }
+
+      assertThat(cluster.log(1)).containsExactly("w:1");
+      assertThat(cluster.owner(0).streams).hasSize(1);
+      assertThat(cluster.owner(0).upgradeRequests).hasSize(1);
+    }
+  }
+
   @Test
   void robotsFollowTheirOwnerWithOneConnectionEach() {
     try (ClientGroup group = ClientGroup.open(cluster.settings())) {
@@ -151,13 +181,13 @@ class DeliveryTest {
         await(() -> cluster.nodes.get(0).streams.size() + cluster.nodes.get(1).streams.size() == 2);
         await(() -> group.connections() == 1);
       }
-      cluster.nodes.forEach(node -> node.upgradeRequests.clear());
       List<TableWriter> robots =
           IntStream.range(0, 20).mapToObj(i -> group.newClient().table(TABLE)).toList();
       robots.forEach(robot -> robot.write(rows(robot, 10, 1)).join());
       robots.forEach(robot -> robot.write(rows(robot, 10, 0, 2)).join());
       assertThat(cluster.nodes.stream().map(n -> n.upgradeRequests.size()))
-          .containsExactly(0, 20, 0);
+          .as("the first robot's two dials, and one for each other")
+          .containsExactly(1, 21, 0);
 
       cluster.owners.set(1, 2);
       for (int i = 0; i < 8; i++) {

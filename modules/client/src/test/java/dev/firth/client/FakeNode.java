@@ -3,6 +3,7 @@ package dev.firth.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.firth.wire.Answer;
+import dev.firth.wire.Ask;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.Frames;
 import dev.firth.wire.Share;
@@ -35,11 +36,17 @@ final class FakeNode {
   /** Shares that the node logs, and then closes the connection instead of answering. */
   volatile Predicate<Share> hangsUpAfter = share -> false;
 
+  /** Shares that the node handles, and whose answers never arrive. */
+  volatile Predicate<Share> losesAnswerTo = share -> false;
+
   /** Whether it refuses every share, as a node does while it is joining. */
   volatile boolean unavailable;
 
   /** Whether it reads and answers nothing at all, as a paused node does. */
   volatile boolean silent;
+
+  /** A bucket for which it refuses everything, as its owner is out of its reach. */
+  volatile int unreachableBucket = -1;
 
   volatile String upgradeStatus = "101 Switching Protocols";
 
@@ -116,18 +123,20 @@ final class FakeNode {
       return unavailable ? joining : Answer.PONG;
     } else if (Frames.type(frame) == Frames.ASK) {
       asks.incrementAndGet();
-      return unavailable ? joining : cluster.ask(Frames.getAsk(frame, uuid -> null));
+      Ask ask = Frames.getAsk(frame, uuid -> null);
+      return unavailable || ask.bucket() == unreachableBucket ? joining : cluster.ask(ask);
     }
     Share share = Frames.getShare(frame, uuid -> null);
     shares.incrementAndGet();
     if (ignores.test(share)) {
       return null;
     }
-    Answer answer = unavailable ? joining : cluster.accept(share);
+    Answer answer =
+        unavailable || share.bucket() == unreachableBucket ? joining : cluster.accept(share);
     if (hangsUpAfter.test(share)) {
       throw new IOException("as the test asked");
     }
-    return answer;
+    return losesAnswerTo.test(share) ? null : answer;
   }
 
   private static void untilClosed(Work work) {

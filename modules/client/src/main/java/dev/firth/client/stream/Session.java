@@ -236,6 +236,8 @@ public final class Session {
         if (code == ErrorCode.UNAVAILABLE) {
           // The trouble may be this node's own, or only that of an owner behind it.
           connection.ping();
+          // Or it may be between the two, and then only a connection to the owner helps.
+          connections.expect(attempt.lane().route, 0, nowMs);
         }
         attempt.lane().retry(attempt, refusal, nowMs, transport.random());
       } else if (code == ErrorCode.STALE_TABLE
