@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.firth.cluster.Counters;
 import dev.firth.cluster.FlowLimits;
 import dev.firth.cluster.flush.FileAccount;
-import dev.firth.cluster.log.Entry;
 import dev.firth.ids.BucketIds;
 import dev.firth.ids.Sighting;
 import dev.firth.runtime.Futures;
@@ -191,11 +190,8 @@ public final class OwnedBucket {
     long offset = nextOffset;
     int rowCount = share.rowCount();
     int length = share.rows().remaining();
-    int digest = Entry.digestOf(share.rows());
-    Entry entry =
-        new Entry(number, epoch, offset, rowCount, share.schemaId(), length, digest, share.id());
     try {
-      table.append(entry, share.rows(), filesCost);
+      int digest = table.append(share, epoch, offset, filesCost);
       ids.add(share.id(), new Sighting.Recent(offset, rowCount, share.schemaId(), digest));
     } catch (RuntimeException | Error e) {
       // The log, the IDs and the offset may no longer agree. The store still does.

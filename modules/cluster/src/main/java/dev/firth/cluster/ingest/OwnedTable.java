@@ -7,10 +7,8 @@ import dev.firth.cluster.KnownTable;
 import dev.firth.cluster.flush.Backlog;
 import dev.firth.cluster.flush.FileAccount;
 import dev.firth.cluster.flush.TableFlusher;
-import dev.firth.cluster.log.Entry;
 import dev.firth.cluster.log.LogWriter;
 import dev.firth.wire.Share;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -102,14 +100,18 @@ public final class OwnedTable {
     return account().files.charge(known.current().layout(), share);
   }
 
-  void append(Entry entry, ByteBuffer rows, long filesCost) {
-    long cells = (long) entry.rowCount() * known.columns();
-    long cost = Math.max(entry.length(), cells / FlowLimits.CELLS_PER_BYTE) + FlowLimits.SHARE_COST;
-    account().hold(log.append(known.ref(), entry, rows, cost));
+  /** Logs a share, and returns its digest. */
+  int append(Share share, long epoch, long offset, long filesCost) {
+    int length = share.rows().remaining();
+    long cells = (long) share.rowCount() * known.columns();
+    long cost = Math.max(length, cells / FlowLimits.CELLS_PER_BYTE) + FlowLimits.SHARE_COST;
+    LogWriter.Appended appended = log.append(known.ref(), share, epoch, offset, cost);
+    account().hold(appended.memoryBytes());
     account().owe(cost);
     account().files.logged(log.openSlot(), filesCost);
     context.counters().add(Counters.Name.WRITES, 1);
-    context.counters().add(Counters.Name.WRITE_BYTES, entry.length());
+    context.counters().add(Counters.Name.WRITE_BYTES, length);
+    return appended.digest();
   }
 
   Backlog.Account account() {

@@ -10,9 +10,9 @@ import dev.firth.runtime.Futures;
 import dev.firth.wire.Answer;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
+import dev.firth.wire.Share;
 import dev.firth.wire.TableRef;
 import io.netty.buffer.ByteBuf;
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -54,6 +54,9 @@ public final class LogWriter {
    * evenly, and more would crowd out the flushes.
    */
   private static final int MAX_PUTS = 8;
+
+  /** The digest of a logged share's rows, and the memory that the share takes. */
+  public record Appended(int digest, int memoryBytes) {}
 
   private static final class Batch {
     final long slot;
@@ -111,8 +114,8 @@ public final class LogWriter {
     pauseMs = SEGMENT_MS * (hurry ? 1 : Math.clamp(nodes / NODES_PER_BEAT, 1, MOST_BEATS));
   }
 
-  /** Logs a share, and returns the memory that it takes. Follow it with {@link #answer}. */
-  public int append(TableRef table, Entry entry, ByteBuffer rows, long cost) {
+  /** Logs a share at the place that its owner gives it. Follow it with {@link #answer}. */
+  public Appended append(TableRef table, Share share, long epoch, long offset, long cost) {
     if (isFull(open)) {
       closeIfAllowed(open);
     }
@@ -125,10 +128,12 @@ public final class LogWriter {
       section = new Section(table, open.slot);
       open.sections.put(table, section);
     }
+    int memoryBefore = section.memoryBytes();
+    Entry entry = section.append(share, epoch, offset, context.allocator());
     open.bytes += entry.length();
     replayBytes += entry.replayBytes();
     section.addCost(cost);
-    return section.append(entry, rows, context.allocator());
+    return new Appended(entry.digest(), section.memoryBytes() - memoryBefore);
   }
 
   /**

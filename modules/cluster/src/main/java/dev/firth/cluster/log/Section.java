@@ -4,6 +4,7 @@ import dev.firth.rows.LoggedRows;
 import dev.firth.runtime.Crc;
 import dev.firth.runtime.SummedBody;
 import dev.firth.wire.Limits;
+import dev.firth.wire.Share;
 import dev.firth.wire.TableRef;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -34,25 +35,37 @@ public final class Section {
     this.slot = slot;
   }
 
-  /** Adds a share, and returns how much more memory the section now holds. */
-  int append(Entry entry, ByteBuffer rows, ByteBufAllocator allocator) {
-    int before = memoryBytes;
-    if (chunks.isEmpty() || chunks.getLast().writableBytes() < entry.length()) {
-      int size = chunkBytes(entry.length());
+  Entry append(Share share, long epoch, long offset, ByteBufAllocator allocator) {
+    int length = share.rows().remaining();
+    if (chunks.isEmpty() || chunks.getLast().writableBytes() < length) {
+      int size = chunkBytes(length);
       chunks.add(allocator.ioBuffer(size, size));
       memoryBytes += size;
     }
     if (entries.remaining() < Entry.MAX_BYTES) {
       entries = ByteBuffer.allocate(entries.capacity() * 2).put(entries.flip());
     }
-    chunks.getLast().writeBytes(rows.duplicate());
+    chunks.getLast().writeBytes(share.rows().duplicate());
+    // The copy has waited for the rows and for the chunk at once, and has left the rows in the
+    // cache.
+    int digest = Entry.digestOf(share.rows());
+    Entry entry =
+        new Entry(
+            share.bucket(),
+            epoch,
+            offset,
+            share.rowCount(),
+            share.schemaId(),
+            length,
+            digest,
+            share.id());
     int start = entries.position();
     entry.writeTo(entries);
     buckets.set(entry.bucket());
     rowBytes += entry.length();
     rowsCrc = Crc.join(rowsCrc, entry.digest(), entry.length());
     memoryBytes += entries.position() - start;
-    return memoryBytes - before;
+    return entry;
   }
 
   /** Doubling keeps a quiet table's single share nearly exact, and a busy table's chunks few. */

@@ -6,11 +6,12 @@ import dev.firth.cluster.Context;
 import dev.firth.cluster.Fixtures;
 import dev.firth.cluster.Fixtures.HoldingStore;
 import dev.firth.cluster.FlowLimits;
-import dev.firth.cluster.log.Entry;
 import dev.firth.cluster.log.LogWriter;
 import dev.firth.cluster.log.Section;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.ManualLoop;
+import dev.firth.wire.Place;
+import dev.firth.wire.Share;
 import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
 import java.nio.ByteBuffer;
@@ -24,7 +25,8 @@ import org.junit.jupiter.api.Test;
 class BacklogTest {
   private static final TableRef TABLE = new TableRef(new UUID(1, 2), new TableName("a", "t"));
   private static final long MB = 1 << 20;
-  private static final Entry TINY = new Entry(0, 1, 0, 1, 0, 1, 0, "robot:1");
+  private static final Share TINY =
+      new Share(TABLE, 0, "robot:1", Place.ALONE, 0, 1, ByteBuffer.allocate(1));
 
   private final ManualLoop loop = new ManualLoop(1);
   private final HoldingStore store = new HoldingStore(loop);
@@ -91,7 +93,7 @@ class BacklogTest {
   @Test
   void aLateLogShutsTheWindow() {
     store.hold("logs/");
-    log.append(TABLE, TINY, ByteBuffer.allocate(1), 0);
+    log.append(TABLE, TINY, 1, 0, 0);
     pass(2 * FlowLimits.LOG_MS);
     assertThat(backlog.room()).isZero();
   }
@@ -155,7 +157,7 @@ class BacklogTest {
     long taken = 0;
     while (backlog.room() > 0) {
       for (int i = 0; i < 20_000; i++, taken++) {
-        flooded.hold(log.append(TABLE, TINY, ByteBuffer.allocate(1), 0));
+        flooded.hold(log.append(TABLE, TINY, 1, 0, 0).memoryBytes());
       }
       pass(100);
       backlog.measureReplay(0);

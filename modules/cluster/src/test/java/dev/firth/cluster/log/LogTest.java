@@ -12,6 +12,8 @@ import dev.firth.runtime.ManualLoop;
 import dev.firth.store.Storage;
 import dev.firth.wire.Answer;
 import dev.firth.wire.FirthException;
+import dev.firth.wire.Place;
+import dev.firth.wire.Share;
 import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
 import java.nio.ByteBuffer;
@@ -213,8 +215,7 @@ class LogTest {
     byte[] bytes = new byte[size];
     loop.random().nextBytes(bytes);
     ByteBuffer rows = ByteBuffer.wrap(bytes);
-    log.append(
-        table, new Entry(0, 1, offset, 1, 0, size, Entry.digestOf(rows), "é:" + offset), rows, 0);
+    log.append(table, new Share(table, 0, "é:" + offset, Place.ALONE, 0, 1, rows), 1, offset, 0);
     log.answer(new Answer.Ack(0, 1, offset++, 1, false, ""), answers::add);
     return bytes;
   }
