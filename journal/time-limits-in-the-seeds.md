@@ -18,6 +18,8 @@ The two long waits were a node stopped for 245 ms and run for 47. A timer every 
 The intervals vary, or they would fall in with the rhythm. We first drew them at random, which shifted every seeded test; they now follow a fixed sequence.
 `quick-stutter` (190 ms and 12) made writes wait 24.9 s without this. Stops under about 35 ms are still not seen, and leave only a slow node for placement to relieve.
 
+A restarted half-core node in `starved` is later than that while it compiles, and gave way up to three times in a run. On a full node only stalls over 0.7 s now count, and two runs then had none. They must count there, since a node on a machine that others fill seems full too.
+
 A long pause counts for 1.5 s at most, since one alone is no stutter. A node stopped for 2.05 s and run for 1 s stayed just under the limit by that, and just outran its freeze, so rows took 9.9 s. A second long pause soon after the first now counts.
 
 ## Clients that stayed with a deposed node
@@ -50,4 +52,5 @@ One traced kill, in seconds: frozen at 0.25, sealed at 0.4, the rescue offered a
 The wait for the cut was the only step that nothing needed. The heir now gives notice when it begins, so the other owners flush meanwhile. The longest wait in 67 kills, as median / 90th percentile / worst, went from 2.5 / 3.5 / 4.3 s to 2.2 / 3.0 / 3.8 s. Those include working off the backlog.
 
 With a second and third failure, the one step that waited for nothing was a part of a rescue that had been given to a paused helper: 2.5 s, which took one seed to 9.5 s. A helper that is suspected now gets no work, and one that is late must answer a probe.
+We also tried counting a rescue's bytes as a debt of its heir. In two runs of `starved` rows took 8.2 and 6.2 s with it, and 7.8 and 6.1 s without, so it is gone.
 No seed of failing heirs waited over 8.8 s for an acknowledgement, so the simulation does not explain the 13 to 15.6 s that the audit's writers have waited.

@@ -68,6 +68,25 @@ class HealthStoriesTest {
   }
 
   @Stories
+  void aFullNodeMayBeLateButMayNotPause(long seed) {
+    Story story = new Story(seed, 1);
+    Stream stream = story.stream(0);
+    story.write(stream);
+    Host owner = story.owner(0);
+    owner.pretend(1, 1);
+    story.writeFor(stream, 2_000);
+    story.faults.stutter(owner, 400, 100, 8_000);
+    story.writeFor(stream, 9_000);
+    assertThat(owner.node().status().ready()).isTrue();
+    assertThat(incarnations(owner)).isOne();
+
+    story.faults.stutter(owner, 1_000, 200, 8_000);
+    story.writeFor(stream, 7_000);
+    assertThat(owner.node().status().ready()).isFalse();
+    story.end();
+  }
+
+  @Stories
   void nobodyIsDeposedWhenAllStutter(long seed) {
     Story story = new Story(seed, 16);
     List<Stream> streams = streams(story, 3);

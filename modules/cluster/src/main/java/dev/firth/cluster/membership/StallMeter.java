@@ -1,8 +1,10 @@
 package dev.firth.cluster.membership;
 
+import dev.firth.cluster.Usage;
 import dev.firth.runtime.Loop;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.function.Predicate;
 
 /**
  * Measures how much time this process's loop has lately lost to stalls, whatever their cause and
@@ -22,6 +24,7 @@ public final class StallMeter {
   private long tickedMs;
   private long dueMs;
   private long ticks;
+  private long fullMs = Watch.NEVER;
   private long wokeMs = Watch.NEVER;
 
   /** Whether the last long pause followed closely on another, so that the cap hides its cost. */
@@ -47,21 +50,34 @@ public final class StallMeter {
   void setBusy(double busy) {
     excusedMs = Math.max(JITTER_MS, (long) (busy * Timing.ROUND_MS));
     stalls.removeIf(stall -> stall.lateMs() <= excusedMs);
+    fullMs = busy > Usage.FULL ? loop.nowMs() : fullMs;
   }
 
   /** The time lost within {@link Timing#STALL_WINDOW_MS}. */
   long lostMs() {
+    return lostMs(_ -> true);
+  }
+
+  /** A node that is full, and cold besides, is later still. Only its pauses count against it. */
+  private long stoppedMs() {
+    return lostMs(stall -> stall.endMs() > fullMs || stall.lateMs() > Timing.LATE_MS);
+  }
+
+  private long lostMs(Predicate<Stall> counted) {
     note();
     long startMs = loop.nowMs() - Timing.STALL_WINDOW_MS;
     stalls.removeIf(stall -> stall.endMs() <= startMs);
-    return stalls.stream().mapToLong(s -> Math.min(s.lengthMs(), s.endMs() - startMs)).sum();
+    return stalls.stream()
+        .filter(counted)
+        .mapToLong(s -> Math.min(s.lengthMs(), s.endMs() - startMs))
+        .sum();
   }
 
   /**
    * It has lost most of its time just now, or a good part of it for longer than a pause explains.
    */
   boolean stutters() {
-    return lostMs() >= Timing.HINDERED_MS
+    return stoppedMs() >= Timing.HINDERED_MS
         || (pausedAgain && loop.nowMs() - wokeMs < Timing.SILENT_MS)
         || loop.nowMs() - fairMs > 3 * Timing.STALL_WINDOW_MS / 2;
   }
@@ -78,7 +94,7 @@ public final class StallMeter {
   }
 
   private void tick() {
-    fairMs = lostMs() < Timing.HINDERED_MS / 2 ? loop.nowMs() : fairMs;
+    fairMs = stoppedMs() < Timing.HINDERED_MS / 2 ? loop.nowMs() : fairMs;
     // Steps of about the golden ratio spread the intervals evenly, and fall in with no rhythm.
     long intervalMs = TICK_MS / 2 + ticks++ * 61 % TICK_MS;
     tickedMs = loop.nowMs();
