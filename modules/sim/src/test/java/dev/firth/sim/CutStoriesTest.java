@@ -107,10 +107,12 @@ class CutStoriesTest {
     Story story = new Story(seed, 1);
     Stream stream = story.stream(0);
     story.write(stream);
-    story.world.run(3_000);
     Host owner = story.owner(0);
+    Host busy = another(story, owner);
+    busy.pretend(1, 1);
+    story.world.run(3_000);
     story.faults.hold(DATA, 7_500);
-    story.faults.stutter(another(story, owner), 600, 30, 7_500);
+    story.faults.stutter(busy, 560, 30, 7_500);
     story.writeFor(stream, 7_500);
     assertThat(owner.node().status().ready()).isTrue();
     assertThat(counter(owner, "incarnations")).isOne();

@@ -82,7 +82,7 @@ class SuccessionStoriesTest {
   @Stories
   void aSoleOwnerThatWakesAndLosesItsSwapLeavesTheRoleToItsHeir(long seed) {
     Story story = new Story(seed, 1);
-    assertThat(putsAfterPauseAt(story, Step.HEAD)).noneMatch(key -> key.endsWith(".avro"));
+    assertThat(putsAfterPauseAt(story, Step.HEAD)).noneMatch(k -> k.startsWith(Keys.HEADS));
     story.end();
   }
 
