@@ -50,6 +50,17 @@ public enum Scenario {
             trial.run(20_000);
           })),
 
+  /** A light load gathers on eight of 32 machines, and then suddenly needs twice as many. */
+  SURGE(
+      new Plan(
+          new Site(32, Scenario::anySmallMachine, 8, Size.spread(32), 64, 15_000),
+          Workload.mixed(40, 32, 1, 8),
+          Limits.PROMISES,
+          trial -> {
+            trial.run(360_000);
+            trial.flood(_ -> true, 18, 45_000);
+          })),
+
   /** Eight machines, each with its part of the fleet's large tables and with four quiet ones. */
   EIGHT_NODES(inProportion(8)),
 
