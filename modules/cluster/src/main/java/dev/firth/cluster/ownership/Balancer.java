@@ -206,7 +206,8 @@ public final class Balancer {
                 .limit(HELPERS)
                 .map(Capacity::member)
                 .toList());
-    if (need == null && !(mayBeUneven && uneven(nodes, keepSpares))) {
+    if (demand.recoveringFromStall()
+        || (need == null && !(mayBeUneven && uneven(nodes, keepSpares)))) {
       return Futures.done();
     }
     Shedding shedding = new Shedding(nodes, need == null ? Need.UNEVEN : need, keepSpares);

@@ -4,6 +4,7 @@ import dev.firth.cluster.Context;
 import dev.firth.cluster.Usage;
 import dev.firth.cluster.ingest.Ingest;
 import dev.firth.cluster.ingest.OwnedBucket;
+import dev.firth.wire.Timeouts;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -49,6 +50,7 @@ final class Demand {
   private Map<OwnedBucket, Meter> meters = new LinkedHashMap<>();
   private Usage machine = Usage.NONE;
   private long sampledMs;
+  private long stalledMs = Long.MIN_VALUE / 2;
 
   Demand(Context context, Ingest ingest) {
     this.context = context;
@@ -79,6 +81,14 @@ final class Demand {
 
   long backlog() {
     return meters.values().stream().mapToLong(meter -> meter.backlog).sum();
+  }
+
+  /**
+   * Whether the node has lately stood still, waiting for the store. The backlog and the rush that
+   * follow say nothing of its load or its speed.
+   */
+  boolean recoveringFromStall() {
+    return sampledMs - stalledMs < Timeouts.HANDOFF_MS;
   }
 
   /** Whether writers have a backlog here, or are about to bring one. */
@@ -123,9 +133,13 @@ final class Demand {
     }
     meters = next;
     promises.values().removeIf(promise -> nowMs > promise.untilMs());
+    long rate = taken * 1_000 / elapsedMs;
+    // A node that is merely full goes on taking what it can.
+    boolean stalled = ingest.backlog().behind() && rate < machine.load() / 2;
+    stalledMs = stalled ? nowMs : stalledMs;
     // A spare keeps the figures of its last work, so that a slow machine is still known as one.
-    if (!meters.isEmpty()) {
-      Usage latest = new Usage(taken * 1_000 / elapsedMs, context.loop().utilization());
+    if (!meters.isEmpty() && !stalled) {
+      Usage latest = new Usage(rate, context.loop().utilization());
       machine = machine.then(latest, elapsedMs);
     }
   }

@@ -19,8 +19,9 @@ record Limits(
    * @param puts the whole cluster's, for each second
    * @param forwarded the part of the bytes that passes through a second node
    */
-  record Bill(long owners, long puts, double forwarded) {
-    static final Bill ANY = new Bill(Long.MAX_VALUE, Long.MAX_VALUE, Double.MAX_VALUE);
+  record Bill(long owners, long puts, double forwarded, long moved) {
+    static final Bill ANY =
+        new Bill(Long.MAX_VALUE, Long.MAX_VALUE, Double.MAX_VALUE, Long.MAX_VALUE);
   }
 
   static final long ANY_MS = Long.MAX_VALUE;
@@ -59,6 +60,7 @@ record Limits(
     check(broken, !run.connections().ranOut(), "open files: " + run.connections());
     check(broken, run.spread().owners() <= bill.owners(), "owners: " + run.spread().owners());
     check(broken, run.spread().allPuts() <= bill.puts(), "puts: " + run.spread().allPuts() + "/s");
+    check(broken, run.spread().moved() <= bill.moved(), "moved: " + run.spread().moved());
     double forwarded = run.traffic().forwarded();
     check(broken, forwarded <= bill.forwarded(), "forwarded: %.0f%%".formatted(100 * forwarded));
     return broken;

@@ -33,7 +33,7 @@ public enum Scenario {
       new Plan(
           new Site(70, Scenario::anySmallMachine, 8, Size.spread(64), 100, 45_000),
           Workload.fleet(1, 16),
-          new Limits(6_000, 8_000, 1_000, 0.01, 0, new Limits.Bill(70, 1_500, 0.1)),
+          new Limits(6_000, 8_000, 1_000, 0.01, 0, new Limits.Bill(70, 1_500, 0.1, 50)),
           trial -> trial.run(60_000))),
 
   /** The whole fleet on 1,000 small machines. Seven of those that have buckets are killed. */
@@ -41,7 +41,7 @@ public enum Scenario {
       new Plan(
           new Site(1_000, Scenario::anySmallMachine, 8, Size.spread(64), 100, 30_000),
           Workload.fleet(1, 16),
-          new Limits(6_000, 8_000, 1_000, 0.01, 0, new Limits.Bill(100, 2_000, 0.1)),
+          new Limits(6_000, 8_000, 1_000, 0.01, 0, new Limits.Bill(100, 2_000, 0.1, 100)),
           trial -> {
             trial.run(10_000);
             for (int i = 0; i < 7; i++) {
@@ -59,6 +59,19 @@ public enum Scenario {
           trial -> {
             trial.run(360_000);
             trial.flood(_ -> true, 18, 45_000);
+          })),
+
+  /**
+   * A part of the store answers nothing for 5 s. The nodes that have room are no remedy for that.
+   */
+  STORE_STALL(
+      new Plan(
+          new Site(20, _ -> Hardware.small(0.75), 8, Size.spread(16), 100, 30_000),
+          Workload.mixed(400, 16, 1, 4),
+          new Limits(15_000, 10_000, Limits.ANY_MS, 0.05, 0, new Limits.Bill(20, 1_000, 0.1, 0)),
+          trial -> {
+            trial.stallStore(key -> !key.startsWith("nodes/") && key.hashCode() % 16 == 0, 5_000);
+            trial.run(35_000);
           })),
 
   /** Eight machines, each with its part of the fleet's large tables and with four quiet ones. */

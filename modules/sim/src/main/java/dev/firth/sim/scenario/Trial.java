@@ -108,6 +108,12 @@ final class Trial {
     return rig.faults();
   }
 
+  /** Holds back every node's requests for some keys. */
+  void stallStore(Predicate<String> keys, long ms) {
+    say("a part of the store stalls for " + ms + " ms");
+    rig.faults().hold(request -> keys.test(request.key()), ms);
+  }
+
   /** Offers some buckets a multiple of their usual rate, and waits until that is over. */
   void flood(Predicate<Bucket> which, double surge, long ms) {
     say("a flood of " + surge + " times the rate");
