@@ -1,6 +1,6 @@
 # Placement by offered load, with reserved room
 
-This replaces most of [placement by room](placement-by-room.md). All figures are from the simulation with costs. None of it had run on separate machines when this was written.
+This replaces most of [placement by room](placement-by-room.md). Figures are from the simulation with costs, unless they say otherwise.
 
 ## The problem
 
@@ -36,8 +36,9 @@ Changes to admission came in between the rows too, so the rows do not isolate ea
 | An unproven node counts as 80% of the usual speed. A hot bucket moves only for a quarter more. Light tables stay. | 5.0, 6.6 | 20, 74 | 7.6, 7.5, 7.5 |
 | No offers to a node that has no room at this moment. A backlog is forgotten by degrees. | 6.2, 6.3 | 36, 62 | 6.2, 6.4 |
 | Gradual offers again, and [fewer log segments](puts-of-a-large-cluster.md) | 7.2, 6.6 | 49, 39 | 6.4, 8.2 |
+| At d267c36, seeds 0 to 3 | 6.0, 6.2, 6.1, 5.6 | 51, 27, 21, 39 | |
 
-From the third row on, `peak` has seeds 0 and 3. The goal of 6 s is not met. What is left is the pause of the hot owner: its takeover ends after about 4.4 s, its writers need 1 to 1.5 s more to reach the new owner
+Rows with two figures have seeds 0 and 3. The goal of 6 s is missed by a little in some seeds. What is left is the pause of the hot owner: its takeover ends after about 4.4 s, its writers need 1 to 1.5 s more to reach the new owner
 and be granted room, and the bucket nearly fills even a fast machine. After the seven kills the longest wait is 3.2 to 3.9 s, or 4.5 to 5.9 s on the slow machines.
 
 ## Wrong turns
@@ -46,8 +47,11 @@ and be granted room, and the bucket nearly fills even a fast machine. After the 
 - **It also appears late,** five seconds after a handoff, and then seems to grow. A hot bucket moved on to a machine of the same speed for that, and waited 10.7 s.
 - **And it flickers,** as senders between a grant and their next ask are not in line. In `overload` a full node's load read anything from 14 to 470, the full nodes traded 218 and 313 buckets, and waits rose from 43 to 60 s. Now it is about 60 buckets and 40 s, as before.
 - **The hot bucket went to a nearly idle node,** whose speed was unknown, and which was the slowest.
-- **We dropped the gradual offers,** thinking that a lower assumed speed would cover a cold node. In `starved`, nine nodes filled a restarted one within a second, and writes waited 88 s. With them back it is 29 and 55 s, against 59 and 53 before.
-  That node still gives way as hindered, 4 to 6 times in a run where it was 1 or 2. This is not solved.
+- **We dropped the gradual offers,** thinking that a lower assumed speed would cover a cold node. In `starved`, nine nodes filled a restarted one within a second, and writes waited 88 s. With them back it was 29 and 55 s, against 59 and 53 before, and at d267c36 it is 26 and 21 s.
+  One healthy node is still deposed in each of those runs.
+- **A stall of the store looked like overload.** On 1,000 real processes, one store process stalled for 5 s and the balancer made 590 moves in 30 s, since every owner had a backlog and spares had room. A node that takes under half its usual load while its
+  own puts queue now moves nothing for 15 s. In `store-stall` that took 18 to 31 moves to none, and the longest wait from 7.5-10.2 s to 5.6-6.5 s.
+- **Making way for a hot bucket sooner,** at 60% full and not 90%, did not help: 6.4, 5.7, 5.9 and 6.2 s, against 5.1, 4.7, 5.7 and 6.4 s. Not kept.
 
 ## Spares
 
@@ -55,4 +59,6 @@ New tables go to the first 64 nodes in an order that follows from their names. A
 For the same reason a node stands down only after five light minutes. `spares` is `fleet` on 1,000 nodes, with seven owners killed: 63 had buckets at the end, two buckets moved, and the longest wait was 3.8 s.
 Clients needed no change, as they move to the owner of most of their bytes: 5.6% of the bytes were forwarded, mostly those of quiet tables.
 
-Not shown: a large load that comes suddenly to a cluster that has shrunk to eight owners.
+In `surge`, a cluster that has shrunk to nine owners of 32 is offered 18 times its load at once. It grew to between 21 and 24 owners within 20 s, and writes waited 7.5 to 9.2 s. We did not try a surge that needs ten times the nodes.
+
+Not solved: a dead node's heirs are its neighbours on the ring, so in a large cluster they are mostly spares whose code is cold. On 1,000 real processes their takeovers took 5 to 8 s. The simulation's spares are warm, and do not show this.

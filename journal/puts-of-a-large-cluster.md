@@ -28,12 +28,13 @@ A segment is left open for whole beats of 60 ms, so the threads that read connec
 
 ## What it costs
 
-The median acknowledgement in `peak` went from 0.21 to 0.34 s, and the p99 of buckets that did not move from 0.67 to 0.82 s. The sample has twice the real share of writes to quiet tables, and those
-are the slow ones, so the real p99 should be lower. It has not been measured.
+The median acknowledgement in `peak` went from 0.21 to 0.34 s, and the p99 of buckets that did not move from 0.67 to 0.82 s. The slowest writes are those to quiet tables, of which the sample has twice the real share.
+So the real p99 should be lower, but it has not been measured.
 
 A writer catches up in several batches, one after the other, so a node that has just been given buckets, or has a backlog, keeps the full rate. Over four runs, that took the seconds in which some write had waited
-over 2 s after the seven kills from 27 to 14. It did nothing for the longest wait, which comes after the hot owner's pause: 6.2 to 6.4 s before this change, 5.8 to 7.2 s without that rule, and 6.4 to 8.2 s with it.
-Other changes came in between, and one seed varies by a second from build to build, so we do not know how much of that is the segments'.
+over 2 s after the seven kills from 27 to 14.
+
+The longest wait, after the hot owner's pause, seemed to have risen by a second. But one seed varies by that much from build to build. On one build and four seeds it was 6.0, 5.8, 5.7 and 6.0 s with segments of 60 ms, and 5.1, 4.7, 5.7 and 6.4 s with these.
 
 ## For each node
 
