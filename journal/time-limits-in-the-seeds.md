@@ -34,6 +34,8 @@ In 53 seeds, the 90th percentile of the longest wait fell from 9.6 s to 5.7 s.
 A kind of put counted as stuck only while none sent later had landed. For a log that is wrong: segments behind a hole acknowledge nothing. In the plain seed, the first segment hung for 10 s while the third landed.
 A log is now as stuck as its oldest segment, and gets as long as any single key, where it had 8 s. `log-hole` waits 7.2 s, and without this as long as the fault lasts.
 
+A node that had given way returned while its data puts still failed, and only the rule of 8 s without a commit removed it again. Its last incarnation's puts were still being tried, and a kind of put was judged by its oldest, whose trouble dated from before the node's heartbeats. Such puts are now left out first.
+
 ## Lost swaps
 
 | Cause | Remedy |

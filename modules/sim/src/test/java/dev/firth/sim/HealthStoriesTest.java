@@ -160,6 +160,23 @@ class HealthStoriesTest {
   }
 
   @Stories
+  void aNodeThatReturnsWhileItsDataPutsStillFailGivesWayAsSoonAgain(long seed) {
+    Story story = new Story(seed, 1);
+    Stream stream = story.stream(0);
+    story.keepTime();
+    story.write(stream);
+    Host poor = story.owner(0);
+    story.faults.cutFromStore(DATA_PUT.and(request -> request.from() == poor), false, FOREVER);
+    story.writeFor(stream, 3_000);
+    story.until(() -> incarnations(poor) == 2 && poor.node().status().ready());
+    List<Stream> fresh = IntStream.range(0, 8).mapToObj(i -> story.another("t" + i)).toList();
+    writeFor(story, fresh, 10_000);
+    assertThat(incarnations(poor) > 2 || !poor.node().status().ready()).isTrue();
+    assertThat(story.rig.ledger().deadlines().slowestVisibleMs()).isLessThan(8_000);
+    story.end();
+  }
+
+  @Stories
   void anOwnerWhoseLogPutsFailIsReplacedInTime(long seed) {
     Story story = new Story(seed, 1);
     Stream stream = story.stream(0);

@@ -49,17 +49,20 @@ public final class StuckPuts {
     return troubled.values().stream().mapToLong(p -> loop.nowMs() - p.sinceMs()).max().orElse(0);
   }
 
-  /** When the oldest put under a prefix was found overdue, whatever became of others like it. */
-  public OptionalLong overdueSinceMs(String prefix) {
+  /**
+   * When a put under a prefix was first overdue after a time, whatever became of others like it.
+   */
+  public OptionalLong overdueSinceMs(String prefix, long afterMs) {
     return troubled.values().stream()
-        .filter(put -> put.key().startsWith(prefix))
+        .filter(put -> put.key().startsWith(prefix) && put.sinceMs() > afterMs)
         .mapToLong(Put::sinceMs)
         .min();
   }
 
-  public List<Stuck> kinds() {
+  /** Only trouble that began after a time counts, so that older trouble cannot hide it. */
+  public List<Stuck> kinds(long afterMs) {
     return troubled.values().stream()
-        .filter(this::unmatched)
+        .filter(put -> unmatched(put) && put.sinceMs() > afterMs)
         .collect(groupingBy(put -> kind(put.key()), LinkedHashMap::new, toList()))
         .values()
         .stream()

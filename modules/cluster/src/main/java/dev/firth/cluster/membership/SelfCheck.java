@@ -87,16 +87,16 @@ final class SelfCheck {
     long nowMs = context.loop().nowMs();
     long storeUpSinceMs = pulse.landingSinceMs();
     // Where reads have failed too, the store check can tell whose fault that is.
-    long ownFaultSinceMs = Math.max(storeUpSinceMs, storeCheck.blindMs());
+    long blindMs = storeCheck.blindMs();
     StuckPuts puts = context.storage().stuckPuts();
     // A log is as stuck as its first segment, however many later ones land or hang.
-    long logSinceMs = puts.overdueSinceMs(Segment.PREFIX).orElse(nowMs);
-    if (nowMs - logSinceMs >= 2 * Timing.HINDERED_MS && logSinceMs > ownFaultSinceMs) {
+    long logSinceMs = puts.overdueSinceMs(Segment.PREFIX, storeUpSinceMs).orElse(nowMs);
+    if (nowMs - logSinceMs >= 2 * Timing.HINDERED_MS && logSinceMs > blindMs) {
       return "it cannot write its log";
     }
-    for (StuckPuts.Stuck put : puts.kinds()) {
+    for (StuckPuts.Stuck put : puts.kinds(storeUpSinceMs)) {
       if (nowMs >= deadlineMs(put)
-          && put.sinceMs() > ownFaultSinceMs
+          && put.sinceMs() > blindMs
           && !put.key().startsWith(Segment.PREFIX)
           && !StoredRoster.holds(put.key())) {
         return "it cannot write " + put.key();
