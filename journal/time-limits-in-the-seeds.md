@@ -36,6 +36,8 @@ A log is now as stuck as its oldest segment, and gets as long as any single key,
 
 A node that had given way returned while its data puts still failed, and only the rule of 8 s without a commit removed it again. Its last incarnation's puts were still being tried, and a kind of put was judged by its oldest, whose trouble dated from before the node's heartbeats. Such puts are now left out first.
 
+In one seed a large file hung, and did not count, since a small one of its tick had landed. The next file then had the longer time of a single key, and rows took 10.3 s. Both now count as keys, though only the later one starts the clock.
+
 ## Lost swaps
 
 | Cause | Remedy |
@@ -46,7 +48,8 @@ A node that had given way returned while its data puts still failed, and only th
 | A candidate that lost to the committer tried again, so both lost once | It leaves the role where it is |
 
 The mean for a seed fell from 0.5 to 0.7 lost swaps to under 0.1, for pauses, stutters, failing heirs and floods alike. What remains is mostly a put that was already on its way when its node stopped.
-At first a woken committer failed its commit, and the retry half a second later met the next pause. It now waits for the heartbeat.
+At first a swap that the read showed to be overtaken passed for a put that had landed, so a node whose swaps all failed did not give way.
+At first, too, a woken committer failed its commit, and the retry half a second later met the next pause. It now waits for the heartbeat.
 
 ## Where a takeover's time goes
 

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -137,17 +138,21 @@ public final class Storage {
     byte[] bytes = Checksums.add(record);
     ByteBuf body = Unpooled.wrappedBuffer(bytes);
     AtomicBoolean sent = new AtomicBoolean();
+    AtomicBoolean overtaken = new AtomicBoolean();
     Function<Optional<Blob>, CompletableFuture<PutResult>> putIfUnchanged =
-        found ->
-            found.isPresent() && !found.get().etag().equals(etag)
-                ? completedFuture(new PutResult.Lost())
-                : store.putIf(key, etag, body);
+        found -> {
+          if (found.isEmpty() || found.get().etag().equals(etag)) {
+            return store.putIf(key, etag, body);
+          }
+          overtaken.set(!Arrays.equals(found.get().bytes(), bytes));
+          return completedFuture(new PutResult.Lost());
+        };
     Supplier<CompletableFuture<PutResult>> attempt =
         () ->
             sent.getAndSet(true)
                 ? store.get(key).thenComposeAsync(putIfUnchanged, loop)
                 : store.putIf(key, etag, body);
-    return swap(key, bytes, writing(key, bytes.length, attempt));
+    return swap(key, bytes, writing(key, bytes.length, attempt, () -> !overtaken.get()));
   }
 
   private CompletableFuture<Swap> swap(String key, byte[] bytes, Attempts<PutResult> attempts) {
@@ -223,11 +228,11 @@ public final class Storage {
   }
 
   Attempts<PutResult> putIf(String key, @Nullable String etag, ByteBuf body) {
-    return writing(key, body.readableBytes(), () -> store.putIf(key, etag, body));
+    return writing(key, body.readableBytes(), () -> store.putIf(key, etag, body), () -> true);
   }
 
   private Attempts<PutResult> writing(
-      String key, long bytes, Supplier<CompletableFuture<PutResult>> put) {
+      String key, long bytes, Supplier<CompletableFuture<PutResult>> put, BooleanSupplier landed) {
     Attempts<PutResult> attempts =
         transfer(
             "write " + key,
@@ -241,7 +246,7 @@ public final class Storage {
                           }
                           return result;
                         }));
-    Runnable overdue = stuckPuts.follow(key, attempts.result());
+    Runnable overdue = stuckPuts.follow(key, attempts.result(), landed);
     return attempts.whenSlow(
         () -> {
           overdue.run();

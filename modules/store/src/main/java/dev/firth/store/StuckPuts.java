@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /**
  * The puts that are overdue or have failed, and what they say about this node. When its link is
@@ -23,7 +24,8 @@ public final class StuckPuts {
    *
    * @param key the first that got stuck
    * @param sinceMs when that was noticed, which takes longer the larger it is
-   * @param keys how many are stuck, all sent after the last that landed
+   * @param keys how many of its kind are stuck. A large one may have been sent before the last that
+   *     landed.
    */
   public record Stuck(String key, long sentMs, long sinceMs, int keys) {}
 
@@ -72,18 +74,26 @@ public final class StuckPuts {
                     puts.getFirst().key(),
                     puts.getFirst().sentMs(),
                     puts.getFirst().sinceMs(),
-                    puts.size()))
+                    count(kind(puts.getFirst().key()), afterMs)))
         .toList();
   }
 
-  /** Follows a put that is sent now. The answer is to be run whenever it is overdue. */
-  Runnable follow(String key, CompletableFuture<?> put) {
+  /**
+   * Follows a put that is sent now. The answer is to be run whenever it is overdue.
+   *
+   * @param landed whether the put itself reached the store, if it ends well. A read may end it too.
+   */
+  Runnable follow(String key, CompletableFuture<?> put, BooleanSupplier landed) {
     long sentMs = loop.nowMs();
     Futures.on(
         put,
         _ -> {
-          troubled.remove(key);
-          landedSentMs.merge(kind(key), sentMs, Math::max);
+          if (landed.getAsBoolean()) {
+            troubled.remove(key);
+            landedSentMs.merge(kind(key), sentMs, Math::max);
+          } else {
+            note(key, sentMs, true);
+          }
         },
         _ -> note(key, sentMs, true));
     return () -> note(key, sentMs, put.isDone());
@@ -101,6 +111,13 @@ public final class StuckPuts {
         .filter(put -> put.failed() && unmatched(put) && kind(put.key()).equals(kind(key)))
         .mapToLong(Put::sinceMs)
         .reduce(loop.nowMs(), Math::min);
+  }
+
+  private int count(String kind, long afterMs) {
+    return (int)
+        troubled.values().stream()
+            .filter(put -> put.sinceMs() > afterMs && kind(put.key()).equals(kind))
+            .count();
   }
 
   private boolean unmatched(Put put) {

@@ -8,11 +8,12 @@ import java.lang.reflect.Proxy;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
-/** A swap whose first put gets no answer. */
+/** Puts that get no answer: what a swap then sends, and what counts as stuck. */
 class SparingSwapTest {
   private static final byte[] RECORD = "{\"nonce\": \"a\"}".getBytes(UTF_8);
 
   private final ManualLoop loop = new ManualLoop(1);
+  private final Store memory = new MemoryStore(loop::wallMs);
   private int puts;
 
   @Test
@@ -27,8 +28,34 @@ class SparingSwapTest {
     assertThat(puts).isEqualTo(2);
   }
 
+  @Test
+  void aPutThatAnotherHasOvertakenStillCountsAsStuck() {
+    Storage storage = storage(false);
+    CompletableFuture<Swap> swap = storage.swapSparingly("key", null, RECORD);
+    loop.await(new Storage(loop, memory).swap("key", null, "{\"nonce\": \"b\"}".getBytes(UTF_8)));
+
+    assertThat(loop.await(swap)).isNotInstanceOf(Swap.Won.class);
+    assertThat(storage.stuckPuts().kinds(-1)).hasSize(1);
+  }
+
+  @Test
+  void aPutThatALaterOneHasPassedCountsAmongItsKindOnceThatIsStuck() {
+    Storage storage = new Storage(loop, memory);
+    storage.stuckPuts().follow("a/1", new CompletableFuture<>(), () -> true).run();
+    loop.advance(1);
+    loop.await(storage.put("a/2", RECORD));
+    assertThat(storage.stuckPuts().kinds(-1)).isEmpty();
+
+    loop.advance(1);
+    storage.stuckPuts().follow("a/3", new CompletableFuture<>(), () -> true).run();
+    assertThat(storage.stuckPuts().kinds(-1)).extracting(StuckPuts.Stuck::keys).containsExactly(2);
+  }
+
   private Swap swap(boolean firstLands) {
-    Store memory = new MemoryStore(loop::wallMs);
+    return loop.await(storage(firstLands).swapSparingly("key", null, RECORD));
+  }
+
+  private Storage storage(boolean firstLands) {
     Store store =
         (Store)
             Proxy.newProxyInstance(
@@ -39,6 +66,6 @@ class SparingSwapTest {
                   Object answer = first && !firstLands ? null : method.invoke(memory, arguments);
                   return first ? new CompletableFuture<>() : answer;
                 });
-    return loop.await(new Storage(loop, store).swapSparingly("key", null, RECORD));
+    return new Storage(loop, store);
   }
 }
