@@ -6,6 +6,7 @@ import dev.firth.cluster.Context;
 import dev.firth.cluster.Fixtures;
 import dev.firth.cluster.Fixtures.HoldingStore;
 import dev.firth.cluster.FlowLimits;
+import dev.firth.cluster.Writes;
 import dev.firth.cluster.flush.Backlog;
 import dev.firth.ids.IdSnapshot;
 import dev.firth.ids.StoredWriteIds;
@@ -142,6 +143,22 @@ class AdmissionTest {
     loop.advance(1);
 
     assertThat(granted).hasSize(17);
+  }
+
+  @Test
+  void aNodeThatReadsLateGrantsLittleUntilItHasCaughtUp() {
+    setRoom(32 * MB);
+    for (int review = 0; review < 20; review++) {
+      ingest.readLate(200);
+      loop.advance(Writes.SEGMENT_MS);
+    }
+    IntStream.range(0, 20).forEach(n -> ask(bucket, "sender " + n, 0));
+    loop.advance(1);
+    assertThat(granted).hasSize(2);
+
+    loop.advance(900);
+
+    assertThat(granted).hasSizeGreaterThan(9);
   }
 
   @Test
