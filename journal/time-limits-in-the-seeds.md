@@ -38,6 +38,11 @@ A node that had given way returned while its data puts still failed, and only th
 
 In one seed a large file hung, and did not count, since a small one of its tick had landed. The next file then had the longer time of a single key, and rows took 10.3 s. Both now count as keys, though only the later one starts the clock.
 
+## A sole owner that cannot swap
+
+A node waited for its own commit without limit, so when only its swaps failed, the one way out was to give way. That took 8 to 9.7 s, and over 10 s in a seed where the cluster could not spare it.
+Flushes now leave their own node as they would any slow committer. At first each new flush took the role again, and another node's upkeep ended each try just before it counted as stalled. The node now leaves the role alone for 10 s.
+
 ## Lost swaps
 
 | Cause | Remedy |

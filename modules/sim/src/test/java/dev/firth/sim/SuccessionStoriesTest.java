@@ -73,6 +73,23 @@ class SuccessionStoriesTest {
   }
 
   @Stories
+  void aSoleOwnerThatCannotSwapItsHeadHasAnotherNodeCommit(long seed) {
+    Story story = new Story(seed, 1);
+    Stream stream = story.stream(0);
+    story.writeFor(stream, 3_000);
+    Host owner = story.owner(0);
+    Host spare = story.rig.running().stream().filter(host -> host != owner).findAny().orElseThrow();
+    // With one of three nodes lost, the cluster cannot spare the owner too.
+    story.faults.crash(spare, FOREVER);
+    story.writeFor(stream, 3_000);
+    story.keepTime();
+    story.faults.cutFromStore(at(owner, Step.HEAD), false, FOREVER);
+    story.writeFor(stream, 20_000);
+    assertThat(story.owner(0)).isSameAs(owner);
+    story.end();
+  }
+
+  @Stories
   void aCommitterThatWakesWithAVersionInHandDoesNotSwap(long seed) {
     Story story = new Story(seed, 1);
     assertThat(putsAfterPauseAt(story, Step.MANIFEST)).noneMatch(k -> k.startsWith(Keys.HEADS));

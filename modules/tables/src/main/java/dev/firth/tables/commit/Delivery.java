@@ -116,12 +116,14 @@ final class Delivery {
     boolean few =
         role.head().table() instanceof Head.Table table
             && table.progress().buckets() < StreamTable.SPREAD_FROM_BUCKETS;
-    return fromSoleOwner() || (few && sealed() != null);
+    return fromSoleOwner() || (few && sealed() != null && !role.shunned());
   }
 
   /** An owner of every bucket takes the role, and so depends on no other node. */
   private boolean fromSoleOwner() {
-    return change instanceof Change.Flushes offer && offer.fromSoleOwner(role.head());
+    return change instanceof Change.Flushes offer
+        && offer.fromSoleOwner(role.head())
+        && !role.shunned();
   }
 
   private @Nullable String sealed() {
@@ -139,12 +141,51 @@ final class Delivery {
             loop.wallMs(),
             replacing);
     if (to.equals(owners.self())) {
-      return role.accept(offer).thenCompose(outcome -> answered(to, offer, outcome));
+      return awaitOwn(offer, role.accept(offer));
     }
     byte[] request = Json.write(offer);
     return request.length > MAX_CALL_BYTES
         ? offer(owners.self(), Offer.idOf(role.head().committer()))
         : ask(to, offer, request, loop.nowMs() + Timing.HOLD_MS + patienceMs + role.ownCommitMs());
+  }
+
+  /**
+   * Waits for this node's own commit. Flushes leave it if it stalls, as they would leave another
+   * committer, since this node may be the only one that cannot swap the head.
+   */
+  private CompletableFuture<Outcome> awaitOwn(Offer offer, CompletableFuture<Outcome> own) {
+    Peer self = owners.self();
+    if (own.isDone() || !(change instanceof Change.Flushes)) {
+      return own.thenCompose(outcome -> answered(self, offer, outcome));
+    }
+    CompletableFuture<Void> woken = new CompletableFuture<>();
+    Loop.Timer timer = loop.schedule(Timing.REPLY_MS, () -> woken.complete(null));
+    var _ = own.whenComplete((_, _) -> woken.complete(null));
+    return woken
+        .thenRun(timer::cancel)
+        .thenCompose(
+            _ ->
+                own.isDone() || !ownSwapStalls()
+                    ? awaitOwn(offer, own)
+                    // The read shows whether the store is slow, and who is named by now.
+                    : role.read()
+                        .handle((_, error) -> error == null && !own.isDone() && ownSwapStalls())
+                        .thenCompose(stalls -> stalls ? leaveSelf() : awaitOwn(offer, own)));
+  }
+
+  private boolean ownSwapStalls() {
+    return role.swappingMs() > Math.max(patienceMs + Timing.REPLY_MS, role.ownCommitMs())
+        && inTouch()
+        && owners.members().size() > 1;
+  }
+
+  private CompletableFuture<Outcome> leaveSelf() {
+    LOG.warn("A commit to {} passes over this node, which is too slow", role.table());
+    context.counters().add(Counters.Event.COMMIT_FAILOVERS, 1);
+    patienceMs *= 2;
+    passedOver.add(owners.self().id());
+    role.shun();
+    return role.heldIn(role.head()) ? toCandidate(owners.self().id()) : toCommitter();
   }
 
   private CompletableFuture<Outcome> ask(Peer to, Offer offer, byte[] request, long limitMs) {
@@ -223,6 +264,9 @@ final class Delivery {
     if (change instanceof Change.Flushes && !inTouch()) {
       // The role may have gone to an heir, from which these flushes must not take it back.
       return failedFuture(Refusals.outOfTouch());
+    }
+    if (by.equals(owners.self()) && offer.replacing() != null) {
+      role.shun();
     }
     ticket = loop.nonce();
     // A node that the head names, and that says it is not the one, has started again since.

@@ -35,6 +35,7 @@ final class Role {
   private long tripMs;
   private long refreshMs = Long.MIN_VALUE;
   private long resignMs = Long.MIN_VALUE;
+  private long shunnedUntilMs = Long.MIN_VALUE;
   private @Nullable Rehearsal rehearsal;
 
   private record Rehearsal(long counter, long sinceMs, CompletableFuture<Head> headAfter) {}
@@ -96,6 +97,15 @@ final class Role {
       // If the read fails, so will the commit, which reports it.
       Futures.on(read(), _ -> committer.review(), _ -> {});
     }
+  }
+
+  /** Leaves the role to others for a while, as this node has failed to take it or to use it. */
+  void shun() {
+    shunnedUntilMs = loop.nowMs() + RESIGN_EVERY_MS;
+  }
+
+  boolean shunned() {
+    return loop.nowMs() < shunnedUntilMs;
   }
 
   /** Whether this node may swap the head. One that shows no table has no committer. */
