@@ -9,8 +9,8 @@ import java.lang.management.ManagementFactory;
 /**
  * Keeps clients from using up the files that the process needs for its objects. After a stall, a
  * thousand nodes may each have opened dozens of connections, which they would keep. So past half of
- * its files the process closes each connection after its answer, and past two thirds it leaves new
- * ones in the kernel's queue.
+ * its files the process closes each connection after its answer or a short silence, and past two
+ * thirds it leaves new ones in the kernel's queue.
  */
 final class ConnectionLimit extends ChannelInboundHandlerAdapter {
   private final long files;

@@ -21,7 +21,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Opens the store's port. */
 public final class Listener {
-  private static final int IDLE_S = 120;
   private static final int MAX_LINE_BYTES = 16 << 10;
 
   private Listener() {}
@@ -59,7 +58,8 @@ public final class Listener {
                     channel
                         .pipeline()
                         .addLast(
-                            new IdleStateHandler(true, 0, 0, IDLE_S, TimeUnit.SECONDS),
+                            new IdleStateHandler(
+                                true, 0, 0, Session.CROWDED_IDLE_S, TimeUnit.SECONDS),
                             new HttpServerCodec(decoding),
                             new BulkReads(),
                             new Session(dispatcher, limit));

@@ -27,12 +27,18 @@ import org.slf4j.LoggerFactory;
 final class Session extends ChannelDuplexHandler {
   private static final Logger LOG = LoggerFactory.getLogger(Session.class);
 
+  /** Ten of the store's slowest answers. A client that is cut off can never hang up itself. */
+  static final int CROWDED_IDLE_S = 2;
+
+  private static final int IDLE_S = 120;
+
   private final Dispatcher dispatcher;
   private final ConnectionLimit limit;
   private @Nullable Receiver receiver;
   private boolean busy;
   private boolean keepAlive;
   private int unsentResponses;
+  private int idleS;
 
   Session(Dispatcher dispatcher, ConnectionLimit limit) {
     this.limit = limit;
@@ -130,9 +136,12 @@ final class Session extends ChannelDuplexHandler {
 
   @Override
   public void userEventTriggered(ChannelHandlerContext ctx, Object event) {
-    // A reader may pause for any time. TCP itself finds out one that has died.
-    if (event instanceof IdleStateEvent && unsentResponses == 0) {
-      var _ = ctx.close();
+    if (event instanceof IdleStateEvent idle) {
+      idleS = (idle.isFirst() ? 0 : idleS) + CROWDED_IDLE_S;
+      // A reader may pause for any time. TCP itself finds out one that has died.
+      if (unsentResponses == 0 && (idleS >= IDLE_S || !limit.mayKeepAlive())) {
+        var _ = ctx.close();
+      }
     }
   }
 

@@ -3,6 +3,7 @@ package dev.firth.standin.s3;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.timeout.IdleStateEvent;
 import org.junit.jupiter.api.Test;
 
 class ConnectionLimitTest {
@@ -24,6 +25,17 @@ class ConnectionLimitTest {
       assertThat(port.config().isAutoRead()).isTrue();
     }
     assertThat(limit.mayKeepAlive()).isTrue();
+  }
+
+  @Test
+  void aSilentConnectionIsClosedSoonOnlyInACrowd() {
+    EmbeddedChannel silent = new EmbeddedChannel(new Session(null, limit));
+    silent.pipeline().fireUserEventTriggered(IdleStateEvent.FIRST_ALL_IDLE_STATE_EVENT);
+    assertThat(silent.isOpen()).isTrue();
+
+    accept(31);
+    silent.pipeline().fireUserEventTriggered(IdleStateEvent.ALL_IDLE_STATE_EVENT);
+    assertThat(silent.isOpen()).isFalse();
   }
 
   private void accept(int connections) {
