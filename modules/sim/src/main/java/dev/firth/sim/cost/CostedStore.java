@@ -154,7 +154,8 @@ final class CostedStore implements Store {
       server = servers.holderOf(key);
       pool =
           pools.computeIfAbsent(
-              server.index(), _ -> new StoreConnections(machine, thread, server.files()));
+              server.index(),
+              _ -> new StoreConnections(machine, thread, server.files(), servers.count()));
     }
 
     void start(boolean connected, long bytes) {

@@ -1,22 +1,26 @@
 package dev.firth.sim.cost;
 
 import dev.firth.sim.world.World;
+import dev.firth.store.http.Connections;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Queue;
 import java.util.function.Consumer;
 
 /**
- * One thread's connections to one process of the store, with the limits of the real HTTP client.
+ * One thread's connections to one process of the store, with the limits of the real HTTP client and
+ * of the stand-in.
  */
 final class StoreConnections {
-  private static final int MOST = 1_024;
   private static final long WAIT_MS = 10_000;
   private static final long CONNECT_MS = 3_000;
   private static final long IDLE_MS = 15_000;
 
   /** How long the store keeps a connection whose close it may not have heard of. */
   private static final long FORGOTTEN_MS = 20_000;
+
+  /** How long a store that is short of files keeps a silent connection. */
+  private static final long CROWDED_IDLE_MS = 2_000;
 
   private record Waiter(long sinceMs, Consumer<Boolean> then) {}
 
@@ -26,9 +30,11 @@ final class StoreConnections {
   private final OpenFiles server;
   private final Deque<Long> idleSinceMs = new ArrayDeque<>();
   private final Queue<Waiter> waiters = new ArrayDeque<>();
+  private final int most;
   private int busy;
 
-  StoreConnections(Machine machine, SimThread thread, OpenFiles server) {
+  StoreConnections(Machine machine, SimThread thread, OpenFiles server, int processes) {
+    this.most = Connections.shareOfEach(processes);
     this.world = machine.world;
     this.machine = machine;
     this.thread = thread;
@@ -38,7 +44,7 @@ final class StoreConnections {
 
   /** Tells {@code then}, on the thread, whether it has a connection. */
   void acquire(Consumer<Boolean> then) {
-    if (busy == MOST) {
+    if (busy == most) {
       waiters.add(new Waiter(world.nowMs(), then));
       return;
     }
@@ -52,20 +58,39 @@ final class StoreConnections {
 
   /** Ends a request. One that has had no answer takes its connection with it. */
   void release(boolean answered) {
-    if (answered) {
+    if (answered && crowded()) {
+      machine.files.close(1);
+      server.close(1);
+    } else if (answered) {
       idleSinceMs.addLast(world.nowMs());
     } else {
       machine.files.close(1);
-      world.after(FORGOTTEN_MS, () -> server.close(1));
+      forgetAt(world.nowMs() + FORGOTTEN_MS);
     }
     passOn();
+  }
+
+  private void forgetAt(long atMs) {
+    world.after(
+        CROWDED_IDLE_MS,
+        () -> {
+          if (crowded() || world.nowMs() >= atMs) {
+            server.close(1);
+          } else {
+            forgetAt(atMs);
+          }
+        });
+  }
+
+  private boolean crowded() {
+    return server.now() > OpenFiles.LIMIT / 2;
   }
 
   private boolean connect() {
     thread.charge(Prices.CONNECT);
     if (!machine.files.open(1)) {
       return false;
-    } else if (!server.open(1)) {
+    } else if (server.now() >= OpenFiles.LIMIT / 3 * 2 || !server.open(1)) {
       machine.files.close(1);
       return false;
     }

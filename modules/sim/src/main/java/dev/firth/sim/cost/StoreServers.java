@@ -76,4 +76,8 @@ public final class StoreServers {
     mostForOneKey = Math.max(mostForOneKey, forKey);
     return ++requests <= BUCKET_REQUESTS_PER_S && forKey <= KEY_REQUESTS_PER_S;
   }
+
+  int count() {
+    return servers.size();
+  }
 }

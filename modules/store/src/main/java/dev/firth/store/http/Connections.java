@@ -95,7 +95,12 @@ public final class Connections implements AutoCloseable {
    * origin that stalls can take neither the others' connections nor more than its share of dials.
    */
   public void shareAmong(int origins) {
-    share = Math.max(MIN_SHARE, MAX_CONNECTIONS / origins);
+    share = shareOfEach(origins);
+  }
+
+  /** How many connections a loop may have to each of so many origins. */
+  public static int shareOfEach(int origins) {
+    return Math.max(MIN_SHARE, MAX_CONNECTIONS / origins);
   }
 
   /** The pool itself, for a caller that streams. Its channels speak Netty's HTTP objects. */
