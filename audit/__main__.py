@@ -38,6 +38,8 @@ def _arguments() -> argparse.Namespace:
     add("--faults", nargs="*", choices=KINDS, metavar="KIND", help=" ".join(KINDS))
     cuts = f"in place of the faults, partial cuts of 30 s; all, or some of: {' '.join(SHAPES)}"
     add("--cuts", nargs="*", choices=SHAPES, metavar="SHAPE", help=cuts)
+    ports = "takes free ports from FROM up to TO, which must lie below the ephemeral ones"
+    add("--ports", type=int, nargs=2, default=[10_000, 16_000], metavar=("FROM", "TO"), help=ports)
     add("--minio", action="store_true", help="on the minio in PATH, not on the stand-in store")
     add = parser.add_argument_group(
         "a running cluster, which you harm yourself",
@@ -88,19 +90,20 @@ def _record(arguments: argparse.Namespace, folder: Path) -> None:
     recorder.add(run)
     if arguments.node:
         target = _running_cluster(arguments)
-        with workload(target, run, record):
-            watch(target, recorder, time.monotonic() + arguments.seconds)
+        with workload(target, run, record) as prelude:
+            watch(target, recorder, time.monotonic() + arguments.seconds, prelude)
         for fault in reported_faults(arguments.fault_file, run) if arguments.fault_file else []:
             recorder.add(fault)
         return
     cuts = arguments.cuts is not None
-    cluster = LocalCluster(folder, arguments.nodes, arguments.grace, arguments.minio, cuts)
-    with started(cluster), workload(cluster.target, run, record):
+    ports = range(*arguments.ports)
+    cluster = LocalCluster(folder, arguments.nodes, arguments.grace, arguments.minio, cuts, ports)
+    with started(cluster), workload(cluster.target, run, record) as prelude:
         until = time.monotonic() + arguments.seconds
         if cuts:
-            Cuts(cluster, recorder, seed).run(arguments.cuts or SHAPES, until)
+            Cuts(cluster, recorder, seed, prelude).run(arguments.cuts or SHAPES, until)
         else:
-            Faults(cluster, recorder, seed).run(arguments.faults, until)
+            Faults(cluster, recorder, seed, prelude).run(arguments.faults, until)
 
 
 def main() -> int:

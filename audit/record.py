@@ -16,6 +16,8 @@ from pydantic import TypeAdapter
 
 
 class SentRow(NamedTuple):
+    """In a table that is doubled, `bucket` is the row's once every doubling has been made."""
+
     bucket: int | None
     digest: int
 
@@ -64,6 +66,16 @@ class Cut:
 class Created:
     table: str
     uuid: str
+    sent: float
+    answered: float
+    bucket_counts: tuple[int, ...] = ()
+    """Each number of buckets that it may come to have, in rising order."""
+
+
+@dataclass(frozen=True)
+class Doubled:
+    table: str
+    buckets: int
     sent: float
     answered: float
 
@@ -349,7 +361,7 @@ Event = (
     Run | Fault | Created | Dropped | Write | Try | Delivery | Question | Load | Owner | File
     | Version | Unreadable | Scan | Import | Attempt | ImportCall | Note | Crash
     | Flood | FailedLoad | MetadataFile | Entry | EngineCommit | Passed | Cut
-    | Lifetimes | DeleteFile | Lineage | Appended
+    | Lifetimes | DeleteFile | Lineage | Appended | Doubled
 )  # fmt: skip
 E = TypeVar("E", bound=Event)
 _ADAPTERS: dict[str, TypeAdapter[Any]] = {k.__name__: TypeAdapter(k) for k in get_args(Event)}

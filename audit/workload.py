@@ -13,6 +13,7 @@ from secrets import token_hex
 from audit.clients.admin import Admin
 from audit.clients.context import Context, Setup, join
 from audit.clients.dated_writer import DatedWriter
+from audit.clients.doubler import Doubler
 from audit.clients.engine import Engine
 from audit.clients.flight_writer import FlightWriter
 from audit.clients.flood import flood_now_and_then
@@ -52,6 +53,18 @@ def _crowd(namespace: str) -> list[Table]:
 
 def _flooded(namespace: str) -> Table:
     return Table(f"{namespace}.flooded", 2)
+
+
+def _doubled(namespace: str) -> Table:
+    return Table(f"{namespace}.doubled", 1, doublings=6)
+
+
+def _doubled_writers(context: Context) -> None:
+    doubled = _doubled(context.setup.namespace)
+    writers = [OwnClient(context, doubled, language).run for language in LANGUAGES]
+    writers += [HttpWriter(context, doubled, f"http-{index}").run for index in range(3)]
+    writers.append(FlightWriter(context, doubled, "flight-0", 40).run)
+    join([context.spawn(writer) for writer in writers])
 
 
 def _http_writers(context: Context) -> None:
@@ -156,15 +169,19 @@ def _main(setup: Setup, group: Callable[..., None], *arguments: object) -> None:
 
 
 @contextmanager
-def workload(target: Target, run: Run, record: Path) -> Iterator[None]:
-    """Clients work during the block. After it they finish, and readers take a last look."""
+def workload(target: Target, run: Run, record: Path) -> Iterator[Callable[[], None]]:
+    """Clients work during the block. After it they finish, and readers take a last look.
+
+    The block is given a function to call just before each fault.
+    """
     namespace = f"audit_{token_hex(4)}"
     flags = _PROCESSES.Event(), _PROCESSES.Event()
     setup = Setup(target, namespace, run.seed, run.grace, record, *flags)
     context = Context(setup)
     groups = [_http_writers, _flight_writers, _admins_and_importers, _engine_and_its_writers]
-    groups.append(_own_clients)
+    groups += [_own_clients, _doubled_writers]
     shelves = [[table] for table in _tables(namespace) + _engine_tables(namespace)]
+    shelves.append([_doubled(namespace)])
     if run.crowd:
         groups.append(_crowd_writers)
         shelves += [_crowd(namespace)[half::2] for half in range(2)]
@@ -182,7 +199,9 @@ def workload(target: Target, run: Run, record: Path) -> Iterator[None]:
     for process in readers + writers:
         process.start()
     try:
-        yield
+        doubler = Doubler(context, _doubled(namespace))
+        yield doubler.begin_if_due
+        doubler.finish()
         setup.stop_writing.set()
         for process in writers:
             _await(process, context.recorder)

@@ -11,6 +11,11 @@ NEED_A_LONG_RUN = {"data files collected", "imports aborted", "rebalancing", "dr
 NEED_A_LONG_RUN |= {"engine appends", "engine deletes", "engine commits refused"}
 NEED_A_LONG_RUN |= {"old reused IDs refused", "loads with a tag before thinned versions"}
 NEED_A_LONG_RUN |= {"incremental reads over thinned versions"}
+NEED_A_LONG_RUN |= {"faults that began in a doubling"} | {
+    f"{what} across a doubling, by {route}"
+    for what in ("repeats", "IDs reused")
+    for route in ("grpc", "java", "python")
+}
 
 
 def test_stock_clients_find_every_promise_kept_under_faults(tmp_path: Path) -> None:

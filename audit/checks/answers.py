@@ -43,12 +43,16 @@ def _good(facts: Facts, write: Write, answer: Try) -> Iterator[Violation]:
             yield Violation("W3", "a good write is refused", f"{facts.when(answer.sent)} {answer}")
     elif not facts.lives_during(answer):
         yield Violation("D1", "a dropped table acknowledged a write", str(answer))
-    elif sorted((part.bucket, part.rows) for part in answer.parts) != sorted(
-        Counter(row.bucket for row in write.rows).items()
-    ):
+    elif not _names_every_row(facts, write, answer):
         yield Violation("P2", "an acknowledgement names other buckets or rows", str(answer))
     elif any(part.offset is None and not part.duplicate for part in answer.parts):
         yield Violation("P3", "a first acknowledgement has no offset", str(answer))
+
+
+def _names_every_row(facts: Facts, write: Write, ack: Try) -> bool:
+    parts = dict(facts.final_buckets(ack))
+    named = Counter(parts.get(row.bucket or 0) for row in write.rows)
+    return Counter(named.items()) == Counter((part, part.rows) for part in ack.parts)
 
 
 def _may_have_been_absent(facts: Facts, write: Write, answer: Try) -> bool:
@@ -92,10 +96,13 @@ def _handoffs(facts: Facts) -> Iterator[Violation]:
         if len({owner.node for owner in owners}) > 1:
             yield Violation("P6", "an epoch has two owners", str(owners))
     for acks in facts.acks.values():
-        firsts = [(part, each) for each in acks for part in each.parts if not part.duplicate]
-        for (tag, _), same in grouped(firsts, lambda x: (x[1].tag, x[0].bucket)).items():
+        new = (
+            (x, final) for x in acks for final, part in facts.final_buckets(x) if not part.duplicate
+        )
+        for (tag, _), same in grouped(new, lambda x: (x[0].tag, x[1])).items():
             if len(same) > 1:
                 yield Violation("P2", "a share was acknowledged as new twice", f"{tag}: {same}")
+        firsts = [(part, each) for each in acks for part in each.parts if not part.duplicate]
         for shares in grouped(firsts, lambda x: x[0].bucket).values():
             highest = -math.inf
             for part, each in sorted(shares, key=lambda x: (x[0].offset or 0, -x[0].epoch)):

@@ -6,7 +6,7 @@ from collections.abc import Callable, Hashable, Iterable
 from dataclasses import dataclass
 from typing import TypeVar
 
-from audit.record import Created, Dropped, Fault, Record, Run, Try, Write
+from audit.record import Created, Dropped, Fault, Part, Record, Run, Try, Write
 
 T = TypeVar("T")
 K = TypeVar("K", bound=Hashable)
@@ -55,6 +55,7 @@ class Facts:
             for x in record.all(Created)
         }
         self._lives_by_name = grouped(self.lives.values(), lambda life: life.table)
+        self.bucket_counts = {x.table: x.bucket_counts for x in record.all(Created)}
         self._outages = [fault for fault in record.all(Fault) if fault.outage]
         self.acks: dict[str, list[Try]] = defaultdict(list)
         """By table UUID. An answer that may have come from either side of a drop is left out."""
@@ -65,6 +66,19 @@ class Facts:
     def lives_during(self, attempt: Try) -> list[Life]:
         lives = self._lives_by_name[self.writes[attempt.tag].table]
         return [x for x in lives if x.began <= attempt.answered and attempt.sent <= x.ended]
+
+    def final_buckets(self, ack: Try) -> list[tuple[int, Part]]:
+        """The buckets of a write's rows after every doubling, each with the part that names it.
+
+        An answer may name a row's bucket as it was before any of the doublings.
+        """
+        write = self.writes[ack.tag]
+        parts, counts = {part.bucket: part for part in ack.parts}, self.bucket_counts[write.table]
+        found = []
+        for final in {row.bucket or 0 for row in write.rows}:
+            names = [final, *(final % count for count in reversed(counts))]
+            found += [(final, parts[name]) for name in names if name in parts][:1]
+        return found
 
     def first_sent(self, tag: str) -> float:
         return min((each.sent for each in self.tries[tag]), default=math.inf)

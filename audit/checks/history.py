@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from audit.checks.facts import Facts, Violation, grouped
 from audit.record import Attempt, DeleteFile, EngineCommit, File, Lifetimes, Row, SentRow, Version
 
+MOST_BUCKETS = 1024
 Masked = tuple[str, frozenset[int]]
 """A data file, and the places in it that delete files hide."""
 
@@ -18,12 +19,15 @@ class Placed:
     bucket: int
     offset: int
     version: int
+    of: int
+    """How many buckets the table then had."""
 
 
 class History:
     def __init__(self, facts: Facts, versions: list[Version]) -> None:
         self.violations: list[Violation] = []
         self.shares: dict[tuple[str, int], Placed] = {}
+        """By tag, and by each bucket that the share's rows have after every doubling."""
         self.imported: dict[str, int] = {}
         """For each attempt whose rows came, the first version that was read with them."""
         self.edited: dict[str, int] = {}
@@ -45,6 +49,7 @@ class History:
         edits = facts.record.all(EngineCommit)
         self._appends = {edit.tag: edit for edit in edits if edit.verb == "append"}
         self._deletes = {edit.tag: edit for edit in edits if edit.verb == "delete"}
+        self._buckets = 0
         self._ids: dict[tuple[str, int], str] = {}
         previous = Version("", 0, [], {})
         for version in sorted(versions, key=lambda each: each.number):
@@ -61,6 +66,7 @@ class History:
         count, digest = self.totals[previous.number]
         digest += sum(row.digest for row in added) - sum(row.digest for row in removed)
         self.totals[version.number] = count + len(added) - len(removed), digest
+        self._follow_doubling(version)
         self._check_offsets(version, added)
         for (tag, bucket), rows in grouped(added, lambda row: (row.tag, row.bucket)).items():
             if tag in self._attempts:
@@ -95,6 +101,17 @@ class History:
                 self._broke("P5", "a row left the table", version, rows[0])
             self.edited.setdefault(tag, version.number)
 
+    def _follow_doubling(self, version: Version) -> None:
+        """Both halves of a bucket go on from the offset at which it ended."""
+        if stated := version.summary.get("firth.offsets"):
+            count = len(stated.split(","))
+            if self._buckets:
+                for bucket in range(self._buckets, count):
+                    self.ends[bucket] = self.ends[bucket % self._buckets]
+            if count < self._buckets:
+                self._broke("R1", "firth.offsets has lost buckets", version, stated)
+            self._buckets = count
+
     def _check_offsets(self, version: Version, added: list[Row]) -> None:
         for bucket, rows in grouped(added, lambda row: row.bucket).items():
             if bucket is None:
@@ -113,7 +130,9 @@ class History:
     def _add_share(self, version: Version, tag: str, bucket: int, rows: list[Row]) -> None:
         write = self._facts.writes[tag]
         rows.sort(key=lambda row: row.offset or 0)
-        sent = {n: row.digest for n, row in enumerate(write.rows) if row.bucket == bucket}
+        count = self._buckets or MOST_BUCKETS
+        own = {n: x for n, x in enumerate(write.rows) if (x.bucket or 0) % count == bucket}
+        sent, finals = {n: x.digest for n, x in own.items()}, {x.bucket or 0 for x in own.values()}
         places, first = [row.n for row in rows], rows[0].offset or 0
         life = self._facts.lives.get(version.uuid)
         if write.kind in ("bad", "forbidden"):
@@ -121,7 +140,7 @@ class History:
             self._broke(promise, f"a {write.kind} write is in the table", version, tag)
         elif not any(life in self._facts.lives_during(each) for each in self._facts.tries[tag]):
             self._broke("D1", "a row that was not sent to this table", version, tag)
-        elif (tag, bucket) in self.shares or len(set(places)) < len(places):
+        elif any((tag, x) in self.shares for x in finals) or len(set(places)) < len(places):
             self._broke("P2", "a write is doubled", version, rows)
         elif any(sent.get(row.n) != row.digest for row in rows):
             self._broke("P2", "a row is altered or in the wrong bucket", version, rows)
@@ -129,9 +148,10 @@ class History:
             self._broke("P5", "a version has part of a share", version, rows)
         elif places != list(sent) or rows[-1].offset != first + len(rows) - 1:
             self._broke("P3", "a share's rows are out of order", version, rows)
-        elif self._ids.setdefault((write.id, bucket), tag) != tag:
+        elif any(self._ids.setdefault((write.id, x), tag) != tag for x in finals):
             self._broke("P2", "an ID added rows twice", version, f"{write.id} by {tag}")
-        self.shares.setdefault((tag, bucket), Placed(tag, bucket, first, version.number))
+        for final in finals:
+            self.shares.setdefault((tag, final), Placed(tag, bucket, first, version.number, count))
 
     def _add_attempt(self, version: Version, attempt: Attempt, rows: list[Row]) -> None:
         if attempt.tag in self.imported or Counter(rows) != _as_read(attempt.tag, attempt.rows):

@@ -1,5 +1,6 @@
 """Counts what a run exercised, since a check passes trivially on what never happened."""
 
+import math
 from collections import Counter
 
 from audit.checks.facts import Facts
@@ -8,6 +9,7 @@ from audit.checks.lineage import ancestry, stretches
 from audit.record import (
     Cut,
     DeleteFile,
+    Doubled,
     Dropped,
     EngineCommit,
     Entry,
@@ -76,7 +78,7 @@ def reached(facts: Facts, histories: dict[str, History]) -> dict[str, int]:
         "engine deletes": edits["delete", "committed"],
         "engine commits refused": edits["append", "refused"] + edits["delete", "refused"],
     }
-    counts |= _incremental_reads(facts)
+    counts |= _incremental_reads(facts) | _doublings(facts)
     if facts.run.crowd:
         tables = Counter(node for node, _ in {(x.node, x.uuid) for x in record.all(Owner)})
         counts["nodes with many tables"] = sum(count > MANY_TABLES for count in tables.values())
@@ -93,6 +95,9 @@ def reached(facts: Facts, histories: dict[str, History]) -> dict[str, int]:
     if faults := record.all(Fault):
         counts |= {
             "faults": len(faults),
+            "faults that began in a doubling": sum(
+                x.sent < fault.began < x.answered for x in record.all(Doubled) for fault in faults
+            ),
             "tries with no answer or told to retry": len(tries) - len(acks) - refused.total(),
             "shares acknowledged after a handoff": sum(part.epoch > 1 for part in parts),
             "forbidden writes refused": refused["forbidden"],
@@ -111,6 +116,33 @@ def _old_ids_refused(facts: Facts) -> int:
     refusals = (x for x in facts.record.all(Try) if x.code == "id_reused")
     reuses = ((facts.writes[each.tag], each.sent) for each in refusals)
     return sum(sent - used[x.table, x.id] > OLD_ID_SECONDS for x, sent in reuses)
+
+
+def _doublings(facts: Facts) -> dict[str, int]:
+    doublings = facts.record.all(Doubled)
+    tables = {each.table for each in doublings}
+    writes = [write for write in facts.writes.values() if write.table in tables]
+    firsts = {
+        x.id: min((y.answered for y in facts.tries[x.tag] if y.outcome == "ack"), default=math.inf)
+        for x in writes
+        if x.kind == "good"
+    }
+    across = [
+        each
+        for write in writes
+        for each in facts.tries[write.tag]
+        if any(
+            firsts.get(write.id, math.inf) < x.sent and x.answered < each.sent for x in doublings
+        )
+    ]
+    counts = {"doublings": len(doublings)}
+    for route in ("http", "grpc", "java", "python"):
+        tries = [each for each in across if each.node.startswith(route)]
+        counts[f"repeats across a doubling, by {route}"] = sum(x.outcome == "ack" for x in tries)
+        counts[f"IDs reused across a doubling, by {route}"] = sum(
+            x.code == "id_reused" for x in tries
+        )
+    return counts
 
 
 def _incremental_reads(facts: Facts) -> dict[str, int]:

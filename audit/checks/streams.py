@@ -6,8 +6,8 @@ from collections.abc import Iterator
 from itertools import accumulate, pairwise
 
 from audit.checks.facts import Facts, Life, Violation, grouped
-from audit.checks.history import History
-from audit.record import Load, Question, Try, Version
+from audit.checks.history import History, Placed
+from audit.record import Doubled, Load, Question, Try, Version
 
 VISIBILITY_LIMIT = 10.0
 
@@ -34,6 +34,7 @@ class Streams:
     def check(self) -> Iterator[Violation]:
         yield from self._presence()
         yield from self._order()
+        yield from self._doublings()
         yield from self._completeness()
         yield from self._cuts()
         yield from self._questions()
@@ -50,13 +51,13 @@ class Streams:
                 yield self._facts.waited(ack.answered, self._last_sent[stale - 1]), ack
 
     def _version_with(self, ack: Try) -> float:
-        shares = [self._history.shares.get((ack.tag, part.bucket)) for part in ack.parts]
+        shares = [self._history.shares.get((ack.tag, x)) for x, _ in self._facts.final_buckets(ack)]
         return max((share.version if share else math.inf for share in shares), default=0)
 
     def _presence(self) -> Iterator[Violation]:
         for ack in self._acks:
-            for part in ack.parts:
-                share = self._history.shares.get((ack.tag, part.bucket))
+            for final, part in self._facts.final_buckets(ack):
+                share = self._history.shares.get((ack.tag, final))
                 # A drop may take the newest rows, but none that later ones have passed.
                 passed = part.offset is not None and part.offset < self._history.ends[part.bucket]
                 if share is None and (passed or not self._life.dropped):
@@ -64,10 +65,25 @@ class Streams:
                     yield Violation("P2", "an acknowledged write is lost", detail)
                 elif share and part.offset not in (None, share.offset):
                     yield Violation("P3", "an acknowledged offset is wrong", f"{share}, {ack}")
+                elif share and not part.duplicate and part.bucket != share.bucket:
+                    yield Violation("P3", "an acknowledged bucket is wrong", f"{share}, {ack}")
+
+    def _doublings(self) -> Iterator[Violation]:
+        for each in (x for x in self._facts.record.all(Doubled) if x.table == self._life.table):
+            for share in self._history.shares.values():
+                if share.of < each.buckets and self._facts.first_sent(share.tag) > each.answered:
+                    yield Violation("catalog", "a doubling did not take effect", f"{each}, {share}")
+
+    def _sequences(self) -> Iterator[list[Placed]]:
+        """The shares of each bucket, after those of the buckets that it was split from."""
+        groups = grouped(set(self._history.shares.values()), lambda x: (x.bucket, x.of))
+        for bucket, count in groups:
+            counts = {of for _, of in groups if of <= count}
+            yield [share for of in counts for share in groups.get((bucket % of, of), [])]
 
     def _order(self) -> Iterator[Violation]:
         writes = self._facts.writes
-        for shares in grouped(self._history.shares.values(), lambda x: x.bucket).values():
+        for shares in self._sequences():
             shares.sort(key=lambda share: share.offset)
             latest, ahead = -math.inf, None
             for share in shares:

@@ -1,4 +1,4 @@
-"""Creates tables, changes their schemas, and drops and creates them again."""
+"""Creates tables, changes their schemas and buckets, and drops and creates them again."""
 
 import itertools
 import time
@@ -13,7 +13,7 @@ from audit.clients.context import Context
 from audit.clients.http import PAST_ANY_PAUSE, Reply
 from audit.clients.http_writer import JSON, HttpWriter
 from audit.clients.rows import BY_N, ICEBERG_SCHEMA, RETENTION_SECONDS, TIMESTAMP, Table
-from audit.record import Created, Dropped, Note
+from audit.record import Created, Doubled, Dropped, Note
 
 BUSY_UPKEEP = {
     "firth.recent-snapshots": "8",
@@ -42,7 +42,15 @@ class Admin:
             body["properties"] = stream | BUSY_UPKEEP | _RETENTION
         sent = time.monotonic()
         reply = self._call("POST", f"namespaces/{self._namespace}/tables", body, (200, 409))
-        self._context.recorder.add(Created(self._table.name, self._uuid(), sent, reply.answered))
+        counts = self._table.bucket_counts
+        created = Created(self._table.name, self._uuid(), sent, reply.answered, counts)
+        self._context.recorder.add(created)
+
+    def set_buckets(self, count: int) -> None:
+        update = {"action": "set-properties", "updates": {"firth.buckets": str(count)}}
+        sent = time.monotonic()
+        reply = self._call("POST", self._path, {"requirements": [], "updates": [update]}, (200,))
+        self._context.recorder.add(Doubled(self._table.name, count, sent, reply.answered))
 
     def drop_and_create_now_and_then(self) -> None:
         while self._context.writing(after=self._draw.uniform(8, 25)):

@@ -8,7 +8,7 @@ from typing import Any
 
 from audit.clients.context import Context, join
 from audit.clients.http import PAST_ANY_PAUSE, PATIENCE
-from audit.clients.rows import Batch, Table, Values, draw_robots, make_values, sent_rows
+from audit.clients.rows import Batch, Table, Values, draw_robots, make_values, other_rows, sent_rows
 from audit.cluster.target import Node
 from audit.record import Delivery, Question, Try, Write
 
@@ -147,11 +147,7 @@ class HttpWriter:
         self.submit(self._other_rows(self._draw.choice(candidates)))
 
     def _other_rows(self, first: Batch) -> Batch:
-        """Under a used ID. They have all of its keys or one, so only buckets that hold the ID."""
-        tag, robots = self._next_tag(), [row["robot"] for row in first.values]
-        values = make_values(self._draw, tag, self._draw.choice([robots, robots[-1:]]))
-        rows = sent_rows(self._table, values)
-        return Batch(replace(first.write, tag=tag, kind="reused", rows=rows), values)
+        return other_rows(self._draw, self._table, first, self._next_tag())
 
     def _bad(self) -> None:
         """One bad value in the last row, and then good rows under the ID that was not used up."""
@@ -183,7 +179,8 @@ class HttpWriter:
         self._context.recorder.add(unsent)
         bucket = known.rows[0].bucket or 0
         node = self._draw.choice(self._context.target.nodes)
-        place = self._draw.choice([{"bucket": bucket}, {"key": batch.values[0]["robot"]}])
+        by_key = {"key": batch.values[0]["robot"]}
+        place = by_key if self._table.doublings else self._draw.choice([{"bucket": bucket}, by_key])
         question: dict[str, Any] = place | {"ids": [known.id, unsent.id]}
         url = f"{node.url}/api/tables/{self._table.name}/written"
         reply = self._context.http.call("POST", url, question)

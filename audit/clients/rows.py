@@ -5,7 +5,7 @@ import json
 import random
 import re
 import zlib
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from datetime import datetime
 from typing import Any
 
@@ -55,9 +55,14 @@ class Table:
     """Now and then, and created again."""
     retention: bool = False
     """By one more column, `ts`."""
+    doublings: int = 0
+
+    @property
+    def bucket_counts(self) -> tuple[int, ...]:
+        return tuple(self.buckets << step for step in range(self.doublings + 1))
 
     def bucket_of(self, robot: str) -> int | None:
-        return BucketTransform(self.buckets).transform(StringType())(robot)
+        return BucketTransform(self.bucket_counts[-1]).transform(StringType())(robot)
 
 
 @dataclass(frozen=True)
@@ -120,6 +125,14 @@ def draw_robots(draw: random.Random) -> list[str]:
 
 def sent_rows(table: Table, values: list[Values]) -> list[SentRow]:
     return [SentRow(table.bucket_of(row["robot"]), digest(row)) for row in values]
+
+
+def other_rows(draw: random.Random, table: Table, first: Batch, tag: str) -> Batch:
+    """Under a used ID. They have all of its keys or one, so only buckets that hold the ID."""
+    robots = [row["robot"] for row in first.values]
+    values = make_values(draw, tag, draw.choice([robots, robots[-1:]]))
+    rows = sent_rows(table, values)
+    return Batch(replace(first.write, tag=tag, kind="reused", rows=rows), values)
 
 
 def read_rows(data: Any) -> list[Row]:

@@ -1,13 +1,13 @@
-"""What a pipelined stream sends: new writes, with repeats of old ones and bad ones among them."""
+"""What a pipelined stream sends: new writes, with repeats, reused IDs and bad rows among them."""
 
 import uuid
 from dataclasses import replace
 
 from audit.clients.context import Context
-from audit.clients.rows import Batch, Table, draw_robots, make_values, sent_rows
+from audit.clients.rows import Batch, Table, draw_robots, make_values, other_rows, sent_rows
 from audit.record import Write
 
-_REPEATS, _BAD = 0.2, 0.01
+_REPEATS, _REUSED, _BAD = 0.2, 0.02, 0.01
 
 
 class Script:
@@ -32,6 +32,10 @@ class Script:
         self._count += 1
         stream = f"{self._table.name}/{self._name}"
         tag = f"{stream}#{self._count}"
+        if self._old and draw.random() < _REUSED:
+            reused = other_rows(draw, self._table, draw.choice(self._old), tag)
+            self._context.recorder.add(reused.write)
+            return reused
         usual = make_values(draw, tag, draw_robots(draw), self._frame_bytes)
         values = [row | extra for row in usual]
         write_id = f"{self._name}:{self._count}"

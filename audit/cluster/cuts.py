@@ -4,7 +4,7 @@ import itertools
 import json
 import random
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 from audit.cluster.faults import inspect
 from audit.cluster.local import LocalCluster
@@ -41,7 +41,10 @@ def _between(these: list[str], those: list[str]) -> list[Link]:
 
 
 class Cuts:
-    def __init__(self, cluster: LocalCluster, recorder: Recorder, seed: int) -> None:
+    def __init__(
+        self, cluster: LocalCluster, recorder: Recorder, seed: int, prelude: Callable[[], None]
+    ) -> None:
+        self._prelude = prelude
         self._cluster = cluster
         self._recorder = recorder
         self._random = random.Random(f"{seed}/cuts")
@@ -64,6 +67,7 @@ class Cuts:
         gates = [cluster.network.gates[link] for link in cut]
         names = sorted({"|".join(sorted(x)) if x[::-1] in cut else ">".join(x) for x in cut})
         print(f"{time.strftime('%X')} {shape} {' '.join(names)}, {_SECONDS} s", flush=True)
+        self._prelude()
         began = time.monotonic()
         for gate in gates:
             gate.held = 0

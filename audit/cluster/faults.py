@@ -17,7 +17,7 @@ from audit.record import Crash, Fault, Note, Recorder
 KINDS = (
     "kill", "pause", "long-pause", "cut-store", "cut-peers", "drain", "store-errors",
     "kill-two", "kill-all", "kill-store", "storm",
-    "stutter", "odd-stutter", "fail-data-puts", "second-failure", "third-failure",
+    "stutter", "odd-stutter", "fail-data-puts", "second-failure", "third-failure", "twin",
 )  # fmt: skip
 NEED_THE_STAND_IN = "cut-store", "store-errors", "fail-data-puts"
 _RHYTHMS = (0.45, 0.05), (0.9, 0.1), (0.9, 0.9), (1.8, 0.05), (1.9, 0.6), (3.0, 0.3)
@@ -45,7 +45,10 @@ def inspect(cluster: LocalCluster, recorder: Recorder) -> None:
 
 
 class Faults:
-    def __init__(self, cluster: LocalCluster, recorder: Recorder, seed: int) -> None:
+    def __init__(
+        self, cluster: LocalCluster, recorder: Recorder, seed: int, prelude: Callable[[], None]
+    ) -> None:
+        self._prelude = prelude
         self._cluster = cluster
         self._recorder = recorder
         self._random = random.Random(f"{seed}/faults")
@@ -82,11 +85,13 @@ class Faults:
             "fail-data-puts": (self._fail_data_puts, one, _PAST_BOTH_LIMITS),
             "second-failure": (self._chain, draw.sample(cluster.nodes, 2), _PAST_BOTH_LIMITS),
             "third-failure": (self._chain, draw.sample(cluster.nodes, 3), _PAST_BOTH_LIMITS),
+            "twin": (self._twin, one, 2 * _PAST_BOTH_LIMITS),
         }
         harm, victims, seconds = plans[kind]
         if kind in _AILMENTS and len(self._losses) > _MOST_LOSSES:
             calm = self._losses[-_MOST_LOSSES - 1] + _LOSSES_COUNT_FOR
             time.sleep(max(0, calm - time.monotonic()))
+        self._prelude()
         names, began = [victim.name for victim in victims], time.monotonic()
         print(f"{time.strftime('%X')} {kind} {' '.join(names)}, {seconds:.1f} s", flush=True)
         harm(victims, seconds)
@@ -131,6 +136,20 @@ class Faults:
                 time.sleep(gap)
             for each in harmed:
                 each.result()
+
+    def _twin(self, victims: list[Process], seconds: float) -> None:
+        """A paused node is given up for dead, and wakes to find another at its name and address."""
+        (old,) = victims
+        relay, (twin, port) = self._cluster.relays[old.name], self._cluster.twins[old.name]
+        old.signal(signal.SIGSTOP)
+        old_port, relay.to_port = relay.to_port, port
+        self._cluster.start([twin])
+        old.signal(signal.SIGCONT)
+        time.sleep(seconds)
+        if not twin.running():
+            self._recorder.add(Crash(twin.name, "ended unasked"))
+        twin.kill()
+        relay.to_port = old_port
 
     def _fail_data_puts(self, victims: list[Process], seconds: float) -> None:
         """The node's heartbeat and every other record still land."""

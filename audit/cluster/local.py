@@ -74,12 +74,15 @@ class LocalCluster:
     For `cuts` the store has two processes, and nodes reach everything through `network` instead.
     """
 
-    def __init__(self, folder: Path, nodes: int, grace: int, minio: bool, cuts: bool) -> None:
+    def __init__(
+        self, folder: Path, nodes: int, grace: int, minio: bool, cuts: bool, free: range
+    ) -> None:
         self.minio = minio
         logs = folder / "logs"
         logs.mkdir()
         certificate, key = _make_certificate(folder)
-        store_ports, ports = _free_ports(2 if cuts else 1), _free_ports(3 * nodes)
+        store_ports, ports = _free_ports(free, 2 if cuts else 1), _free_ports(free, 3 * nodes)
+        twin_http, twin_flight = _free_ports(free, 2)
         endpoint = f"http://{'localhost' if cuts else '127.0.0.1'}:{store_ports[0]}"
         store = Store(endpoint, "us-east-1", "audit", secrets.token_hex(16))
         token_secret = secrets.token_hex(32)
@@ -91,15 +94,16 @@ class LocalCluster:
         self.network = Network(names if cuts else [], servers, folder)
         self.nodes: list[Process] = []
         self.relays: dict[str, Relay] = {}
+        self.twins: dict[str, tuple[Process, int]] = {}
+        """For each node, a process with its name and address, and the port that it listens on."""
         for index, name in enumerate(names):
             http, flight, relay = ports[3 * index : 3 * index + 3]
             address = f"localhost:{http}" if cuts else f"127.0.0.1:{relay}"
             node = Node(f"https://127.0.0.1:{http}", f"grpc+tls://127.0.0.1:{flight}")
             arguments = (
                 f"serve --store s3://firth/audit --endpoint {store.endpoint} --name {name}"
-                f" --region {store.region} --port {http} --flight-port {flight}"
-                f" --advertise {address} --memory 1g --grace {grace}s"
-            )
+                f" --region {store.region} --advertise {address} --memory 1g --grace {grace}s"
+            ).split()
             env = {
                 "AWS_ACCESS_KEY_ID": store.access_key if minio else name,
                 "AWS_SECRET_ACCESS_KEY": store.secret_key,
@@ -114,8 +118,11 @@ class LocalCluster:
             else:
                 gate = Gate(holds_closes=False)
                 self.relays[name] = Relay(("127.0.0.1", relay), http, gate, gate)
-            command = [FIRTH, *arguments.split()]
+            command = [FIRTH, *arguments, f"--port={http}", f"--flight-port={flight}"]
             self.nodes.append(Process(name, command, env, node.url + "/ready", logs))
+            command = [FIRTH, *arguments, f"--port={twin_http}", f"--flight-port={twin_flight}"]
+            ready = f"https://127.0.0.1:{twin_http}/ready"
+            self.twins[name] = Process(f"{name}-twin", command, env, ready, logs), twin_http
 
     def start(self, processes: Sequence[Process]) -> None:
         for process in processes:
@@ -142,7 +149,7 @@ class LocalCluster:
 def started(cluster: LocalCluster) -> Iterator[LocalCluster]:
     """Leaves the logs and the store's data in the cluster's folder."""
     with ExitStack() as stack:
-        for process in [*cluster.stores, *cluster.nodes]:
+        for process in [*cluster.stores, *cluster.nodes, *(x for x, _ in cluster.twins.values())]:
             stack.callback(process.kill)
         for relay in [*cluster.relays.values(), *cluster.network.relays]:
             stack.callback(relay.close)
@@ -189,14 +196,14 @@ def _make_certificate(folder: Path) -> tuple[str, str]:
     return certificate, key
 
 
-def _free_ports(count: int) -> list[int]:
+def _free_ports(free: range, count: int) -> list[int]:
     """Below the ephemeral range, where no outgoing connection takes a killed node's port.
 
     As `firth dev` does, this holds the UDP port of each number as a lock until the process ends.
     """
     ports: list[int] = []
     while len(ports) < count:
-        port = 10_000 + secrets.randbelow(6_000)
+        port = secrets.choice(free)
         with (
             suppress(OSError),
             socket.socket(type=socket.SOCK_DGRAM) as lock,

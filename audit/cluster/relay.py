@@ -34,7 +34,7 @@ class Relay:
     def __init__(self, address: tuple[str, int], to_port: int, there: Gate, back: Gate) -> None:
         self.there = there
         self._back = back
-        self._to_port = to_port
+        self.to_port = to_port
         self._listener = socket.create_server(address)
         threading.Thread(target=self._accept, daemon=True).start()
 
@@ -50,7 +50,7 @@ class Relay:
 
     def _serve(self, caller: socket.socket) -> None:
         with suppress(OSError), caller, socket.socket() as node:
-            node.connect(("127.0.0.1", self._to_port))
+            node.connect(("127.0.0.1", self.to_port))
             back = threading.Thread(target=self._back.pump, args=[node, caller], daemon=True)
             back.start()
             self.there.pump(caller, node)

@@ -2,6 +2,7 @@
 
 import json
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 from audit.clients.http import Http
@@ -10,10 +11,11 @@ from audit.cluster.target import Target
 from audit.record import Fault, Note, Recorder, Run
 
 
-def watch(target: Target, recorder: Recorder, until: float) -> None:
+def watch(target: Target, recorder: Recorder, until: float, prelude: Callable[[], None]) -> None:
     http = Http(target)
     while time.monotonic() < until:
         time.sleep(5)
+        prelude()
         for node in target.nodes:
             if has_rebalanced(http, node):
                 recorder.add(Note("rebalancing"))
