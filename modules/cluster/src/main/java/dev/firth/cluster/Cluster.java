@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.firth.cluster.membership.Comeback;
 import dev.firth.cluster.membership.Health;
 import dev.firth.cluster.membership.NodeRecord;
+import dev.firth.cluster.membership.OwnAddress;
 import dev.firth.cluster.membership.Pulse;
 import dev.firth.cluster.membership.StallMeter;
 import dev.firth.cluster.membership.Upgrade;
@@ -71,6 +72,7 @@ public final class Cluster implements Writes, Owners {
       new HashMap<>();
   private final StallMeter stalls;
   private final Comeback comeback;
+  private final OwnAddress address;
   private Incarnation current;
   private boolean opened;
   private @Nullable CompletableFuture<Void> drained;
@@ -86,6 +88,7 @@ public final class Cluster implements Writes, Owners {
     this.lastHeartbeat = new LastHeartbeat(world.loop(), world.storage());
     this.stalls = new StallMeter(world.loop());
     this.comeback = new Comeback(world.loop(), stalls);
+    this.address = new OwnAddress(world.loop(), world.peers(), settings.url());
     this.current = incarnate();
     serveLetters(Doubler.CLOSE, request -> current.doubler.closeAsked(request));
   }
@@ -363,6 +366,7 @@ public final class Cluster implements Writes, Owners {
     Futures.logFailure(
         comeback
             .after(current.health)
+            .thenCompose(_ -> address.whenNotTaken())
             .thenCompose(_ -> lastHeartbeat.awaitOnStore(current.context.self(), current.beats()))
             .thenRun(
                 () -> {

@@ -30,6 +30,9 @@ public interface Peers {
    */
   void forward(String url, Request request, Consumer<Answer> callback);
 
+  /** Closes the connection for calls, so that the next one goes where the address leads then. */
+  default void hangUp(String url) {}
+
   /**
    * Whether a connection for shares is open, or opens within {@link #DIAL_TIMEOUT_MS}. An answered
    * call does not show that: calls have their own connection, which may outlive the node's ability

@@ -34,6 +34,24 @@ class ForwardingStoriesTest {
     story.end();
   }
 
+  @Stories
+  void aProcessThatWakesToFindItsAddressTakenStaysOut(long seed) {
+    Story story = new Story(seed, 16);
+    Stream stream = story.stream(0);
+    story.write(stream);
+    Host old = story.owner(0);
+    story.faults.pause(old, 6_000);
+    story.world.run(3_000);
+    story.rig.start(old.name());
+    story.keepTime();
+
+    story.writeFor(stream, 40_000);
+
+    assertThat(old.node().status().counters()).containsEntry("incarnations", 1L);
+    story.faults.crash(old, FOREVER);
+    story.end();
+  }
+
   /** The cluster is too large for news of a new owner to be sent to every node. */
   @Test
   void aNodeWithAStaleRouteDoesNotWaitOutAPausedOwnersSilence() {

@@ -57,6 +57,10 @@ final class CallLink extends SimpleChannelInboundHandler<Frame> {
     var _ = channel.writeAndFlush(new Frame(tag, operation, request), channel.voidPromise());
   }
 
+  void close() {
+    var _ = channel.close();
+  }
+
   private void abandon(int tag) {
     if (calls.remove(tag) != null && awaitingAnswer && loop.nowMs() - silentSinceMs > SILENCE_MS) {
       var _ = channel.close();

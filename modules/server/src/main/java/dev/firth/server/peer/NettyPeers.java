@@ -66,6 +66,13 @@ public final class NettyPeers implements Peers {
   }
 
   @Override
+  public void hangUp(String url) {
+    if (links.remove(url) instanceof CompletableFuture<CallLink> link) {
+      Futures.on(link, CallLink::close, _ -> {});
+    }
+  }
+
+  @Override
   public void forward(String url, Request request, Consumer<Answer> callback) {
     forwarder.forward(url, request, callback);
   }
