@@ -61,7 +61,7 @@ We found this late, since we had tuned on the simulation and on small nodes, and
 | 0.75 s of grants on the way, not 0.1 s; shares pass a line that is being served; "crowded" only once a line has lasted | Kept. [Three runs of three](measuring-flow-control.md) then held on quiet machines, where six of six had not. On a slower one it still stayed at 1,105 to 1,294 MB/s. In the simulation's `overload`, quiet tables' p99 went from 2.7 to 5.2 s. |
 | Grant each sender its whole backlog | Recovered once, at 1,887 MB/s. The repeat stayed at 987 to 1,157, so it was not kept. It changed no figure in three simulated scenarios, where the grants that we sampled had no line behind them. |
 
-Our best guess at what remains is that asking sustains itself: it doubles the frames, the machine has no CPU for them, and so writes stay late enough to be asked for. The horizon above is the design that would not have this cost.
+Our best guess at what remains is that asking sustains itself: it doubles the frames, the machine has no CPU for them, and so writes stay late enough to be asked for. That was right; see [what replaced it](cheaper-when-full.md).
 
 Before the three changes that were kept, the longest wait in the simulated `peak` was 10 to 35 s over six seeds. Neither it nor `starved` was run to its end after them.
 
