@@ -30,4 +30,5 @@ Both runs ended badly: after three minutes, with writes 90 s old being given up,
 `store-cut` still breaks both limits. A quiet table's rows are 3.6 s old when their node fails and it takes 2 s to notice, which leaves 4.4 s. A rescue costs about 20 ms of CPU in some ten steps, each of which queues on the protocol loop and the store's thread behind own commits, polls and forwarding.
 Five of the twelve nodes got four fifths of the tables, since heirs are neighbours on the ring. Spreading them did not help, as every heir then read every log. The same third of 6 or 9 nodes, with as many tables each, kept both limits in three runs of three.
 
-The store's process also runs out of files in this scenario, by the failed connections of the nodes that are cut, so some of the delay is healthy nodes that cannot connect. We have not separated the two.
+In the runs above the store's process also ran out of files, by the failed connections of the nodes that were cut. A last run, with the model's connections bounded like the real ones, was the worst of all: 23.4 s. So that was not the cause, and none of this has been shown to help after the fault.
+Without the rule that flushes leave their own node when its swap stalls, the same run took 24.1 s and lost half as many swaps.
