@@ -5,7 +5,7 @@
 [The design for 1,000 nodes](one-judge-of-health.md) had run only in the simulation, where CPU is free. The aims were a start within 60 s and a cheap rest on a new bucket's limits,
 and then 1.5 GB/s into 3,000 tables through three faults: a tenth of the nodes killed, their return, and a store process stalled for 5 s.
 
-**The first aim was met. The second was not.** No run under load with 1,000 nodes got as far as bench's check, so they say nothing about lost or doubled rows.
+**The first aim was met. The second was missed, in the stall alone:** the last run kept every promise but the 10 s, which two tables passed by up to 0.8 s. The three before it failed, and were not checked.
 
 ## The rig
 
@@ -18,7 +18,7 @@ That is about a millisecond for each probe that it sends and answers. We left th
 
 ## The runs
 
-In the runs under load, the kill was at 20 s, the return at 45 s and the stall at 75 s, after a warm-up of 60 s. We ended runs 3, 5 and 6 once they had plainly failed.
+In the runs under load, the kill was at 20 s, the return at 45 s and the stall at 75 s, after a warm-up of 60 s. To save machine time, run 7 had them at 12, 34 and 58 s of 80, after 50 s. We ended runs 3, 5 and 6 once they had plainly failed.
 
 | Run | Build | Nodes | Hosts for nodes, store, clients | What happened |
 |---|---|---|---|---|
@@ -28,6 +28,7 @@ In the runs under load, the kill was at 20 s, the return at 45 s and the stall a
 | 4, at rest | ee80fec | 1,000 | 50, 4, none | Met the aim; see below |
 | 5, load | 5020ba9, with letters kept together | 1,000 | 74, 32, 12 | Took the load and came through the kill and the return. Broke the 10 s in the stall. |
 | 6, load | 68f8ba4 | 1,000 | 74, 32, 14 | Collapsed as the load neared its full rate, before any fault |
+| 7, load | 0180121 | 1,000 | 63, 54, 14 | Took 1,500 MB/s through all three faults. Two tables broke the 10 s in the stall. |
 
 ### At rest
 
@@ -58,7 +59,22 @@ Firth promises nothing in that state, but it made things worse, and did not reco
 | Times that a node dropped its state | 3,528 in 200 s | 187 in 70 s |
 | Of those, for want of both a key and a witness | 2,157 | 1 |
 
-The builds differ in placement too, and run 6 was shorter, so the table does not measure any one change. In run 6 the balancer made 723 moves in under a minute, the nodes' hosts filled up, and 80 nodes gave way as stuttering. The balancer now waits after a node has stood still for the store, which has been tried only in the simulation.
+The builds differ in placement too, and run 6 was shorter, so the table does not measure any one change. In run 6 the balancer made 723 moves in under a minute, the nodes' hosts filled up, and 80 nodes gave way as stuttering. The balancer now waits after a node has stood still for the store, and run 7's stall caused no move. A starved store host has not been tried again.
+
+### Run 7
+
+This had all the changes below, and 54 store hosts, which used 1.4 cores each. So it does not say which of the two helped. We started five spare hosts and left out the slowest, and no store host was starved.
+All nodes were ready in 16.8 s, with no limit on the bucket, and none was replaced then. Of 168 million rows in 100,029 versions, none was lost, doubled or out of order.
+
+| Span | Longest wait for an ack | Longest to be visible | Live nodes replaced |
+|---|---|---|---|
+| Warm-up and calm | 4.9 s | 5.3 s | 0 |
+| 100 nodes killed | 10.0 s | 7.8 s | 0 |
+| They return | 4.9 s | 5.0 s | 0 |
+| A store process stalled | 9.9 s | **10.8 s** | 1 |
+
+2,127 writes to two tables were late. For the worse of the two, the owner logged an upload of 9.7 s, so it waited almost twice the stall. We have not found why.
+The stalled process had at most 10,428 files open, and a node 3,922. The generator sent 1% of the writes over 0.32 s late, so bench does not count the figures as those of the workload.
 
 ## What changed
 
@@ -70,11 +86,12 @@ The builds differ in placement too, and run 6 was shorter, so the table does not
 | One late witness made a node take a key that was stuck for everyone for a cut of its own | The same witness must be silent twice, and to a plain probe too |
 | A stand-in process let connections take all its files | Past half it closes them after their answers or 2 s of silence, and accepts none past two thirds |
 | Each list of a node's letters asked every store process | They are kept on one. That changes the default layout, so a store now keeps the one that it was made with. |
-| The checker's downloads stalled until they timed out | It has at most 96 MB in flight. We inferred the cause, and no later run on these hosts reached the check. |
+| The checker's downloads stalled until they timed out | It has at most 96 MB in flight. We inferred the cause. Run 7's check then read 150 GB in 164 s. |
 
-The changes to reads of a stuck key, to witnesses and to the stand-in's files came after run 5, so no stall has been run with them at this size. A process with 1,000 files, stopped while 3,000 connections arrived, answered them all.
+The changes to reads of a stuck key, to witnesses and to the stand-in's files came after run 5. A process with 1,000 files, stopped while 3,000 connections arrived, answered them all.
 
 ## Wrong guesses
 
 - We took the 895 nodes that dialled the dead in run 5 for witnesses. Witnesses are now asked only after the doubter's own probe, and in run 6 about as many still dialled. Each node is probed by eleven others, so most nodes probe one of any hundred.
-- After run 3 we ranked the hosts by the CPU that they lost in a short test, and gave the best to the store. The host that failed in run 6 lost none until it was loaded. More store hosts, each with less to do, were the next thing to try.
+- After run 3 we ranked the hosts by the CPU that they lost in a short test, and gave the best to the store. The host that failed in run 6 lost none until it was loaded. More store hosts, each with less to do, are what run 7 had.
+- At first a crowded stand-in only stopped accepting. In the simulated `store-cut`, the dead connections of cut nodes then kept the others out, and 254,000 writes were given up. Closing silent ones brought that to none, though that scenario still breaks both time limits.
