@@ -49,7 +49,10 @@ public final class DeadLog {
   private final Loop loop;
   private final Storage storage;
   private final String incarnation;
+
+  /** A slot keeps its first reading, sound or not, since its parts may have been given out. */
   private final Map<Long, Read> slots = new HashMap<>();
+
   private final Map<Long, CompletableFuture<byte[]>> smallParts = new HashMap<>();
   private long lastSeenEmpty = -1;
   private long heardEnd = -1;
@@ -242,13 +245,13 @@ public final class DeadLog {
   }
 
   private void keepDamaged(long slot, Optional<List<Part>> parts, DamagedException damage) {
-    slots.put(
+    slots.putIfAbsent(
         slot, new Read(new Segment(false, parts.orElseThrow(() -> damage)), new byte[0], damage));
   }
 
   private CompletableFuture<Void> keep(long slot, Blob front) {
     return loop.compute(() -> Segment.decode(Segment.key(incarnation, slot), slot, front))
-        .thenAccept(segment -> slots.put(slot, new Read(segment, front.bytes(), null)));
+        .thenAccept(segment -> slots.putIfAbsent(slot, new Read(segment, front.bytes(), null)));
   }
 
   /** The first slot that is not known to hold data: a seal, or one unread or empty. */

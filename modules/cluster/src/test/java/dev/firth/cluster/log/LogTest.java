@@ -188,6 +188,22 @@ class LogTest {
     }
   }
 
+  @Test
+  void aPartOfACorruptIndexGivesNoRowsThoughALaterReadIsSound() {
+    write(20);
+    byte[] good = loop.await(context.storage().get(key(0))).orElseThrow().bytes();
+    byte[] flipped = good.clone();
+    flipped[Segment.HEADER_BYTES] ^= 1;
+    replace(flipped);
+    DeadLog heir = heir();
+    Part unknown = loop.await(heir.seal(0, 1)).parts().getFirst();
+
+    replace(good);
+    loop.await(heir.rows(TABLE, 0).exceptionally(_ -> List.of()));
+
+    assertThatThrownBy(() -> loop.await(heir.rows(unknown))).hasMessageContaining("is corrupt");
+  }
+
   private CompletableFuture<List<LoggedRows>> read(DeadLog heir) {
     return heir.seal(0, 1).thenCompose(found -> heir.rows(found.parts().getFirst()));
   }
