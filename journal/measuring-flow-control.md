@@ -26,7 +26,7 @@ On A, the two commits took turns, and the two workloads ran side by side on 12 a
 | | 720272e | 10.71 | 0.22, 0.53 s | 1.0 s | 3.48 s | 668 | 784 |
 
 The medians are 8% and 5% dearer. The protocol thread takes 16 to 18% more, and on `two-tables` the second compiler a third more. The generator also took 5 to 6% more, so a part may be the machine's drift.
-Those two workloads were not run again after 720272e. One pair of `fleet` shows no loss, and is too few to show a gain.
+[Later runs](calm-path.md) trace and shrink that gap. One pair of `fleet` shows no loss, and is too few to show a gain.
 
 ## Killing the hottest node
 
