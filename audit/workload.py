@@ -11,7 +11,7 @@ from pathlib import Path
 from secrets import token_hex
 
 from audit.clients.admin import Admin
-from audit.clients.context import Context, Setup, join
+from audit.clients.context import GIVE_UP, Context, Setup, join
 from audit.clients.dated_writer import DatedWriter
 from audit.clients.doubler import Doubler
 from audit.clients.engine import Engine
@@ -27,6 +27,7 @@ from audit.record import Crash, Recorder, Run
 
 _PROCESSES = multiprocessing.get_context("spawn")
 _PAST_THE_VISIBILITY_LIMIT = 11
+_TABLES_OF_OWN_CLIENTS = 3
 
 
 def _tables(namespace: str) -> tuple[Table, Table, Table]:
@@ -176,7 +177,7 @@ def workload(target: Target, run: Run, record: Path) -> Iterator[Callable[[], No
     """
     namespace = f"audit_{token_hex(4)}"
     flags = _PROCESSES.Event(), _PROCESSES.Event()
-    setup = Setup(target, namespace, run.seed, run.grace, record, *flags)
+    setup = Setup(target, namespace, run.seed, run.grace, record, *flags, _PROCESSES.Semaphore(0))
     context = Context(setup)
     groups = [_http_writers, _flight_writers, _admins_and_importers, _engine_and_its_writers]
     groups += [_own_clients, _doubled_writers]
@@ -199,6 +200,10 @@ def workload(target: Target, run: Run, record: Path) -> Iterator[Callable[[], No
     for process in readers + writers:
         process.start()
     try:
+        # A client cannot be made while every node is down, so no fault may come sooner.
+        for _ in range(len(LANGUAGES) * (_TABLES_OF_OWN_CLIENTS + run.flood)):
+            if not setup.programs_started.acquire(timeout=GIVE_UP):
+                raise TimeoutError("One of Firth's clients did not start")
         doubler = Doubler(context, _doubled(namespace))
         yield doubler.begin_if_due
         doubler.finish()

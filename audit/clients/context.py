@@ -9,6 +9,7 @@ import traceback
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, replace
 from multiprocessing.synchronize import Event as Flag
+from multiprocessing.synchronize import Semaphore
 from pathlib import Path
 from typing import Any
 
@@ -36,6 +37,7 @@ class Setup:
     record: Path
     stop_writing: Flag | threading.Event
     stop_reading: Flag
+    programs_started: Semaphore
 
 
 class Context:

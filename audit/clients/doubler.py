@@ -10,7 +10,6 @@ from audit.clients.rows import Table
 _APART_SECONDS = 55
 """A full run has about as many such spans as the table has doublings."""
 _DOUBLING_SECONDS = 1.5
-_CLIENTS_START_SECONDS = 12
 
 
 class Doubler:
@@ -19,7 +18,7 @@ class Doubler:
         self._admin = Admin(context, table)
         self._draw = context.draws(f"{table.name}/doublings")
         self._counts = list(table.bucket_counts[1:])
-        self._due = time.monotonic() + _CLIENTS_START_SECONDS
+        self._due = time.monotonic()
         self._doubling: threading.Thread | None = None
 
     def begin_if_due(self) -> None:

@@ -16,11 +16,13 @@ from audit.clients.context import Context
 from audit.clients.rows import Batch, Table
 from audit.clients.script import Script
 from audit.cluster.local import FIRTH, ROOT, environment
-from audit.record import Crash, Delivery, Passed
+from audit.record import Crash, Delivery, Passed, Try
 
 LANGUAGES = "java", "python"
 _PROGRAMS = Path(__file__).with_name("programs")
 _WINDOW = 400
+_PAST_GIVING_UP = 130
+"""By docs/writing.md, a client fails a write after two minutes."""
 
 
 class OwnClient:
@@ -30,7 +32,7 @@ class OwnClient:
         self._language = language
         self._script = Script(context, table, language, 40)
         self._calls: list[tuple[Batch, float]] = []
-        self._ended = 0
+        self._open: set[int] = set()
         self._extra: dict[str, int] = {}
 
     def run(self) -> None:
@@ -40,17 +42,31 @@ class OwnClient:
             assert program.stdout
             if program.stdout.readline() != b"ready\n":
                 raise RuntimeError(f"The {self._language} client did not start")
+            self._context.setup.programs_started.release()
             reader = self._context.spawn(self._read, program.stdout)
             while self._context.writing(after=0.02):
-                if len(self._calls) - self._ended < _WINDOW:
+                if len(self._open) < _WINDOW:
                     program.stdin.write(self._next_call())
                     program.stdin.flush()
-            while reader.is_alive() and self._ended < len(self._calls):
+            deadline = self._calls[-1][1] + _PAST_GIVING_UP if self._calls else 0
+            while reader.is_alive() and self._open and time.monotonic() < deadline:
                 time.sleep(0.1)
             if program.poll() is not None:
                 raise RuntimeError(f"The {self._language} client ended unasked")
             program.kill()
             reader.join()
+        self._record_open_calls()
+
+    def _record_open_calls(self) -> None:
+        """Their rows may be in the table, so the checks must know when they were sent."""
+        record, now = self._context.recorder.add, time.monotonic()
+        calls = [self._calls[number] for number in sorted(self._open)]
+        for batch, sent in calls:
+            record(Try(batch.write.tag, self._language, sent, now, "silent"))
+            record(Delivery(batch.write.tag, sent, now))
+        if calls:
+            tags = " ".join(batch.write.tag for batch, _ in calls)
+            record(Crash(f"the {self._language} client", f"{len(calls)} calls never ended: {tags}"))
 
     def _start(self) -> subprocess.Popen[bytes]:
         target = self._context.target
@@ -66,6 +82,7 @@ class OwnClient:
         batch, number = self._script.next(**self._extra), len(self._calls)
         rows, write_id = batch.body("application/json"), json.dumps(batch.write.id).encode()
         self._calls.append((batch, time.monotonic()))
+        self._open.add(number)
         return b'{"call": %d, "id": %b, "rows": %b}\n' % (number, write_id, rows)
 
     def _read(self, lines: Iterable[bytes]) -> None:
@@ -81,7 +98,7 @@ class OwnClient:
                 self._script.acknowledged(batch)
                 if passed := [self._calls[call][0].write.tag for call in body["passed"]]:
                     record(Passed(answer.tag, passed))
-            self._ended += 1
+            self._open.remove(body["call"])
 
     def _follow_the_schema(self) -> None:
         """Using the newest column makes a client learn the schema. Former names stay in use."""
