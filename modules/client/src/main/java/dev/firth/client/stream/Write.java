@@ -40,6 +40,9 @@ public final class Write {
   private long bytes;
   private boolean anyParted;
 
+  /** Whether some of its rows are in two parts, as {@link #joinParted} leaves them. */
+  private boolean overlapping;
+
   public Write(String id, int schemaId, Listener listener) {
     this.id = id;
     this.schemaId = schemaId;
@@ -60,7 +63,10 @@ public final class Write {
     parts.forEach(part -> part.buckets = buckets);
   }
 
-  /** Splits each part that has no last answer. None of them may be in a lane. */
+  /**
+   * Splits it for so many buckets, with at most one part in each. None of its parts may be in a
+   * lane.
+   */
   void splitAgain(int count) {
     if (splitter == null || count <= buckets) {
       return;
@@ -69,19 +75,40 @@ public final class Write {
     List<Part> old = List.copyOf(parts);
     parts.clear();
     buckets = count;
-    for (Part part : old) {
-      try {
-        if (part.outcome == null) {
-          splitter.split(part.rowCount, part.rows, count, this);
-          continue;
+    if (overlapping) {
+      // It is a repeat, so nothing is lost by starting anew.
+      overlapping = false;
+      splitter.splitAll(count, this);
+    } else {
+      for (Part part : old) {
+        if (!part.joined) {
+          split(part, splitter);
         }
-      } catch (FirthException e) {
-        part.outcome = new Answer.Refusal(e.code(), e.getMessage());
       }
-      parts.add(part);
     }
     // The client gives back what it was charged when the write was submitted.
     bytes = charged;
+  }
+
+  /** A part that has its answer keeps it, and its pieces only hold the write's place in lanes. */
+  private void split(Part part, Splitter with) {
+    int from = parts.size();
+    try {
+      with.split(part.rowCount, part.rows, buckets, this);
+    } catch (FirthException e) {
+      if (part.outcome == null) {
+        part.outcome = new Answer.Refusal(e.code(), e.getMessage());
+      }
+    }
+    if (part.outcome != null) {
+      List<Part> pieces = parts.subList(from, parts.size());
+      pieces.removeIf(piece -> piece.route.bucket() == part.route.bucket());
+      for (Part piece : pieces) {
+        piece.outcome = part.outcome;
+        piece.joined = true;
+      }
+      parts.add(part);
+    }
   }
 
   /**
@@ -118,6 +145,7 @@ public final class Write {
       }
     }
     parts.addAll(added);
+    overlapping |= !added.isEmpty();
     return added;
   }
 
@@ -134,9 +162,12 @@ public final class Write {
     List<Answer.Ack> acks = new ArrayList<>(parts.size());
     Answer.Refusal refusal = null;
     for (Part part : parts) {
+      if (part.joined) {
+        continue;
+      }
       if (part.outcome instanceof Answer.Ack ack) {
         acks.add(ack);
-      } else if (!part.joined && (refusal == null || refusal.code() == ErrorCode.SHARE_PARTED)) {
+      } else if (refusal == null || refusal.code() == ErrorCode.SHARE_PARTED) {
         // Any other refusal says more, as it may be why the parted shares were not joined.
         refusal = (Answer.Refusal) part.outcome;
       }
