@@ -2,6 +2,7 @@ package dev.firth.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.firth.cluster.flush.Backlog;
 import dev.firth.cluster.membership.Comeback;
 import dev.firth.cluster.membership.Health;
 import dev.firth.cluster.membership.NodeRecord;
@@ -210,7 +211,8 @@ public final class Cluster implements Writes, Owners {
 
   @Override
   public boolean hasRoomForUpkeep() {
-    return !current.ingest.shortOfRoom() && !current.ingest.backlog().behind();
+    Backlog backlog = current.ingest.backlog();
+    return !current.ingest.shortOfRoom() && !backlog.behind() && !backlog.readsLate();
   }
 
   @Override

@@ -7,6 +7,7 @@ import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.Frames;
 import dev.firth.wire.Request;
+import dev.firth.wire.Share;
 import dev.firth.wire.Silence;
 import dev.firth.wire.Timeouts;
 import dev.firth.wire.UnaskedWindow;
@@ -75,7 +76,9 @@ final class Connection implements Link.Listener {
     unanswered.put(lastTag, attempt);
     unsent.add(new Link.Tagged(lastTag, request));
     gatheredCost += UnaskedWindow.costOf(request.rows().remaining(), 1);
-    if (lingerMs == 0 || gatheredCost > MOST_GATHERED_COST) {
+    // The owner keeps room for a granted share, and can give it to nobody else meanwhile.
+    boolean granted = request instanceof Share share && share.granted();
+    if (lingerMs == 0 || granted || gatheredCost > MOST_GATHERED_COST) {
       link.flushSoon();
     } else if (unsent.size() == 1) {
       transport.after(lingerMs, link::flushSoon);

@@ -95,13 +95,18 @@ public final class Backlog {
   /** With more active tables than this, the quiet ones flush less often, to save requests. */
   private static final int FEW_TABLES = 16;
 
+  /**
+   * The part of its window that a node without idle CPU lets be on the way: three quarters of what
+   * it takes while a grant lasts. Less would starve it whenever its senders are slow to answer.
+   */
+  private static final double IN_TRANSIT = 0.75 * FlowLimits.GRANT_MS / FlowLimits.DEBT_MS;
+
   /** The least heap that replaying a log is allowed, however small the buffer. */
   private static final long LEAST_REPLAY_BYTES = 4 << 20;
 
   private final Context context;
   private final LogWriter log;
   private final Runnable roomMade;
-  private final Transit transit = new Transit();
   private final Window window;
   private final FlushQueue flushes;
   private final FileBacklog fileBacklog;
@@ -143,9 +148,13 @@ public final class Backlog {
     return Math.min(window.size() - totalDebt, memory) - reserved;
   }
 
-  /** Whether more may be granted before what has been granted arrives. */
+  /**
+   * Whether more may be granted before what has been granted arrives. Receiving is most of a
+   * write's cost, so on a node without idle CPU more would only queue in the senders' connections,
+   * unseen, and ahead of their writes to other tables.
+   */
   public boolean hasRoomInTransit() {
-    return reserved < (window.paid() + window.burst()) * transit.part(idle());
+    return reserved < (window.paid() + window.burst()) * (idle() + IN_TRANSIT);
   }
 
   /** The most for one sender. Room that is granted is lost for a while if nothing is then sent. */
@@ -178,7 +187,6 @@ public final class Backlog {
    */
   public void review(long readDelayMs) {
     readsLate = readDelayMs > LOG_MS / 2;
-    transit.review(readDelayMs);
     double logging = (double) log.delayMs() / LOG_MS;
     window.review(Math.max(logging, (double) flushes.delayMs() / FLUSH_MS));
     flushes.startNext();
@@ -187,9 +195,14 @@ public final class Backlog {
     active.forEach(table -> table.account().late = table.oldestInvisibleMs() > LATE_MS);
   }
 
-  /** Whether work is queueing: to be read, or so that the window is closing. */
+  /** Whether the log or the flushes are queueing, so that the window is closing. */
   public boolean behind() {
-    return readsLate || window.lateness() > 1;
+    return window.lateness() > 1;
+  }
+
+  /** Whether shares are queueing to be read, which shows that the node is short of CPU. */
+  public boolean readsLate() {
+    return readsLate;
   }
 
   /**

@@ -145,20 +145,19 @@ class AdmissionTest {
     assertThat(granted).hasSize(17);
   }
 
+  /** Small shares come unasked, so a node that gave no more would starve its largest senders. */
   @Test
-  void aNodeThatReadsLateGrantsLittleUntilItHasCaughtUp() {
+  void aNodeThatKeepsReadingLateGoesOnGranting() {
     setRoom(32 * MB);
-    for (int review = 0; review < 20; review++) {
-      ingest.readLate(200);
+    for (int review = 0; review < 50; review++) {
+      ingest.readLate(1_000);
       loop.advance(Writes.SEGMENT_MS);
     }
-    IntStream.range(0, 20).forEach(n -> ask(bucket, "sender " + n, 0));
+    IntStream.range(0, 30).forEach(n -> ask(bucket, "sender " + n, 0));
     loop.advance(1);
-    assertThat(granted).hasSize(2);
 
-    loop.advance(900);
-
-    assertThat(granted).hasSizeGreaterThan(9);
+    assertThat(granted).hasSize(16);
+    assertThat(ingest.backlog().behind()).as("it is not taken for stalled").isFalse();
   }
 
   @Test
