@@ -76,6 +76,21 @@ The commits took turns on a 32-vCPU VM that ran nothing else. The first two work
 755ac38 lacks the digest's new place and the row after it above. The tenth that those saved of one node's loop does not show on four nodes, and we do not know why.
 The slowest ack on `small-events` was 1.1 to 2.0 s, against 0.5 to 1.4 s. `fleet`'s ack p99 was 0.90, 0.70 and 1.49 s, against 0.78, 0.82 and 0.71 s.
 
+### Killing the hottest node
+
+`fleet-kill`, in turn on one such VM. In every run but the one that held, the nodes waited longer for a core than they ran, so those do not count towards a figure per core.
+
+| Commit | MB/s | Node cores | Slowest ack | Others' ack p99 | Slowest to be visible | Verdict |
+|---|---|---|---|---|---|---|
+| 78bd65b, on a host short of CPU | 1,213 | 12.0 | 26.8 s | 13.0 s | 6.9 s | **Broke P6** |
+| 78bd65b | 1,424 | 13.7 | 19.0 s | 6.8 s | 6.7 s | **Broke P6** |
+| 78bd65b | 1,499 | 13.1 | 7.9 s | 3.3 s | 6.8 s | Held, and counts |
+| 2ca84e23 | 1,459 | 13.0 | 17.7 s | 9.7 s | 7.4 s | **Broke P6** |
+| 2ca84e23 | 1,483 | 13.2 | 15.01 s | 7.6 s | 6.6 s | **Broke P6** |
+| 2ca84e23 | 1,442 | 13.2 | 18.3 s | 13.8 s | 6.7 s | **Broke P6** |
+
+The cause was not traced. Takeovers are among the code that C2 now leaves alone, and no run under a kill compares that with and without.
+
 ## What lies between `fleet` and its floor
 
 Of 11.7 cores, 4.5 are the kernel's. In a profile of a sixth of it, sending acknowledgements is 18%, sending to the store 11%, zstd 10%, receiving 7%, and copying and summing rows 7%.
