@@ -49,9 +49,9 @@ The limit on granted bytes followed the idle CPU, and the meter could not see th
 |---|---|---|
 | By idle CPU | 469, 392 | 2.1, 1.3 s |
 | The same, but a seventh of it while reading is late | 340 | 4.6 s |
-| Also shrinking while reading is late, and growing slowly otherwise (chosen) | 478, 281 | 0.9, 1.5 s |
+| Also shrinking while reading is late, and growing slowly otherwise (42eda73) | 478, 281 | 0.9, 1.5 s |
 
-Other work shared the machine, and one build differs from itself as much as the builds differ. We chose the last because it acts on the delay itself, and these runs do not prove it better.
+Other work shared the machine, and one build differs from itself as much as the builds differ. We chose the last because it acts on the delay itself, though these runs did not prove it better. That was a mistake; see [the peak run](#the-peak-run).
 In the simulation no such limit changes anything, from 0.05 to 0.75 s of grants. There the queue is in the kernel, and half of a quiet write's 2 s is its log put on a machine that is 95% busy.
 Holding the machine to 80% might meet the aim of 1 s, but would take that capacity from every recovery. We did not build it.
 
@@ -62,6 +62,28 @@ We ran `fleet-kill` at a third of its size on 12 cores, and printed every write 
 - **A late commit sent shares through the store.** A commit call that took 1.2 s cast doubt on a node, and every share for it then travelled in letters, was called back, and was sent again. Shares now leave a link only when that link has failed.
   One run before this had 136 writes to one table wait 20 s, until the load ended. We did not see that again, and did not prove this to be its cause.
 - **A second silence.** A client leaves a paused owner after 2 s. If the node that it goes to had not written to that owner lately, it waited 2 s more. It now reads the owner's record after 0.6 s without any answer.
+
+## The peak run
+
+All runs are on two-core nodes, with a pause of the hot owner, a committer killed, and then a tenth of the nodes.
+
+| Run | Code | Longest wait | Verdict |
+|---|---|---|---|
+| 500 MB/s on 24 nodes | b9ed53f, before the shrinking limit | 9.5 s | Held, and counts |
+| 1,500 MB/s on 70 | 71afd3cc, with it | 29.9 s | **Broke the 15 s** |
+| 500 MB/s on 20 | d22d8399, without it | 7.1 s | Held, and counts |
+
+In the peak run, one table's wait grew by 0.8 s each second, starting before any fault near it. One node was 85 to 95% busy for that whole time and gave no bucket away. Its counters fit its taking 23 of the 32 MB/s offered, though it took 36 afterwards.
+We have no trace from inside it, so both causes are inferred:
+
+- **Asks starved.** Small shares come unasked, so a limit on grants falls on the hottest bucket alone. At its floor it allowed 6 MB on the way, and granted shares lingered too. That gives about the 3 MB/s that the bucket got.
+- **The balancer stood still.** We had made late reading count as being *behind*, to hold upkeep back. The balancer takes a node that is behind and slow for one that the store has stalled, and waits 15 s.
+
+Both are undone, and granted shares no longer linger. We added a mechanism on the evidence of noisy runs, between a rehearsal and the run that it was rehearsing. The simulation could not object, since its queue is in the kernel and its reads are rarely late.
+The third run does not show the fix, as the code with the fault was never run at that size.
+
+Of the peak run's other figures: 12% of the writes were forwarded before the seven kills and 19% after, the nodes made 1,570 to 1,700 puts a second, and there were 334 handovers.
+Waits also reached 8.5 s before the first fault, as the load ramped up.
 
 ## What limits `fleet-kill`
 
