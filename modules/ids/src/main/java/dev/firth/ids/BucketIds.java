@@ -10,6 +10,12 @@ public interface BucketIds {
    */
   Sighting recall(String id);
 
+  /**
+   * Keeps what the store says of an ID until the action that this returns is run. A write that
+   * waits behind many others would otherwise have to ask again when its turn comes.
+   */
+  Runnable keep(String id);
+
   /** Adds an ID that {@link #find} has never seen. Calls come in offset order, with no gap. */
   void add(String id, Sighting.Recent write);
 

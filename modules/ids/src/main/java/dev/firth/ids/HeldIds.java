@@ -40,6 +40,9 @@ final class HeldIds implements BucketIds, Runs {
   /** The same for digests. */
   private final Map<IdKey, Sighting> recalled = new HashMap<>();
 
+  /** How many waiting writes need each of those answers. */
+  private final Map<IdKey, Integer> kept = new HashMap<>();
+
   private @Nullable Batch filling;
   private int lastBatchSize;
   private long through;
@@ -263,7 +266,7 @@ final class HeldIds implements BucketIds, Runs {
         answer,
         verdict -> {
           answers.put(key, verdict);
-          loop.schedule(VERDICT_LIFE_MS, () -> answers.remove(key, verdict));
+          forgetLater(answers, key, verdict);
           ready.complete(null);
         },
         error -> {
@@ -271,6 +274,25 @@ final class HeldIds implements BucketIds, Runs {
           ready.completeExceptionally(error);
         });
     return pending;
+  }
+
+  @Override
+  public Runnable keep(String id) {
+    IdKey key = IdKey.of(id);
+    kept.merge(key, 1, Integer::sum);
+    return () -> kept.computeIfPresent(key, (_, count) -> count == 1 ? null : count - 1);
+  }
+
+  private void forgetLater(Map<IdKey, Sighting> answers, IdKey key, Sighting verdict) {
+    loop.schedule(
+        VERDICT_LIFE_MS,
+        () -> {
+          if (kept.containsKey(key) && !closed) {
+            forgetLater(answers, key, verdict);
+          } else {
+            answers.remove(key, verdict);
+          }
+        });
   }
 
   /** A known ID also waits for any inherited details, so that the next answer is final. */

@@ -104,6 +104,25 @@ class StoredWriteIdsTest {
   }
 
   @Test
+  void anAnswerIsKeptForAsLongAsItsWriteWaits() {
+    Rig rig = new Rig(1, 1, ROOMY);
+    rig.write(0, "old");
+    List<IdSnapshot> snapshots = rig.checkpoint();
+    rig.loop.advance(600_000);
+    rig.takeOver(snapshots);
+    BucketIds ids = rig.buckets.getFirst();
+    Runnable forget = ids.keep("old");
+    rig.recall(0, "old");
+
+    rig.loop.advance(60_000);
+    assertThat(ids.recall("old")).isInstanceOf(Sighting.Old.class);
+    forget.run();
+    rig.loop.advance(60_000);
+
+    assertThat(ids.recall("old")).isInstanceOf(Sighting.Pending.class);
+  }
+
+  @Test
   void anUnchangedBucketCostsNoRequest() {
     Rig rig = new Rig(1, 2, ROOMY);
     rig.write(0, "a");

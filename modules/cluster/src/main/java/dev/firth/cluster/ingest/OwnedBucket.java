@@ -257,8 +257,10 @@ public final class OwnedBucket {
     heldCount++;
     int length = share.rows().remaining();
     table.account().hold(length);
+    Runnable forget = ids.keep(share.id());
     Runnable release =
         () -> {
+          forget.run();
           held.remove(share.id(), answered);
           heldCount--;
           table.account().hold(-length);
