@@ -81,3 +81,9 @@ more moves after its 50 s of settling. The version on an existing tick does not,
 
 What remains slow is an heir that has never taken a write. In small trials on shared cores, replaying a burst took it 2.6 to 7.2 s, against 1.4 s for one that had and 0.6 s for a quiet log.
 A profile showed mostly the JVM's own threads. And an ordered stream of UUIDs stops for a trip to the store at each false positive of a filter, which is the likely reason why it slows as runs pile up.
+
+## Answers that expired before their turn
+
+Four of 100,000 seeds left a write unanswered for good. Each had 2 kB for IDs, and a client that resent a long pipeline of old ones every 2.5 s. A write starts its lookup on arrival, and the answer was kept for 5 s.
+Once the queue was longer than that, each write read the store again in its turn, one after another, while every resend made the queue longer. A longer life would only have moved the edge.
+An answer now stays for as long as a write waits for it, and the four seeds pass.
