@@ -185,14 +185,17 @@ final class Probes {
     }
     if (request.read() instanceof String key) {
       // One read goes ahead, since each would hold a connection to a store machine that has
-      // stalled.
+      // stalled. If it comes back after the trial is over, the rest would tell nobody anything.
       List<String> rest = Collections.nCopies(Timing.TRIAL_READS - 1, key);
+      long answerAtMs = context.loop().nowMs() + Timing.LATE_MS;
       var reads =
           pulse
               .reads(key)
               .thenCompose(
                   first ->
-                      first ? Futures.map(rest, pulse::reads) : completedFuture(List.of(false)));
+                      first && context.loop().nowMs() < answerAtMs
+                          ? Futures.map(rest, pulse::reads)
+                          : completedFuture(List.of(false)));
       return Futures.within(context.loop(), Timing.LATE_MS, "Reading " + key, reads)
           .handle((read, error) -> error == null && !read.contains(false));
     }

@@ -1,6 +1,7 @@
 package dev.firth.cluster.membership;
 
 import dev.firth.cluster.Context;
+import dev.firth.cluster.FlowLimits;
 import dev.firth.cluster.Member;
 import dev.firth.cluster.membership.Probes.Outcome;
 import dev.firth.runtime.Futures;
@@ -86,10 +87,13 @@ final class StoreCheck {
 
   /**
    * How many more heartbeats to wait. Full machines lose packets for seconds at a time, and a
-   * cluster that has just lost many nodes would be filled further by losing more.
+   * cluster that has just lost many nodes would be filled further by losing more. A node with CPU
+   * to spare has no such excuse.
    */
   private int patience() {
-    return health.canSpareOne() ? 2 : (int) (2 * Timing.HINDERED_MS / Timing.BEAT_MS);
+    double busy = Math.max(context.loop().utilization(), pulse.recorded().usage().busy());
+    boolean hasRoom = busy < FlowLimits.LINGER_FROM;
+    return hasRoom || health.canSpareOne() ? 2 : (int) (2 * Timing.HINDERED_MS / Timing.BEAT_MS);
   }
 
   private void conclude(String key, Testimony testimony, CompletableFuture<Void> answered) {
