@@ -30,7 +30,7 @@ Simulated `overload` offers three times what six small nodes can take. Each row 
 | 256 kB and 1 s may go unasked, not 1 MiB and 2 s | 359 to 364 | 2.1 s | 0 |
 | Instead 128 kB and 1 s; 64 kB and 0.7 s | 361 to 370 | 1.9 to 2.0 s | 0 |
 
-The third row flatters lingering. It also changed the simulation, which now counts frames that are written together as one message. Ten real two-core machines took 250 MB/s, in one run each:
+The third row flatters lingering. It also changed the simulation, which now counts frames that are written together as one message. At the old price, a later build took 266 MB/s there, and at the new one 367. Ten real two-core machines took 250 MB/s, in one run each:
 
 | Lingering | Machines busy | Ack p50, p99 | Longest wait after a kill |
 |---|---|---|---|
@@ -93,3 +93,12 @@ We first blamed pauses for the collector, which are a tenth of the time.
 
 At a third of its size the machine is nearly full before the kill. The longest wait was 18.0 s before these changes. With the first two of them it was 7.2, 7.5, 7.5, 8.6, 8.8, 13.4 and 21.2 s, and with the letters fixed 7.2, 9.3 and 17.3 s.
 Other work shared the cores' second threads, and bench counted none of these runs.
+
+At full size on a quiet 32-vCPU machine, 2ca84e23, which has the shrinking limit, broke the 15 s in three runs of three ([calm-path.md](calm-path.md)). We then ran 24395c74, without it, in turn with bc766b17, which also lets the second compiler have all of a node's code:
+
+| Build | Longest wait | Other nodes' ack p99 | Node cores |
+|---|---|---|---|
+| 24395c74 | **16.0**, 6.9, 6.5 s | 7.7, 3.0, 2.9 s | 12.8, 12.4, 12.1 |
+| bc766b17 | 7.6, 7.6, 5.6 s | 3.3, 3.2, 2.0 s | 12.4, 12.3, 12.2 |
+
+In the first run the machine waited 77 s for its host's CPUs, and in the others 2 to 14 s. Apart from that run the builds do not differ, so the compiler's directives stay.

@@ -80,3 +80,8 @@ The audit's eleven cuts, in one run before the changes for a stalled store machi
 | They return | 2 s | 2.8 | 195 (the roster) |
 
 Each joiner still reads the roster and tries one swap, so a start is a burst of about five requests a node on that key.
+
+## Patience only for the busy
+
+A node that is cut from part of the store waited 4 s longer before giving way whenever the cluster could not spare it, since full machines lose packets. A story with two such nodes passed only while the first one's bucket happened to go to the sound node.
+When a change elsewhere shifted its random draws, the bucket went to the other, which gave way after 8.2 s, and rows missed the 10 s. A node that is under 60% busy now gets no such patience.
