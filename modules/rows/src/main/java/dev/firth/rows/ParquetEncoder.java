@@ -1,5 +1,6 @@
 package dev.firth.rows;
 
+import dev.firth.rows.PartitionIndex.Group;
 import dev.firth.rows.PartitionIndex.Run;
 import dev.firth.rows.Partitioner.Partition;
 import dev.firth.rows.format.Field;
@@ -11,10 +12,12 @@ import io.netty.buffer.ByteBufAllocator;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.apache.iceberg.Metrics;
 
 /**
@@ -26,6 +29,7 @@ public final class ParquetEncoder {
   /** The offset of imported rows, whose {@code _bucket} and {@code _offset} are null. */
   static final long UNLOGGED = -1;
 
+  private static final Partition NO_PARTITION = new Partition(List.of());
   private static final int FETCHED_RUNS = 32;
   private static final int FETCHED_RUN_BYTES = 8 << 10;
 
@@ -62,7 +66,6 @@ public final class ParquetEncoder {
       finder.partitioner(share).forEachRun(share, indexer);
       indexer.share++;
     }
-    index.sort();
     boolean flush = !shares.isEmpty() && shares.getFirst().offset() != UNLOGGED;
     this.metricsColumns =
         Math.min(FinishedFile.METRICS_COLUMNS, METRICS_PER_FLUSH / (flush ? files() : 1));
@@ -99,9 +102,15 @@ public final class ParquetEncoder {
     PartitionFinder finder = new PartitionFinder(layout, sources);
     List<EncodedFile> files = new ArrayList<>();
     try {
-      for (int group = from; group < to; group++) {
-        byPartition(index.group(group), finder)
-            .forEach((partition, runs) -> files.add(write(partition, runs, finder, allocator)));
+      for (int number = from; number < to; number++) {
+        Group group = index.group(number);
+        Map<Partition, Integer> rowCounts = rowCounts(group, finder);
+        rowCounts.forEach(
+            (partition, rowCount) -> {
+              Predicate<Run> belongs =
+                  run -> rowCounts.size() == 1 || partitionOf(run, finder).equals(partition);
+              files.add(write(partition, rowCount, group, belongs, finder, allocator));
+            });
       }
       return files;
     } catch (RuntimeException | OutOfMemoryError failure) {
@@ -140,46 +149,56 @@ public final class ParquetEncoder {
     return ordered;
   }
 
-  private Map<Partition, List<Run>> byPartition(Run[] group, PartitionFinder finder) {
+  private Map<Partition, Integer> rowCounts(Group group, PartitionFinder finder) {
+    Map<Partition, Integer> rowCounts = new LinkedHashMap<>();
+    group.forEach(run -> rowCounts.merge(partitionOf(run, finder), run.rowCount(), Integer::sum));
+    return rowCounts;
+  }
+
+  private Partition partitionOf(Run run, PartitionFinder finder) {
     if (layout.spec().fields().isEmpty()) {
-      return Map.of(new Partition(List.of()), List.of(group));
+      return NO_PARTITION;
     }
-    Map<Partition, List<Run>> partitions = new LinkedHashMap<>();
-    for (Run run : group) {
-      LoggedRows share = shares.get(run.share());
-      ByteBuffer rows = RowBytes.littleEndian(share.bytes());
-      Partition partition = finder.partitioner(share).of(share, rows, run.start(), run.firstRow());
-      partitions.computeIfAbsent(partition, _ -> new ArrayList<>()).add(run);
-    }
-    return partitions;
+    LoggedRows share = shares.get(run.share());
+    ByteBuffer rows = RowBytes.littleEndian(share.bytes());
+    return finder.partitioner(share).of(share, rows, run.start(), run.firstRow());
   }
 
   private EncodedFile write(
-      Partition partition, List<Run> runs, PartitionFinder finder, ByteBufAllocator allocator) {
-    int rowCount = 0;
-    for (Run run : runs) {
-      rowCount += run.rowCount();
-    }
+      Partition partition,
+      int rowCount,
+      Group group,
+      Predicate<Run> belongs,
+      PartitionFinder finder,
+      ByteBufAllocator allocator) {
     Prefetch prefetch = new Prefetch();
     try (ParquetFile file = new ParquetFile(target, bucketColumn, offsetColumn, rowCount)) {
-      for (int i = 0; i < runs.size(); i++) {
-        if (i % FETCHED_RUNS == 0) {
-          fetch(runs.subList(i, Math.min(i + FETCHED_RUNS, runs.size())), prefetch);
+      List<Run> batch = new ArrayList<>(FETCHED_RUNS);
+      for (Iterator<Run> runs = group.iterator(); runs.hasNext(); ) {
+        Run next = runs.next();
+        if (belongs.test(next)) {
+          batch.add(next);
         }
-        Run run = runs.get(i);
-        LoggedRows share = shares.get(run.share());
-        ParquetFile.Place place =
-            share.offset() == UNLOGGED
-                ? null
-                : new ParquetFile.Place(share.bucket(), share.offset() + run.firstRow());
-        ByteBuffer rows = RowBytes.littleEndian(share.bytes());
-        file.add(
-            finder.source(share), rows, run.start(), run.rowCount(), share.meanRowBytes(), place);
+        if (batch.size() == FETCHED_RUNS || !runs.hasNext()) {
+          fetch(batch, prefetch);
+          batch.forEach(run -> add(run, file, finder));
+          batch.clear();
+        }
       }
       FinishedFile finished = file.finish();
       Metrics metrics = finished.metrics(metricsColumns, filteredFields);
       return new EncodedFile(finished.copy(allocator), layout.spec(), partition, metrics);
     }
+  }
+
+  private void add(Run run, ParquetFile file, PartitionFinder finder) {
+    LoggedRows share = shares.get(run.share());
+    ParquetFile.Place place =
+        share.offset() == UNLOGGED
+            ? null
+            : new ParquetFile.Place(share.bucket(), share.offset() + run.firstRow());
+    ByteBuffer rows = RowBytes.littleEndian(share.bytes());
+    file.add(finder.source(share), rows, run.start(), run.rowCount(), share.meanRowBytes(), place);
   }
 
   /** The rows were logged a second ago, and in another order. */

@@ -1,63 +1,113 @@
 package dev.firth.rows;
 
 import dev.firth.rows.Partitioner.Partition;
-import java.util.Arrays;
-import java.util.stream.IntStream;
+import dev.firth.rows.format.Bytes;
+import io.netty.util.collection.IntObjectHashMap;
+import io.netty.util.collection.IntObjectMap;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
 
 /**
- * Runs of rows, grouped by the hash of their partition. A run takes 24 bytes and a partition none,
- * so the index stays small even if every row has a partition of its own. A group nearly always
- * holds one partition.
+ * Runs of rows, grouped by the hash of their partition. A group nearly always holds one partition.
+ *
+ * <p>A run is kept as its distance from the one before, in about three bytes, which is the size of
+ * the smallest rows. So the index is no larger than the rows, even if each is a run of its own.
  */
 final class PartitionIndex {
-  private static final int FIELDS = 4;
-
   /** Consecutive rows of one share, which begin at the index {@code start} of its bytes. */
   record Run(int share, int start, int firstRow, int rowCount) {}
 
-  private int[] runs = new int[16 * FIELDS];
+  /** Runs, in the order in which they were added. */
+  static final class Group implements Iterable<Run> {
+    private final Bytes encoded = new Bytes(0);
+    private int lastShare;
+    private int lastStart;
+    private int lastFirstRow;
 
-  /** A partition's hash in the upper half, and a run's number in the lower. */
-  private long[] order = new long[16];
-
-  private int[] groupStarts = {};
-  private int count;
-
-  void add(Partition partition, int share, int start, int firstRow, int rowCount) {
-    if (count == order.length) {
-      order = Arrays.copyOf(order, count + count / 2);
-      runs = Arrays.copyOf(runs, order.length * FIELDS);
+    private void add(int share, int start, int firstRow, int rowCount) {
+      boolean nextShare = share != lastShare;
+      encoded.putVarint(2L * rowCount + (nextShare ? 1 : 0));
+      if (nextShare) {
+        encoded.putVarint(share - lastShare);
+      }
+      encoded.putVarint(nextShare ? start : start - lastStart);
+      encoded.putVarint(nextShare ? firstRow : firstRow - lastFirstRow);
+      lastShare = share;
+      lastStart = start;
+      lastFirstRow = firstRow;
     }
-    int at = count * FIELDS;
-    runs[at] = share;
-    runs[at + 1] = start;
-    runs[at + 2] = firstRow;
-    runs[at + 3] = rowCount;
-    order[count] = (long) partition.hashCode() << 32 | count;
-    count++;
+
+    @Override
+    public Iterator<Run> iterator() {
+      return new Cursor(encoded);
+    }
   }
 
-  /** Ends the adding. Any number of threads may then read the index. */
-  void sort() {
-    Arrays.sort(order, 0, count);
-    groupStarts =
-        IntStream.range(0, count)
-            .filter(i -> i == 0 || order[i] >> 32 != order[i - 1] >> 32)
-            .toArray();
+  private static final class Cursor implements Iterator<Run> {
+    private final Bytes encoded;
+    private int at;
+    private int share;
+    private int start;
+    private int firstRow;
+
+    Cursor(Bytes encoded) {
+      this.encoded = encoded;
+    }
+
+    @Override
+    public boolean hasNext() {
+      return at < encoded.size();
+    }
+
+    @Override
+    public Run next() {
+      int head = varint();
+      if ((head & 1) != 0) {
+        share += varint();
+        start = 0;
+        firstRow = 0;
+      }
+      start += varint();
+      firstRow += varint();
+      return new Run(share, start, firstRow, head >>> 1);
+    }
+
+    private int varint() {
+      int value = 0;
+      byte next;
+      int shift = 0;
+      do {
+        next = encoded.array()[at++];
+        value |= (next & 0x7F) << shift;
+        shift += 7;
+      } while (next < 0);
+      return value;
+    }
+  }
+
+  private final List<Group> groups = new ArrayList<>();
+  private final IntObjectMap<Group> byHash = new IntObjectHashMap<>();
+
+  /** Runs come in the order of their shares, and within a share in the order of their rows. */
+  void add(Partition partition, int share, int start, int firstRow, int rowCount) {
+    // The map takes a key's low bits for its slot, and they are alike for rounded values.
+    int hash = Integer.reverse(partition.hashCode() * 0x9E3779B1);
+    Group group = byHash.get(hash);
+    if (group == null) {
+      group = new Group();
+      byHash.put(hash, group);
+      groups.add(group);
+    }
+    group.add(share, start, firstRow, rowCount);
   }
 
   int groups() {
-    return groupStarts.length;
+    return groups.size();
   }
 
-  /** A group's runs, in the order in which they were added. */
-  Run[] group(int group) {
-    int from = groupStarts[group];
-    Run[] found = new Run[(group + 1 < groups() ? groupStarts[group + 1] : count) - from];
-    for (int i = 0; i < found.length; i++) {
-      int at = (int) order[from + i] * FIELDS;
-      found[i] = new Run(runs[at], runs[at + 1], runs[at + 2], runs[at + 3]);
-    }
-    return found;
+  /** Once the adding has ended, any number of threads may read the groups. */
+  Group group(int number) {
+    return groups.get(number);
   }
 }
