@@ -4,6 +4,9 @@
 
 Run it again with the same ID to resume. Executors need pyarrow, and keys for the store in the usual
 AWS variables. Spark may retry a task or run it twice: Firth keeps one attempt at each part.
+
+The source is read twice. The first pass pins each part's count and checksum in the plan, and a task
+reports only rows that match them. So neither a stopped task nor a changed source can spoil a part.
 """
 
 import json
@@ -12,44 +15,89 @@ import sys
 import time
 import urllib.error
 import urllib.request
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from itertools import chain, count
 from typing import Any
 
 import pyarrow as pa
+import pyarrow.compute as pc
 import pyarrow.parquet as pq
 from pyarrow.fs import S3FileSystem
 from pyspark import TaskContext
 from pyspark.sql import DataFrame, SparkSession
 from pyspark.sql import functions as F
 
+HASH = "_firth_row_hash"
 ROW_GROUP_BYTES = 128 << 20
 TYPES = {"integer": "int", "timestamp": "timestamptz", "timestamp_ntz": "timestamp"}
 
 
 def import_frame(url: str, name: str, table: str, frame: DataFrame, parts: int) -> Any:
-    """Creates the table from the frame, which must give the same rows each time it is computed."""
+    """Creates the table from the frame. Fails unless that gives the same rows each time."""
     path = f"{url}/api/imports/{name}"
-    schema = iceberg_type(frame.schema.jsonValue(), count(1))
-    status = call("PUT", path, {"table": table, "parts": parts, "schema": schema})
-    missing = set(status["missing"])
+    # A row's part must depend on the row alone. Round-robin could put it in two parts, or none.
+    hashed = frame.withColumn(HASH, F.hash(F.to_json(F.struct("*"), {"timeZone": "UTC"})))
+    tallies = tally(hashed, parts)
+    plan = {
+        "table": table,
+        "parts": parts,
+        "schema": iceberg_type(frame.schema.jsonValue(), count(1)),
+        "inputs": tallies,
+        "expected_rows": sum(part["rows"] for part in tallies),
+    }
+    status = call("PUT", path, plan)
     store = call("GET", f"{url}/iceberg/v1/config")["defaults"]
 
-    def work(batches: Iterator[pa.RecordBatch]) -> Iterator[pa.RecordBatch]:
+    def do_part(part: int, batches: Iterable[pa.RecordBatch]) -> None:
+        attempt = call("POST", f"{path}/parts/{part}/attempts")
+        numbered = (with_ids(b, status["schema"]) for b in whole(batches, attempt["input"]))
+        files = write(numbered, f"{attempt['location']}/0.parquet", store)
+        call("PUT", f"{path}/parts/{part}", {"attempt": attempt["attempt"], "files": files})
+
+    # Spark may start no task for a part that has no rows.
+    empty = {part for part in status["missing"] if tallies[part]["rows"] == 0}
+    for part in empty:
+        do_part(part, [])
+    missing = set(status["missing"]) - empty
+
+    def work(batches: Iterable[pa.RecordBatch]) -> Iterator[pa.RecordBatch]:
         task = TaskContext.get()
         assert task
         if task.partitionId() in missing:
-            part = f"{path}/parts/{task.partitionId()}"
-            attempt = call("POST", f"{part}/attempts")
-            numbered = (with_ids(batch, status["schema"]) for batch in batches)
-            files = write(numbered, f"{attempt['location']}/0.parquet", store)
-            call("PUT", part, {"attempt": attempt["attempt"], "files": files})
+            do_part(task.partitionId(), batches)
         return iter(())
 
-    # A row's part must depend on the row alone. Round-robin could put it in two parts, or none.
-    spread = F.xxhash64(F.to_json(F.struct(*frame.columns), {"timeZone": "UTC"}))
-    frame.repartition(parts, spread).mapInArrow(work, "unused int").collect()
+    if missing:
+        hashed.repartition(parts, HASH).mapInArrow(work, "unused int").collect()
     return call("POST", f"{path}/commit")
+
+
+def tally(hashed: DataFrame, parts: int) -> list[dict[str, int]]:
+    """The count and the checksum of the rows that `repartition` gives each part."""
+    part_of_row = F.pmod(F.hash(HASH), F.lit(parts))
+    tallies = [{"rows": 0, "checksum": 0}] * parts
+    for part, rows, checksum in (
+        hashed.groupBy(part_of_row).agg(F.count("*"), F.sum(HASH)).collect()
+    ):
+        tallies[part] = {"rows": rows, "checksum": checksum}
+    return tallies
+
+
+def whole(batches: Iterable[pa.RecordBatch], planned: dict[str, int]) -> Iterator[pa.RecordBatch]:
+    """Passes a part's batches on, and fails at their end unless they had the planned rows.
+
+    When Spark stops a task, its batches simply end, just as if they were complete.
+    """
+    seen = {"rows": 0, "checksum": 0}
+    for batch in batches:
+        seen["rows"] += batch.num_rows
+        seen["checksum"] += pc.sum(batch[HASH], min_count=0).as_py()
+        yield batch.drop_columns(HASH)
+    if seen != planned:
+        raise RuntimeError(
+            f"This part has {seen}, and its plan {planned}. The task was stopped, or the frame"
+            " gives other rows each time it is computed"
+        )
 
 
 def write(batches: Iterator[pa.RecordBatch], uri: str, store: dict[str, str]) -> list[str]:
