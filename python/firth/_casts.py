@@ -1,5 +1,6 @@
 """Casts imported rows to their table's types."""
 
+import decimal
 from typing import Any
 
 import pyarrow as pa
@@ -49,6 +50,8 @@ def _check(values: pa.ChunkedArray, wanted: pa.DataType, path: str) -> None:
         _check(pc.list_flatten(items), wanted.field(0).type, path)
     elif _is_number(given) and pa.types.is_temporal(wanted):
         raise invalid(f"Column '{path}': a number has no unit, so it cannot fill a {wanted}")
+    elif _is_number(wanted) and _is_text(given):
+        _check_spelled(values.cast(pa.large_string()), wanted, path)
     elif _is_number(given) or pa.types.is_temporal(given):
         _check_round_trip(
             values.cast(pa.float32()) if given == pa.float16() else values, wanted, path
@@ -66,6 +69,26 @@ def _check_round_trip(values: pa.ChunkedArray, wanted: pa.DataType, path: str) -
         changed = pc.and_not(changed, pc.is_nan(values))
     if (row := pc.index(changed, True).as_py()) >= 0:
         raise invalid(f"Column '{path}': {values[row]} does not fit a {wanted}")
+
+
+def _check_spelled(texts: pa.ChunkedArray, wanted: pa.DataType, path: str) -> None:
+    """A number holds a text if it has all the text's digits, as the float nearest to "0.1" does."""
+    cast = texts.cast(wanted)
+    doubtful = pc.not_equal(cast.cast(texts.type), texts)
+    for text, number in zip(*(c.filter(doubtful).to_pylist() for c in (texts, cast)), strict=True):
+        spelled = decimal.Context(decimal.MAX_PREC, traps=[]).create_decimal(text)
+        held = decimal.Decimal(number)
+        if pa.types.is_floating(wanted):
+            digits = "".join(map(str, spelled.as_tuple().digits)).rstrip("0")
+            held = decimal.Context(max(1, len(digits))).plus(held)
+        if held != spelled and not held.is_nan():
+            raise invalid(f"Column '{path}': {text} does not fit a {wanted}")
+
+
+def _is_text(kind: pa.DataType) -> bool:
+    strings = (pa.string(), pa.large_string(), pa.string_view())
+    binaries = (pa.binary(), pa.large_binary(), pa.binary_view())
+    return kind in strings + binaries
 
 
 def _is_number(kind: pa.DataType) -> bool:

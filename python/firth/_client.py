@@ -34,7 +34,7 @@ class Client:
         tls_ca: str | os.PathLike[str] | None = None,
         give_up_after_s: float = 120,
     ) -> None:
-        urls = urls or os.environ.get("FIRTH_URL") or "http://127.0.0.1:8471"
+        urls = urls or (os.environ.get("FIRTH_URL") or "http://127.0.0.1:8471").split(",")
         tls_ca = tls_ca or os.environ.get("FIRTH_TLS_CA")
         given = token or os.environ.get("FIRTH_TOKEN")
         self._cluster = Cluster(
@@ -43,7 +43,7 @@ class Client:
             Path(tls_ca) if tls_ca else None,
             give_up_after_s,
         )
-        self._writers = contextlib.ExitStack()
+        self._writers: list[Writer] = []
 
     def create_table(
         self,
@@ -81,14 +81,17 @@ class Client:
         Its write IDs start with `name`. A token that is bound to a key needs that key there.
         """
         writer = Writer(Table(self._cluster, table), name, max_in_flight_bytes)
-        return self._writers.enter_context(writer)
+        self._writers.append(writer)
+        return writer
 
     def bulk_import(self, import_id: str) -> BulkImport:
         return BulkImport(self._cluster, import_id)
 
     def close(self) -> None:
         """Closes every writer, and raises if one of their writes failed."""
-        self._writers.close()
+        with contextlib.ExitStack() as closing:
+            for writer in self._writers.copy():
+                closing.callback(writer.close)
 
     def __enter__(self) -> Self:
         return self

@@ -9,7 +9,7 @@ import pyarrow.parquet as pq
 from firth._casts import fit
 from firth._cluster import Cluster, segment
 from firth._errors import invalid
-from firth._rows import ArrowStream, as_arrow
+from firth._frames import ArrowStream, as_arrow
 from firth._schemas import to_arrow, to_iceberg
 
 _TIMEOUT_S = 10

@@ -16,10 +16,24 @@ _DESCRIPTOR, _HEADER, _METADATA, _BODY = 1, 2, 3, 1000
 _PATH = 3
 
 
-def opening(table: str, schema: pa.Schema) -> bytes:
+def opening(table: str, uuid: str, schema: pa.Schema) -> bytes:
     path = b"".join(_field(_PATH, name.encode()) for name in table.rsplit(".", 1))
-    header = pa.ipc.read_message(schema.serialize()).metadata.to_pybytes()
-    return _frame(_field(_DESCRIPTOR, path) + _field(_HEADER, header))
+    return _frame(_field(_DESCRIPTOR, path) + _header(schema) + _field(_METADATA, uuid.encode()))
+
+
+def new_schema(schema: pa.Schema) -> bytes:
+    return _frame(_header(schema))
+
+
+def _header(schema: pa.Schema) -> bytes:
+    return _field(_HEADER, pa.ipc.read_message(schema.serialize()).metadata.to_pybytes())
+
+
+def serialized(rows: pa.RecordBatch) -> pa.Buffer:
+    sink = pa.BufferOutputStream()
+    with pa.ipc.new_stream(sink, rows.schema) as writer:
+        writer.write_batch(rows)
+    return sink.getvalue()
 
 
 def ask(fields: Mapping[str, int]) -> bytes:
@@ -28,10 +42,7 @@ def ask(fields: Mapping[str, int]) -> bytes:
 
 def batch(write_id: str, rows: pa.RecordBatch) -> Iterator[bytes | memoryview]:
     """A write's frames, in pieces: its dictionaries, if it has any, and then its rows."""
-    sink = pa.BufferOutputStream()
-    with pa.ipc.new_stream(sink, rows.schema) as writer:
-        writer.write_batch(rows)
-    for message in list(pa.ipc.MessageReader.open_stream(sink.getvalue()))[1:]:
+    for message in list(pa.ipc.MessageReader.open_stream(serialized(rows)))[1:]:
         head = _field(_HEADER, message.metadata.to_pybytes())
         if message.type == "record batch":
             head += _field(_METADATA, write_id.encode())

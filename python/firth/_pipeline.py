@@ -26,6 +26,18 @@ class Write:
     from_dicts: bool
     end: Callable[[Receipt | FirthError], None]
     submitted_at: float = field(default_factory=time.monotonic)
+    # Whether a try has gone unanswered, or may have been taken in part.
+    in_doubt: bool = False
+
+    def fail(self, error: FirthError) -> None:
+        """A refusal says nothing of an earlier try, and one of the token nothing of the write."""
+        if self.in_doubt:
+            message = f"{error.message.rstrip('.')}. An earlier try may have been written"
+            if error.retry or error.code in ("unauthenticated", "forbidden"):
+                error = unavailable(f"{message}: send it again under its ID")
+            else:
+                error = FirthError(error.code, message)
+        self.end(error)
 
 
 class Pipeline:
@@ -73,14 +85,17 @@ class Pipeline:
         self._thread.join()
 
     def _run(self) -> None:
-        while self._take_event():
+        running = True
+        while running:
             try:
-                if self._events.empty():
+                running = self._take_event()
+                if running and self._events.empty():
                     self._watch()
-                self._send()
+                if running:
+                    self._send()
             except FirthError as error:
                 self._recover(error)
-            except Exception as error:
+            except BaseException as error:
                 # Such as from the caller's token function. No future may be left hanging.
                 self._fail_all(unavailable(f"The client failed: {error!r}"))
         stream = self._stream
@@ -128,8 +143,9 @@ class Pipeline:
             self._rewind()
         elif error.code == "invalid" and self._url:
             # The node refused this stream's Arrow schema, or a batch that it could not read.
+            refused = (self._sent or self._waiting).popleft()
             self._rewind()
-            self._waiting.popleft().end(error)
+            refused.fail(error)
         else:
             if not self._has_answered:
                 self._shun()
@@ -145,10 +161,12 @@ class Pipeline:
                 self._recover(trouble)
                 return
             if write.batch.schema != self._table.converter.schema:
+                self._sent.popleft()
                 self._rewind()
+                self._waiting.appendleft(write)
                 self._convert_again()
                 return
-        self._sent.popleft().end(error)
+        self._sent.popleft().fail(error)
 
     def _convert_again(self) -> None:
         converter = self._table.converter
@@ -201,17 +219,13 @@ class Pipeline:
 
     def _send(self) -> None:
         while self._waiting and not self._asking:
-            schema = self._waiting[0].batch.schema
-            if self._stream and self._stream.schema != schema:
-                # A stream has one Arrow schema, and the next must not overtake it.
-                if self._sent:
-                    return
-                self._rewind()
             if not self._stream:
                 if time.monotonic() < self._open_at:
                     return
                 node = self._table.best_node(self._rows_by_bucket, ask=self._failures > 1)
-                self._stream = Stream(self._table, node, schema, self._deliver)
+                self._stream = Stream(
+                    self._table, node, self._waiting[0].batch.schema, self._deliver
+                )
             if not self._sent:
                 self._heard_at = time.monotonic()
             write = self._waiting[0]
@@ -265,6 +279,8 @@ class Pipeline:
         self._stream = self._url = None
         self._has_answered = self._asking = False
         self._granted = 0
+        for write in self._sent:
+            write.in_doubt = True
         self._waiting.extendleft(reversed(self._sent))
         self._sent.clear()
 
@@ -272,4 +288,4 @@ class Pipeline:
         """Ends every write, so that none is written after a gap."""
         self._rewind()
         while self._waiting:
-            self._waiting.popleft().end(error)
+            self._waiting.popleft().fail(error)

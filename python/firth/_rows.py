@@ -1,25 +1,18 @@
-"""Turns what users hold into Arrow batches."""
+"""Turns dicts into Arrow batches."""
 
 import datetime
 import decimal
 import math
 import numbers
-import sys
 import uuid
 from collections.abc import Callable, Iterable, Mapping
-from typing import Any, Protocol, TypeAlias
+from typing import Any, TypeAlias
 
 import pyarrow as pa
 
 from firth._errors import invalid
+from firth._frames import ArrowStream
 from firth._schemas import former_names
-
-
-class ArrowStream(Protocol):
-    """An Arrow table or batch, or a pandas or Polars frame."""
-
-    def __arrow_c_stream__(self, requested_schema: Any = None) -> object: ...
-
 
 Rows: TypeAlias = ArrowStream | Mapping[str, Any] | Iterable[Mapping[str, Any]]
 
@@ -34,31 +27,21 @@ class _MisfitError(Exception):
         self.path = path
 
 
-def as_arrow(rows: object) -> pa.Table | None:
-    """The rows with the types that they already have, or None if they are plain Python."""
-    pandas = sys.modules.get("pandas")
-    if pandas and isinstance(rows, pandas.DataFrame):
-        # An index that has a name is data, as after set_index. Any other only numbers the rows.
-        named = [name for name in rows.index.names if name and name not in rows.columns]
-        try:
-            return pa.Table.from_pandas(
-                rows.reset_index(named) if named else rows, preserve_index=False
-            )
-        except (pa.ArrowException, ValueError) as error:
-            raise invalid(f"The frame has no Arrow form: {error}") from error
-    polars = sys.modules.get("polars")
-    if polars and isinstance(rows, polars.DataFrame):
-        # Its own strings are views, and a slice of those would carry the whole frame's text.
-        return rows.to_arrow()
-    if isinstance(rows, pa.Table):
-        return rows
-    if isinstance(rows, pa.RecordBatch):
-        return pa.Table.from_batches([rows])
-    return pa.table(rows) if hasattr(rows, "__arrow_c_stream__") else None
-
-
 def listed(rows: Any) -> list[Any]:
-    return [rows] if isinstance(rows, Mapping) else list(rows)
+    """A copy that can be read again. An iterator is read once, and may yield one dict often."""
+    return [_copy(row) for row in ([rows] if isinstance(rows, Mapping) else rows)]
+
+
+def _copy(value: Any) -> Any:
+    if value is None or isinstance(value, str | int | float | bytes):
+        return value
+    if isinstance(value, Mapping):
+        return {name: _copy(item) for name, item in value.items()}
+    if isinstance(value, bytearray | memoryview):
+        return bytes(value)
+    if isinstance(value, tuple):
+        return tuple(map(_copy, value))
+    return list(map(_copy, value)) if isinstance(value, Iterable) else value
 
 
 class DictConverter:
@@ -95,15 +78,28 @@ def _without_nulls(value: Any) -> Any:
 
 def _column(field: pa.Field, values: list[Any]) -> pa.Array:
     failures = (pa.ArrowException, OverflowError, UnicodeError)
+    plain = _without_uuids(field).type
     try:
-        return pa.array(values, field.type)
+        return pa.array(values, plain).cast(field.type)
     except failures:
         for number, value in enumerate(values, 1):
             try:
-                pa.array([value], field.type)
+                pa.array([value], plain)
             except failures as error:
                 raise invalid(f"Row {number}, column '{field.name}': {error}") from error
         raise
+
+
+def _without_uuids(field: pa.Field) -> pa.Field:
+    """pyarrow cannot build its UUID type inside another."""
+    kind = field.type
+    if pa.types.is_struct(kind):
+        return field.with_type(pa.struct(map(_without_uuids, kind)))
+    if pa.types.is_map(kind):
+        return field.with_type(pa.map_(*map(_without_uuids, (kind.key_field, kind.item_field))))
+    if pa.types.is_list(kind):
+        return field.with_type(pa.list_(_without_uuids(kind.value_field)))
+    return field.with_type(kind.storage_type) if kind == pa.uuid() else field
 
 
 def _field(field: pa.Field, name: str) -> _Cleaner:
@@ -150,7 +146,7 @@ def _cleaner(kind: pa.DataType) -> _Cleaner:
         return _struct(list(kind))
     if pa.types.is_map(kind):
         key, item = _field(kind.key_field, "key"), _field(kind.item_field, "value")
-        return lambda value: [(key(k), item(v)) for k, v in _entries(value)]
+        return lambda value: _distinct([(key(k), item(v)) for k, v in _entries(value)])
     if pa.types.is_list(kind):
         element = _field(kind.value_field, "element")
         return lambda value: [element(item) for item in _items(value)]
@@ -160,6 +156,8 @@ def _cleaner(kind: pa.DataType) -> _Cleaner:
         return _time
     if pa.types.is_float32(kind):
         return _single
+    if pa.types.is_decimal(kind):
+        return _decimal(kind)
     if kind == pa.uuid():
         return lambda value: _require(value, uuid.UUID, "a UUID").bytes
     for matches, accepted, refused, expected in _SCALARS:
@@ -171,9 +169,8 @@ def _cleaner(kind: pa.DataType) -> _Cleaner:
 _SCALARS: list[tuple[Callable[[pa.DataType], bool], Any, Any, str]] = [
     (pa.types.is_integer, (int, numbers.Integral), bool, "an int"),
     (pa.types.is_floating, (float, numbers.Real), bool, "a float"),
-    (pa.types.is_decimal, (decimal.Decimal, int), bool, "a Decimal"),
     (pa.types.is_string, str, (), "a str"),
-    (pa.types.is_binary, (bytes, bytearray, memoryview), (), "bytes"),
+    (pa.types.is_binary, bytes, (), "bytes"),
     (pa.types.is_date, datetime.date, datetime.datetime, "a date"),
 ]
 
@@ -187,7 +184,25 @@ def _scalar(accepted: Any, refused: Any, expected: str) -> _Cleaner:
     return clean
 
 
+def _decimal(kind: pa.Decimal128Type) -> _Cleaner:
+    """pyarrow gives 0 for a Decimal that it has to shorten by over 38 digits."""
+    check = _scalar((decimal.Decimal, int), bool, "a Decimal")
+    exact = decimal.Context(kind.precision, traps=[decimal.Inexact, decimal.InvalidOperation])
+    unit = decimal.Decimal(f"1e{-kind.scale}")
+
+    def clean(value: Any) -> Any:
+        try:
+            return exact.quantize(check(value), unit)
+        except decimal.DecimalException:
+            problem = f"{value} does not fit decimal({kind.precision}, {kind.scale})"
+            raise _MisfitError(problem) from None
+
+    return clean
+
+
 def _single(value: Any) -> Any:
+    if isinstance(value, bool):
+        raise _wrong_type(value, "a float")
     if _FLOAT32_LIMIT < abs(_require(value, (float, numbers.Real), "a float")) < math.inf:
         raise _MisfitError(f"{value} does not fit a float")
     return value
@@ -204,6 +219,8 @@ def _timestamp(value: Any, zoned: bool) -> Any:
         raise _MisfitError("expected a datetime or None, not NaT")
     if (_require(value, datetime.datetime, "a datetime").tzinfo is not None) != zoned:
         raise _MisfitError(f"expected a datetime {'with' if zoned else 'without'} a time zone")
+    if not datetime.MINYEAR <= value.year <= datetime.MAXYEAR:  # Only pandas' Timestamp can be.
+        raise _MisfitError(f"the year {value.year} is out of range")
     return value
 
 
@@ -218,6 +235,12 @@ def _entries(value: Any) -> Iterable[Any]:
     if isinstance(value, list) and all(isinstance(e, tuple) and len(e) == 2 for e in value):
         return value
     return list(_require(value, Mapping, "a dict").items())
+
+
+def _distinct(entries: list[tuple[Any, Any]]) -> list[tuple[Any, Any]]:
+    if len({repr(key) for key, _ in entries}) < len(entries):
+        raise _MisfitError("a key is given twice")
+    return entries
 
 
 def _require(value: Any, accepted: Any, expected: str) -> Any:

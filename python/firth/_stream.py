@@ -36,12 +36,12 @@ class Stream:
         self.wanted = wanted
         self.url: str | None = None
         self.round_trip_s = 0.0
-        self.schema = schema
+        self._schema = schema
         self._table = table
         self._deliver = deliver
         # A batch is encoded only when the socket has taken all before it.
         self._queued: deque[Iterable[bytes | memoryview]] = deque()
-        self._pieces = deque([memoryview(_messages.opening(table.name, schema))])
+        self._pieces = deque([memoryview(_messages.opening(table.name, table.uuid, schema))])
         self._closed = False
         self._bell, self._ringer = socket.socketpair()
         self._ringer.setblocking(False)
@@ -49,6 +49,9 @@ class Stream:
         self._thread.start()
 
     def send(self, write_id: str, batch: pa.RecordBatch) -> None:
+        if batch.schema != self._schema:
+            self._schema = batch.schema
+            self._queued.append([_messages.new_schema(batch.schema)])
         self._queued.append(_messages.batch(write_id, batch))
         self._ring()
 
@@ -80,7 +83,7 @@ class Stream:
             self._deliver(self, error)
         except NETWORK_ERRORS as error:
             self._deliver(self, unavailable(f"Cannot reach {self.url}: {error}"))
-        except Exception as error:
+        except BaseException as error:
             # Such as from the caller's token function. Trying again would not help.
             self._deliver(self, FirthError("unavailable", f"The client failed: {error!r}"))
 

@@ -16,7 +16,7 @@ class Table:
         self.name = name
         self.path = f"/api/tables/{segment(name)}"
         description = cluster.call("GET", self.path)
-        self._uuid = description["uuid"]
+        self.uuid = description["uuid"]
         self._take(description)
 
     def reload(self) -> None:
@@ -35,10 +35,7 @@ class Table:
     def best_node(
         self, rows_by_bucket: Counter[int], ask: bool, current: str | None = None
     ) -> str | None:
-        """The URL of the owner of most of these rows, if it is promising, or else `current`.
-
-        A stream names a table only by name, so this also makes sure that it is still the same one.
-        """
+        """The URL of the owner of most of these rows, if it is promising, or else `current`."""
         if ask:
             self.reload_once()
         weights: Counter[str] = Counter()
@@ -60,7 +57,7 @@ class Table:
         self.cluster.nodes.learn([node["url"] for node in description["nodes"]])
 
     def _same(self, answer: Any) -> Any:
-        if answer["uuid"] != self._uuid:
+        if answer["uuid"] != self.uuid:
             raise self._gone()
         return answer
 

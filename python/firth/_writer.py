@@ -1,26 +1,41 @@
 import atexit
 import base64
+import functools
 import itertools
+import logging
+import os
 import secrets
 import threading
 import time
 from collections.abc import Sequence
 from concurrent.futures import Future, wait
+from dataclasses import dataclass
 from typing import Any, Self
 
 import pyarrow as pa
 
+from firth import _messages
 from firth._errors import FirthError, invalid, unavailable
+from firth._frames import as_arrow
 from firth._pipeline import Pipeline, Write
 from firth._receipt import Receipt
-from firth._rows import Rows, as_arrow, listed
+from firth._rows import Rows, listed
 from firth._table import Table
 
 _WRITE_BYTES = 32 << 20
+_WITH_DICTIONARIES_BYTES = 2 * _WRITE_BYTES
 _ID_BYTES = 256
 _OVERHEAD_BYTES = 2048
 _IDS_PER_REQUEST = 1000
 _POLL_S = 0.2
+
+
+@dataclass(slots=True)
+class _Failures:
+    """Those between two flushes. Every flush that was waiting for them reports them."""
+
+    count: int = 0
+    first: FirthError | None = None
 
 
 class Writer:
@@ -39,8 +54,8 @@ class Writer:
         self._room = threading.Condition()
         self._bytes = 0
         self._last: Future[Receipt] | None = None
-        self._failures = 0
-        self._first_failure: FirthError | None = None
+        self._failures = _Failures()
+        self._process = os.getpid()
         self._closed = False
         self._pipeline = Pipeline(table)
         atexit.register(self.close)
@@ -52,15 +67,17 @@ class Writer:
 
     def next_id(self) -> str:
         """A write ID that has never been used."""
+        self._require_own_process()
         with self._room:
             return f"{self._id_prefix}{next(self._numbers)}"
 
     def write(self, rows: Rows, id: str | None = None) -> Future[Receipt]:
         """Sends a dict, dicts, an Arrow table or batch, or a pandas or Polars frame as one write.
 
-        Blocks while too much is in flight. Arrow data is not copied, and must not change until the
-        future is done. Callbacks on the future must not block.
+        The rows are copied before this returns. It blocks while too much is in flight. Callbacks on
+        the future must not block.
         """
+        self._require_own_process()
         write_id = self.next_id() if id is None else id
         if not 0 < len(write_id.encode()) <= _ID_BYTES:
             raise invalid(f"A write ID takes 1 to {_ID_BYTES} bytes")
@@ -100,34 +117,47 @@ class Writer:
 
     def flush(self) -> None:
         """Waits for every earlier write to end, and raises if any failed since the last flush."""
-        if self._pipeline.is_current_thread():
-            raise RuntimeError("A callback cannot wait for the writes of its own thread")
+        self._require_free_to_wait()
+        failures = self._failures
         if last := self._last:
             wait([last])
         with self._room:
-            first, count = self._first_failure, self._failures
-            self._first_failure, self._failures = None, 0
+            first, count = failures.first, failures.count
+            if first and self._failures is failures:
+                self._failures = _Failures()
         if first:
             lead = "A write failed" if count == 1 else f"{count} writes failed. The first"
             raise FirthError(first.code, f"{lead}: {first}", first.retry) from first
 
     def close(self) -> None:
         """Refuses new writes, does what `flush` does, and disconnects. Exiting does it too."""
+        if os.getpid() != self._process:
+            # A forked child has no writes here, and the connection is its parent's.
+            return
+        self._require_free_to_wait()
         with self._room:
-            was_closed, self._closed = self._closed, True
+            self._closed = True
             self._room.notify_all()
-        if not was_closed:
+        try:
+            self.flush()
+        finally:
             atexit.unregister(self.close)
-            try:
-                self.flush()
-            finally:
-                self._pipeline.close()
+            self._pipeline.close()
 
     def __enter__(self) -> Self:
         return self
 
     def __exit__(self, *failure: object) -> None:
         self.close()
+
+    def _require_own_process(self) -> None:
+        if os.getpid() != self._process:
+            raise RuntimeError("A writer cannot be used after a fork. Make a Client in the child")
+
+    def _require_free_to_wait(self) -> None:
+        self._require_own_process()
+        if self._pipeline.is_current_thread():
+            raise RuntimeError("A callback cannot wait for the writes of its own thread")
 
     def _convert(self, dicts: list[Any]) -> pa.Table:
         try:
@@ -140,19 +170,15 @@ class Writer:
         self, write_id: str, table: pa.Table, from_dicts: bool, result: Future[Receipt]
     ) -> None:
         batches = table.combine_chunks().to_batches()
-        size = sum(map(pa.ipc.get_record_batch_size, batches))
-        if size > _WRITE_BYTES:
+        row_bytes = sum(map(pa.ipc.get_record_batch_size, batches))
+        # Arrow data may share its memory with a frame or an array that the caller goes on changing.
+        copy = _messages.serialized(batches[0]) if row_bytes <= _WRITE_BYTES else None
+        if copy is None or copy.size > _WITH_DICTIONARIES_BYTES:
             raise FirthError(
                 "too_large", f"A write may hold {_WRITE_BYTES} bytes. Split it, or use an import"
             )
-        size += _OVERHEAD_BYTES
-        write = Write(
-            write_id,
-            batches[0],
-            size - _OVERHEAD_BYTES,
-            from_dicts,
-            lambda outcome: self._end(write_id, size, result, outcome),
-        )
+        batch = pa.ipc.open_stream(copy).read_next_batch()
+        size = copy.size + _OVERHEAD_BYTES
         with self._room:
             while not self._closed and self._bytes and self._bytes + size > self._max_bytes:
                 if self._pipeline.is_current_thread():
@@ -162,7 +188,8 @@ class Writer:
                 raise RuntimeError("The writer is closed")
             self._bytes += size
             self._last = result
-            self._pipeline.submit(write)
+            end = functools.partial(self._end, write_id, size, result)
+            self._pipeline.submit(Write(write_id, batch, row_bytes, from_dicts, end))
 
     def _end(
         self, write_id: str, size: int, result: Future[Receipt], outcome: Receipt | FirthError
@@ -172,12 +199,16 @@ class Writer:
             self._room.notify_all()
             if isinstance(outcome, FirthError):
                 outcome = FirthError(outcome.code, f"Write {write_id}: {outcome}", outcome.retry)
-                self._failures += 1
-                self._first_failure = self._first_failure or outcome
-        if isinstance(outcome, FirthError):
-            result.set_exception(outcome)
-        else:
-            result.set_result(outcome)
+                self._failures.count += 1
+                self._failures.first = self._failures.first or outcome
+        try:
+            if isinstance(outcome, FirthError):
+                result.set_exception(outcome)
+            else:
+                result.set_result(outcome)
+        except BaseException:
+            # A future lets a callback's SystemExit through, which must not end other writes.
+            logging.getLogger("firth").exception("A callback of write %s failed", write_id)
 
 
 def _spelled(key: Any) -> str:

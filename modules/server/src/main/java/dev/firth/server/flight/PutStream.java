@@ -1,5 +1,6 @@
 package dev.firth.server.flight;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.firth.rows.BucketRows;
@@ -125,13 +126,27 @@ final class PutStream extends ServerCall.Listener<byte[]> {
   }
 
   private void takeSchema(Data data, TableName name) {
-    if (schemaMessage != null) {
+    if (schemaMessage != null && notes == null) {
       throw new FirthException(
           ErrorCode.INVALID, "A stream has one schema; open another for a new one");
     }
     schemaMessage = ByteBuffer.allocate(data.header().remaining()).put(data.header()).flip();
     inbox.keep(schemaMessage.capacity());
-    then(intake.targets().fresh(name), this::bind, this::fail);
+    if (reader != null) {
+      bind(reader.target());
+      return;
+    }
+    String uuid = notes == null ? "" : UTF_8.decode(data.metadata()).toString();
+    then(
+        intake.targets().fresh(name),
+        target -> {
+          if (uuid.isEmpty() || uuid.equals(target.table().ref().uuid().toString())) {
+            bind(target);
+          } else {
+            fail(tableChanged());
+          }
+        },
+        this::fail);
   }
 
   private void takeDictionary(Data data) {

@@ -1,0 +1,152 @@
+"""Every write of the Python client ends, and its end tells the truth."""
+
+import os
+import sys
+import threading
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any
+
+import pyarrow as pa
+import pytest
+
+import firth
+from dev_cluster import DevCluster, eventually
+from firth._cluster import Cluster
+from firth._stream import Stream
+
+EVENTS = pa.schema([("robot", pa.string()), ("n", pa.int64())])
+ROW = {"robot": "r", "n": 1}
+
+
+@pytest.fixture
+def client(cluster: DevCluster, table: str) -> Iterator[firth.Client]:
+    with firth.Client(cluster.url) as opened:
+        opened.create_table(table, EVENTS, key="robot", buckets=1)
+        yield opened
+
+
+class Gate:
+    """Holds back the opening of streams, as a slow link would, and counts them."""
+
+    def __init__(self, monkeypatch: pytest.MonkeyPatch) -> None:
+        self.reached, self.opened = threading.Event(), threading.Event()
+        self.streams = 0
+        upgrade = Cluster.upgrade
+
+        def held(*arguments: Any) -> Any:
+            self.streams += 1
+            self.reached.set()
+            self.opened.wait()
+            return upgrade(*arguments)
+
+        monkeypatch.setattr(Cluster, "upgrade", held)
+
+
+@pytest.fixture
+def gate(monkeypatch: pytest.MonkeyPatch, client: firth.Client) -> Iterator[Gate]:
+    made = Gate(monkeypatch)
+    yield made
+    made.opened.set()
+
+
+def test_every_close_waits_and_reports(
+    client: firth.Client, table: str, gate: Gate, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    writer = client.writer(table)
+    writer.write(pa.table({"robot": ["r"], "n": ["one"]}))
+    waiting: list[object] = []
+    wait = firth._writer.wait  # type: ignore[attr-defined]
+
+    def counted(futures: Any) -> None:
+        waiting.append(futures)
+        wait(futures)
+
+    monkeypatch.setattr("firth._writer.wait", counted)
+    with ThreadPoolExecutor(3) as threads:
+        closes = [threads.submit(c) for c in (writer.close, client.close, client.close)]
+        eventually(lambda: len(waiting) + sum(c.done() for c in closes) == 3 or None, "the closes")
+        gate.opened.set()
+
+    assert all(isinstance(close.exception(), firth.FirthError) for close in closes)
+
+
+def test_a_stream_does_not_open_on_a_new_table_of_the_name(
+    client: firth.Client, table: str, gate: Gate
+) -> None:
+    writer = client.writer(table)
+    writer.write(ROW)
+    gate.reached.wait()
+    client.drop_table(table)
+    client.create_table(table, EVENTS, key="robot", buckets=1)
+    gate.opened.set()
+
+    with pytest.raises(firth.FirthError) as failure:
+        writer.close()
+    assert failure.value.code == "stale_table"
+
+
+def test_writes_of_changing_types_share_a_stream(
+    cluster: DevCluster, client: firth.Client, table: str, gate: Gate
+) -> None:
+    writer = client.writer(table)
+    kinds = [pa.int64(), pa.float64(), pa.dictionary(pa.int32(), pa.int64())]
+    for n in range(30):
+        numbers = pa.array([n]).dictionary_encode() if n % 3 == 2 else pa.array([n], kinds[n % 3])
+        last = writer.write(pa.table({"robot": ["r"], "n": numbers}))
+    gate.opened.set()
+    writer.wait_visible(last)
+
+    assert gate.streams < 15
+    assert cluster.read(table, 0).sort_by("_offset")["n"].to_pylist() == list(range(30))
+
+
+def test_a_callback_that_exits_harms_no_write(client: firth.Client, table: str, gate: Gate) -> None:
+    writer = client.writer(table)
+    writer.write(ROW).add_done_callback(lambda _: sys.exit(1))
+    second = writer.write(ROW)
+    gate.opened.set()
+
+    assert second.result(30).parts[0].offset == 1
+
+
+@pytest.mark.filterwarnings("ignore:.*fork")
+def test_a_forked_child_is_refused_its_parents_writer(client: firth.Client, table: str) -> None:
+    writer = client.writer(table)
+
+    if (child := os.fork()) == 0:
+        try:
+            writer.write(ROW, id="child:1")
+        except RuntimeError:
+            writer.close()
+            os._exit(0)
+        finally:
+            os._exit(1)
+
+    assert os.waitpid(child, 0)[1] == 0
+
+
+def test_a_refused_token_does_not_deny_a_write_whose_answer_was_lost(
+    cluster: DevCluster, client: firth.Client, table: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    token = ["good"]
+    writer = firth.Client(cluster.url, token=lambda: token[0]).writer(table)
+    read = Stream._read
+
+    def lose_the_acknowledgement(stream: Stream, *arguments: Any) -> None:
+        def deliver(source: Stream, answer: Any, onward: Any = stream._deliver) -> None:
+            if isinstance(answer, dict) and "parts" in answer:
+                token[0] = "no good"
+                raise ConnectionResetError
+            onward(source, answer)
+
+        stream._deliver = deliver
+        read(stream, *arguments)
+
+    monkeypatch.setattr(Stream, "_read", lose_the_acknowledgement)
+    writer.write(ROW)
+
+    with pytest.raises(firth.FirthError, match="may have been written") as failure:
+        writer.close()
+    assert failure.value.retry
+    assert cluster.read(table, 1).num_rows == 1
