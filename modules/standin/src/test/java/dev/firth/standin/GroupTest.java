@@ -2,10 +2,10 @@ package dev.firth.standin;
 
 import static dev.firth.standin.Stores.body;
 import static dev.firth.standin.Stores.text;
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.firth.runtime.Json;
 import dev.firth.store.Listed;
 import dev.firth.store.PutResult;
 import dev.firth.store.StoreException;
@@ -14,6 +14,8 @@ import dev.firth.store.s3.S3Store;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -151,7 +153,6 @@ class GroupTest {
     running.remove(0).close();
     try (S3Store direct = Stores.client(running.get(1))) {
       direct.put(keyOn(1), body("fence")).join();
-      awaitReportOf1To2();
       running.remove(1).close();
       running.remove(2).close();
       var _ = restart(0, "p0");
@@ -176,9 +177,48 @@ class GroupTest {
   void aProcessThatReturnsWithAnOldCopyOfItsDiskRefusesToServe() throws Exception {
     copyDisk("p1", "old");
     store.put(keyOn(1), body("fence")).join();
-    awaitReportOf1To2();
     running.remove(1).close();
     assertThatThrownBy(restart(1, "old")::join).hasMessageContaining("stale");
+  }
+
+  @Test
+  void aSilentWitnessDoesNotKeepTheOtherIgnorant() throws Exception {
+    running.remove(2).close();
+    try (var _ = new ServerSocket(peers.get(2).getPort(), 50, InetAddress.getLoopbackAddress())) {
+      store.put(keyOn(0), body("one")).join();
+      copyDisk("p0", "old");
+      store.put(keyOn(0), body("two")).get(5, TimeUnit.SECONDS);
+      running.remove(0).close();
+    }
+    var _ = restart(2, "p2");
+    assertThatThrownBy(restart(0, "old")::join).hasMessageContaining("stale");
+  }
+
+  @Test
+  void aWriteIsNeitherAnsweredNorSeenUntilAWitnessKnowsOfIt() throws Exception {
+    running.remove(1).close();
+    running.remove(2).close();
+    CompletableFuture<?> put = store.put(keyOn(0), body("one"));
+    assertThatThrownBy(() -> put.get(1500, TimeUnit.MILLISECONDS)).isNotNull();
+    assertThat(text(store, keyOn(0))).isEmpty();
+    var _ = restart(1, "p1");
+    Stores.eventually(() -> text(store, keyOn(0)).isPresent());
+  }
+
+  @Test
+  void aRefusedDiskKeepsTheFilesThatItsJournalDoesNotName() throws Exception {
+    store.put(keyOn(1), body("one")).join();
+    copyDisk("p1", "old");
+    store.put(nameOn(1, "later-%d"), body("two")).join();
+    running.remove(1).close();
+    copyDisk("p1", "right");
+    copyJournal("old", "p1");
+    assertThatThrownBy(restart(1, "p1")::join).hasMessageContaining("stale");
+    running.remove(1).close();
+
+    copyJournal("right", "p1");
+    restart(1, "p1").join();
+    Stores.eventually(() -> text(store, nameOn(1, "later-%d")).equals(Optional.of("two")));
   }
 
   /** The pause is longer than a connection between two processes may lie unused. */
@@ -214,10 +254,10 @@ class GroupTest {
     }
   }
 
-  private void awaitReportOf1To2() throws Exception {
-    Path witness = directory.resolve("p2/witness.json");
-    Stores.eventually(
-        () -> Json.MAPPER.readTree(witness.toFile()).at("/claims/1/sequence").asLong() > 0);
+  private void copyJournal(String from, String to) throws IOException {
+    for (String file : List.of("journal/0", "confirmed")) {
+      Files.copy(directory.resolve(from, file), directory.resolve(to, file), REPLACE_EXISTING);
+    }
   }
 
   private boolean survivesLossOfFront(String key) throws IOException {

@@ -4,8 +4,10 @@ import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeSet;
@@ -41,6 +43,7 @@ final class BodyFiles {
       new TreeSet<>(Comparator.comparingLong(Spare::capacity).thenComparingLong(Spare::id));
   private final SequencedSet<Spare> sparesByAge = new LinkedHashSet<>();
   private final Slabs slabs;
+  private final List<Path> leftovers = new ArrayList<>();
   private long spareBytes;
 
   BodyFiles(Path root, Executor blocking) throws IOException {
@@ -55,8 +58,8 @@ final class BodyFiles {
     spareLimitBytes = Math.min(MAX_SPARE_BYTES, Files.getFileStore(root).getUsableSpace() / 8);
   }
 
-  /** Deletes what a crash left behind, and fails if a file that is needed has gone. */
-  void keepOnly(Set<Long> needed) throws IOException {
+  /** Fails if a file that is needed has gone, and notes what a crash has left behind. */
+  void survey(Set<Long> needed) throws IOException {
     int found = 0;
     for (int folder = 0; folder < FOLDERS; folder++) {
       try (DirectoryStream<Path> files = Files.newDirectoryStream(folder(folder))) {
@@ -66,7 +69,7 @@ final class BodyFiles {
           if (needed.contains(id)) {
             found++;
           } else {
-            Files.delete(file);
+            leftovers.add(file);
           }
         }
       }
@@ -74,6 +77,13 @@ final class BodyFiles {
     if (found < needed.size()) {
       throw new IOException((needed.size() - found) + " objects' files are missing from " + root);
     }
+  }
+
+  void deleteLeftovers() throws IOException {
+    for (Path file : leftovers) {
+      Files.delete(file);
+    }
+    leftovers.clear();
   }
 
   CompletableFuture<?> reserve(long bytes) {

@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -28,7 +29,9 @@ import org.slf4j.LoggerFactory;
  * A durable, sorted map from names to entries, in one folder.
  *
  * <p>One thread runs all transactions, a batch to each fsync. Nothing is readable, and no
- * transaction is answered (not even one that was refused), until what it saw is durable.
+ * transaction is answered (not even one that was refused), until what it saw is durable and
+ * confirmed. A confirmed frame is noted apart from the journal, so that its loss cannot pass for a
+ * write that a crash cut short.
  */
 public final class Disk implements AutoCloseable {
   /** The order of names' UTF-8 bytes, which is the order of an S3 list. */
@@ -36,6 +39,7 @@ public final class Disk implements AutoCloseable {
 
   private static final Logger LOG = LoggerFactory.getLogger(Disk.class);
   private static final int BLOCKING_THREADS = 32;
+  private static final long RETRY_MS = 200;
 
   /** The queue is bounded by the connections, which each have one request at a time. */
   private final BlockingQueue<Transaction> queue = new LinkedBlockingQueue<>();
@@ -47,9 +51,19 @@ public final class Disk implements AutoCloseable {
   private final FileChannel lock;
   private final BodyFiles bodies;
   private final Journal journal;
+  private final SequenceFile confirmed;
   private final Thread writer;
+  private volatile Confirmation confirmation = _ -> {};
   private volatile boolean closed;
-  private @Nullable IOException broken;
+
+  /** Changes whose append failed. The journal may name their files until its end is dropped. */
+  private List<Change> torn = List.of();
+
+  /** Someone who notes how far the journal has got, before that is answered. */
+  public interface Confirmation {
+    /** Throws if the number has not been noted yet. It is then asked again. */
+    void await(long sequence) throws IOException, InterruptedException;
+  }
 
   private static final class Transaction {
     final Consumer<Batch> work;
@@ -70,22 +84,32 @@ public final class Disk implements AutoCloseable {
       if (lock.tryLock() == null) {
         throw new IOException("Another store is using " + folder);
       }
-      if (Files.exists(folder.resolve("bodies")) && !Files.exists(folder.resolve("journal"))) {
-        throw new IOException("The journal is missing from " + folder);
+      if (!Files.exists(folder.resolve("bodies"))) {
+        Journal.create(folder.resolve("journal"));
       }
-      DurableFiles.createDirectories(folder.resolve("journal"));
+      confirmed = new SequenceFile(folder.resolve("confirmed"));
       bodies = new BodyFiles(folder.resolve("bodies"), blocking);
-      journal = new Journal(folder.resolve("journal"), bodies, index, blocking);
-      bodies.keepOnly(
+      journal = new Journal(folder.resolve("journal"), confirmed.value(), bodies, index, blocking);
+      bodies.survey(
           index.values().stream()
               .flatMap(entry -> entry.files().stream())
               .map(file -> file.id)
               .collect(Collectors.toSet()));
+      confirmed.raise(journal.sequence());
     } catch (IOException | RuntimeException e) {
       lock.close();
       throw e;
     }
     writer = Thread.ofPlatform().name("journal").daemon().start(this::writeUntilClosed);
+  }
+
+  /**
+   * Call once the disk is known not to be stale. Until then its files that the journal does not
+   * name may be the only copies of later objects.
+   */
+  public void accept(Confirmation confirmation) throws IOException {
+    this.confirmation = confirmation;
+    bodies.deleteLeftovers();
   }
 
   /** The entries, for their descriptions. To read one's bytes, {@link #open} it. */
@@ -154,7 +178,7 @@ public final class Disk implements AutoCloseable {
     }
   }
 
-  private void run(List<Transaction> transactions) {
+  private void run(List<Transaction> transactions) throws InterruptedException {
     Batch batch = new Batch(index);
     for (Transaction transaction : transactions) {
       try {
@@ -163,34 +187,71 @@ public final class Disk implements AutoCloseable {
         transaction.refusal = e;
       }
     }
-    if (broken == null && !batch.changes.isEmpty()) {
-      persist(batch.changes);
+    try {
+      if (!batch.changes.isEmpty()) {
+        persist(batch.changes);
+      }
+    } catch (IOException e) {
+      fail(transactions, e);
+      return;
     }
     for (Transaction transaction : transactions) {
-      Exception failure = broken != null ? broken : transaction.refusal;
-      if (failure == null) {
+      if (transaction.refusal == null) {
         transaction.done.complete(null);
       } else {
-        transaction.done.completeExceptionally(failure);
+        transaction.done.completeExceptionally(transaction.refusal);
       }
     }
   }
 
-  private void persist(List<Change> changes) {
-    // Held first: if the append fails, the journal may yet name these files after a restart.
+  private void persist(List<Change> changes) throws IOException, InterruptedException {
+    if (!torn.isEmpty()) {
+      journal.dropTornEnd();
+      torn.stream().map(Change::entry).filter(Objects::nonNull).forEach(Entry::release);
+      torn = List.of();
+    }
     for (Change change : changes) {
       if (change.entry() != null && !change.entry().tryRetain()) {
         throw new IllegalStateException(change.name() + " was released before its commit");
       }
     }
+    torn = changes;
+    journal.append(changes);
+    torn = List.of();
+    confirm();
+    changes.forEach(this::apply);
     try {
-      journal.append(changes);
-      changes.forEach(this::apply);
       journal.maybeCompact();
     } catch (IOException e) {
-      LOG.error("The journal failed. The store takes no more writes until it is restarted.", e);
-      broken = e;
+      LOG.warn("Could not begin to compact the journal", e);
     }
+  }
+
+  /** The last frame is durable and cannot be taken back, so later work is refused meanwhile. */
+  private void confirm() throws IOException, InterruptedException {
+    while (true) {
+      try {
+        confirmation.await(journal.sequence());
+        confirmed.raise(journal.sequence());
+        return;
+      } catch (IOException e) {
+        if (closed) {
+          throw e;
+        }
+        List<Transaction> waiting = new ArrayList<>();
+        queue.drainTo(waiting);
+        fail(waiting, e);
+        Thread.sleep(RETRY_MS);
+      }
+    }
+  }
+
+  private static void fail(List<Transaction> transactions, IOException cause) {
+    if (!transactions.isEmpty()) {
+      LOG.error("{} writes failed: {}", transactions.size(), cause.toString());
+    }
+    transactions.forEach(
+        transaction -> transaction.done.completeExceptionally(new WriteFailedException(cause)));
   }
 
   private void apply(Change change) {

@@ -14,7 +14,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +26,10 @@ record Frame(long sequence, List<Change> changes) {
   private static final int HEADER_BYTES = 12;
   private static final ValueLayout.OfInt INT =
       ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
+
+  interface Reader {
+    void read(Frame frame) throws IOException;
+  }
 
   ByteBuffer encode() throws IOException {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream(512);
@@ -48,13 +51,13 @@ record Frame(long sequence, List<Change> changes) {
    * Reads a file's frames, and returns where the last one ends. Each was synced before the next was
    * begun, so a broken frame with a whole one after it is damage, and not a torn write.
    */
-  static long readAll(Path file, BodyFiles bodies, Consumer<Frame> reader) throws IOException {
+  static long readAll(Path file, BodyFiles bodies, Reader reader) throws IOException {
     try (Arena arena = Arena.ofConfined();
         FileChannel channel = FileChannel.open(file)) {
       MemorySegment data = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
       long end = 0;
       for (byte[] payload = payloadAt(data, 0); payload != null; payload = payloadAt(data, end)) {
-        reader.accept(decode(payload, bodies));
+        reader.read(decode(payload, bodies));
         end += HEADER_BYTES + payload.length;
       }
       for (long at = end + 1; at < data.byteSize(); at++) {

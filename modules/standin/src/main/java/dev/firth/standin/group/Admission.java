@@ -27,8 +27,8 @@ import org.slf4j.LoggerFactory;
  * Keeps a process from serving with an empty or stale disk, whose false 404s would undo fences.
  *
  * <p>A new disk must be accepted by every other process, and they all remember it. A process then
- * tells the next two, its witnesses, how far its journal has got. After a restart it needs both to
- * accept it: either may have been down for a while, and then knows less than the other.
+ * tells the next two, its witnesses, how far its journal has got, and answers a write only when one
+ * of them knows of it. After a restart it needs both to accept it, as either may be that one.
  */
 public final class Admission implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Admission.class);
@@ -36,8 +36,7 @@ public final class Admission implements AutoCloseable {
   private static final String FILE = "identity.json";
   private static final String TOGETHER = " processes, together ";
   private static final int WITNESSES = 2;
-  private static final long RETRY_MS = 200;
-  private static final long REPORT_MS = 1_000;
+  static final long RETRY_MS = 200;
   private static final int ROUNDS_PER_NOTICE = 50;
 
   private record Identity(int version, String disk, int process, String layout, boolean joined) {}
@@ -47,6 +46,7 @@ public final class Admission implements AutoCloseable {
   private final Path file;
   private final Identity identity;
   private final Group.Call<Witness.Claim, Witness.Verdict> judge;
+  private final Reports reports = new Reports();
   private final CompletableFuture<Void> admitted = new CompletableFuture<>();
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
 
@@ -69,7 +69,7 @@ public final class Admission implements AutoCloseable {
           "%s belongs to process %d of %s, not to process %d of %s"
               .formatted(folder, identity.process(), identity.layout(), group.self(), layout));
     }
-    Witness witness = new Witness(folder.resolve("witness.json"), layout);
+    Witness witness = new Witness(folder, layout);
     judge =
         group.define(
             "judge",
@@ -95,8 +95,9 @@ public final class Admission implements AutoCloseable {
         () -> {
           try {
             join();
+            disk.accept(group.size() > 1 ? reports : _ -> {});
+            next(WITNESSES).forEach(witness -> threads.execute(() -> report(witness)));
             admitted.complete(null);
-            report();
           } catch (IOException e) {
             admitted.completeExceptionally(e);
           } catch (InterruptedException e) {
@@ -129,7 +130,7 @@ public final class Admission implements AutoCloseable {
     List<Integer> waiting = next(identity.joined() ? WITNESSES : group.size());
 
     for (int round = 1; ; round++) {
-      waiting = silent(waiting);
+      waiting = silent(waiting, disk.sequence());
       if (waiting.isEmpty()) {
         break;
       }
@@ -141,27 +142,22 @@ public final class Admission implements AutoCloseable {
     save(new Identity(VERSION, identity.disk(), identity.process(), identity.layout(), true));
   }
 
-  private void report() throws InterruptedException {
-    long reported = -1;
-    while (group.size() > 1) {
-      Thread.sleep(REPORT_MS);
-      long sequence = disk.sequence();
-      try {
-        if (sequence != reported && silent(next(WITNESSES)).isEmpty()) {
-          reported = sequence;
-        }
-      } catch (IOException e) {
-        contradicted = true;
-        LOG.error("{}", e.getMessage());
-        return;
-      }
+  private void report(int witness) {
+    try {
+      reports.inform(sequence -> silent(List.of(witness), sequence).isEmpty());
+    } catch (IOException e) {
+      contradicted = true;
+      LOG.error("{}", e.getMessage());
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
     }
   }
 
   /** Puts this disk's claim to some processes, and returns those that did not answer. */
-  private List<Integer> silent(List<Integer> processes) throws IOException, InterruptedException {
+  private List<Integer> silent(List<Integer> processes, long sequence)
+      throws IOException, InterruptedException {
     Witness.Claim claim =
-        new Witness.Claim(group.self(), identity.disk(), disk.sequence(), identity.layout());
+        new Witness.Claim(group.self(), identity.disk(), sequence, identity.layout());
     Map<Integer, CompletableFuture<Witness.Verdict>> verdicts = new TreeMap<>();
     processes.forEach(process -> verdicts.put(process, group.ask(process, judge, claim)));
     List<Integer> silent = new ArrayList<>();

@@ -2,9 +2,11 @@ package dev.firth.standin.group;
 
 import dev.firth.runtime.Json;
 import dev.firth.standin.disk.DurableFiles;
+import dev.firth.standin.disk.SequenceFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -17,21 +19,23 @@ final class Witness {
   /** Holds an objection if the claim contradicts an earlier one. */
   record Verdict(@Nullable String objection) {}
 
+  /** Each disk's first claim. How far it has got since is in a file of its own. */
   private record Memory(int version, Map<Integer, Claim> claims) {}
 
   private final Path file;
   private final String layout;
   private final Map<Integer, Claim> claims = new TreeMap<>();
+  private final Map<Integer, SequenceFile> progress = new HashMap<>();
 
-  Witness(Path file, String layout) throws IOException {
-    this.file = file;
+  Witness(Path folder, String layout) throws IOException {
+    this.file = folder.resolve("witness.json");
     this.layout = layout;
     if (Files.exists(file)) {
       claims.putAll(Json.read(Files.readAllBytes(file), Memory.class).claims());
     }
   }
 
-  /** Judges the claim of a process that is starting, and remembers it if it stands. */
+  /** Judges a claim, and remembers it if it stands. */
   synchronized Verdict judge(Claim claim) throws IOException {
     Claim known = claims.getOrDefault(claim.process(), claim);
     if (!claim.layout().equals(layout)) {
@@ -40,17 +44,29 @@ final class Witness {
     if (!claim.disk().equals(known.disk())) {
       return new Verdict("this is not the disk that holds this process's keys");
     }
-    if (claim.sequence() < known.sequence()) {
+    SequenceFile since = progress(claim.process());
+    long reached = Math.max(known.sequence(), since.value());
+    if (claim.sequence() < reached) {
       return new Verdict(
           "the disk is stale: it ends at change %d, and had reached %d"
-              .formatted(claim.sequence(), known.sequence()));
+              .formatted(claim.sequence(), reached));
     }
-    if (!claim.equals(claims.get(claim.process()))) {
+    if (!claims.containsKey(claim.process())) {
       Map<Integer, Claim> next = new TreeMap<>(claims);
       next.put(claim.process(), claim);
       DurableFiles.replace(file, Json.write(new Memory(1, next)));
       claims.put(claim.process(), claim);
     }
+    since.raise(claim.sequence());
     return new Verdict(null);
+  }
+
+  private SequenceFile progress(int process) throws IOException {
+    SequenceFile found = progress.get(process);
+    if (found == null) {
+      found = new SequenceFile(file.resolveSibling("witnessed-" + process));
+      progress.put(process, found);
+    }
+    return found;
   }
 }

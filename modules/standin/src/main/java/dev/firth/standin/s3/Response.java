@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
 import dev.firth.standin.bucket.S3Error;
+import dev.firth.standin.disk.WriteFailedException;
 import dev.firth.store.StoreException;
 import dev.firth.store.s3.Xml;
 import dev.firth.wire.FirthException;
@@ -46,6 +47,7 @@ final class Response {
         switch (Futures.cause(failure)) {
           case S3Error known -> known;
           case StoreException peer -> S3Error.unavailable(String.valueOf(peer.getMessage()));
+          case WriteFailedException disk -> S3Error.unavailable(String.valueOf(disk.getMessage()));
           case FirthException json -> S3Error.invalid(String.valueOf(json.getMessage()));
           case Throwable other -> {
             LOG.error("A request failed", other);

@@ -27,12 +27,14 @@ class DiskTest {
       put(disk, "kept", "one");
     }
     int before = (int) Files.size(journal);
+    byte[] confirmedBefore = Files.readAllBytes(folder.resolve("confirmed"));
     try (Disk disk = new Disk(folder)) {
       put(disk, "torn", "two");
     }
     byte[] whole = Files.readAllBytes(journal);
     for (int cut = before; cut < whole.length; cut += 7) {
       Files.write(journal, Arrays.copyOf(whole, cut));
+      Files.write(folder.resolve("confirmed"), confirmedBefore);
       try (Disk disk = new Disk(folder)) {
         put(disk, "next", "three");
       }
