@@ -71,16 +71,12 @@ public final class FirthClient implements AutoCloseable {
     outbox.flush();
   }
 
-  /** Refuses new writes, does what {@link #flush} does, and disconnects. */
+  /**
+   * Refuses new writes, does what {@link #flush} does, and disconnects. A call that comes
+   * meanwhile, as from a shutdown hook, waits and fails with that one.
+   */
   @Override
   public void close() {
-    if (outbox.refuseNewWrites()) {
-      try {
-        outbox.flush();
-      } finally {
-        outbox.disconnect();
-        afterClose.accept(this);
-      }
-    }
+    outbox.close(() -> afterClose.accept(this));
   }
 }

@@ -5,6 +5,7 @@ import dev.firth.client.stream.Session;
 import dev.firth.client.stream.Write;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
+import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
 
 /** Where a client's callers hand writes to its I/O thread, and wait for room or for the end. */
@@ -13,8 +14,14 @@ final class Outbox {
   private final long maxBytes;
   private long bytes;
   private boolean closed;
-  private long failures;
-  private @Nullable FirthException firstFailure;
+  private boolean disconnected;
+  private Failures failures = new Failures();
+
+  /** Those between two flushes. Every flush that was waiting for them reports them. */
+  private static final class Failures {
+    long count;
+    @Nullable FirthException first;
+  }
 
   Outbox(Session session, long maxBytes) {
     this.session = session;
@@ -40,47 +47,66 @@ final class Outbox {
   /** Called once for each submitted write, before its future completes. */
   synchronized void ended(long writeBytes, @Nullable FirthException failure) {
     bytes -= writeBytes;
-    if (failure != null && failures++ == 0) {
-      firstFailure = failure;
+    if (failure != null && failures.count++ == 0) {
+      failures.first = failure;
     }
     notifyAll();
   }
 
   void flush() {
-    if (IoThread.isCurrent()) {
-      throw new IllegalStateException("A callback cannot wait for the writes of its own thread");
+    requireFreeToWait();
+    Failures since;
+    CountDownLatch settled;
+    synchronized (this) {
+      since = failures;
+      // Asked under the lock, so that the session's thread cannot have been stopped by a close.
+      settled = bytes > 0 && !disconnected ? session.settled() : new CountDownLatch(0);
     }
-    if (busy()) {
-      Waits.interruptibly(session.settled()::await);
-    }
-    reportFailures();
+    Waits.interruptibly(settled::await);
+    report(since);
   }
 
-  /** Whether this call was the first. */
-  synchronized boolean refuseNewWrites() {
-    boolean wasOpen = !closed;
-    closed = true;
-    notifyAll();
-    return wasOpen;
+  /** Refuses new writes and flushes. The first call to be done with that disconnects. */
+  void close(Runnable afterwards) {
+    requireFreeToWait();
+    synchronized (this) {
+      closed = true;
+      notifyAll();
+    }
+    try {
+      flush();
+    } finally {
+      if (disconnect()) {
+        afterwards.run();
+      }
+    }
   }
 
   void reconnect() {
     session.reconnect();
   }
 
-  void disconnect() {
+  private synchronized boolean disconnect() {
+    if (disconnected) {
+      return false;
+    }
+    disconnected = true;
     session.close();
+    return true;
   }
 
-  private synchronized boolean busy() {
-    return bytes > 0;
+  private static void requireFreeToWait() {
+    if (IoThread.isCurrent()) {
+      throw new IllegalStateException("A callback cannot wait for the writes of its own thread");
+    }
   }
 
-  private synchronized void reportFailures() {
-    FirthException first = firstFailure;
-    long count = failures;
-    firstFailure = null;
-    failures = 0;
+  private synchronized void report(Failures since) {
+    FirthException first = since.first;
+    long count = since.count;
+    if (first != null && failures == since) {
+      failures = new Failures();
+    }
     if (first != null) {
       String lead = count == 1 ? "A write failed: " : count + " writes failed. The first: ";
       throw new FirthException(first.code(), lead + first.getMessage(), first);

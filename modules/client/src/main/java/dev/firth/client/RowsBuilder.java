@@ -3,8 +3,10 @@ package dev.firth.client;
 import dev.firth.client.schema.Misfit;
 import dev.firth.wire.RowOrder;
 import dev.firth.wire.RowWriter;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +16,7 @@ public final class RowsBuilder {
 
   private static final class Bucket {
     final RowWriter out = new RowWriter(FIRST_BYTES);
+    final Set<List<@Nullable Object>> partitions = new HashSet<>();
     int rowCount;
   }
 
@@ -61,6 +64,7 @@ public final class RowsBuilder {
     try {
       layout.encoder().writeFields(values, bucket.out);
       Rows.checkSize((long) bytes + bucket.out.size() - start);
+      layout.partitions().admit(bucket.out.bytes().position(start), bucket.partitions);
     } catch (RuntimeException e) {
       bucket.out.truncate(start);
       throw e;

@@ -2,19 +2,17 @@ package dev.firth.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.firth.client.schema.Misfit;
+import dev.firth.client.schema.Partitions;
 import dev.firth.client.schema.RowScanner;
 import dev.firth.client.schema.StructEncoder;
 import dev.firth.wire.BucketHash;
-import dev.firth.wire.Counts;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.RowWriter;
 import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
-import java.math.BigInteger;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +32,7 @@ public final class TableLayout {
   private final List<String> columns;
   private final List<JsonNode> fields = new ArrayList<>();
   private final StructEncoder encoder;
+  private final Partitions partitions;
   private final int keyPlace;
   private final String keyType;
 
@@ -48,7 +47,8 @@ public final class TableLayout {
     encoder = new StructEncoder(fields);
     List<Integer> ids = fields.stream().map(field -> field.path("id").asInt()).toList();
     keyPlace = ids.indexOf(description.path("key_field_id").asInt());
-    keyType = fields.get(keyPlace).path("type").asText().replaceAll("[(\\[].*", "");
+    keyType = fields.get(keyPlace).path("type").asText();
+    partitions = new Partitions(fields, description.path("partition_spec"));
   }
 
   public TableRef table() {
@@ -81,6 +81,10 @@ public final class TableLayout {
     return encoder;
   }
 
+  Partitions partitions() {
+    return partitions;
+  }
+
   int bucketOfRow(@Nullable Object[] values) {
     return bucketOfKey(values[keyPlace]);
   }
@@ -97,8 +101,8 @@ public final class TableLayout {
     try {
       for (int row = 0; row < rowCount; row++) {
         int start = in.position();
-        ByteBuffer key = RowScanner.next(fields, keyPlace, in).order(ByteOrder.LITTLE_ENDIAN);
-        int bucket = BucketHash.bucket(hash(key), count);
+        ByteBuffer key = RowScanner.next(fields, keyPlace, in);
+        int bucket = BucketHash.bucket(RowScanner.hash(keyType, key), count);
         bytes
             .computeIfAbsent(bucket, unused -> new RowWriter(in.limit() / 2 + 1))
             .putRaw(in, start, in.position() - start);
@@ -118,23 +122,6 @@ public final class TableLayout {
   private int bucketOfKey(@Nullable Object key) {
     RowWriter encoded = new RowWriter(2 * DECIMAL_BYTES);
     encoder.writeField(keyPlace, key, encoded);
-    return BucketHash.bucket(hash(encoded.bytes()), buckets);
-  }
-
-  private int hash(ByteBuffer key) {
-    return switch (keyType) {
-      case "int", "date" -> BucketHash.ofLong(key.getInt());
-      case "string", "binary" -> {
-        int length = Counts.getInt(key);
-        yield BucketHash.ofBytes(key, key.position(), length);
-      }
-      case "uuid", "fixed" -> BucketHash.ofBytes(key, 0, key.limit());
-      case "decimal" -> {
-        ByteBuffer bigEndian = ByteBuffer.allocate(DECIMAL_BYTES);
-        bigEndian.putLong(key.getLong(Long.BYTES)).putLong(key.getLong(0));
-        yield BucketHash.ofDecimal(new BigInteger(bigEndian.array()));
-      }
-      default -> BucketHash.ofLong(key.getLong());
-    };
+    return BucketHash.bucket(RowScanner.hash(keyType, encoded.bytes()), buckets);
   }
 }

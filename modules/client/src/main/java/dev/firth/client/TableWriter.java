@@ -2,6 +2,7 @@ package dev.firth.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.firth.client.net.IoThread;
+import dev.firth.client.schema.Snapshot;
 import dev.firth.client.stream.Splitter;
 import dev.firth.client.stream.Write;
 import dev.firth.wire.Answer;
@@ -11,6 +12,7 @@ import dev.firth.wire.Frames;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -21,7 +23,8 @@ import java.util.concurrent.CompletableFuture;
  * <p>A write is checked whole, and refused with an exception, before any of it is sent. The call
  * blocks while the client has too much in flight. The write is then retried, with the same ID and
  * bytes, until it is durable, refused for good, or {@link ClientSettings#giveUpAfter} has passed.
- * In that last case its code allows a retry, and it may or may not be in the table.
+ * In that last case its code allows a retry, and it may or may not be in the table. A refusal says
+ * if any of the rows were written, or may have been.
  *
  * <p>A bucket's writes are committed, and their futures completed, in the order of the calls.
  * Futures complete on an I/O thread, so what is chained to them must not block.
@@ -64,13 +67,15 @@ public final class TableWriter {
    * refusing one, it asks whether the schema has changed.
    */
   public Rows encode(Iterable<?> rows) {
+    // Any other Iterable may be a view of a cursor, which cannot be read twice.
+    Iterable<?> again = rows instanceof Collection ? rows : Snapshot.ofRows(rows);
     try {
-      return encode(rows, layout());
+      return encode(again, layout());
     } catch (FirthException e) {
       if (e.code() != ErrorCode.INVALID) {
         throw e;
       }
-      return encode(rows, table.reload(api));
+      return encode(again, table.reload(api));
     }
   }
 

@@ -27,6 +27,7 @@ final class FakeCluster implements AutoCloseable {
   final AtomicIntegerArray owners = new AtomicIntegerArray(BUCKETS);
   volatile UUID uuid = UUID.randomUUID();
   volatile String columns = "robot string not null, n long, payload binary";
+  volatile String partitionFields = "";
 
   /** Gives the code with which to refuse a share before its owner sees it, or null. */
   volatile Function<Share, ErrorCode> refusals = share -> null;
@@ -93,8 +94,9 @@ final class FakeCluster implements AutoCloseable {
     }
     String members = nodes.stream().map(n -> "{\"url\": \"" + n.url + "\"}").collect(joining(","));
     return """
-        {"uuid": "%s", "buckets": %d, "key_field_id": 1, "schema": %s, "nodes": [%s]}"""
-        .formatted(uuid, BUCKETS, SchemaText.parse(columns), members);
+        {"uuid": "%s", "buckets": %d, "key_field_id": 1, "schema": %s, "nodes": [%s],
+         "partition_spec": {"fields": [%s]}}"""
+        .formatted(uuid, BUCKETS, SchemaText.parse(columns), members, partitionFields);
   }
 
   @Override

@@ -6,6 +6,7 @@ import dev.firth.rows.Partitioner.Partition;
 import dev.firth.rows.format.Field;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
+import dev.firth.wire.Limits;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.List;
@@ -18,16 +19,9 @@ import org.apache.iceberg.Schema;
  * chunk for every column, and all must be on the store within the 10 s. Safe for any thread.
  */
 public final class PartitionLimits {
-  public static final int PARTITIONS = 10_000;
-
-  /** Partitions times columns, which lowers the limit for tables of over 250 columns. */
-  public static final int COLUMN_CHUNKS = 250 * PARTITIONS;
-
-  /**
-   * A value is copied into its manifest and into every later manifest list. Other engines also put
-   * it in file names, and S3 takes no longer name than this.
-   */
-  public static final int VALUE_BYTES = 1024;
+  public static final int PARTITIONS = Limits.PARTITIONS;
+  public static final int COLUMN_CHUNKS = Limits.COLUMN_CHUNKS;
+  public static final int VALUE_BYTES = Limits.PARTITION_VALUE_BYTES;
 
   private final Field row;
   private final Schema current;
@@ -41,10 +35,7 @@ public final class PartitionLimits {
     this.current = current;
     this.spec = spec;
     this.columns = columns;
-    this.partitions =
-        spec.isPartitioned()
-            ? Math.clamp(COLUMN_CHUNKS / Math.max(1, columns), 1, PARTITIONS)
-            : Integer.MAX_VALUE;
+    this.partitions = spec.isPartitioned() ? Limits.partitions(columns) : Integer.MAX_VALUE;
     this.valuesCanBeLong =
         spec.partitionType().fields().stream()
             .anyMatch(

@@ -18,5 +18,22 @@ public final class Limits {
 
   public static final int BLOCK_BYTES = 256 << 10;
 
+  /** The most partitions that one write may fall in. */
+  public static final int PARTITIONS = 10_000;
+
+  /** Partitions times columns, which lowers that limit for tables of over 250 columns. */
+  public static final int COLUMN_CHUNKS = 250 * PARTITIONS;
+
+  /**
+   * A value is copied into its manifest and into every later manifest list. Other engines also put
+   * it in file names, and S3 takes no longer name than this.
+   */
+  public static final int PARTITION_VALUE_BYTES = 1024;
+
   private Limits() {}
+
+  /** The most partitions in one write to a table that has so many primitive columns. */
+  public static int partitions(int columns) {
+    return Math.max(1, Math.min(COLUMN_CHUNKS / Math.max(1, columns), PARTITIONS));
+  }
 }

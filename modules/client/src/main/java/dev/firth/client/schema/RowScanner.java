@@ -1,15 +1,20 @@
 package dev.firth.client.schema;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.firth.wire.BucketHash;
 import dev.firth.wire.Counts;
+import java.math.BigInteger;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.List;
 
 /** Finds where encoded values end, given their types in Iceberg's JSON. */
 public final class RowScanner {
   private RowScanner() {}
 
-  /** Moves past one row, and gives the bytes of one of its columns, which must be present. */
+  /**
+   * Moves past one row, and gives the bytes of one of its columns, which are none if it is null.
+   */
   public static ByteBuffer next(List<JsonNode> fields, int place, ByteBuffer in) {
     int bitmap = skipBitmap(fields.size(), in);
     ByteBuffer wanted = ByteBuffer.allocate(0);
@@ -20,7 +25,29 @@ public final class RowScanner {
       }
       wanted = i == place ? in.slice(start, in.position() - start) : wanted;
     }
-    return wanted;
+    return wanted.order(ByteOrder.LITTLE_ENDIAN);
+  }
+
+  /** The hash by which Iceberg's {@code bucket} transform places one encoded value. */
+  public static int hash(String type, ByteBuffer value) {
+    if (type.equals("string") || type.equals("binary")) {
+      int length = Counts.getInt(value);
+      return BucketHash.ofBytes(value, value.position(), length);
+    } else if (type.equals("uuid") || type.startsWith("fixed")) {
+      return BucketHash.ofBytes(value, 0, value.limit());
+    } else if (type.startsWith("decimal")) {
+      return BucketHash.ofDecimal(number(value));
+    }
+    return BucketHash.ofLong(value.limit() == Integer.BYTES ? value.getInt() : value.getLong());
+  }
+
+  /** One encoded int or long, or a decimal's unscaled value. */
+  static BigInteger number(ByteBuffer value) {
+    byte[] bigEndian = new byte[value.limit()];
+    for (int i = 0; i < bigEndian.length; i++) {
+      bigEndian[i] = value.get(bigEndian.length - 1 - i);
+    }
+    return new BigInteger(bigEndian);
   }
 
   private static void skip(JsonNode type, ByteBuffer in) {

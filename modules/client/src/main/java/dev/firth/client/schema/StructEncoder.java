@@ -64,11 +64,10 @@ public final class StructEncoder implements Encoder {
     @Nullable Object[] values = new Object[fields.size()];
     if (struct instanceof Map<?, ?> map) {
       map.forEach((name, value) -> put(String.valueOf(name), value, values));
+    } else if (struct instanceof Snapshot.OfRecord copy) {
+      putComponents(copy.type(), copy.values(), values);
     } else if (struct instanceof Record) {
-      for (Component component : COMPONENTS.get(struct.getClass())) {
-        String name = places.containsKey(component.name) ? component.name : component.snakeName;
-        put(name, read(component, struct), values);
-      }
+      putComponents(struct.getClass(), componentsOf(struct), values);
     } else {
       throw Misfit.wrongType("a Map or a record", struct);
     }
@@ -95,6 +94,22 @@ public final class StructEncoder implements Encoder {
       field.encoder().write(value, out);
     } catch (Misfit e) {
       throw e.within(field.name());
+    }
+  }
+
+  static List<@Nullable Object> componentsOf(Object record) {
+    List<@Nullable Object> given = new ArrayList<>();
+    COMPONENTS.get(record.getClass()).forEach(component -> given.add(read(component, record)));
+    return given;
+  }
+
+  private void putComponents(
+      Class<?> type, List<@Nullable Object> given, @Nullable Object[] values) {
+    List<Component> components = COMPONENTS.get(type);
+    for (int i = 0; i < components.size(); i++) {
+      Component component = components.get(i);
+      String name = places.containsKey(component.name) ? component.name : component.snakeName;
+      put(name, given.get(i), values);
     }
   }
 

@@ -164,6 +164,7 @@ final class Lane {
   /** Takes a refusal that may be retried. After the first in a row, it pauses before it asks. */
   void retry(Attempt attempt, Answer.Refusal refusal, long nowMs, RandomGenerator random) {
     if (attempt instanceof Part part) {
+      part.inDoubt |= refusal.code() != ErrorCode.UNAUTHENTICATED;
       rewindTo(part);
     } else {
       ask = null;
@@ -223,6 +224,7 @@ final class Lane {
     do {
       part = sent.removeLast();
       if (part.outcome == null) {
+        part.inDoubt |= part.connection != null;
         part.abandon();
         waiting.addFirst(part);
         window.ended(part.cost(), false);

@@ -35,6 +35,9 @@ final class Part extends Attempt {
   /** Whether another part now has its rows too, and the answer that counts. */
   boolean joined;
 
+  /** Whether a try of it may have been logged without an acknowledgement. */
+  boolean inDoubt;
+
   Part(Write write, Route route, int rowCount, ByteBuffer rows) {
     this.write = write;
     this.route = route;

@@ -1,5 +1,6 @@
 package dev.firth.client.stream;
 
+import static dev.firth.client.stream.Write.unknownOutcome;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.firth.client.route.Node;
@@ -175,11 +176,6 @@ public final class Session {
   private void refuseAll(Lane lane, Answer.Refusal refusal) {
     lane.refuseAll(refusal);
     lanes.endWrites(lane);
-  }
-
-  private static Answer.Refusal unknownOutcome(String reason) {
-    return new Answer.Refusal(
-        ErrorCode.UNAVAILABLE, reason + ". It may have been written: send it again under its ID");
   }
 
   private final class Events implements Connection.Events {

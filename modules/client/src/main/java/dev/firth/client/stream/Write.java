@@ -100,6 +100,7 @@ public final class Write {
         part.outcome = new Answer.Refusal(e.code(), e.getMessage());
       }
     }
+    parts.subList(from, parts.size()).forEach(piece -> piece.inDoubt = part.inDoubt);
     if (part.outcome != null) {
       List<Part> pieces = parts.subList(from, parts.size());
       pieces.removeIf(piece -> piece.route.bucket() == part.route.bucket());
@@ -175,7 +176,39 @@ public final class Write {
     if (refusal == null) {
       listener.acknowledged(this, acks);
     } else {
-      listener.refused(this, refusal);
+      listener.refused(this, withWhatWasWritten(refusal));
     }
+  }
+
+  /** A refusal speaks of one try of one share, and the caller must know about all the rows. */
+  private Answer.Refusal withWhatWasWritten(Answer.Refusal refusal) {
+    List<Integer> written = new ArrayList<>();
+    boolean inDoubt = false;
+    for (Part part : parts) {
+      if (part.joined) {
+        continue;
+      }
+      if (part.outcome instanceof Answer.Ack ack && (!ack.duplicate() || part.inDoubt)) {
+        written.add(ack.bucket());
+      } else if (part.outcome instanceof Answer.Refusal own && own.code() != ErrorCode.ID_REUSED) {
+        inDoubt |= part.inDoubt;
+      }
+    }
+    ErrorCode code = refusal.code();
+    if (code == ErrorCode.UNAVAILABLE || (written.isEmpty() && !inDoubt)) {
+      return refusal;
+    }
+    String reason = refusal.message().replaceFirst("\\.$", "");
+    if (code == ErrorCode.UNAUTHENTICATED || (code == ErrorCode.FORBIDDEN && inDoubt)) {
+      return unknownOutcome(reason);
+    }
+    String some = written.isEmpty() ? "" : ". Its rows for buckets " + written + " were written";
+    String doubt = inDoubt ? ". An earlier try may have been written" : "";
+    return new Answer.Refusal(code, reason + some + doubt);
+  }
+
+  static Answer.Refusal unknownOutcome(String reason) {
+    return new Answer.Refusal(
+        ErrorCode.UNAVAILABLE, reason + ". It may have been written: send it again under its ID");
   }
 }

@@ -27,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.apache.iceberg.PartitionSpecParser;
 import org.apache.iceberg.SchemaParser;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +43,7 @@ final class TableApi {
       int keyFieldId,
       int schemaId,
       JsonNode schema,
+      JsonNode partitionSpec,
       List<Address> nodes) {}
 
   record Address(String url, String flightUrl) {}
@@ -83,6 +85,7 @@ final class TableApi {
         layout.keyFieldId(),
         layout.schemaId(),
         withFormerNames(SchemaParser.toJson(layout.schema()), target.schema().formerNames()),
+        Json.read(PartitionSpecParser.toJson(layout.spec()).getBytes(UTF_8), JsonNode.class),
         someNodes());
   }
 

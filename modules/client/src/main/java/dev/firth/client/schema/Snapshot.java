@@ -1,0 +1,67 @@
+package dev.firth.client.schema;
+
+import java.lang.reflect.Array;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Copies rows, so that they can be encoded again whatever their caller has done to them since. */
+public final class Snapshot {
+  /** A record's components, as they were. */
+  record OfRecord(Class<?> type, List<@Nullable Object> values) {}
+
+  private Snapshot() {}
+
+  /** Reads the rows once. An iterator may yield one object again and again, with other values. */
+  public static List<Object> ofRows(Iterable<?> rows) {
+    List<Object> copies = new ArrayList<>();
+    rows.forEach(row -> copies.add(of(row)));
+    return copies;
+  }
+
+  /**
+   * A value that an {@link Encoder} takes for this one, and that shares nothing mutable with it.
+   */
+  public static Object of(Object value) {
+    if (value instanceof Map<?, ?> map) {
+      Map<@Nullable Object, @Nullable Object> copy = new LinkedHashMap<>();
+      map.forEach((key, item) -> copy.put(orNull(key), orNull(item)));
+      return copy;
+    } else if (value instanceof Collection<?> items) {
+      return ofItems(items);
+    } else if (value instanceof Record && !(value instanceof OfRecord)) {
+      return new OfRecord(value.getClass(), ofItems(StructEncoder.componentsOf(value)));
+    } else if (value instanceof ByteBuffer bytes) {
+      return ByteBuffer.allocate(bytes.remaining()).put(bytes.duplicate()).flip();
+    } else if (value.getClass().isArray()) {
+      return ofArray(value);
+    }
+    return value instanceof CharSequence text ? text.toString() : value;
+  }
+
+  private static Object ofArray(Object array) {
+    Class<?> type = array.getClass().getComponentType();
+    int length = Array.getLength(array);
+    if (!type.isPrimitive()) {
+      return ofItems(Arrays.asList((Object[]) array));
+    }
+    Object copy = Array.newInstance(type, length);
+    System.arraycopy(array, 0, copy, 0, length);
+    return copy;
+  }
+
+  private static List<@Nullable Object> ofItems(Collection<? extends @Nullable Object> items) {
+    List<@Nullable Object> copy = new ArrayList<>(items.size());
+    items.forEach(item -> copy.add(orNull(item)));
+    return copy;
+  }
+
+  private static @Nullable Object orNull(@Nullable Object value) {
+    return value == null ? null : of(value);
+  }
+}
