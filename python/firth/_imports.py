@@ -1,3 +1,6 @@
+import sys
+import uuid
+import weakref
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any, Literal
@@ -8,7 +11,7 @@ import pyarrow.parquet as pq
 
 from firth._casts import fit
 from firth._cluster import Cluster, segment
-from firth._errors import invalid
+from firth._errors import FirthError, invalid
 from firth._frames import ArrowStream, as_arrow
 from firth._schemas import to_arrow, to_iceberg
 
@@ -17,6 +20,9 @@ _TIMEOUT_S = 10
 _REPORT_TIMEOUT_S = 60
 _ROW_GROUP_BYTES = 64 << 20
 _FILE_BYTES = 512 << 20
+
+# The iterators that a failed write has read from, by identity. What is left of one is not a part.
+_spent: dict[int, object] = {}
 
 
 @dataclass(frozen=True, slots=True)
@@ -54,10 +60,12 @@ class BulkImport:
         *,
         properties: Mapping[str, str] | None = None,
         expected_rows: int | None = None,
+        append: bool = True,
     ) -> ImportStatus:
         """Opens the import, or resumes it. With a schema, its commit creates the table.
 
         `parts` is their number, or a JSON value for each, such as a file name, to pin in the plan.
+        Without `append`, the commit is refused if by then the table has been loaded.
         """
         body = {
             "table": table,
@@ -66,6 +74,7 @@ class BulkImport:
             "schema": None if schema is None else to_iceberg(schema),
             "properties": None if properties is None else dict(properties),
             "expected_rows": expected_rows,
+            "append": None if append else False,
         }
         return _status(self._call("PUT", "", {k: v for k, v in body.items() if v is not None}))
 
@@ -81,26 +90,57 @@ class BulkImport:
         attempt: Attempt | int,
         data: ArrowStream | Iterable[ArrowStream],
         filesystem: pyarrow.fs.FileSystem | None = None,
+        *,
+        expected_rows: int | None = None,
     ) -> bool:
         """Writes all of a part's rows to the store as Parquet, and does what `report` does.
 
         `data` is a table or frame, or an iterable of them that need not fit in memory. Without a
-        filesystem, the store is reached with the standard AWS credential chain.
+        filesystem, the store is reached with the standard AWS credential chain. False means that
+        the part has been won by another call, and nothing of this one is imported.
         """
+        once = isinstance(data, Iterator | pa.RecordBatchReader)
+        if once:
+            _check_iterator(data, expected_rows is not None)
         attempt = self.attempt(attempt) if isinstance(attempt, int) else attempt
-        schema = to_arrow(self._call("GET", "")["schema"], ids=True)
-        groups = _row_groups(fit(table, schema) for table in _tables(data))
-        return self.report(attempt, _upload(groups, attempt.location, filesystem or self._store()))
+        status = self._call("GET", "")
+        if _is_won(attempt.part, status):
+            return False
+        if status["state"] == "aborted":
+            raise FirthError("conflict", f"Import {status['id']} has been aborted")
+        schema = to_arrow(status["schema"], ids=True)
+        store = filesystem or self._store()
+        try:
+            groups = _row_groups(fit(table, schema) for table in _tables(data))
+            files = _upload(groups, attempt.location, store)
+            return self.report(attempt, files, expected_rows=expected_rows)
+        except BaseException as error:
+            if once:
+                _spend(data)
+            # An earlier call with this attempt may have won meanwhile.
+            conflict = isinstance(error, FirthError) and error.code == "conflict"
+            if conflict and _is_won(attempt.part, self._call("GET", "")):
+                return False
+            raise
 
-    def report(self, attempt: Attempt, files: Sequence[str]) -> bool:
-        """Reports the Parquet files that hold the part. False means that another attempt won."""
-        body = {"attempt": attempt.id, "files": list(files)}
+    def report(
+        self, attempt: Attempt, files: Sequence[str], *, expected_rows: int | None = None
+    ) -> bool:
+        """Reports the Parquet files that hold the part. False means that another attempt won.
+
+        With `expected_rows`, files that have any other number are refused, and the part stays
+        missing. Take it from the source, so that an input which ends early cannot pass for whole.
+        """
+        body = {"attempt": attempt.id, "files": list(files), "expected_rows": expected_rows}
         path = f"{self._path}/parts/{attempt.part}"
         return bool(self._cluster.call("PUT", path, body, _REPORT_TIMEOUT_S)["accepted"])
 
-    def commit(self) -> ImportStatus:
-        """Adds every part in one version. Raises a `conflict` while one is missing."""
-        return _status(self._call("POST", "/commit"))
+    def commit(self, *, append: bool = False) -> ImportStatus:
+        """Adds every part in one version. Raises a `conflict` while one is missing.
+
+        `append` allows a table that has been loaded before, even if the plan does not.
+        """
+        return _status(self._call("POST", "/commit?append=true" if append else "/commit"))
 
     def abort(self) -> ImportStatus:
         return _status(self._call("POST", "/abort"))
@@ -113,6 +153,28 @@ class BulkImport:
         return pyarrow.fs.S3FileSystem(
             endpoint_override=settings.get("s3.endpoint"), region=settings["s3.region"]
         )
+
+
+def _check_iterator(data: object, counted: bool) -> None:
+    if id(data) in _spent:
+        raise invalid("A write that failed has taken rows from this iterator. Give a new one")
+    pyspark = sys.modules.get("pyspark")
+    if not counted and pyspark and pyspark.TaskContext.get():
+        raise invalid(
+            "When Spark stops a task, its input ends as if it were complete. Give expected_rows"
+        )
+
+
+def _spend(data: object) -> None:
+    key = id(data)
+    try:
+        _spent[key] = weakref.ref(data, lambda _: _spent.pop(key, None))
+    except TypeError:
+        _spent[key] = data
+
+
+def _is_won(part: int, status: Any) -> bool:
+    return status["state"] != "aborted" and part not in status["missing"]
 
 
 def _status(answer: Any) -> ImportStatus:
@@ -143,8 +205,10 @@ def _row_groups(tables: Iterable[pa.Table]) -> Iterator[pa.Table]:
 
 def _upload(groups: Iterator[pa.Table], folder: str, store: pyarrow.fs.FileSystem) -> list[str]:
     files: list[str] = []
+    # A repeat must not replace the files of an earlier call, which may have been committed.
+    call = uuid.uuid4().hex[:16]
     for first in groups:
-        files.append(f"{folder}/{len(files):05d}.parquet")
+        files.append(f"{folder}/{call}-{len(files):05d}.parquet")
         with (
             store.open_output_stream(files[-1].split("://", 1)[1]) as sink,
             # With Arrow's own schema in the footer, PyIceberg cannot filter by a UUID.

@@ -1,0 +1,101 @@
+"""A part that Python's `write` reports is whole, whatever has failed or is repeated."""
+
+import sys
+import uuid
+from collections.abc import Iterator
+from typing import Any
+from unittest import mock
+
+import pyarrow as pa
+import pytest
+
+import firth
+from dev_cluster import DevCluster
+
+SCHEMA = pa.schema([("n", pa.int64())])
+
+
+def rows(*values: int) -> pa.Table:
+    return pa.table({"n": values}, SCHEMA)
+
+
+@pytest.fixture
+def job(cluster: DevCluster, table: str) -> Iterator[Any]:
+    with firth.Client(cluster.url) as client:
+        planned = client.bulk_import(str(uuid.uuid4()))
+        planned.plan(table, 1, SCHEMA)
+        yield planned
+
+
+def committed(cluster: DevCluster, table: str, job: Any) -> list[int]:
+    job.commit()
+    return sorted(cluster.read(table, 0)["n"].to_pylist())
+
+
+def test_a_repeated_write_leaves_the_first_ones_files(
+    cluster: DevCluster, table: str, job: Any
+) -> None:
+    attempt, store = job.attempt(0), cluster.filesystem()
+
+    def overtaken() -> Iterator[pa.Table]:
+        assert job.write(attempt, rows(1, 2), store)
+        yield rows(3, 4, 5)
+
+    during = job.write(attempt, overtaken(), store)
+    job.commit()
+    after = job.write(attempt, rows(6), store)
+
+    assert committed(cluster, table, job) == [1, 2]
+    assert (during, after) == (False, False)
+
+
+@pytest.mark.parametrize("kind", ["generator", "iterator", "reader"])
+def test_what_a_failed_write_left_of_an_iterator_is_refused(
+    cluster: DevCluster, table: str, job: Any, kind: str
+) -> None:
+    pieces = [rows(1), rows(2)]
+    data = {
+        "generator": (piece for piece in pieces),
+        "iterator": iter(pieces),
+        "reader": pa.concat_tables(pieces).to_reader(),
+    }[kind]
+    down = mock.Mock(**{"open_output_stream.side_effect": OSError("the store is down")})
+    with pytest.raises(OSError, match="is down"):
+        job.write(0, data, down)
+
+    with pytest.raises(firth.FirthError, match="Give a new one"):
+        job.write(0, data, cluster.filesystem())
+
+    assert job.write(0, iter(pieces), cluster.filesystem())
+    assert committed(cluster, table, job) == [1, 2]
+
+
+def test_a_spark_task_must_show_that_its_input_was_whole(
+    cluster: DevCluster, table: str, job: Any
+) -> None:
+    store = cluster.filesystem()
+    with mock.patch.dict(sys.modules, pyspark=mock.Mock()):
+        with pytest.raises(firth.FirthError, match="Give expected_rows"):
+            job.write(0, iter([rows(1)]), store)
+        with pytest.raises(firth.FirthError, match="should have 2 rows"):
+            job.write(0, iter([rows(1)]), store, expected_rows=2)
+        assert job.write(0, iter([rows(1), rows(2)]), store, expected_rows=2)
+
+    assert committed(cluster, table, job) == [1, 2]
+
+
+def test_a_second_load_needs_append_if_its_plan_says_so(
+    cluster: DevCluster, table: str, job: Any
+) -> None:
+    job.write(0, rows(1), cluster.filesystem())
+    job.commit()
+    with firth.Client(cluster.url) as client:
+        again = client.bulk_import(str(uuid.uuid4()))
+        again.plan(table, 1, append=False)
+        again.write(0, rows(2), cluster.filesystem())
+
+        with pytest.raises(firth.FirthError, match="was made by import"):
+            again.commit()
+        again.commit(append=True)
+
+    assert committed(cluster, table, job) == [1, 2]
