@@ -46,7 +46,7 @@ final class ImportCommand implements Callable<Integer> {
       BulkImport bulk = client.bulkImport(planned.id());
       try {
         work.run(bulk, stores, _ -> true, access::note);
-        print(output, bulk.commit());
+        print(output, wanted.append() ? bulk.commitAppending() : bulk.commit());
       } catch (IOException | RuntimeException e) {
         access.note(
             "Import %1$s stopped. Run this again to resume it, or give it up: firth import abort %1$s"
@@ -102,9 +102,16 @@ final class ImportCommand implements Callable<Integer> {
   }
 
   @Command(description = "Adds all the parts to the table, in one version.")
-  void commit(@Parameters(paramLabel = "ID") String id, @Mixin NodeOptions node, @Mixin Output out)
+  void commit(
+      @Parameters(paramLabel = "ID") String id,
+      @Option(
+              names = "--append",
+              description = "Add to a table that has been loaded since the plan.")
+          boolean append,
+      @Mixin NodeOptions node,
+      @Mixin Output out)
       throws IOException {
-    ask(node, id, BulkImport::commit, out);
+    ask(node, id, append ? BulkImport::commitAppending : BulkImport::commit, out);
   }
 
   @Command(description = "Gives an import up. Its files are deleted later.")

@@ -72,10 +72,30 @@ public final class BulkImport {
    */
   public boolean report(
       Attempt attempt, List<String> files, Map<String, ? extends Map<String, ?>> partitions) {
-    Object body = Map.of("attempt", attempt.id(), "files", files, "partitions", partitions);
-    return api.call("PUT", path + "/parts/" + attempt.part(), body, REPORT_TIMEOUT)
-        .path("accepted")
-        .asBoolean();
+    return send(attempt, Map.of("attempt", attempt.id(), "files", files, "partitions", partitions));
+  }
+
+  /**
+   * As the others, but fails with INVALID, and leaves the part missing, unless the files have
+   * exactly so many rows. Take that number from the source: an input that ends early with no error,
+   * as that of a stopped Spark task does, would otherwise pass for the whole part.
+   */
+  public boolean report(
+      Attempt attempt,
+      List<String> files,
+      Map<String, ? extends Map<String, ?>> partitions,
+      long expectedRows) {
+    return send(
+        attempt,
+        Map.of(
+            "attempt",
+            attempt.id(),
+            "files",
+            files,
+            "partitions",
+            partitions,
+            "expected_rows",
+            expectedRows));
   }
 
   /** Adds every part in one version. Fails with CONFLICT if one is missing, or after an abort. */
@@ -83,9 +103,20 @@ public final class BulkImport {
     return new ImportStatus(call("POST", "/commit", null));
   }
 
+  /** Commits into a table that has been loaded before, despite {@link ImportPlan#withoutAppend}. */
+  public ImportStatus commitAppending() {
+    return new ImportStatus(call("POST", "/commit?append=true", null));
+  }
+
   /** Fails with CONFLICT if the import has committed. */
   public ImportStatus abort() {
     return new ImportStatus(call("POST", "/abort", null));
+  }
+
+  private boolean send(Attempt attempt, Object report) {
+    return api.call("PUT", path + "/parts/" + attempt.part(), report, REPORT_TIMEOUT)
+        .path("accepted")
+        .asBoolean();
   }
 
   private JsonNode call(String method, String below, @Nullable Object body) {

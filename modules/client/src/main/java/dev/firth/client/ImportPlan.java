@@ -42,6 +42,14 @@ public final class ImportPlan {
     return with("expected_rows", body.numberNode(rows));
   }
 
+  /**
+   * Refuses the commit if by then the table has been loaded: if an import made it, or it has rows
+   * and takes no streams. So a job that is run again under another ID does not double its rows.
+   */
+  public ImportPlan withoutAppend() {
+    return with("append", body.booleanNode(false));
+  }
+
   /** Pins one value for each part, which every attempt at that part is handed. */
   public ImportPlan withInputs(List<? extends JsonNode> inputs) {
     return with("inputs", body.arrayNode().addAll(inputs));

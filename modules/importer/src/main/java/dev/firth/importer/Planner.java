@@ -15,9 +15,9 @@ import dev.firth.importer.input.Range;
 import dev.firth.importer.schema.Partitioning;
 import dev.firth.importer.schema.TypeText;
 import dev.firth.importer.text.ReadOptions;
-import dev.firth.imports.Imports;
 import dev.firth.rows.StreamLayout;
 import dev.firth.runtime.Json;
+import dev.firth.tables.ImportTables;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.TableName;
@@ -118,7 +118,8 @@ public final class Planner {
         requireNoEarlierImport(job.table());
       }
       readers.tryOut(files, existing.get());
-      return ImportPlan.into(job.table(), parts);
+      ImportPlan into = ImportPlan.into(job.table(), parts);
+      return job.append() ? into : into.withoutAppend();
     }
     Schema schema =
         job.schema() == null
@@ -137,12 +138,13 @@ public final class Planner {
   /**
    * A job that is run again under another ID or from another path would double its table. Tables
    * from before nodes named their imports are told by having versions, but no streams to make them.
+   * This saves the work of an import that its commit would refuse.
    */
   private void requireNoEarlierImport(String table) {
     String path = Catalog.pathOf(TableName.parse(table)) + "?snapshots=refs";
     JsonNode metadata = client.api().get(path).path("metadata");
     JsonNode properties = metadata.path("properties");
-    JsonNode creator = properties.path(Imports.CREATED_BY_PROPERTY);
+    JsonNode creator = properties.path(ImportTables.CREATED_BY_PROPERTY);
     if (creator.isTextual()
         || (!properties.has(StreamLayout.KEY_PROPERTY) && !metadata.path("snapshots").isEmpty())) {
       throw new FirthException(
@@ -172,6 +174,12 @@ public final class Planner {
   }
 
   private ImportStatus resume(ImportStatus earlier, Job job, List<InputFile> files) {
+    if (earlier.state() == ImportStatus.State.COMMITTED && isVoid(earlier)) {
+      throw new FirthException(
+          ErrorCode.CONFLICT,
+          "Import %s was committed into a table that has since been dropped. Give a new --id, or none"
+              .formatted(earlier.id()));
+    }
     String difference =
         JobOptions.of(earlier).settings().equals(settings(job))
             ? difference(client.bulkImport(earlier.id()), files)
@@ -202,7 +210,7 @@ public final class Planner {
         .forEach(range -> pinned.put(range.file().uri(), range.file()));
     for (InputFile file : files) {
       InputFile then = pinned.remove(file.uri());
-      if (!file.equals(then)) {
+      if (then == null || !then.isStill(file)) {
         return "Input " + file.uri() + (then == null ? " is new" : " has changed");
       }
     }

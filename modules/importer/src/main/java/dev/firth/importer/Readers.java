@@ -33,6 +33,11 @@ record Readers(Inputs inputs, ReadOptions options, Consumer<String> notes) {
 
   /** The range's row groups, or nothing if the file is text. */
   Optional<ParquetSlice> parquet(Range range) throws IOException {
+    if (range.file().size() == 0 && range.file().uri().endsWith(".parquet")) {
+      throw new FirthException(
+          ErrorCode.INVALID,
+          range.file().uri() + " has no bytes, so whatever wrote it did not finish");
+    }
     return ParquetSlice.isParquet(inputs, range.file())
         ? Optional.of(new ParquetSlice(inputs, range))
         : Optional.empty();

@@ -56,7 +56,9 @@ class SplittingTest {
     List<InputFile> files =
         IntStream.range(0, 5_000)
             .mapToObj(
-                n -> new InputFile("/" + n, random.nextLong(n % 500 == 0 ? 1L << 38 : 1 << 28), 0))
+                n ->
+                    new InputFile(
+                        "/" + n, random.nextLong(n % 500 == 0 ? 1L << 38 : 1 << 28), 0, null))
             .toList();
     long share = files.stream().mapToLong(InputFile::size).sum() / 200;
 

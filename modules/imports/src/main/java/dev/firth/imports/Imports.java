@@ -8,9 +8,6 @@ import dev.firth.tables.Tables;
 
 /** A node's part in bulk imports. It holds no state that matters, and is used on the loop. */
 public final class Imports {
-  /** The property that names the import which created a table. */
-  public static final String CREATED_BY_PROPERTY = "firth.created-by-import";
-
   private final ImportsApi api;
   private final Collector collector;
 

@@ -64,7 +64,7 @@ final class ImportsApi implements ApiHandler {
       case "PUT /*" -> open(request);
       case "GET /*" -> status(request);
       case "GET /*/inputs" -> onPlan(request, this::inputs);
-      case "POST /*/commit" -> onPlan(request, this::commit);
+      case "POST /*/commit" -> onPlan(request, p -> commit(p, append(request)));
       case "POST /*/abort" -> onPlan(request, this::abort);
       case "POST /*/parts/*/attempts" -> onPlan(request, p -> attempt(p, p.part(path.get(2))));
       case "PUT /*/parts/*" -> onPlan(request, p -> report(p, p.part(path.get(2)), request));
@@ -140,14 +140,14 @@ final class ImportsApi implements ApiHandler {
     return records.progress(now.plan()).thenApply(progress -> Status.full(now, progress));
   }
 
-  private CompletableFuture<ObjectNode> commit(Plan plan) {
+  private CompletableFuture<ObjectNode> commit(Plan plan, boolean append) {
     CompletableFuture<Standing> standing = lifecycle.standing(plan);
     return records
         .progress(plan)
         .thenCompose(
             progress ->
                 standing
-                    .thenCompose(now -> lifecycle.commit(now, progress))
+                    .thenCompose(now -> lifecycle.commit(now, progress, append))
                     .thenApply(closed -> closed.require(State.COMMITTED))
                     .thenCompose(
                         committed ->
@@ -200,6 +200,14 @@ final class ImportsApi implements ApiHandler {
         : records
             .inputs(inputs, 0, inputs.wholeLength())
             .thenApply(all -> answer.putRawValue("inputs", raw(all)));
+  }
+
+  private static boolean append(ApiRequest request) {
+    String append = request.query().get("append");
+    if (append != null && !append.equals("true")) {
+      throw new FirthException(ErrorCode.INVALID, "A commit takes 'append=true', or nothing");
+    }
+    return append != null;
   }
 
   private static int limit(ApiRequest request) {

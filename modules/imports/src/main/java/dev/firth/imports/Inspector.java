@@ -16,6 +16,7 @@ import dev.firth.wire.FirthException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.apache.iceberg.DataFile;
 import org.apache.iceberg.PartitionSpec;
 
 /**
@@ -31,6 +32,13 @@ final class Inspector {
   private static final int SMALL_BYTES = 256 << 10;
   private static final int LARGE_READS = 4;
 
+  /** A file that fits. */
+  record Checked(FileCheck.Entry entry, FileVersion version) {
+    DataFile file() {
+      return entry.file();
+    }
+  }
+
   private final Loop loop;
   private final Storage storage;
   private final Gate reads = new Gate(SMALL_READS);
@@ -43,7 +51,7 @@ final class Inspector {
   }
 
   /** The entries of a report's files. Fails at the first that does not fit, and reads no more. */
-  CompletableFuture<List<FileCheck.Entry>> inspect(Report report, PartitionSpec spec) {
+  CompletableFuture<List<Checked>> inspect(Report report, PartitionSpec spec) {
     int count = report.files().size();
     if (waitingFiles + count > MAX_WAITING_FILES) {
       throw new FirthException(
@@ -51,8 +59,8 @@ final class Inspector {
           "This node has " + waitingFiles + " files to check. Report again, here or on another");
     }
     waitingFiles += count;
-    CompletableFuture<List<FileCheck.Entry>> result = new CompletableFuture<>();
-    Function<String, CompletableFuture<FileCheck.Entry>> checkInTurn =
+    CompletableFuture<List<Checked>> result = new CompletableFuture<>();
+    Function<String, CompletableFuture<Checked>> checkInTurn =
         file ->
             reads
                 .run(
@@ -74,16 +82,18 @@ final class Inspector {
     return result;
   }
 
-  private CompletableFuture<FileCheck.Entry> entry(String file, Report report, PartitionSpec spec) {
+  private CompletableFuture<Checked> entry(String file, Report report, PartitionSpec spec) {
     String key = storage.key(file).orElseThrow();
-    Function<Blob, FileCheck.Entry> check =
+    Function<Blob, Checked> check =
         tail ->
-            FileCheck.entry(
-                file,
-                tail.objectSize(),
-                Footers.parse(tail.bytes(), tail.objectSize()),
-                spec,
-                report.partition(file));
+            new Checked(
+                FileCheck.entry(
+                    file,
+                    tail.objectSize(),
+                    Footers.parse(tail.bytes(), tail.objectSize()),
+                    spec,
+                    report.partition(file)),
+                FileVersion.of(tail));
     return tail(key, Footers.FIRST_READ_BYTES)
         .thenCompose(
             first -> {

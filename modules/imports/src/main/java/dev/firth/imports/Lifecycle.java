@@ -12,6 +12,7 @@ import dev.firth.tables.ImportTables.State;
 import dev.firth.tables.ImportTables.Target;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
+import dev.firth.wire.TableName;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -65,7 +66,8 @@ final class Lifecycle {
                             found.isPresent()
                                 ? completedFuture(found.get())
                                 : store(wanted, inputs, head))
-                    .thenCompose(plan -> open(sameAs(wanted, plan), head, OPEN_TRIES)));
+                    .thenCompose(plan -> open(sameAs(wanted, plan), head, OPEN_TRIES)))
+        .thenApply(Standing::requireTableIfCommitted);
   }
 
   /** Where the import stands; nothing if its plan was stored but never opened. */
@@ -74,31 +76,35 @@ final class Lifecycle {
   }
 
   CompletableFuture<Standing> standing(Plan plan) {
-    return find(plan).thenApply(found -> opened(plan, found));
+    return tables
+        .read(plan.request().tableName())
+        .thenCompose(head -> judgeWarily(plan, head))
+        .thenApply(found -> opened(plan, found));
   }
 
-  /** Commits if the import is open. The caller has read the progress after the request came. */
-  CompletableFuture<Standing> commit(Standing now, Progress progress) {
+  /**
+   * Commits if the import is open. The caller has read the progress after the request came.
+   *
+   * @param append allows a table that has been loaded before, even if the plan does not
+   */
+  CompletableFuture<Standing> commit(Standing now, Progress progress, boolean append) {
     if (!now.is(State.OPEN)) {
       return completedFuture(now);
     }
     Plan plan = now.plan();
+    TableName name = plan.request().tableName();
     List<ImportTables.Part> manifests = progress.manifests();
+    boolean appends = append || plan.request().appends();
     return parts
         .requireWhole(now, progress)
-        .thenApply(_ -> now)
+        .thenCompose(_ -> close(plan, tables.commit(name, plan.id(), manifests, appends)))
         // If another call has closed the import meanwhile, its objects may rightly be gone.
         .exceptionallyCompose(
             error ->
                 standing(plan)
                     .thenCompose(
                         later ->
-                            later.is(State.OPEN) ? failedFuture(error) : completedFuture(later)))
-        .thenCompose(
-            checked ->
-                checked.is(State.OPEN)
-                    ? close(plan, tables.commit(plan.request().tableName(), plan.id(), manifests))
-                    : completedFuture(checked));
+                            later.is(State.OPEN) ? failedFuture(error) : completedFuture(later)));
   }
 
   CompletableFuture<Standing> abort(Standing now) {
@@ -161,7 +167,7 @@ final class Lifecycle {
   }
 
   private CompletableFuture<Standing> open(Plan plan, Target head, int triesLeft) {
-    return judge(plan, head)
+    return judgeWarily(plan, head)
         .thenCompose(
             found -> {
               if (found.isPresent()) {
@@ -194,6 +200,27 @@ final class Lifecycle {
     return mark != null
         ? completedFuture(Optional.of(standing(plan, mark, head)))
         : records.outcome(plan).thenApply(o -> o.map(it -> standing(plan, it.mark(), head)));
+  }
+
+  /**
+   * Does not take a lost outcome for an import that was never opened, which could commit again.
+   * Only an open import takes parts, so a head that is read after a part's record has been seen has
+   * the mark, or else the outcome was stored.
+   */
+  private CompletableFuture<Optional<Standing>> judgeWarily(Plan plan, Target head) {
+    return judge(plan, head)
+        .thenCompose(
+            found ->
+                found.isPresent()
+                    ? completedFuture(found)
+                    : records
+                        .hasParts(plan)
+                        .thenCompose(begun -> begun ? findBegun(plan) : completedFuture(found)));
+  }
+
+  private CompletableFuture<Optional<Standing>> findBegun(Plan plan) {
+    return find(plan)
+        .thenApply(found -> Optional.of(found.orElseThrow(() -> Records.missingOutcome(plan))));
   }
 
   private static Standing standing(Plan plan, Mark mark, Target head) {

@@ -10,6 +10,7 @@ import dev.firth.runtime.Gate;
 import dev.firth.runtime.Json;
 import dev.firth.runtime.api.Access;
 import dev.firth.tables.ImportTables.State;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -31,31 +32,43 @@ final class Listing {
   CompletableFuture<ObjectNode> list(Access access, int limit) {
     return records
         .pending()
+        .thenCompose(all -> visible(newestFirst(all), access, limit + 1, new ArrayList<>()))
         .thenCompose(
-            all ->
-                Futures.map(newest(all, limit), id -> reads.run(1, () -> entry(id, access)))
+            plans ->
+                Futures.map(plans.stream().limit(limit).toList(), p -> reads.run(1, () -> entry(p)))
                     .thenApply(
                         entries -> {
                           ObjectNode answer = Json.MAPPER.createObjectNode();
                           ArrayNode shown = answer.putArray("imports");
                           entries.forEach(entry -> entry.ifPresent(shown::add));
-                          return answer.put("more", all.size() > limit);
+                          return answer.put("more", plans.size() > limit);
                         }));
   }
 
-  private static List<String> newest(List<Pending> all, int limit) {
+  private static List<String> newestFirst(List<Pending> all) {
     return all.stream()
         .sorted(Comparator.comparingLong(Pending::touchedMs).reversed())
-        .limit(limit)
         .map(Pending::id)
         .toList();
   }
 
-  private CompletableFuture<Optional<ObjectNode>> entry(String id, Access access) {
-    return records
-        .plan(id)
-        .thenCompose(plan -> plan.visibleTo(access) ? glance(plan) : none())
-        .thenCompose(found -> found.map(this::describe).orElseGet(Listing::none));
+  /** Reads plans, in order, until it has found enough that the caller may see. */
+  private CompletableFuture<List<Plan>> visible(
+      List<String> ids, Access access, int enough, List<Plan> found) {
+    if (ids.isEmpty() || found.size() >= enough) {
+      return completedFuture(found);
+    }
+    int count = Math.min(ids.size(), Math.max(READS, enough));
+    return Futures.map(ids.subList(0, count), id -> reads.run(1, () -> records.plan(id)))
+        .thenCompose(
+            plans -> {
+              plans.stream().filter(plan -> plan.visibleTo(access)).forEach(found::add);
+              return visible(ids.subList(count, ids.size()), access, enough, found);
+            });
+  }
+
+  private CompletableFuture<Optional<ObjectNode>> entry(Plan plan) {
+    return glance(plan).thenCompose(found -> found.map(this::describe).orElseGet(Listing::none));
   }
 
   /** Most imports are settled, and their outcomes are remembered, so no head need be read. */

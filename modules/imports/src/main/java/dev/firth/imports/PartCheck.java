@@ -1,38 +1,40 @@
 package dev.firth.imports;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+import static java.util.stream.Collectors.toMap;
 
+import dev.firth.imports.footer.Footers;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Gate;
 import dev.firth.store.Listed;
 import dev.firth.store.Storage;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
-import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 
 /**
  * Checks before a commit that what each part reported is still on the store. Nothing in the table
  * names those objects yet, so a search for orphans or a bucket's lifecycle rule may have taken
- * them.
+ * them. And a worker may have written a file again, which its manifest would then not describe.
  */
 final class PartCheck {
   /** Bounds the names that are held in memory. */
   private static final int FILES_AT_ONCE = 100_000;
 
   private static final int PARTS_AT_ONCE = 256;
+  private static final long FOOTER_BYTES_AT_ONCE = 8 << 20;
 
   private final Storage storage;
   private final Gate names = new Gate(FILES_AT_ONCE);
+  private final Gate footers = new Gate(FOOTER_BYTES_AT_ONCE);
 
   PartCheck(Storage storage) {
     this.storage = storage;
   }
 
-  /** Fails with CONFLICT if an object is gone. It costs a listing for each part. */
+  /** Fails with CONFLICT if an object is gone or changed. It costs a listing for each part. */
   CompletableFuture<Void> requireWhole(Standing open, Progress progress) {
     return Futures.each(
         progress.parts().entrySet().stream().filter(part -> part.getValue().files() > 0).toList(),
@@ -44,46 +46,74 @@ final class PartCheck {
 
   private CompletableFuture<Void> check(Standing open, int part, PartRecord record) {
     String folder = open.partFolder(part);
+    Refusal refusal = new Refusal(open.plan().id(), part, storage);
     return storage
         .list(folder)
         .thenCompose(
             listed -> {
-              Set<String> present = listed.stream().map(Listed::key).collect(Collectors.toSet());
-              return needed(folder, record, present)
-                  .thenApply(keys -> keys.filter(key -> !present.contains(key)).findFirst());
-            })
+              Map<String, String> etags = listed.stream().collect(toMap(Listed::key, Listed::etag));
+              String manifest = PartRecord.manifestKey(folder, record.nonce());
+              if (!etags.containsKey(manifest)) {
+                throw refusal.gone(manifest);
+              }
+              // Mostly the attempt's folder holds just what was reported, and nothing is read.
+              String won = folder + record.attempt() + "/";
+              Map<String, String> found =
+                  listed.stream()
+                      .filter(file -> file.key().startsWith(won))
+                      .collect(toMap(file -> storage.uri(file.key()), Listed::etag));
+              return PartRecord.digestOfEtags(found).equals(record.etags())
+                  ? Futures.done()
+                  : checkEach(won, PartRecord.fileListKey(folder, record.nonce()), etags, refusal);
+            });
+  }
+
+  private CompletableFuture<Void> checkEach(
+      String won, String listKey, Map<String, String> etags, Refusal refusal) {
+    return storage
+        .get(listKey)
+        .thenApply(blob -> blob.orElseThrow(() -> refusal.gone(listKey)))
+        .thenApply(blob -> Versioned.parse(blob, PartRecord.FileList.class))
+        .thenCompose(
+            list ->
+                Futures.each(
+                    IntStream.range(0, list.names().size()).boxed().toList(),
+                    i -> {
+                      String key = won + list.names().get(i);
+                      FileVersion version = list.versions() == null ? null : list.versions().get(i);
+                      if (!etags.containsKey(key)) {
+                        return failedFuture(refusal.gone(key));
+                      }
+                      return version == null || version.etag().equals(etags.get(key))
+                          ? Futures.done()
+                          : compare(key, version, refusal);
+                    }));
+  }
+
+  private CompletableFuture<Void> compare(String key, FileVersion version, Refusal refusal) {
+    int length = version.footerBytes();
+    return footers
+        .run(
+            Math.max(length, Footers.FIRST_READ_BYTES),
+            () -> storage.getRange(key, -length, length))
         .thenAccept(
-            gone -> {
-              if (gone.isPresent()) {
-                throw new FirthException(
-                    ErrorCode.CONFLICT,
-                    ("Import %s cannot commit: %s of part %d is no longer on the store. Restore it,"
-                            + " or abort the import and start again")
-                        .formatted(open.plan().id(), storage.uri(gone.get()), part));
+            tail -> {
+              if (!version.isSameContent(tail.orElseThrow(() -> refusal.gone(key)))) {
+                throw refusal.of(key, "has been written again since it was reported");
               }
             });
   }
 
-  /**
-   * The keys that must be looked for. Mostly the attempt's folder holds just the reported files, as
-   * the record's digest shows, and then the list of their names need not be read.
-   */
-  private CompletableFuture<Stream<String>> needed(
-      String folder, PartRecord record, Set<String> present) {
-    String won = folder + record.attempt() + "/";
-    Stream<String> manifest = Stream.of(PartRecord.manifestKey(folder, record.nonce()));
-    List<String> found =
-        present.stream().filter(key -> key.startsWith(won)).map(storage::uri).toList();
-    if (Report.digest(found).equals(record.digest())) {
-      return completedFuture(manifest);
+  private record Refusal(String id, int part, Storage storage) {
+    FirthException gone(String key) {
+      return of(key, "is no longer on the store");
     }
-    String listKey = PartRecord.fileListKey(folder, record.nonce());
-    return storage
-        .get(listKey)
-        .thenApply(
-            list ->
-                list.map(blob -> Versioned.parse(blob, PartRecord.FileList.class).names())
-                    .map(files -> Stream.concat(manifest, files.stream().map(won::concat)))
-                    .orElseGet(() -> Stream.of(listKey)));
+
+    FirthException of(String key, String problem) {
+      return new FirthException(
+          ErrorCode.CONFLICT,
+          "Import %s cannot commit: %s of part %d %s. Restore it, or abort the import and start again"
+              .formatted(id, storage.uri(key), part, problem));
+    }
   }
 }

@@ -1,7 +1,11 @@
 package dev.firth.imports;
 
+import dev.firth.runtime.Json;
 import dev.firth.tables.ImportTables.Part;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param nonce also names the part's manifest and its {@link FileList}
  * @param digest of the reported names, which tells a repeat from a different report
+ * @param etags a {@link #digestOfEtags digest} of the reported objects; null in earlier releases
  * @param files how many of the reported files have rows; the others are left out
  * @param manifest null when no file has rows
  */
@@ -17,13 +22,24 @@ record PartRecord(
     String nonce,
     String attempt,
     String digest,
+    @Nullable String etags,
     int files,
     long rows,
     @Nullable Part manifest)
     implements Versioned {
 
-  /** The names of a part's files within their attempt's folder, for the collector. */
-  record FileList(int format, List<String> names) implements Versioned {}
+  /**
+   * The names of a part's files within their attempt's folder.
+   *
+   * @param versions one for each name; null in earlier releases
+   */
+  record FileList(int format, List<String> names, @Nullable List<FileVersion> versions)
+      implements Versioned {}
+
+  /** The ETags are given by the files' URIs. */
+  static String digestOfEtags(Map<String, String> etags) {
+    return UUID.nameUUIDFromBytes(Json.write(new TreeMap<>(etags))).toString();
+  }
 
   long bytes() {
     return manifest == null ? 0 : manifest.bytes();

@@ -1,6 +1,7 @@
 package dev.firth.imports;
 
 import dev.firth.runtime.api.Access;
+import dev.firth.tables.ImportTables;
 import dev.firth.tables.ImportTables.NewTable;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
@@ -49,7 +50,7 @@ record Plan(
       return null;
     }
     Map<String, String> properties = new TreeMap<>(asked.properties());
-    properties.put(Imports.CREATED_BY_PROPERTY, id);
+    properties.put(ImportTables.CREATED_BY_PROPERTY, id);
     return new NewTable(asked.schema(), asked.spec(), properties);
   }
 

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * What a planner asks for, apart from the parts' inputs. JSON that is absent is a JSON null.
  *
  * @param schema of the table to create; absent when the table exists
+ * @param append false if the commit is to be refused when the table has been loaded before
  * @param options whatever the planner wants its workers to know. Nodes do not look inside.
  */
 record PlanRequest(
@@ -31,6 +32,7 @@ record PlanRequest(
     @JsonAlias("partition-spec") JsonNode partitionSpec,
     Map<String, String> properties,
     @Nullable Long expectedRows,
+    @Nullable Boolean append,
     JsonNode options) {
   static final int MAX_PARTS = 10_000;
   private static final int MAX_BYTES = 1 << 20;
@@ -60,6 +62,10 @@ record PlanRequest(
       throw new FirthException(
           ErrorCode.TOO_LARGE, "Without its inputs, a plan may have " + MAX_BYTES + " bytes");
     }
+  }
+
+  boolean appends() {
+    return requireNonNullElse(append, true);
   }
 
   TableName tableName() {

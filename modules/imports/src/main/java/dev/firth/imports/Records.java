@@ -33,6 +33,7 @@ final class Records {
   private static final String OUTCOMES = "imports/outcomes/";
   private static final String PENDING = "imports/pending/";
   private static final long REMEMBERED_BYTES = 8 << 20;
+  private static final long INPUT_BYTES_AT_ONCE = 32 << 20;
   private static final int PART_READS = 256;
 
   /** An import that the collector has not finished with, and when it was last written to. */
@@ -44,6 +45,7 @@ final class Records {
   private final SequencedMap<String, Remembered> remembered = new LinkedHashMap<>(16, 0.75f, true);
   private final Gate partReads = new Gate(PART_READS);
   private long rememberedBytes;
+  private long inputBytes;
 
   Records(Storage storage) {
     this.storage = storage;
@@ -71,9 +73,16 @@ final class Records {
     return storage.put(INPUTS + inputs.pinned().digest(), inputs.bytes());
   }
 
+  /** A read that finds no room is refused, since it would keep others waiting behind it. */
   CompletableFuture<byte[]> inputs(PinnedInputs inputs, int start, int length) {
+    if (inputBytes > 0 && inputBytes + length > INPUT_BYTES_AT_ONCE) {
+      throw new FirthException(
+          ErrorCode.OVERLOADED, "This node is busy reading inputs. Ask again, here or on another");
+    }
+    inputBytes += length;
     return storage
         .getRange(INPUTS + inputs.digest(), start, length)
+        .whenComplete((_, _) -> inputBytes -= length)
         .thenApply(
             blob ->
                 blob.orElseThrow(() -> DamagedException.missing(INPUTS + inputs.digest())).bytes());
@@ -86,6 +95,10 @@ final class Records {
 
   CompletableFuture<PartRecord> createPart(Plan plan, int part, PartRecord record) {
     return create(partsOf(plan) + part, record, PartRecord.class);
+  }
+
+  CompletableFuture<Boolean> hasParts(Plan plan) {
+    return storage.listPage(partsOf(plan), "").thenApply(page -> !page.isEmpty());
   }
 
   /** Every part whose record was created before this call. */
@@ -114,6 +127,10 @@ final class Records {
 
   CompletableFuture<Optional<Outcome>> outcome(Plan plan) {
     return read(OUTCOMES + plan.id(), Outcome.class, storage::find);
+  }
+
+  static DamagedException missingOutcome(Plan plan) {
+    return DamagedException.missing(OUTCOMES + plan.id());
   }
 
   CompletableFuture<Outcome> createOutcome(Plan plan, Outcome outcome) {

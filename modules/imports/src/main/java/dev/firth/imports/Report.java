@@ -13,13 +13,19 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A worker's claim to have written a part.
  *
  * @param partitions by file and then by partition field, the values that statistics cannot show
+ * @param expectedRows how many rows the part should have, if the worker knows it from its source
  */
-record Report(String attempt, List<String> files, Map<String, Map<String, JsonNode>> partitions) {
+record Report(
+    String attempt,
+    List<String> files,
+    Map<String, Map<String, JsonNode>> partitions,
+    @Nullable Long expectedRows) {
   static final int MAX_FILES = 10_000;
 
   private static final Pattern ATTEMPT = Pattern.compile("[0-9a-f]{16}");
@@ -68,6 +74,16 @@ record Report(String attempt, List<String> files, Map<String, Map<String, JsonNo
       if (!seen.contains(file)) {
         throw new Misfit("it is under 'partitions', but not among 'files'").of(file);
       }
+    }
+  }
+
+  /** A part that is cut short must not win, for then no later attempt could make it whole. */
+  void checkRows(long rows) {
+    if (expectedRows != null && expectedRows != rows) {
+      throw new FirthException(
+          ErrorCode.INVALID,
+          "The part should have %d rows, and these files have %d. It is still missing"
+              .formatted(expectedRows, rows));
     }
   }
 

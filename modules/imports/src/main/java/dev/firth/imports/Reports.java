@@ -2,8 +2,9 @@ package dev.firth.imports;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.stream.Collectors.toMap;
 
-import dev.firth.imports.footer.FileCheck;
+import dev.firth.imports.Inspector.Checked;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
 import dev.firth.runtime.Loop;
@@ -91,26 +92,27 @@ final class Reports {
 
   /** Writes the manifest and the list of files, and answers with the record that names them. */
   private CompletableFuture<PartRecord> describe(
-      Plan plan, Definition table, String folder, Report report, List<FileCheck.Entry> reported) {
+      Plan plan, Definition table, String folder, Report report, List<Checked> reported) {
     String nonce = loop.nonce();
-    List<DataFile> files =
-        reported.stream()
-            .map(FileCheck.Entry::file)
-            .filter(file -> file.recordCount() > 0)
-            .toList();
-    boolean byName = reported.stream().anyMatch(FileCheck.Entry::byName);
+    List<Checked> filled = reported.stream().filter(one -> one.file().recordCount() > 0).toList();
+    List<DataFile> files = filled.stream().map(Checked::file).toList();
+    long rows = files.stream().mapToLong(DataFile::recordCount).sum();
+    report.checkRows(rows);
+    boolean byName = reported.stream().anyMatch(one -> one.entry().byName());
+    List<FileVersion> versions = filled.stream().map(Checked::version).toList();
+    Map<String, String> etags =
+        reported.stream().collect(toMap(one -> one.file().location(), one -> one.version().etag()));
     int nameStart = storage.uri(folder + report.attempt() + "/").length();
     List<String> names = files.stream().map(file -> file.location().substring(nameStart)).toList();
     CompletableFuture<Void> list =
         storage.put(
             PartRecord.fileListKey(folder, nonce),
-            Json.write(new PartRecord.FileList(Versioned.FORMAT, names)));
+            Json.write(new PartRecord.FileList(Versioned.FORMAT, names, versions)));
     CompletableFuture<? extends @Nullable Part> manifest =
         files.isEmpty()
             ? completedFuture(null)
             : tables.writeManifest(
                 table, PartRecord.manifestKey(folder, nonce), plan.snapshotId(), files, byName);
-    long rows = files.stream().mapToLong(DataFile::recordCount).sum();
     return manifest.thenCombine(
         list,
         (written, _) ->
@@ -119,6 +121,7 @@ final class Reports {
                 nonce,
                 report.attempt(),
                 report.digest(),
+                PartRecord.digestOfEtags(etags),
                 names.size(),
                 rows,
                 written));

@@ -34,6 +34,17 @@ record Standing(Plan plan, Mark mark, @Nullable Definition table) {
     return this;
   }
 
+  /** A job that is run again to replace a dropped table must not be told that it has succeeded. */
+  Standing requireTableIfCommitted() {
+    if (is(State.COMMITTED) && table == null) {
+      throw new FirthException(
+          ErrorCode.CONFLICT,
+          "Import %s was committed into a table %s that has since been dropped. Use another ID"
+              .formatted(plan.id(), plan.request().table()));
+    }
+    return this;
+  }
+
   FirthException closed() {
     return new FirthException(
         ErrorCode.CONFLICT, "Import " + plan.id() + " has been " + stateText());

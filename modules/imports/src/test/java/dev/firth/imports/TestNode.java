@@ -63,11 +63,17 @@ final class TestNode implements Peers, Owners {
         request(tables.catalog(), method + " v1/namespaces/fleet/tables/history", ""));
   }
 
+  /** Calls the catalog, at a path below its namespaces. */
+  JsonNode catalog(String method, String below, Object body) {
+    return loop.await(request(tables.catalog(), method + " v1/namespaces" + below, body));
+  }
+
   private CompletableFuture<JsonNode> request(ApiHandler api, String call, Object body) {
-    String[] words = call.split(" ", -1);
+    String[] halves = call.split("[?=]", -1);
+    Map<String, String> query = halves.length > 1 ? Map.of(halves[1], halves[2]) : Map.of();
+    String[] words = halves[0].split(" ", -1);
     List<String> path = words.length > 1 ? List.of(words[1].split("/")) : List.of();
-    ApiRequest request =
-        new ApiRequest(words[0], path, Map.of(), Map.of(), Json.write(body), access);
+    ApiRequest request = new ApiRequest(words[0], path, query, Map.of(), Json.write(body), access);
     return Futures.done()
         .thenCompose(_ -> api.handle(request))
         .thenApply(

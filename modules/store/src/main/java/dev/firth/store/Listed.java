@@ -1,4 +1,4 @@
 package dev.firth.store;
 
 /** An object in a listing. */
-public record Listed(String key, long size, long modifiedMs) {}
+public record Listed(String key, long size, long modifiedMs, String etag) {}

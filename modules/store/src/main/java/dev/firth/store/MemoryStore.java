@@ -68,7 +68,10 @@ public final class MemoryStore implements Store {
             .map(
                 e ->
                     new Listed(
-                        e.getKey(), e.getValue().blob().objectSize(), e.getValue().modifiedMs()))
+                        e.getKey(),
+                        e.getValue().blob().objectSize(),
+                        e.getValue().modifiedMs(),
+                        e.getValue().blob().etag()))
             .toList());
   }
 

@@ -1,6 +1,7 @@
 package dev.firth.tables;
 
 import dev.firth.tables.manifest.Manifest;
+import dev.firth.tables.manifest.ManifestLayout;
 import dev.firth.wire.TableName;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +22,9 @@ public interface ImportTables {
   /** The most imports that one table can have open or not yet cleared. */
   int MAX_MARKS = 256;
 
+  /** The property that names the import which created a table. */
+  String CREATED_BY_PROPERTY = "firth.created-by-import";
+
   /** Reads the head of a name from the store, after this call. */
   CompletableFuture<Target> read(TableName name);
 
@@ -37,8 +41,13 @@ public interface ImportTables {
    */
   CompletableFuture<Target> open(Target seen, String id, @Nullable NewTable create);
 
-  /** If the import is open, adds the manifests in one version and marks it committed. */
-  CompletableFuture<Target> commit(TableName name, String id, List<Part> parts);
+  /**
+   * If the import is open, adds the manifests in one version and marks it committed. Fails with
+   * CONFLICT, and leaves it open, if the table has changed so that a part no longer fits.
+   *
+   * @param append whether the table may have been loaded before. If not, that is a CONFLICT too.
+   */
+  CompletableFuture<Target> commit(TableName name, String id, List<Part> parts, boolean append);
 
   /** If the import is open, marks it aborted and frees a name that it reserved. */
   CompletableFuture<Target> abort(TableName name, String id);
@@ -56,8 +65,13 @@ public interface ImportTables {
   CompletableFuture<Part> writeManifest(
       Definition table, String key, long snapshotId, List<DataFile> files, boolean byName);
 
-  /** A manifest that waits for its commit, and the size of its files. It can be stored as JSON. */
-  record Part(Manifest manifest, long bytes, boolean byName) {}
+  /**
+   * A manifest that waits for its commit, and the size of its files. It can be stored as JSON.
+   *
+   * @param layout lets a commit read one header for all the manifests that are alike. Null in the
+   *     parts of earlier releases.
+   */
+  record Part(Manifest manifest, long bytes, boolean byName, ManifestLayout.@Nullable Ref layout) {}
 
   /** What a new table is made from. Its field IDs are assigned afresh. */
   record NewTable(Schema schema, PartitionSpec spec, Map<String, String> properties) {}

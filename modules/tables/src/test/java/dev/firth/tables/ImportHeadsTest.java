@@ -44,9 +44,9 @@ final class ImportHeadsTest {
         .hasMessageContaining("reserved by an open import");
     assertThat(open("night", PLAIN).marks()).containsOnlyKeys("night");
 
-    await(imports.commit(EVENTS, "night", parts));
+    await(imports.commit(EVENTS, "night", parts, true));
     await(imports.abort(EVENTS, "night"));
-    Target repeated = await(imports.commit(EVENTS, "night", parts));
+    Target repeated = await(imports.commit(EVENTS, "night", parts, true));
 
     assertThat(repeated.marks().get("night").version()).isEqualTo(1);
     assertThat(files(cluster.read().newScan())).hasSize(5);
@@ -73,7 +73,7 @@ final class ImportHeadsTest {
     cluster.create(1);
 
     assertThat(
-            await(imports.commit(EVENTS, "night", List.of(part(opened, 1))))
+            await(imports.commit(EVENTS, "night", List.of(part(opened, 1)), true))
                 .marks()
                 .get("night")
                 .state())
@@ -128,8 +128,8 @@ final class ImportHeadsTest {
             EVENTS,
             "night",
             List.of(
-                await(
-                    imports.writeManifest(table, table.prefix() + "part.avro", 7, added, false)))));
+                await(imports.writeManifest(table, table.prefix() + "part.avro", 7, added, false))),
+            true));
 
     List<TableFiles.LiveFile> last = UpkeepTest.live(cluster).subList(2, 3);
     assertThat(

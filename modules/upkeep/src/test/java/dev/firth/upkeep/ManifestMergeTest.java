@@ -73,7 +73,7 @@ class ManifestMergeTest {
             .map(key -> imports.writeManifest(table, key, snapshotId, List.of(file()), false))
             .map(node.loop::await)
             .toList();
-    node.loop.await(imports.commit(EVENTS, id, written));
+    node.loop.await(imports.commit(EVENTS, id, written, true));
   }
 
   private DataFile file() {

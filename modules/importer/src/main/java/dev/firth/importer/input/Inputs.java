@@ -46,7 +46,11 @@ public final class Inputs {
       if (found.isEmpty()) {
         throw new FirthException(ErrorCode.NOT_FOUND, "There are no files at " + place);
       }
-      found.forEach(file -> files.put(file.uri(), file));
+      for (InputFile file : found) {
+        // Links give one file several paths.
+        String real = onStore(place) ? file.uri() : Path.of(file.uri()).toRealPath().toString();
+        files.putIfAbsent(real, file);
+      }
     }
     return List.copyOf(files.values());
   }
@@ -65,7 +69,7 @@ public final class Inputs {
         onStore(file.uri())
             ? stores.find(file.uri())
             : Files.exists(path) ? Optional.of(describe(path)) : Optional.empty();
-    if (!now.equals(Optional.of(file))) {
+    if (now.filter(file::isStill).isEmpty()) {
       throw changed(file, now.isEmpty() ? "is gone" : "has changed");
     }
   }
@@ -136,15 +140,24 @@ public final class Inputs {
   }
 
   private List<InputFile> findOnStore(String place) throws IOException {
-    Optional<InputFile> single = place.endsWith("/") ? Optional.empty() : stores.find(place);
-    if (single.isPresent()) {
-      return List.of(single.get());
-    }
     String folder = absolute(place) + "/";
-    return stores.list(folder).stream()
-        .filter(file -> file.uri().length() > folder.length())
-        .filter(file -> !NOT_DATA.matcher(file.uri().substring(folder.length())).find())
-        .toList();
+    List<InputFile> below =
+        stores.list(folder).stream()
+            .filter(file -> file.uri().length() > folder.length())
+            .filter(file -> !NOT_DATA.matcher(file.uri().substring(folder.length())).find())
+            .toList();
+    Optional<InputFile> single = place.endsWith("/") ? Optional.empty() : stores.find(place);
+    if (below.isEmpty()) {
+      return single.stream().toList();
+    }
+    // Some tools mark a folder with an empty object of its name.
+    if (single.isPresent() && single.get().size() > 0) {
+      throw new FirthException(
+          ErrorCode.INVALID,
+          "%s is both a file and a folder. For the folder, give %s. For the file, copy it elsewhere"
+              .formatted(place, folder));
+    }
+    return below;
   }
 
   private static List<InputFile> findOnDisk(Path place) throws IOException {
@@ -170,7 +183,7 @@ public final class Inputs {
           ErrorCode.INVALID, path + " is not a regular file, so it cannot be read again");
     }
     return new InputFile(
-        absolute(path.toString()), file.size(), file.lastModifiedTime().toMillis());
+        absolute(path.toString()), file.size(), file.lastModifiedTime().toMillis(), null);
   }
 
   private static boolean onStore(String place) {

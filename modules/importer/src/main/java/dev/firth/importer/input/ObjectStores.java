@@ -65,7 +65,9 @@ public final class ObjectStores {
   private List<InputFile> page(String prefix, String after) throws IOException {
     List<Listed> page = call(prefix, (store, key) -> store.list(key, after));
     String root = SCHEME + bucket(prefix) + "/";
-    return page.stream().map(o -> new InputFile(root + o.key(), o.size(), o.modifiedMs())).toList();
+    return page.stream()
+        .map(o -> new InputFile(root + o.key(), o.size(), o.modifiedMs(), o.etag()))
+        .toList();
   }
 
   private <T> T call(String uri, BiFunction<Store, String, CompletableFuture<T>> request)

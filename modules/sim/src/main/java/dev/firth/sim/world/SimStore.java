@@ -131,7 +131,7 @@ public final class SimStore {
       if (key.compareTo(after) > 0
           && page.size() < Store.PAGE
           && items.get(key) instanceof Item i) {
-        page.add(new Listed(key, i.blob().objectSize(), i.modifiedMs()));
+        page.add(new Listed(key, i.blob().objectSize(), i.modifiedMs(), i.blob().etag()));
       }
     }
     return page;

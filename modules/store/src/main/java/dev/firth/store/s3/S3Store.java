@@ -179,7 +179,8 @@ public final class S3Store implements Store, AutoCloseable {
     return new Listed(
         key.substring(prefix.length()),
         Long.parseLong(item.text("Size")),
-        Instant.parse(item.text("LastModified")).toEpochMilli());
+        Instant.parse(item.text("LastModified")).toEpochMilli(),
+        item.text("ETag"));
   }
 
   private S3Request listRequest(String under, int limit) {

@@ -3,6 +3,9 @@ package dev.firth.tables.catalog;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import dev.firth.runtime.Futures;
+import dev.firth.runtime.Gate;
+import dev.firth.store.DamagedException;
 import dev.firth.tables.Definition;
 import dev.firth.tables.ImportTables;
 import dev.firth.tables.commit.Change;
@@ -12,8 +15,12 @@ import dev.firth.tables.commit.Lifecycle;
 import dev.firth.tables.head.Head;
 import dev.firth.tables.manifest.Entries;
 import dev.firth.tables.manifest.ManifestBuilder;
+import dev.firth.tables.manifest.ManifestLayout;
 import dev.firth.wire.TableName;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.PartitionSpec;
@@ -22,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Tables as imports see them. */
 public final class ImportHeads implements ImportTables {
+  private static final long MANIFEST_BYTES_AT_ONCE = 16 << 20;
+
+  private final Gate manifestReads = new Gate(MANIFEST_BYTES_AT_ONCE);
   private final Context context;
   private final Commits commits;
   private final Lifecycle lifecycle;
@@ -65,8 +75,10 @@ public final class ImportHeads implements ImportTables {
   }
 
   @Override
-  public CompletableFuture<Target> commit(TableName name, String id, List<Part> parts) {
-    return submit(name, new Change.CommitImport(id, parts));
+  public CompletableFuture<Target> commit(
+      TableName name, String id, List<Part> parts, boolean append) {
+    return layouts(parts)
+        .thenCompose(found -> submit(name, new Change.CommitImport(id, parts, found, append)));
   }
 
   @Override
@@ -94,7 +106,44 @@ public final class ImportHeads implements ImportTables {
                 context
                     .storage()
                     .put(key, built.file())
-                    .thenApply(_ -> new Part(built.manifest(), bytes, byName)));
+                    .thenCompose(
+                        _ -> context.loop().compute(() -> ManifestLayout.Ref.of(built.file())))
+                    .thenApply(layout -> new Part(built.manifest(), bytes, byName, layout)));
+  }
+
+  /** Each schema and spec that any of the parts was checked against. Mostly there is one. */
+  private CompletableFuture<List<ManifestLayout>> layouts(List<Part> parts) {
+    Set<String> digests = new HashSet<>();
+    Set<ManifestLayout> found = new LinkedHashSet<>();
+    return Futures.each(
+            parts.stream()
+                .filter(p -> p.layout() == null || digests.add(p.layout().digest()))
+                .toList(),
+            part -> layout(part).thenAccept(found::add))
+        .thenApply(_ -> List.copyOf(found));
+  }
+
+  private CompletableFuture<ManifestLayout> layout(Part part) {
+    String key = context.storage().key(part.manifest().uri()).orElseThrow();
+    ManifestLayout.Ref known = part.layout();
+    int length = known == null ? Math.toIntExact(part.manifest().length()) : known.headerBytes();
+    return manifestReads
+        .run(
+            length,
+            () ->
+                context
+                    .storage()
+                    .getRange(key, 0, length)
+                    .thenApply(blob -> blob.orElseThrow(() -> DamagedException.missing(key)))
+                    .thenCompose(
+                        blob -> context.loop().compute(() -> ManifestLayout.of(blob.bytes()))))
+        .thenApply(
+            layout -> {
+              if (known != null && !known.digest().equals(layout.digest())) {
+                throw DamagedException.corrupt(key, "its header has changed");
+              }
+              return layout;
+            });
   }
 
   private CompletableFuture<Change.Create> creation(TableName name, NewTable table) {

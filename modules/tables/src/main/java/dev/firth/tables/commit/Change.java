@@ -6,6 +6,7 @@ import dev.firth.tables.Flush;
 import dev.firth.tables.ImportTables;
 import dev.firth.tables.Peer;
 import dev.firth.tables.head.Head;
+import dev.firth.tables.manifest.ManifestLayout;
 import dev.firth.tables.rules.UpkeepRules;
 import java.util.List;
 import java.util.Optional;
@@ -122,8 +123,14 @@ public sealed interface Change {
   /** Marks an import open, and with {@code create} reserves the name for it. */
   record OpenImport(String id, long cleared, @Nullable Create create) implements Change {}
 
-  /** Closes an open import by adding its manifests. */
-  record CommitImport(String id, List<ImportTables.Part> parts) implements Change {}
+  /**
+   * Closes an open import by adding its manifests.
+   *
+   * @param layouts all those that the manifests have
+   */
+  record CommitImport(
+      String id, List<ImportTables.Part> parts, List<ManifestLayout> layouts, boolean append)
+      implements Change {}
 
   /** Closes an open import without a version. */
   record AbortImport(String id) implements Change {}

@@ -17,6 +17,8 @@ import dev.firth.tables.head.Progress;
 import dev.firth.tables.head.Purge;
 import dev.firth.tables.manifest.Entries;
 import dev.firth.tables.manifest.Manifest;
+import dev.firth.tables.manifest.ManifestLayout;
+import dev.firth.tables.rules.ImportRules;
 import dev.firth.tables.rules.OutsideCommit;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
@@ -244,11 +246,12 @@ final class Draft {
       return false;
     }
     TableDraft target = requireNonNull(table);
-    for (ImportTables.Part part : commit.parts()) {
-      if (!target.definition().specs().containsKey(part.manifest().specId())) {
-        throw new FirthException(
-            ErrorCode.CONFLICT, "The import's partition spec has been removed from " + name);
-      }
+    for (ManifestLayout layout : commit.layouts()) {
+      ImportRules.requireFit(commit.id(), layout.spec(), target.definition());
+    }
+    if (!commit.append() && !target.reserved()) {
+      ImportRules.requireFirstLoad(
+          commit.id(), target.definition(), requireNonNull(target.manifests()));
     }
     long version = target.addImport(commit.parts());
     imports.put(commit.id(), new Mark(State.COMMITTED, target.uuid(), version));

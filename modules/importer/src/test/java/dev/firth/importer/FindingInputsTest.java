@@ -1,0 +1,95 @@
+package dev.firth.importer;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.firth.importer.input.InputFile;
+import dev.firth.importer.input.Inputs;
+import dev.firth.importer.input.ObjectStores;
+import dev.firth.importer.text.ReadOptions;
+import dev.firth.runtime.Json;
+import dev.firth.store.MemoryStore;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The places that a user names stand for each of their files once, in one version. */
+class FindingInputsTest {
+  /** Its clock stands still, so that no object's time tells anything. */
+  private final MemoryStore store = new MemoryStore(() -> 0);
+
+  private final Inputs inputs = new Inputs(new ObjectStores(_ -> store));
+
+  @Test
+  void aFileThatLinksLeadToIsFoundOnce(@TempDir Path top) throws IOException {
+    Path day = Files.createDirectories(top.resolve("in/day"));
+    Path file = Files.writeString(day.resolve("0.csv"), "n");
+    Path outside = Files.writeString(top.resolve("1.csv"), "n");
+    Files.createSymbolicLink(top.resolve("in/latest"), day);
+    Files.createSymbolicLink(top.resolve("in/newest.csv"), file);
+    Path linked = Files.createSymbolicLink(top.resolve("in/outside.csv"), outside);
+
+    assertThat(inputs.find(List.of(top.resolve("in").toString(), outside.toString())))
+        .extracting(InputFile::uri)
+        .containsExactly(file.toString(), linked.toString());
+  }
+
+  @Test
+  void anObjectDoesNotHideTheFolderOfItsName() throws IOException {
+    put("in/0.csv", "n");
+
+    put("in", "");
+    assertThat(find("in").uri()).isEqualTo("s3://lake/in/0.csv");
+
+    put("in", "n");
+    assertThatThrownBy(() -> find("in")).hasMessageContaining("both a file and a folder");
+    assertThat(find("in/").uri()).isEqualTo("s3://lake/in/0.csv");
+  }
+
+  @Test
+  void anObjectThatIsReplacedAtTheSameSizeAndTimeHasChanged() throws IOException {
+    put("0.csv", "n,1,2");
+    InputFile planned = Json.read(Json.write(find("0.csv")), InputFile.class);
+    inputs.requireUnchanged(planned);
+
+    put("0.csv", "n,2,1");
+
+    assertThatThrownBy(() -> inputs.requireUnchanged(planned)).hasMessageContaining("has changed");
+  }
+
+  @Test
+  void aPlanOfAnEarlierReleaseIsHeldToWhatItPinned() throws IOException {
+    String pinned = "{\"uri\": \"s3://lake/0.csv\", \"size\": 1, \"modified_ms\": 0}";
+    InputFile planned = Json.read(pinned.getBytes(UTF_8), InputFile.class);
+    put("0.csv", "n");
+    inputs.requireUnchanged(planned);
+
+    put("0.csv", "nn");
+
+    assertThatThrownBy(() -> inputs.requireUnchanged(planned)).hasMessageContaining("has changed");
+  }
+
+  @Test
+  void aParquetFileWithNoBytesIsNotAFileOfNoRows() throws IOException {
+    put("0.parquet", "");
+    Readers readers = new Readers(inputs, ReadOptions.NONE, _ -> {});
+    InputFile file = find("0.parquet");
+
+    assertThatThrownBy(() -> readers.parquet(file.whole())).hasMessageContaining("has no bytes");
+  }
+
+  private void put(String key, String content) {
+    store.put(key, Unpooled.copiedBuffer(content, UTF_8)).join();
+  }
+
+  private InputFile find(String key) throws IOException {
+    List<InputFile> found = inputs.find(List.of("s3://lake/" + key));
+    assertThat(found).hasSize(1);
+    return found.getFirst();
+  }
+}
