@@ -156,13 +156,8 @@ final class Incarnation {
         doubler.help(table.known().ref());
       }
     }
-    // No other node would do better with a damaged table.
     long oldestMs =
-        ingest.tables().stream()
-            .filter(table -> !context.storage().damage().stops(table.known().ref().name()))
-            .mapToLong(table -> table.flusher().oldestInvisibleMs())
-            .max()
-            .orElse(0);
+        ingest.tables().stream().mapToLong(table -> table.flusher().unexcusedMs()).max().orElse(0);
     health.reportBusy(backlog.busy());
     health.report(
         checkpointer.progress(),

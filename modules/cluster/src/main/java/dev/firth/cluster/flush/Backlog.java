@@ -1,7 +1,6 @@
 package dev.firth.cluster.flush;
 
 import static dev.firth.cluster.FlowLimits.FLUSH_MS;
-import static dev.firth.cluster.FlowLimits.LATE_MS;
 import static dev.firth.cluster.FlowLimits.LOG_MS;
 import static dev.firth.cluster.FlowLimits.WINDOW_PARTS;
 
@@ -11,6 +10,7 @@ import dev.firth.cluster.Usage;
 import dev.firth.cluster.log.LogWriter;
 import dev.firth.wire.Timeouts;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -46,6 +46,10 @@ public final class Backlog {
       debt += cost;
       reserved += cost;
       setFlushOpen(cost > 0 || (flushOpen && debt > 0));
+    }
+
+    void setLate(boolean isLate) {
+      late = isLate;
     }
 
     /** Notes whether the table has rows, or room for them, whose commit has yet to fall due. */
@@ -192,7 +196,7 @@ public final class Backlog {
     flushes.startNext();
     fileBacklog.review();
     commits.review();
-    active.forEach(table -> table.account().late = table.oldestInvisibleMs() > LATE_MS);
+    List.copyOf(active).forEach(TableFlusher::review);
   }
 
   /** Whether the log or the flushes are queueing, so that the window is closing. */
@@ -234,11 +238,6 @@ public final class Backlog {
 
   public long sinceLastCommitMs() {
     return context.loop().nowMs() - lastCommitMs;
-  }
-
-  /** The first segment with rows that no head covers yet, or {@code otherwise} if that is lower. */
-  public long firstNeededSlot(long otherwise) {
-    return active.stream().mapToLong(TableFlusher::firstNeededSlot).reduce(otherwise, Math::min);
   }
 
   /**

@@ -51,9 +51,9 @@ public final class TableFlusher {
 
   private static final class Job {
     final List<Section> sections = new ArrayList<>();
+    final List<Long> slots = new ArrayList<>();
     final CompletableFuture<Void> committed = new CompletableFuture<>();
     final FileAccount.Debt files;
-    final long firstSlot;
     final long sinceMs;
     final long oldestAckWallMs;
     long newestAckWallMs;
@@ -69,9 +69,8 @@ public final class TableFlusher {
     boolean covered;
     @Nullable Flush uploaded;
 
-    Job(long firstSlot, long sinceMs, long oldestAckWallMs, FileAccount.Debt files) {
+    Job(long sinceMs, long oldestAckWallMs, FileAccount.Debt files) {
       this.files = files;
-      this.firstSlot = firstSlot;
       this.sinceMs = sinceMs;
       this.oldestAckWallMs = oldestAckWallMs;
     }
@@ -102,6 +101,7 @@ public final class TableFlusher {
   private long askedWallMs = Long.MIN_VALUE;
 
   private Loop.Timer timer = () -> {};
+  private long stuckMs;
   private boolean closed;
 
   public TableFlusher(Context context, KnownTable table, Backlog backlog) {
@@ -113,6 +113,7 @@ public final class TableFlusher {
     this.offers = new FlushOffers(context, table, backlog);
     this.compaction = new CompactionWait(context, table.ref(), account.files);
     this.lastTickMs = context.loop().nowMs();
+    this.stuckMs = lastTickMs;
   }
 
   public Backlog.Account account() {
@@ -144,13 +145,14 @@ public final class TableFlusher {
     }
     Job job = filling;
     if (job == null) {
-      job = new Job(section.slot(), context.loop().nowMs(), wallMs, account.files.openDebt());
+      job = new Job(context.loop().nowMs(), wallMs, account.files.openDebt());
       filling = job;
       jobs.addLast(job);
       backlog.setActive(this, true);
     }
     account.setFlushOpen(true);
     job.sections.add(section);
+    job.slots.add(section.slot());
     job.newestAckWallMs = wallMs;
     job.bytes += section.memoryBytes();
     job.cost += section.cost();
@@ -230,8 +232,32 @@ public final class TableFlusher {
     return jobs.isEmpty() ? 0 : context.loop().nowMs() - jobs.getFirst().sinceMs;
   }
 
-  long firstNeededSlot() {
-    return jobs.isEmpty() ? Long.MAX_VALUE : jobs.getFirst().firstSlot;
+  /** Whether the table is in a trouble with which no other node would do better. */
+  public boolean stuck() {
+    return context.storage().damage().stops(table.ref().name());
+  }
+
+  /** As {@link #oldestInvisibleMs}, but only since the table was last stuck. */
+  public long unexcusedMs() {
+    return Math.min(oldestInvisibleMs(), context.loop().nowMs() - stuckMs);
+  }
+
+  /** Looks at the table's state, so that a write need not. */
+  void review() {
+    account.setLate(oldestInvisibleMs() > FlowLimits.LATE_MS);
+    if (stuck()) {
+      stuckMs = context.loop().nowMs();
+    }
+  }
+
+  /** The segments with rows that no head covers yet, in order. */
+  public List<Long> neededSlots() {
+    return jobs.stream().flatMap(job -> job.slots.stream()).toList();
+  }
+
+  /** The first of {@link #neededSlots}, or a number above all slots. */
+  public long firstNeededSlot() {
+    return jobs.isEmpty() ? Long.MAX_VALUE : jobs.getFirst().slots.getFirst();
   }
 
   /**

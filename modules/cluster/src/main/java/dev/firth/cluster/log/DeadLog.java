@@ -1,6 +1,5 @@
 package dev.firth.cluster.log;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.rows.LoggedRows;
@@ -16,14 +15,20 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Another incarnation's log, as an heir reads and seals it, or as a helper reads it. What it reads
- * is kept for reuse.
+ * is kept for reuse, within bounds: segments' bytes by the {@link ReplayMemory}, and the indexes of
+ * a long log by forgetting what is spent.
  */
 public final class DeadLog {
   /** Enough for the index of all but the busiest segments, and for the whole of a quiet one. */
@@ -32,6 +37,9 @@ public final class DeadLog {
   /** How far past the recorded position the log may have grown between two heartbeats. */
   private static final int PROBE_SLOTS = 16;
 
+  /** So many slots are read at a time. They are 15 s of log, and a well owner leaves fewer. */
+  private static final int WAVE_SLOTS = 256;
+
   /** Parts below this size are read together, in one request for each segment. */
   private static final int SMALL_PART_BYTES = 128 << 10;
 
@@ -39,28 +47,64 @@ public final class DeadLog {
    * A sealed log.
    *
    * @param end the slot of its lowest seal
-   * @param parts everything from the replay start to the seal, in order
+   * @param parts everything from the replay start to the seal that may not be spent, in order
    */
   public record Sealed(long end, List<Part> parts) {}
 
-  /** With damage, the segment's parts come from its trailer, and have no rows to give. */
-  private record Read(Segment segment, byte[] front, @Nullable DamagedException damage) {}
+  /**
+   * With damage, the segment's parts come from its trailer, and have no rows to give.
+   *
+   * @param smallStart where the small parts begin, which take {@code smallLength} between them
+   */
+  private record Read(
+      Segment segment, int smallStart, int smallLength, @Nullable DamagedException damage) {
+    Read without(Predicate<Part> unwanted) {
+      List<Part> rest = segment.parts().stream().filter(unwanted.negate()).toList();
+      return new Read(new Segment(segment.seal(), rest), smallStart, smallLength, damage);
+    }
+  }
 
   private final Loop loop;
   private final Storage storage;
   private final String incarnation;
+  private final ReplayMemory memory;
+  private final Function<List<Part>, CompletableFuture<Predicate<Part>>> spent;
 
   /** A slot keeps its first reading, sound or not, since its parts may have been given out. */
-  private final Map<Long, Read> slots = new HashMap<>();
+  private final NavigableMap<Long, Read> slots = new TreeMap<>();
 
+  private final Map<Long, byte[]> fronts = new HashMap<>();
   private final Map<Long, CompletableFuture<byte[]>> smallParts = new HashMap<>();
+
+  /** The slots from the first up to the second hold data, even those that have been forgotten. */
+  private long siftedFrom;
+
+  private long siftedTo;
   private long lastSeenEmpty = -1;
   private long heardEnd = -1;
 
+  /** A reading of a few slots, whose memory the caller accounts for. */
   public DeadLog(Loop loop, Storage storage, String incarnation) {
+    this(
+        loop,
+        storage,
+        incarnation,
+        new ReplayMemory(Long.MAX_VALUE),
+        _ -> completedFuture(_ -> false));
+  }
+
+  /** {@code spent} is given parts of a long log, and says which of them nobody will need. */
+  public DeadLog(
+      Loop loop,
+      Storage storage,
+      String incarnation,
+      ReplayMemory memory,
+      Function<List<Part>, CompletableFuture<Predicate<Part>>> spent) {
     this.loop = loop;
     this.storage = storage;
     this.incarnation = incarnation;
+    this.memory = memory;
+    this.spent = spent;
   }
 
   public String incarnation() {
@@ -70,15 +114,26 @@ public final class DeadLog {
   /** Reads the indexes that are there now, which harms nothing if the writer turns out alive. */
   public CompletableFuture<List<Part>> peek(long replayStart, long position) {
     long limit = Math.max(position, firstUnread(replayStart)) + PROBE_SLOTS;
-    List<Long> unread =
-        LongStream.range(replayStart, limit).boxed().filter(s -> !slots.containsKey(s)).toList();
-    return Futures.each(unread, slot -> readSlot(slot, position))
+    CompletableFuture<List<Part>> parts = new CompletableFuture<>();
+    readWaves(replayStart, position, limit, parts);
+    return parts;
+  }
+
+  /** Reads the parts that some tables have in a slot below the replay start. */
+  public CompletableFuture<List<Part>> kept(long slot, Set<TableRef> tables) {
+    boolean known = slots.containsKey(slot);
+    return (known ? Futures.done() : readSlot(slot, 0))
         .thenApply(
             _ -> {
-              long end = firstUnread(replayStart);
-              lastSeenEmpty = end < limit ? end : -1;
-              return parts(replayStart, end);
-            });
+              if (!(slots.get(slot) instanceof Read read)) {
+                throw DamagedException.missing(Segment.key(incarnation, slot));
+              }
+              Read theirs = read.without(part -> !tables.contains(part.table()));
+              slots.put(slot, known ? read : theirs);
+              return theirs.segment().parts();
+            })
+        .whenComplete(
+            (_, error) -> tables.forEach(table -> storage.damage().report(table.name(), error)));
   }
 
   /**
@@ -162,6 +217,52 @@ public final class DeadLog {
                     found.stream().map(Listed::key).filter(key -> !key.equals(seal)).toList()));
   }
 
+  private void readWaves(
+      long replayStart, long position, long limit, CompletableFuture<List<Part>> parts) {
+    long from = firstUnread(replayStart);
+    long to = Math.min(limit, from + WAVE_SLOTS);
+    List<Long> unread =
+        LongStream.range(from, to).boxed().filter(s -> !slots.containsKey(s)).toList();
+    Futures.on(
+        Futures.each(unread, slot -> readSlot(slot, position))
+            .thenCompose(
+                _ -> position - replayStart > WAVE_SLOTS ? sift(replayStart) : Futures.done()),
+        _ -> {
+          long end = firstUnread(replayStart);
+          if (end >= to && to < limit && !slots.containsKey(end)) {
+            readWaves(replayStart, position, limit, parts);
+          } else {
+            lastSeenEmpty = end < to ? end : -1;
+            parts.complete(parts(replayStart, end));
+          }
+        },
+        parts::completeExceptionally);
+  }
+
+  /** Forgets the spent parts of the slots that have been read in an unbroken run. */
+  private CompletableFuture<Void> sift(long replayStart) {
+    long from = isSifted(replayStart) ? siftedTo : replayStart;
+    long to = firstUnread(from);
+    Map<Long, Read> reads = new TreeMap<>(slots.subMap(from, to));
+    return spent
+        .apply(parts(from, to))
+        .thenAccept(
+            isSpent -> {
+              // Another reading may have got further meanwhile.
+              if (to <= siftedTo) {
+                return;
+              }
+              reads.forEach((slot, read) -> slots.put(slot, read.without(isSpent)));
+              slots.subMap(from, to).values().removeIf(read -> read.segment().parts().isEmpty());
+              siftedFrom = from <= siftedTo ? siftedFrom : from;
+              siftedTo = to;
+            });
+  }
+
+  private boolean isSifted(long slot) {
+    return slot >= siftedFrom && slot < siftedTo;
+  }
+
   private List<LoggedRows> shares(Part part, ByteBuffer bytes) {
     List<LoggedRows> shares = new ArrayList<>();
     for (Entry entry : part.entries()) {
@@ -177,23 +278,25 @@ public final class DeadLog {
   }
 
   private CompletableFuture<ByteBuffer> bytes(Part part) {
-    Read read = requireNonNull(slots.get(part.slot()));
-    if (read.damage() != null) {
+    long slot = part.slot();
+    Read read = slots.get(slot);
+    if (read != null && read.damage() != null) {
       return CompletableFuture.failedFuture(read.damage());
     }
     int position = Math.toIntExact(part.position());
-    if (position + part.length() <= read.front().length) {
-      return completedFuture(ByteBuffer.wrap(read.front(), position, part.length()));
+    if (fronts.get(slot) instanceof byte[] front && position + part.length() <= front.length) {
+      return completedFuture(ByteBuffer.wrap(front, position, part.length()));
     }
-    if (!isSmall(part.length())) {
-      return range(part.slot(), position, part.length()).thenApply(ByteBuffer::wrap);
+    if (read == null || !isSmall(part.length())) {
+      return range(slot, position, part.length()).thenApply(ByteBuffer::wrap);
     }
-    List<Part> parts = read.segment().parts();
-    int start = Math.toIntExact(parts.getFirst().position());
-    int length = parts.stream().mapToInt(Part::length).filter(this::isSmall).sum();
-    return smallParts
-        .computeIfAbsent(part.slot(), slot -> range(slot, start, length))
-        .thenApply(bytes -> ByteBuffer.wrap(bytes, position - start, part.length()));
+    CompletableFuture<byte[]> small = smallParts.get(slot);
+    if (small == null) {
+      small = range(slot, read.smallStart(), read.smallLength());
+      memory.cache(smallParts, slot, small, read.smallLength());
+    }
+    return small.thenApply(
+        bytes -> ByteBuffer.wrap(bytes, position - read.smallStart(), part.length()));
   }
 
   private CompletableFuture<byte[]> range(long slot, long position, int length) {
@@ -209,6 +312,10 @@ public final class DeadLog {
 
   /** The slots below {@code position} are known to have held data. */
   private CompletableFuture<Void> readSlot(long slot, long position) {
+    return memory.read(FIRST_READ_BYTES / loop.scale(), () -> readFront(slot, position));
+  }
+
+  private CompletableFuture<Void> readFront(long slot, long position) {
     String key = Segment.key(incarnation, slot);
     return storage
         .getRange(key, 0, FIRST_READ_BYTES / loop.scale())
@@ -246,17 +353,25 @@ public final class DeadLog {
 
   private void keepDamaged(long slot, Optional<List<Part>> parts, DamagedException damage) {
     slots.putIfAbsent(
-        slot, new Read(new Segment(false, parts.orElseThrow(() -> damage)), new byte[0], damage));
+        slot, new Read(new Segment(false, parts.orElseThrow(() -> damage)), 0, 0, damage));
   }
 
   private CompletableFuture<Void> keep(long slot, Blob front) {
     return loop.compute(() -> Segment.decode(Segment.key(incarnation, slot), slot, front))
-        .thenAccept(segment -> slots.putIfAbsent(slot, new Read(segment, front.bytes(), null)));
+        .thenAccept(
+            segment -> {
+              List<Part> parts = segment.parts();
+              int start = parts.isEmpty() ? 0 : Math.toIntExact(parts.getFirst().position());
+              int length = parts.stream().mapToInt(Part::length).filter(this::isSmall).sum();
+              if (slots.putIfAbsent(slot, new Read(segment, start, length, null)) == null) {
+                memory.cache(fronts, slot, front.bytes(), front.bytes().length);
+              }
+            });
   }
 
   /** The first slot that is not known to hold data: a seal, or one unread or empty. */
   private long firstUnread(long from) {
-    long slot = from;
+    long slot = isSifted(from) ? siftedTo : from;
     while (slots.get(slot) instanceof Read read && !read.segment().seal()) {
       slot++;
     }
@@ -264,8 +379,7 @@ public final class DeadLog {
   }
 
   private List<Part> parts(long from, long to) {
-    return LongStream.range(from, to)
-        .mapToObj(slot -> requireNonNull(slots.get(slot)))
+    return slots.subMap(from, to).values().stream()
         .flatMap(read -> read.segment().parts().stream())
         .toList();
   }

@@ -19,7 +19,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -93,6 +95,9 @@ public final class LogWriter {
   private long pauseMs = SEGMENT_MS;
   private long position;
   private long trimmed;
+
+  /** The slots below {@link #trimmed} that have not been deleted. */
+  private final Set<Long> spared = new TreeSet<>();
 
   /** {@code durable} is given each section, and its memory, once the prefix includes it. */
   public LogWriter(Context context, BooleanSupplier heartbeatsLand, Consumer<Section> durable) {
@@ -199,11 +204,19 @@ public final class LogWriter {
     return replayBytes - requireNonNull(replayBytesBefore.ceilingEntry(slot)).getValue();
   }
 
-  /** Deletes the segments below a replay start that is already in the node's record. */
-  public CompletableFuture<Void> trim(long replayStart) {
+  /**
+   * Deletes the segments below a replay start that is already in the node's record, but for those
+   * that the record's holdings keep.
+   */
+  public CompletableFuture<Void> trim(long replayStart, Set<Long> kept) {
     replayBytesBefore.headMap(replayStart).clear();
-    List<String> keys = LongStream.range(trimmed, replayStart).mapToObj(this::key).toList();
-    return context.storage().delete(keys).thenRun(() -> trimmed = Math.max(trimmed, replayStart));
+    LongStream.range(trimmed, replayStart).forEach(spared::add);
+    trimmed = Math.max(trimmed, replayStart);
+    List<Long> unneeded = spared.stream().filter(slot -> !kept.contains(slot)).toList();
+    return context
+        .storage()
+        .delete(unneeded.stream().map(this::key).toList())
+        .thenRun(() -> unneeded.forEach(spared::remove));
   }
 
   private void scheduleClose(Batch batch, long delayMs) {

@@ -1,36 +1,50 @@
 package dev.firth.cluster.ownership;
 
+import static java.util.stream.Collectors.toList;
+import static java.util.stream.Collectors.toSet;
+
 import dev.firth.cluster.Context;
+import dev.firth.cluster.FlowLimits;
 import dev.firth.cluster.KnownTable;
 import dev.firth.cluster.Records;
+import dev.firth.cluster.flush.TableFlusher;
 import dev.firth.cluster.ingest.Ingest;
 import dev.firth.cluster.ingest.OwnedBucket;
+import dev.firth.cluster.ingest.OwnedTable;
 import dev.firth.cluster.membership.Progress;
 import dev.firth.cluster.membership.Pulse;
 import dev.firth.ids.IdSnapshot;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
+import dev.firth.wire.TableRef;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 
 /**
  * Moves write IDs out of the log every few seconds, so that a takeover reads little of it, and
  * deletes the segments that nobody can need any more.
+ *
+ * <p>A table whose rows are late may stay so for hours. Its segments are named in the holdings, and
+ * the replay start moves on past them. So the log stays short for all other tables.
  */
 public final class Checkpointer {
   private static final long CHECKPOINT_MS = 4_000;
   private static final long TRIM_MS = 2_000;
+
+  /** A holdings object, and the slots that it keeps for each late table. */
+  private record Published(String key, Map<TableRef, List<Long>> kept) {}
 
   private final Context context;
   private final Ingest ingest;
   private final Pulse pulse;
 
   /** The holdings objects that have been published and not deleted, oldest first. */
-  private final List<String> published = new ArrayList<>();
+  private final List<Published> published = new ArrayList<>();
 
   private List<OwnedBucket> checkpointed = List.of();
   private long idsSafeBelowSlot;
@@ -49,8 +63,8 @@ public final class Checkpointer {
   public Progress progress() {
     return new Progress(
         ingest.log().position(),
-        ingest.backlog().firstNeededSlot(idsSafeBelowSlot),
-        published.isEmpty() ? null : published.getLast(),
+        replayStart(),
+        published.isEmpty() ? null : published.getLast().key(),
         ingest.load(),
         ingest.usage(),
         ingest.draining(),
@@ -63,6 +77,32 @@ public final class Checkpointer {
     if (ingest.log().replayBytesFrom(idsSafeBelowSlot) >= ingest.backlog().replayLimit() / 3) {
       Futures.logFailure(checkpointAlone(), "An early checkpoint of write IDs");
     }
+  }
+
+  private long replayStart() {
+    Map<TableRef, List<Long>> kept = kept();
+    return ingest.tables().stream()
+        .filter(table -> !kept.containsKey(table.known().ref()))
+        .mapToLong(table -> table.flusher().firstNeededSlot())
+        .reduce(idsSafeBelowSlot, Math::min);
+  }
+
+  private Map<TableRef, List<Long>> kept() {
+    return published.isEmpty() ? Map.of() : published.getLast().kept();
+  }
+
+  /** A table goes on keeping slots until it needs none that the replay start may have passed. */
+  private Map<TableRef, List<Long>> toKeep() {
+    Map<TableRef, List<Long>> slots = new LinkedHashMap<>();
+    for (OwnedTable table : ingest.tables()) {
+      TableFlusher flusher = table.flusher();
+      TableRef ref = table.known().ref();
+      if (flusher.oldestInvisibleMs() > FlowLimits.LATE_MS
+          || (kept().containsKey(ref) && flusher.firstNeededSlot() < idsSafeBelowSlot)) {
+        slots.put(ref, flusher.neededSlots());
+      }
+    }
+    return slots;
   }
 
   private CompletableFuture<Void> checkpointAlone() {
@@ -80,16 +120,29 @@ public final class Checkpointer {
     boolean moving = !buckets.stream().allMatch(OwnedBucket::accepting);
     long settledPacks = moving ? 0 : ingest.ids().settledPacks();
     // An heir that owns nothing still writes packs, which are collected only once they are settled.
-    if (slot == idsSafeBelowSlot && buckets.equals(checkpointed) && settledPacks <= packsSettled) {
+    if (slot == idsSafeBelowSlot
+        && buckets.equals(checkpointed)
+        && settledPacks <= packsSettled
+        && toKeep().equals(kept())) {
       return Futures.done();
     }
     String key = Holdings.prefix(context.self().id()) + context.loop().nonce();
     return snapshots(ingest, buckets)
-        .thenCompose(ids -> context.loop().compute(encoder(buckets, ids, settledPacks)))
-        .thenCompose(bytes -> context.storage().put(key, bytes))
-        .thenRun(
-            () -> {
-              published.add(key);
+        .thenCompose(
+            ids -> {
+              // Every section below the slot is durable by now, and so has reached its flusher.
+              Map<TableRef, List<Long>> kept = toKeep();
+              kept.keySet()
+                  .retainAll(buckets.stream().map(b -> b.table().known().ref()).collect(toSet()));
+              return context
+                  .loop()
+                  .compute(encoder(buckets, ids, kept, settledPacks))
+                  .thenCompose(bytes -> context.storage().put(key, bytes))
+                  .thenApply(_ -> new Published(key, kept));
+            })
+        .thenAccept(
+            holdings -> {
+              published.add(holdings);
               checkpointed = buckets;
               idsSafeBelowSlot = slot;
               packsSettled = settledPacks;
@@ -107,7 +160,10 @@ public final class Checkpointer {
   }
 
   private static Callable<byte[]> encoder(
-      List<OwnedBucket> buckets, List<IdSnapshot> ids, long settledPacks) {
+      List<OwnedBucket> buckets,
+      List<IdSnapshot> ids,
+      Map<TableRef, List<Long>> kept,
+      long settledPacks) {
     Map<KnownTable, List<Holdings.Bucket>> byTable = new LinkedHashMap<>();
     for (int i = 0; i < buckets.size(); i++) {
       OwnedBucket bucket = buckets.get(i);
@@ -117,7 +173,13 @@ public final class Checkpointer {
     }
     List<Holdings.Table> tables =
         byTable.entrySet().stream()
-            .map(e -> new Holdings.Table(e.getKey().ref(), e.getKey().buckets(), e.getValue()))
+            .map(
+                e ->
+                    new Holdings.Table(
+                        e.getKey().ref(),
+                        e.getKey().buckets(),
+                        e.getValue(),
+                        kept.getOrDefault(e.getKey().ref(), List.of())))
             .toList();
     return () -> Json.write(new Holdings(Records.FORMAT, tables, settledPacks));
   }
@@ -125,12 +187,20 @@ public final class Checkpointer {
   /** Goes by what the record is known to say, since that is what an heir would read. */
   private CompletableFuture<Void> trim() {
     Progress recorded = pulse.recorded();
-    List<String> superseded =
-        List.copyOf(published.subList(0, Math.max(0, published.indexOf(recorded.holdings()))));
+    int named =
+        published.stream().map(Published::key).collect(toList()).indexOf(recorded.holdings());
+    List<Published> superseded = List.copyOf(published.subList(0, Math.max(0, named)));
+    Set<Long> kept =
+        published.stream()
+            .skip(superseded.size())
+            .flatMap(holdings -> holdings.kept().values().stream())
+            .flatMap(List::stream)
+            .collect(toSet());
     return ingest
         .log()
-        .trim(recorded.replayStart())
-        .thenCompose(_ -> context.storage().delete(superseded))
+        .trim(recorded.replayStart(), kept)
+        .thenCompose(
+            _ -> context.storage().delete(superseded.stream().map(Published::key).toList()))
         .thenRun(() -> published.removeAll(superseded));
   }
 }

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.firth.cluster.Context;
 import dev.firth.cluster.Member;
 import dev.firth.cluster.flush.SharedFlushes;
+import dev.firth.cluster.log.ReplayMemory;
 import dev.firth.cluster.membership.Health;
 import dev.firth.cluster.membership.NodeRecord;
 import dev.firth.cluster.membership.StoredRoster;
@@ -40,7 +41,9 @@ public final class Heir {
     this.roster = roster;
     this.health = health;
     Rescue rescue = new Rescue(context, shared, this::rescueAdvanced);
-    this.tools = new Takeover.Tools(context, health, directory, rescue, ids);
+    this.tools =
+        new Takeover.Tools(
+            context, health, directory, rescue, ids, new ReplayMemory(context.bufferBytes()));
   }
 
   public void start() {
@@ -74,6 +77,9 @@ public final class Heir {
       }
     }
     takeovers = next;
+    if (next.isEmpty()) {
+      tools.memory().clear();
+    }
     tools.directory().forgetSealedExcept(next.keySet().stream().map(Watch::member).toList());
   }
 

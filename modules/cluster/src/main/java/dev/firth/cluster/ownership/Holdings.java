@@ -1,5 +1,6 @@
 package dev.firth.cluster.ownership;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.cluster.Records;
@@ -7,7 +8,12 @@ import dev.firth.ids.IdSnapshot;
 import dev.firth.store.Storage;
 import dev.firth.store.Stored;
 import dev.firth.wire.TableRef;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -25,14 +31,41 @@ public record Holdings(int format, List<Table> tables, long settledPacks) {
    * The buckets held of one table.
    *
    * @param bucketCount how many the table has, for placing them; null if that was not recorded
+   * @param keptSlots the segments that hold a late table's uncommitted rows. They are kept and
+   *     replayed even if they lie below the replay start.
    */
-  public record Table(TableRef ref, @Nullable Integer bucketCount, List<Bucket> buckets) {}
+  public record Table(
+      TableRef ref, @Nullable Integer bucketCount, List<Bucket> buckets, List<Long> keptSlots) {
+    /** Holdings of format 1 keep no slots. */
+    public Table {
+      keptSlots = requireNonNullElse(keptSlots, List.of());
+    }
+  }
 
   /** One bucket, with the IDs that supersede those in its record of the same epoch. */
   public record Bucket(int bucket, long epoch, IdSnapshot ids) {}
 
   public Holdings {
     Records.checkFormat(format);
+  }
+
+  Optional<Bucket> bucket(TableRef ref, int number) {
+    return tables.stream()
+        .filter(table -> table.ref().equals(ref))
+        .flatMap(table -> table.buckets().stream())
+        .filter(bucket -> bucket.bucket() == number)
+        .findAny();
+  }
+
+  /** The kept slots below a replay start, each with the tables that keep it. */
+  NavigableMap<Long, Set<TableRef>> keptBelow(long replayStart) {
+    NavigableMap<Long, Set<TableRef>> kept = new TreeMap<>();
+    for (Table table : tables) {
+      for (long slot : table.keptSlots()) {
+        kept.computeIfAbsent(slot, _ -> new LinkedHashSet<>()).add(table.ref());
+      }
+    }
+    return kept.headMap(replayStart, false);
   }
 
   static String prefix(String incarnation) {

@@ -1,5 +1,6 @@
 package dev.firth.cluster.ownership;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
@@ -14,7 +15,10 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,8 +29,15 @@ final class ReadAhead {
   /** What a sealed log holds, by table. */
   record Contents(Progress progress, long end, List<TableRecovery> tables) {}
 
+  /** The holdings, and the parts that they keep from before the replay start. */
+  private record Held(Holdings holdings, List<Part> kept) {
+    List<Part> before(List<Part> later) {
+      return Stream.concat(kept.stream(), later.stream()).toList();
+    }
+  }
+
   private record Reads(
-      Progress progress, CompletableFuture<List<Part>> parts, CompletableFuture<Holdings> held) {}
+      Progress progress, CompletableFuture<List<Part>> parts, CompletableFuture<Held> held) {}
 
   private final Takeover.Tools tools;
   private final Context context;
@@ -34,7 +45,12 @@ final class ReadAhead {
   private final Member suspect;
   private final DeadLog log;
   private final Map<TableRef, CompletableFuture<Rescue.Begun>> begun = new HashMap<>();
+
+  /** The tables of which this reading may lack rows, each with the reason. */
+  private final Map<TableRef, Throwable> incomplete = new HashMap<>();
+
   private @Nullable Reads reads;
+  private @Nullable SpentParts spent;
   private boolean sealed;
 
   ReadAhead(Takeover.Tools tools, CoHeirs others, Member suspect) {
@@ -42,7 +58,9 @@ final class ReadAhead {
     this.context = tools.context();
     this.others = others;
     this.suspect = suspect;
-    this.log = new DeadLog(context.loop(), context.storage(), suspect.id());
+    this.log =
+        new DeadLog(
+            context.loop(), context.storage(), suspect.id(), tools.memory(), this::spentAmong);
   }
 
   Member suspect() {
@@ -61,7 +79,10 @@ final class ReadAhead {
   /** What has been read is an unbroken run of slots, so the sealed log will start with it. */
   void beginRescues() {
     if (reads instanceof Reads from) {
-      Futures.on(from.parts(), parts -> begin(from, parts), _ -> {});
+      Futures.on(
+          from.held().thenCombine(from.parts(), Held::before),
+          parts -> begin(from, parts),
+          _ -> {});
     }
   }
 
@@ -73,10 +94,13 @@ final class ReadAhead {
         .exceptionally(_ -> List.of())
         .thenCompose(_ -> log.seal(progress.replayStart(), progress.position()))
         .thenCombine(
-            from.held().exceptionallyCompose(_ -> holdings(progress)),
+            from.held().exceptionallyCompose(_ -> held(progress, holdings(progress))),
             (found, held) -> {
               sealed = true;
-              return new Contents(progress, found.end(), TableRecovery.of(held, found.parts()));
+              return new Contents(
+                  progress,
+                  found.end(),
+                  TableRecovery.of(held.holdings(), held.before(found.parts())));
             });
   }
 
@@ -87,7 +111,7 @@ final class ReadAhead {
   /** The rescue that was begun of a table, or a new one. */
   CompletableFuture<Rescue.Begun> takeRescue(TableRecovery table) {
     CompletableFuture<Rescue.Begun> early = begun.remove(table.ref());
-    return early != null ? early : tools.rescue().begin(log, table.ref(), table.parts());
+    return early != null ? early : beginRescue(table.ref(), table.parts());
   }
 
   private Reads reads(Progress progress) {
@@ -95,13 +119,15 @@ final class ReadAhead {
     if (last != null && last.progress().equals(progress)) {
       return last;
     }
-    // A rescue counts the parts from the replay start on, so it is of no use with another.
+    // The owner has committed some of what the rescues began on.
     if (last != null && last.progress().replayStart() != progress.replayStart()) {
       begun.clear();
     }
+    CompletableFuture<Holdings> holdings = holdings(progress);
+    spent = new SpentParts(context, tools.directory().records(), holdings, incomplete::put);
     CompletableFuture<List<Part>> parts = log.peek(progress.replayStart(), progress.position());
     var _ = parts.thenCompose(read -> Futures.each(ours(read).keySet(), context.streams()::warm));
-    reads = new Reads(progress, parts, holdings(progress));
+    reads = new Reads(progress, parts, held(progress, holdings));
     return reads;
   }
 
@@ -112,7 +138,45 @@ final class ReadAhead {
     Map<TableRef, List<Part>> ours = ours(parts);
     ours.keySet().removeAll(begun.keySet());
     others.tellTables(List.copyOf(ours.keySet()), List.of());
-    ours.forEach((table, its) -> begun.put(table, tools.rescue().begin(log, table, its)));
+    ours.forEach((table, its) -> begun.put(table, beginRescue(table, its)));
+  }
+
+  private CompletableFuture<Predicate<Part>> spentAmong(List<Part> parts) {
+    return requireNonNull(spent).among(parts);
+  }
+
+  private CompletableFuture<Held> held(Progress progress, CompletableFuture<Holdings> holdings) {
+    return holdings.thenCompose(
+        found ->
+            Futures.map(
+                    found.keptBelow(progress.replayStart()).entrySet(),
+                    slot -> kept(slot.getKey(), slot.getValue()))
+                .thenApply(kept -> new Held(found, kept.stream().flatMap(List::stream).toList())));
+  }
+
+  /** A kept segment that cannot be read stops only the tables that keep it. */
+  private CompletableFuture<List<Part>> kept(long slot, Set<TableRef> tables) {
+    return log.kept(slot, tables)
+        .exceptionally(
+            error -> {
+              tables.forEach(table -> incomplete.put(table, error));
+              return List.of();
+            });
+  }
+
+  /** A table that has been dropped needs none of its rows. */
+  private CompletableFuture<Rescue.Begun> beginRescue(TableRef table, List<Part> parts) {
+    if (!(incomplete.get(table) instanceof Throwable reason)) {
+      return tools.rescue().begin(log, table, parts);
+    }
+    return tools
+        .rescue()
+        .begin(log, table, List.of())
+        .thenCompose(
+            found ->
+                found.head().isEmpty()
+                    ? CompletableFuture.completedFuture(found)
+                    : CompletableFuture.failedFuture(reason));
   }
 
   private CompletableFuture<Holdings> holdings(Progress progress) {

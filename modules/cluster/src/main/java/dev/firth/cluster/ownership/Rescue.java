@@ -32,9 +32,9 @@ final class Rescue {
    * A rescue up to its commit.
    *
    * @param head nothing if the table has been dropped
-   * @param flushes the rows that the head lacks, of the log's first so many parts of the table
+   * @param flushes the rows that the head lacks, of the table's parts up to {@code lastSlot}
    */
-  record Begun(Optional<StreamTable> head, int parts, List<Flush> flushes) {}
+  record Begun(Optional<StreamTable> head, long lastSlot, List<Flush> flushes) {}
 
   private final Context context;
   private final FlushWriter writer;
@@ -100,7 +100,8 @@ final class Rescue {
     return found
         .map(head -> flushes(head, log, parts))
         .orElseGet(() -> completedFuture(List.of()))
-        .thenApply(flushes -> new Begun(found, parts.size(), flushes));
+        .thenApply(
+            flushes -> new Begun(found, parts.isEmpty() ? -1 : parts.getLast().slot(), flushes));
   }
 
   private CompletableFuture<Optional<StreamTable>> commit(
@@ -109,7 +110,8 @@ final class Rescue {
       return completedFuture(begun.head());
     }
     StreamTable head = begun.head().get();
-    return flushes(head, log, parts.stream().skip(begun.parts()).toList())
+    return flushes(
+            head, log, parts.stream().filter(part -> part.slot() > begun.lastSlot()).toList())
         .thenApply(later -> Stream.concat(begun.flushes().stream(), later.stream()).toList())
         .thenCompose(
             flushes ->

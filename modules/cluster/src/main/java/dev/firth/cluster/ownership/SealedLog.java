@@ -1,5 +1,7 @@
 package dev.firth.cluster.ownership;
 
+import static java.util.stream.Collectors.toSet;
+
 import dev.firth.cluster.Context;
 import dev.firth.cluster.Counters;
 import dev.firth.cluster.Member;
@@ -11,11 +13,12 @@ import dev.firth.runtime.Futures;
 import dev.firth.tables.StreamTable;
 import dev.firth.wire.TableRef;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -46,7 +49,7 @@ final class SealedLog {
   private final long startMs;
   private final long sealedMs;
   private final String cause;
-  private final Map<TableRef, Phase> phases = new HashMap<>();
+  private final Map<TableRef, Phase> phases = new LinkedHashMap<>();
   private final CompletableFuture<Map<BucketLoad.Key, Member>> successors;
   private final List<TableRef> untold = new ArrayList<>();
   private ReadAhead source;
@@ -117,7 +120,10 @@ final class SealedLog {
         || (!others.claimed(table) && nowMs - sealedMs >= rank * UNCLAIMED_TURN_MS);
   }
 
-  /** Tables that failed are tried again with nothing cached, in case the log has been repaired. */
+  /**
+   * Tables that failed are tried again with nothing cached, in case the log has been repaired. That
+   * is of no use until one of their heads can be read.
+   */
   private void maybeReadAgain() {
     if (!phases.containsValue(Phase.FAILED) || context.loop().nowMs() < rereadMs) {
       return;
@@ -125,16 +131,33 @@ final class SealedLog {
     rereadMs = Long.MAX_VALUE;
     ReadAhead fresh = new ReadAhead(tools, others, dead);
     Futures.on(
-        fresh
-            .seal(contents.progress())
+        anyFailedHeadLoads()
+            .thenCompose(_ -> fresh.seal(contents.progress()))
             .whenComplete((_, _) -> rereadMs = context.loop().nowMs() + Takeover.RETRY_MS),
         again -> {
           source = fresh;
           contents = again;
-          phases.replaceAll((_, phase) -> phase == Phase.FAILED ? Phase.WAITING : phase);
+          // A long log's table is left out of a reading once all its buckets have been handed on.
+          Set<TableRef> left = again.tables().stream().map(TableRecovery::ref).collect(toSet());
+          phases.replaceAll(
+              (table, phase) ->
+                  !left.contains(table)
+                      ? Phase.DONE
+                      : phase == Phase.FAILED ? Phase.WAITING : phase);
         },
         // Another heir may have finished and erased the log, which the dead node's record will say.
         _ -> {});
+  }
+
+  private CompletableFuture<Void> anyFailedHeadLoads() {
+    CompletableFuture<Void> one = new CompletableFuture<>();
+    List<TableRef> failed =
+        phases.keySet().stream().filter(table -> phases.get(table) == Phase.FAILED).toList();
+    Futures.pipe(
+        Futures.each(
+            failed, table -> context.streams().load(table).thenRun(() -> one.complete(null))),
+        one);
+    return one;
   }
 
   private void start(TableRecovery table) {

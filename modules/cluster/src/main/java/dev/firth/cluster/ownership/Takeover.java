@@ -1,6 +1,7 @@
 package dev.firth.cluster.ownership;
 
 import dev.firth.cluster.Context;
+import dev.firth.cluster.log.ReplayMemory;
 import dev.firth.cluster.membership.Health;
 import dev.firth.cluster.membership.NodeRecord;
 import dev.firth.cluster.membership.Progress;
@@ -35,7 +36,13 @@ final class Takeover {
   static final long RETRY_MS = 5 * Timing.ROUND_MS;
 
   /** The parts of an incarnation that takeovers work with. */
-  record Tools(Context context, Health health, Directory directory, Rescue rescue, WriteIds ids) {}
+  record Tools(
+      Context context,
+      Health health,
+      Directory directory,
+      Rescue rescue,
+      WriteIds ids,
+      ReplayMemory memory) {}
 
   private sealed interface State {}
 

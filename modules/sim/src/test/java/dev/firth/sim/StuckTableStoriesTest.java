@@ -1,0 +1,173 @@
+package dev.firth.sim;
+
+import static dev.firth.sim.Story.FOREVER;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.firth.runtime.Json;
+import dev.firth.sim.check.Write;
+import dev.firth.sim.load.Admin;
+import dev.firth.sim.load.Stream;
+import dev.firth.sim.world.Host;
+import dev.firth.sim.world.Request;
+import dev.firth.tables.head.Keys;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** A table that cannot be committed stops only itself, for however long, and loses nothing. */
+class StuckTableStoriesTest {
+  private static final String HEAD = Keys.head(Story.TABLE);
+
+  /** A table with an acknowledged write, beside one that has buckets on every node. */
+  private static final class Scene {
+    final Story story;
+    final List<Stream> others;
+    final Write write;
+    final Host owner;
+    final String incarnation;
+
+    Scene(long seed, Consumer<Story> fault) {
+      story = new Story(seed, 1);
+      Admin admin = new Admin(story.rig.clients());
+      admin.create(Admin.name("other"), 16, false, true);
+      story.until(admin::idle);
+      var other = story.load(Admin.name("other"));
+      others =
+          IntStream.range(0, 16)
+              .mapToObj(bucket -> new Stream(story.rig.clients(), other, bucket, true))
+              .toList();
+      assertOthersAreServed();
+      Stream stream = story.stream(0);
+      story.until(story.write(stream)::visible);
+      owner = story.owner(0);
+      incarnation = story.incarnation(0);
+      write = story.write(stream);
+      fault.accept(story);
+    }
+
+    static Scene withCorruptHead(long seed) {
+      return new Scene(seed, story -> story.faults.corrupt(HEAD, FOREVER));
+    }
+
+    void writeToOthersFor(long ms) {
+      for (int i = 0; i < ms / 20; i++) {
+        story.send(others.get(i % others.size()));
+        story.world.run(20);
+      }
+    }
+
+    void assertOthersAreServed() {
+      List<Write> writes = others.stream().map(story::send).toList();
+      assertThat(story.world.runUntil(() -> writes.stream().allMatch(Write::visible), 15_000))
+          .as("the other table goes on")
+          .isTrue();
+    }
+
+    List<String> segments() {
+      return story.rig.store().keysUnder("logs/" + incarnation);
+    }
+
+    String segmentWithTheWrite() {
+      return segments().stream()
+          .filter(key -> new String(story.rig.store().peek(key), ISO_8859_1).contains(write.id()))
+          .findFirst()
+          .orElseThrow();
+    }
+
+    void repairAndEnd() {
+      assertThat(write.visible()).isFalse();
+      story.faults.heal();
+      story.until(write::visible);
+      story.end();
+    }
+  }
+
+  @Stories
+  void itsOwnersLogStaysShort(long seed) {
+    Scene scene = Scene.withCorruptHead(seed);
+    scene.writeToOthersFor(25_000);
+    scene.story.world.run(10_000);
+
+    assertThat(scene.segments()).containsExactly(scene.segmentWithTheWrite());
+
+    scene.story.faults.heal();
+    scene.story.until(() -> scene.write.visible() && scene.segments().isEmpty());
+    scene.story.end();
+  }
+
+  @Stories
+  void anHeirFindsItsRowsBelowTheReplayStart(long seed) {
+    Scene scene = Scene.withCorruptHead(seed);
+    scene.writeToOthersFor(20_000);
+
+    scene.story.faults.crash(scene.owner, 0);
+
+    scene.assertOthersAreServed();
+    scene.repairAndEnd();
+  }
+
+  @Stories
+  void aKeptSegmentThatIsLostStopsOnlyItsTableUntilItIsRestored(long seed) {
+    Scene scene = Scene.withCorruptHead(seed);
+    Story story = scene.story;
+    scene.writeToOthersFor(20_000);
+    String key = scene.segmentWithTheWrite();
+    Runnable restore = story.rig.store().backUp(key);
+    story.rig.store().lose(key);
+
+    story.faults.crash(scene.owner, 0);
+    story.world.run(1_000);
+    story.faults.heal();
+
+    scene.assertOthersAreServed();
+    Write later = story.send(story.stream(0));
+    story.world.run(10_000);
+    assertThat(later.acknowledged()).isFalse();
+    assertThat(story.rig.running())
+        .flatMap(host -> host.node().status().damage())
+        .anyMatch(damage -> damage.object().equals(key));
+    restore.run();
+    story.until(scene.write::visible);
+    story.end();
+  }
+
+  /** Release 0.2.0 kept every segment from the stuck table's first on. */
+  @Stories
+  void aLogThatItHasPinnedIsRecovered(long seed) {
+    Scene scene = Scene.withCorruptHead(seed);
+    Story story = scene.story;
+    String first = scene.segmentWithTheWrite();
+    story.faults.cutFromStore(
+        request -> request.verb() == Request.Verb.DELETE && request.from() == scene.owner,
+        false,
+        FOREVER);
+    scene.writeToOthersFor(60_000);
+    assertThat(scene.segments()).hasSizeGreaterThan(2 * 256);
+    story.faults.pause(scene.owner, FOREVER);
+    story.world.run(400);
+    String record = "nodes/" + scene.incarnation;
+    long slot = Long.parseLong(first.substring(first.lastIndexOf('/') + 1), 16);
+    ObjectNode progress =
+        edit(story, record, json -> json.withObject("progress").put("replay_start", slot))
+            .withObject("progress");
+    edit(
+        story,
+        progress.get("holdings").asText(),
+        json -> json.get("tables").forEach(table -> ((ObjectNode) table).remove("kept_slots")));
+
+    story.faults.crash(scene.owner, 0);
+
+    scene.assertOthersAreServed();
+    scene.repairAndEnd();
+  }
+
+  private static ObjectNode edit(Story story, String key, Consumer<ObjectNode> change) {
+    ObjectNode json = Json.read(story.rig.store().peek(key), ObjectNode.class);
+    json.remove("crc32c");
+    change.accept(json);
+    story.rig.store().tamper(key, Json.write(json));
+    return json;
+  }
+}
