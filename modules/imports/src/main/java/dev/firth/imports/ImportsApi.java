@@ -88,6 +88,7 @@ final class ImportsApi implements ApiHandler {
 
   private CompletableFuture<ObjectNode> open(ApiRequest request) {
     String id = id(request);
+    request.access().requireAnywhere(Scope.IMPORT);
     return loop.compute(() -> parsePlan(request.body()))
         .thenCompose(
             body -> {
@@ -185,10 +186,10 @@ final class ImportsApi implements ApiHandler {
   }
 
   private CompletableFuture<ObjectNode> report(Plan plan, int part, ApiRequest request) {
-    Report report = Json.readRequest(request.body(), Report.class);
-    return lifecycle
-        .standing(plan)
-        .thenCompose(now -> reports.accept(now, part, report))
+    return loop.compute(() -> Json.readRequest(request.body(), Report.class))
+        .thenCompose(
+            report ->
+                lifecycle.standing(plan).thenCompose(now -> reports.accept(now, part, report)))
         .thenApply(accepted -> Json.MAPPER.createObjectNode().put("accepted", accepted));
   }
 

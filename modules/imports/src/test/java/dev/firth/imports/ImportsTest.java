@@ -277,7 +277,8 @@ class ImportsTest {
     a.ask("PUT night", creating(1));
     Report report = upload("night", 0, 1);
 
-    b.access = (scope, table) -> scope == Scope.READ || !table.name().equals("history");
+    b.access =
+        (scope, table) -> scope == Scope.READ || table == null || !table.name().equals("history");
     assertThat(b.ask("GET night").path("missing")).hasSize(1);
     refused(() -> b.ask("PUT night", creating(1)), ErrorCode.FORBIDDEN, "import");
     refused(() -> accepted(b, "night", 0, report), ErrorCode.FORBIDDEN, "import");

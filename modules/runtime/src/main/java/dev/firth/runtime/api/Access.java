@@ -27,6 +27,11 @@ public interface Access {
     return allows(scope, null);
   }
 
+  /** Whether the caller has the scope on any table at all. */
+  default boolean allowsAnywhere(Scope scope) {
+    return allows(scope, null);
+  }
+
   /** Whether the caller may know of a namespace: it has a scope in it, or in one below. */
   default boolean sees(String namespace) {
     return allows(Scope.READ, null);
@@ -34,11 +39,21 @@ public interface Access {
 
   default void require(Scope scope, @Nullable TableName table) {
     if (!allows(scope, table)) {
-      throw new FirthException(
-          ErrorCode.FORBIDDEN,
-          "The token lacks the scope '%s' on %s"
-              .formatted(
-                  scope.name().toLowerCase(Locale.ROOT), table == null ? "the cluster" : table));
+      throw forbidden(scope, table == null ? "the cluster" : table.toString());
     }
+  }
+
+  /** For a request that names its table in its body, which is not to be parsed for just anyone. */
+  default void requireAnywhere(Scope scope) {
+    if (!allowsAnywhere(scope)) {
+      throw forbidden(scope, "any table");
+    }
+  }
+
+  private static FirthException forbidden(Scope scope, String where) {
+    return new FirthException(
+        ErrorCode.FORBIDDEN,
+        "The token lacks the scope '%s' on %s"
+            .formatted(scope.name().toLowerCase(Locale.ROOT), where));
   }
 }

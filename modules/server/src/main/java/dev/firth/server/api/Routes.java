@@ -19,6 +19,7 @@ import dev.firth.server.status.NodeReports;
 import dev.firth.server.status.StatusPage;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
+import dev.firth.wire.TableName;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -27,6 +28,9 @@ import java.util.function.Supplier;
 
 /** The whole HTTP API, as docs/openapi.yaml describes it. */
 public final class Routes {
+  /** Three copies of the most IDs that a question may hold, at their longest, and room to spare. */
+  private static final long QUESTION_BYTES = 16 << 20;
+
   private final Router router = new Router();
   private final Loop loop;
   private final Node node;
@@ -34,6 +38,7 @@ public final class Routes {
   private final Notice notice;
   private final Supplier<Optional<String>> trouble;
   private final Reads reads;
+  private final JsonBodies bodies;
 
   /** Call it on the loop. */
   public Routes(
@@ -50,10 +55,11 @@ public final class Routes {
     this.notice = notice;
     this.trouble = trouble;
     reads = new Reads(loop);
+    bodies = new JsonBodies(loop, 2 * intake.budget().limit());
     reports = new NodeReports(loop, peers, node::status);
     addTables(intake);
-    mount("/iceberg/**", node::catalog);
-    mount("/api/imports/**", node::imports);
+    mount("/iceberg/**", Scope.ADMIN, node::catalog);
+    mount("/api/imports/**", Scope.IMPORT, node::imports);
     addStatus(new ClusterSurvey(peers), metrics);
     json(
         "POST",
@@ -75,7 +81,15 @@ public final class Routes {
     json("GET", "/api/tables", tables::list);
     json("GET", "/api/tables/*", tables::describe);
     json("GET", "/api/tables/*/buckets", tables::buckets);
-    json("POST", "/api/tables/*/written", tables::written);
+    json(
+        "POST",
+        "/api/tables/*/written",
+        (request, caller) -> {
+          caller.requireAny(TableName.parse(request.path().getFirst()));
+          return bodies
+              .measure(request.body(), QUESTION_BYTES)
+              .thenCompose(_ -> tables.written(request, caller));
+        });
   }
 
   private void addStatus(ClusterSurvey survey, Metrics metrics) {
@@ -129,15 +143,28 @@ public final class Routes {
     return Integer.parseInt(from);
   }
 
-  private void mount(String pattern, Supplier<ApiHandler> handler) {
+  /** Every call of the handler that takes a body needs the scope, on some table. */
+  private void mount(String pattern, Scope forBodies, Supplier<ApiHandler> handler) {
     router.add(
         "*",
         pattern,
-        (request, _, _) -> {
+        (sent, caller, _) -> {
+          boolean isRead = sent.method().equals("GET") || sent.method().equals("HEAD");
+          // The handler words the refusal, and is given nothing that it could parse before that.
+          ApiRequest request =
+              !isRead && caller.allowsAnywhere(forBodies) ? sent : withoutBody(sent);
           Supplier<CompletableFuture<ApiResponse>> work = () -> handler.get().handle(request);
-          boolean isRead = request.method().equals("GET") || request.method().equals("HEAD");
-          return isRead ? reads.run(work) : Futures.enter(loop, work);
+          if (isRead) {
+            return reads.run(work);
+          }
+          return Futures.enter(
+              loop, request.body().length == 0 ? work : () -> bodies.parsing(request.body(), work));
         });
+  }
+
+  private static ApiRequest withoutBody(ApiRequest sent) {
+    return new ApiRequest(
+        sent.method(), sent.path(), sent.query(), sent.headers(), new byte[0], sent.access());
   }
 
   /** Adds an action that runs on the loop, and whose result is sent as JSON. */

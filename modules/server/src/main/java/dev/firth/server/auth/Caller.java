@@ -45,6 +45,11 @@ public record Caller(
   }
 
   @Override
+  public boolean allowsAnywhere(Scope scope) {
+    return holds(scope) && !tables.isEmpty();
+  }
+
+  @Override
   public boolean sees(String namespace) {
     return Arrays.stream(Scope.values()).anyMatch(this::holds)
         && tables.stream()

@@ -4,18 +4,15 @@ import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import io.netty.util.NetUtil;
 import java.net.InetAddress;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Decides, from a request's headers, who sent it. Safe for any thread. */
 public final class Gate {
   private static final String BEARER = "Bearer ";
-  private static final int CACHED_TOKENS = 65_536;
 
   private final @Nullable Tokens tokens;
   private final boolean onLoopback;
-  private final Map<String, Caller> verified = new ConcurrentHashMap<>();
+  private final VerifiedTokens verified = new VerifiedTokens();
 
   /** Without {@code tokens}, everyone but other sites' web pages may do everything. */
   public Gate(@Nullable Tokens tokens, boolean onLoopback) {
@@ -33,10 +30,11 @@ public final class Gate {
       throw new FirthException(
           ErrorCode.UNAUTHENTICATED, "Send a token in the header 'Authorization: Bearer TOKEN'");
     }
-    Caller caller = verified.get(authorization);
+    Caller caller = verified.find(authorization);
     if (caller == null) {
       caller = tokens.verify(authorization.substring(BEARER.length()).strip());
-      remember(authorization, caller);
+      // A node's connection outlives its token, so a node's caller does not know when that expires.
+      caller = caller.isNode() ? caller : verified.remember(authorization, caller);
     }
     caller.requireUnexpired();
     return caller;
@@ -57,17 +55,6 @@ public final class Gate {
       throw new FirthException(
           ErrorCode.FORBIDDEN, "Without tokens, this node answers only to localhost and 127.0.0.1");
     }
-  }
-
-  private void remember(String authorization, Caller caller) {
-    // A node's connection outlives its token, so a node's caller does not know when that expires.
-    if (caller.isNode()) {
-      return;
-    }
-    if (verified.size() >= CACHED_TOKENS) {
-      verified.clear();
-    }
-    verified.put(authorization, caller);
   }
 
   private static boolean isLoopback(String host) {

@@ -43,6 +43,10 @@ public final class BodyBudget {
     this.clock = clockMs;
   }
 
+  public long limit() {
+    return limit;
+  }
+
   public long used() {
     return used.get();
   }

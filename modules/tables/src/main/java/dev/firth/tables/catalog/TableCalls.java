@@ -98,7 +98,15 @@ final class TableCalls {
 
   /** A staged table gets Firth's columns at its commit, as the engine writes those it asked for. */
   CompletableFuture<ApiResponse> create(String namespace, ApiRequest request) {
-    Bodies.Creation creation = Bodies.creation(Bodies.parse(request));
+    request.access().requireAnywhere(Access.Scope.ADMIN);
+    return context
+        .loop()
+        .compute(() -> Bodies.creation(Bodies.parse(request)))
+        .thenCompose(creation -> create(namespace, creation, request));
+  }
+
+  private CompletableFuture<ApiResponse> create(
+      String namespace, Bodies.Creation creation, ApiRequest request) {
     TableName name = new TableName(namespace, creation.name());
     request.access().require(Access.Scope.ADMIN, name);
     return vacancy(name)
