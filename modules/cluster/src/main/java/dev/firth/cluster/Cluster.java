@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.firth.cluster.flush.Backlog;
 import dev.firth.cluster.membership.Comeback;
 import dev.firth.cluster.membership.Health;
+import dev.firth.cluster.membership.Kin;
 import dev.firth.cluster.membership.NodeRecord;
 import dev.firth.cluster.membership.OwnAddress;
 import dev.firth.cluster.membership.Pulse;
@@ -74,6 +75,7 @@ public final class Cluster implements Writes, Owners {
   private final StallMeter stalls;
   private final Comeback comeback;
   private final OwnAddress address;
+  private final Kin kin;
   private Incarnation current;
   private boolean opened;
   private @Nullable CompletableFuture<Void> drained;
@@ -90,6 +92,7 @@ public final class Cluster implements Writes, Owners {
     this.stalls = new StallMeter(world.loop());
     this.comeback = new Comeback(world.loop(), stalls);
     this.address = new OwnAddress(world.loop(), world.peers(), settings.url());
+    this.kin = new Kin(world.storage());
     this.current = incarnate();
     serveLetters(Doubler.CLOSE, request -> current.doubler.closeAsked(request));
   }
@@ -115,6 +118,19 @@ public final class Cluster implements Writes, Owners {
 
   public Tables tables() {
     return tables;
+  }
+
+  public Kin kin() {
+    return kin;
+  }
+
+  /**
+   * Fails until the store is known to be free of earlier releases' nodes, and in today's format.
+   */
+  public CompletableFuture<Void> isOpen() {
+    return opened
+        ? Futures.done()
+        : CompletableFuture.failedFuture(new FirthException(ErrorCode.UNAVAILABLE, notServing()));
   }
 
   /**
@@ -341,7 +357,7 @@ public final class Cluster implements Writes, Owners {
     life.onEnd(this::rejoin);
     current.router.letterCalls().serve(letterHandlers);
     Futures.on(
-        joining.open().thenRun(() -> opened(joining)).thenCompose(_ -> joining.join()),
+        joining.open().thenRun(() -> opened(joining)).thenCompose(_ -> joining.join(kin)),
         _ -> started.complete(null),
         error -> {
           if (Upgrade.refused(error)) {

@@ -4,6 +4,7 @@ import dev.firth.cluster.flush.Backlog;
 import dev.firth.cluster.ingest.Ingest;
 import dev.firth.cluster.ingest.OwnedTable;
 import dev.firth.cluster.membership.Health;
+import dev.firth.cluster.membership.Kin;
 import dev.firth.cluster.membership.Pulse;
 import dev.firth.cluster.membership.Roster;
 import dev.firth.cluster.membership.StallMeter;
@@ -86,10 +87,11 @@ final class Incarnation {
     return storedRoster.open();
   }
 
-  CompletableFuture<Void> join() {
+  CompletableFuture<Void> join(Kin kin) {
     context.life().every(REPORT_MS, this::report);
     return pulse
         .start()
+        .thenRun(() -> kin.recorded(context.self(), roster))
         .thenCompose(_ -> storedRoster.join())
         .thenRun(
             () -> {

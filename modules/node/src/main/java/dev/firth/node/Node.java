@@ -4,6 +4,7 @@ import dev.firth.cluster.BucketMap;
 import dev.firth.cluster.Cluster;
 import dev.firth.cluster.NodeStatus;
 import dev.firth.cluster.Writes;
+import dev.firth.cluster.membership.Kin;
 import dev.firth.cluster.membership.NodeRecord;
 import dev.firth.imports.Imports;
 import dev.firth.runtime.Futures;
@@ -89,7 +90,7 @@ public final class Node {
   }
 
   public ApiHandler imports() {
-    return imports.api();
+    return onceOpen(imports.api());
   }
 
   public CompletableFuture<List<TableName>> tables() {
@@ -101,7 +102,7 @@ public final class Node {
   }
 
   public ApiHandler catalog() {
-    ApiHandler catalog = tables.catalog();
+    ApiHandler catalog = onceOpen(tables.catalog());
     // An engine takes a refused commit for one whose outcome is unknown, so only reads are refused.
     return request ->
         request.method().equals("GET")
@@ -113,8 +114,17 @@ public final class Node {
     return cluster.buckets(table);
   }
 
+  public Kin kin() {
+    return cluster.kin();
+  }
+
   public NodeStatus status() {
     return cluster.status().withCounters(upkeep.counters());
+  }
+
+  /** Even a load may write, in formats that the nodes of an earlier release could not read. */
+  private ApiHandler onceOpen(ApiHandler handler) {
+    return request -> cluster.isOpen().thenCompose(_ -> handler.handle(request));
   }
 
   private static CompletableFuture<Standing> standing(Storage storage, String incarnation) {

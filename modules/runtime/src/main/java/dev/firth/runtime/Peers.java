@@ -42,12 +42,25 @@ public interface Peers {
     return CompletableFuture.completedFuture(true);
   }
 
-  /** The cause of a failed call when the other machine has said that nothing listens there. */
-  final class Refused extends Exception {
+  /** The cause of a failed call when it is known that no node of this cluster listens there. */
+  sealed class Refused extends Exception {
     private static final long serialVersionUID = 1L;
 
     public Refused() {
-      super("the connection was refused", null, false, false);
+      this("the connection was refused");
+    }
+
+    private Refused(String message) {
+      super(message, null, false, false);
+    }
+  }
+
+  /** What listens there is a node of another store or release. */
+  final class Stranger extends Refused {
+    private static final long serialVersionUID = 1L;
+
+    public Stranger() {
+      super("it is a node of another store, or of another release");
     }
   }
 

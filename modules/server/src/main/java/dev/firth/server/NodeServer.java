@@ -1,5 +1,8 @@
 package dev.firth.server;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.firth.cluster.membership.Kin;
 import dev.firth.node.Environment;
 import dev.firth.node.Node;
 import dev.firth.node.Rehearsal;
@@ -18,6 +21,7 @@ import dev.firth.server.net.NettyLoop;
 import dev.firth.server.net.NodeDialer;
 import dev.firth.server.net.Threads;
 import dev.firth.server.net.Upgrade;
+import dev.firth.server.peer.Introductions;
 import dev.firth.server.peer.NettyPeers;
 import dev.firth.server.status.Metrics;
 import dev.firth.server.stream.Sender;
@@ -43,6 +47,7 @@ public final class NodeServer implements AutoCloseable {
   private final Threads threads = new Threads();
   private final NettyLoop loop = threads.protocol();
   private final Notice notice = new Notice(loop);
+  private final Introductions introductions = Introductions.by(loop, this::kin);
   private final NettyPeers peers;
   private final Environment environment;
   private final CompletableFuture<Void> left = new CompletableFuture<>();
@@ -53,7 +58,9 @@ public final class NodeServer implements AutoCloseable {
   /** {@code stores} opens the cluster's store on the given threads; it is asked twice. */
   public NodeServer(ServerSettings settings, Function<EventLoopGroup, Store> stores) {
     this.settings = settings;
-    peers = new NettyPeers(loop, new NodeDialer(loop, settings.tls(), settings.tokens()));
+    peers =
+        new NettyPeers(
+            loop, new NodeDialer(loop, settings.tls(), settings.tokens(), introductions));
     environment =
         new Environment(
             loop,
@@ -149,7 +156,12 @@ public final class NodeServer implements AutoCloseable {
             NettyPeers.PROTOCOL,
             new Upgrade(loop.events(), peers::accept),
             Frames.PEER_PROTOCOL,
-            forwarded.upgradeFor(Sender.PEER)));
+            forwarded.upgradeFor(Sender.PEER)),
+        introductions);
+  }
+
+  private Kin kin() {
+    return requireNonNull(node).kin();
   }
 
   private <T> T onLoop(Callable<T> work) {

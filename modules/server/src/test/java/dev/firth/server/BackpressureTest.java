@@ -20,6 +20,7 @@ import dev.firth.server.ingest.Intake;
 import dev.firth.server.net.BodyBudget;
 import dev.firth.server.net.Connections;
 import dev.firth.server.net.Threads;
+import dev.firth.server.peer.Introductions;
 import dev.firth.tables.StreamTable;
 import dev.firth.wire.Answer;
 import dev.firth.wire.Ask;
@@ -80,7 +81,13 @@ class BackpressureTest {
           largeAnswers.incrementAndGet();
           return completedFuture(new ApiResponse(200, Map.of(), new byte[ANSWER_BYTES]));
         });
-    new HttpServer(router, new Upgrades(Map.of(), Map.of()), gate, budget, () -> false, null)
+    new HttpServer(
+            router,
+            new Upgrades(Map.of(), Map.of(), Introductions.by(threads.protocol(), () -> null)),
+            gate,
+            budget,
+            () -> false,
+            null)
         .listen(address(port), threads.io(), seats);
     flight = new FlightServer(threads, intake, gate, budget, seats).listen(address(port + 1), null);
   }

@@ -29,6 +29,7 @@ class ConnectionLimitTest {
   @BeforeEach
   void fill() throws Exception {
     cluster = new TestCluster(1, null, new Connections.Limits(64 << 20, MOST));
+
     for (int i = 0; i < MOST; i++) {
       assertThat(statusOf(ASK)).isEqualTo(200);
     }
@@ -69,9 +70,9 @@ class ConnectionLimitTest {
     assertThatThrownBy(node.getInputStream()::readAllBytes).hasMessage("Read timed out");
   }
 
-  private static String upgrade(String protocol) {
-    return "GET %s HTTP/1.1\r\nHost: localhost\r\nUpgrade: %s\r\n\r\n"
-        .formatted(Frames.PATH, protocol);
+  private String upgrade(String protocol) {
+    return "GET %s HTTP/1.1\r\nHost: localhost\r\nUpgrade: %s\r\n%s: %s\r\n\r\n"
+        .formatted(Frames.PATH, protocol, Frames.NODE_HEADER, cluster.incarnation());
   }
 
   private int statusOf(String request) throws IOException {

@@ -255,7 +255,7 @@ class SecurityTest {
 
   private static void dial(Tls tls, String url) {
     try (Threads threads = new Threads()) {
-      NodeDialer dialer = new NodeDialer(threads.protocol(), tls, TOKENS);
+      NodeDialer dialer = new NodeDialer(threads.protocol(), tls, TOKENS, cluster.member());
       Futures.enter(threads.protocol(), () -> dialer.dial(url, Frames.PATH, NettyPeers.PROTOCOL))
           .join();
     }

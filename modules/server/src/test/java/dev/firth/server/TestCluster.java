@@ -8,12 +8,16 @@ import dev.firth.client.FirthClient;
 import dev.firth.client.Trust;
 import dev.firth.local.Ports;
 import dev.firth.node.NodeSettings;
+import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
 import dev.firth.server.auth.Tokens;
 import dev.firth.server.net.Connections;
 import dev.firth.server.net.Tls;
+import dev.firth.server.peer.Introductions;
+import dev.firth.store.Listed;
 import dev.firth.store.MemoryStore;
 import dev.firth.wire.Frames;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoopGroup;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
@@ -30,6 +34,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.DoublePredicate;
@@ -105,6 +110,44 @@ final class TestCluster implements AutoCloseable {
   /** Ends the thread that the node has for its store, which this cluster's store does not use. */
   void endAThread(int node) {
     storeThreads.get(node).next().shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
+  }
+
+  /** A cluster of one node, on a copy of this one's store as it is now. */
+  TestCluster copy() throws Exception {
+    TestCluster copy = new TestCluster(0, tokens);
+    synchronized (store) {
+      for (Listed object : store.list("", "").join()) {
+        byte[] bytes = store.get(object.key()).join().orElseThrow().bytes();
+        copy.store.put(object.key(), Unpooled.wrappedBuffer(bytes)).join();
+      }
+    }
+    copy.start("copy");
+    return copy;
+  }
+
+  /** One of the cluster's incarnations. */
+  String incarnation() {
+    byte[] roster = store.get("roster").join().orElseThrow().bytes();
+    return Json.read(roster, JsonNode.class).at("/members/0/id").asText();
+  }
+
+  /** Passes for one of the cluster's nodes, and takes any other for one. */
+  Introductions member() {
+    return new Introductions() {
+      @Override
+      public CompletableFuture<String> own() {
+        return CompletableFuture.completedFuture(incarnation());
+      }
+
+      @Override
+      public CompletableFuture<Void> vouch(@Nullable String incarnation) {
+        return Futures.done();
+      }
+    };
+  }
+
+  MemoryStore store() {
+    return store;
   }
 
   int port(int node) {
@@ -199,8 +242,8 @@ final class TestCluster implements AutoCloseable {
   int upgrade(String protocol, String token) throws IOException {
     try (Socket socket = trust.getSocketFactory().createSocket("127.0.0.1", port(0))) {
       String request =
-          "GET %s HTTP/1.1\r\nUpgrade: %s\r\nAuthorization: Bearer %s\r\n\r\n"
-              .formatted(Frames.PATH, protocol, token);
+          "GET %s HTTP/1.1\r\nUpgrade: %s\r\nAuthorization: Bearer %s\r\n%s: %s\r\n\r\n"
+              .formatted(Frames.PATH, protocol, token, Frames.NODE_HEADER, incarnation());
       socket.getOutputStream().write(request.getBytes(UTF_8));
       return Integer.parseInt(
           new String(socket.getInputStream().readNBytes(12), UTF_8).substring(9));

@@ -65,6 +65,8 @@ public interface StreamTables {
    */
   void expectRescue(TableRef table, long throughMs, String incarnation);
 
-  /** Keeps nodes of release 0.1 from changing any table that there is. This reads every head. */
+  /**
+   * Keeps nodes of earlier releases from changing any table that there is. This reads every head.
+   */
   CompletableFuture<Void> upgradeHeads();
 }

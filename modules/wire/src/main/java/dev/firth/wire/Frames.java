@@ -25,6 +25,9 @@ public final class Frames {
   /** The same frames between nodes, whose shares must not be forwarded again. */
   public static final String PEER_PROTOCOL = "firth-peer/2";
 
+  /** The incarnation of the node that opens, or accepts, a connection between nodes. */
+  public static final String NODE_HEADER = "Firth-Node";
+
   public static final byte SHARE = 1;
   public static final byte ACK = 2;
   public static final byte REFUSAL = 3;

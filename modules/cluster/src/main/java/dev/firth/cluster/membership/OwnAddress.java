@@ -19,6 +19,9 @@ public final class OwnAddress {
   private static final Logger LOG = LoggerFactory.getLogger(OwnAddress.class);
   private static final String WHO = "who";
 
+  /** Two processes that have not met first read each other's records. */
+  private static final long ANSWER_MS = Timing.LATE_MS + 2 * Timing.ROUND_MS;
+
   private final Loop loop;
   private final Peers peers;
   private final String url;
@@ -43,8 +46,12 @@ public final class OwnAddress {
   private CompletableFuture<Void> whenNotTaken(boolean first) {
     peers.hangUp(url);
     return peers
-        .call(url, WHO, new byte[0], Timing.LATE_MS)
-        .handle((answer, error) -> error == null && !Arrays.equals(answer, process))
+        .call(url, WHO, new byte[0], ANSWER_MS)
+        .handle(
+            (answer, error) ->
+                error == null
+                    ? !Arrays.equals(answer, process)
+                    : Futures.cause(error).getCause() instanceof Peers.Stranger)
         .thenCompose(
             taken -> {
               if (!taken) {

@@ -1,7 +1,9 @@
 package dev.firth.cluster.membership;
 
+import static com.fasterxml.jackson.annotation.JsonInclude.Include.NON_DEFAULT;
 import static java.util.stream.Collectors.toSet;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.firth.cluster.Context;
 import dev.firth.cluster.Member;
 import dev.firth.runtime.Futures;
@@ -27,18 +29,32 @@ import java.util.stream.Stream;
  */
 public final class StoredRoster {
   /** Nodes of a release with another format cannot join. See {@link Upgrade}. */
-  static final int FORMAT = 2;
+  static final int FORMAT = 3;
 
   private static final String KEY = "roster";
   private static final String JOINING = "joining/";
   private static final String LEAVING = "leaving/";
 
-  record Body(int format, long counter, String nonce, List<Member> members) {
+  /**
+   * The roster as it is stored.
+   *
+   * @param upgrading whether the members, and the heads, may still be an earlier release's
+   */
+  record Body(
+      int format,
+      long counter,
+      String nonce,
+      List<Member> members,
+      @JsonInclude(NON_DEFAULT) boolean upgrading) {
     Body {
       if (format < 1 || format > FORMAT) {
         throw new IllegalArgumentException(
             "it has format %d, and this release reads only up to %d".formatted(format, FORMAT));
       }
+    }
+
+    boolean joinable() {
+      return format == FORMAT && !upgrading;
     }
   }
 
@@ -46,7 +62,7 @@ public final class StoredRoster {
   private final Storage storage;
   private final Roster roster;
   private Optional<Blob> blob = Optional.empty();
-  private Body body = new Body(FORMAT, 0, "", List.of());
+  private Body body = new Body(FORMAT, 0, "", List.of(), false);
 
   public StoredRoster(Context context, Roster roster) {
     this.context = context;
@@ -62,14 +78,7 @@ public final class StoredRoster {
   /** Reads the roster, and makes sure that no node of an earlier release can write any more. */
   public CompletableFuture<Void> open() {
     return refresh()
-        .thenCompose(
-            _ ->
-                body.format() == FORMAT
-                    ? Futures.done()
-                    : Upgrade.fence(context, body.members())
-                        .thenCompose(_ -> context.streams().upgradeHeads())
-                        .thenCompose(_ -> write(body.members()))
-                        .thenCompose(_ -> open()));
+        .thenCompose(_ -> body.joinable() ? Futures.done() : upgrade().thenCompose(_ -> open()));
   }
 
   /** Adds this incarnation, whose record must exist, and follows the roster from then on. */
@@ -91,6 +100,17 @@ public final class StoredRoster {
                 removed.getAsBoolean()
                     ? storage.delete(retired.stream().map(m -> LEAVING + m.id()).toList())
                     : Futures.both(storage.list(LEAVING), refresh(), (all, _) -> swapOut(all)));
+  }
+
+  /** Takes the next step of an {@link Upgrade}. Its swap is lost if a node has joined meanwhile. */
+  private CompletableFuture<Void> upgrade() {
+    Body from = body;
+
+    CompletableFuture<Void> step =
+        from.upgrading()
+            ? Upgrade.fence(context, from.members())
+            : Upgrade.requireStopped(context, from.members());
+    return step.thenCompose(_ -> write(from.members(), !from.upgrading()));
   }
 
   private boolean joined() {
@@ -170,7 +190,7 @@ public final class StoredRoster {
   }
 
   private CompletableFuture<Void> swap(List<Member> added, Set<String> removed) {
-    if (body.format() != FORMAT) {
+    if (!body.joinable()) {
       // A node of an earlier release has made the first roster since this one looked.
       return open().thenCompose(_ -> swap(added, removed));
     }
@@ -179,11 +199,12 @@ public final class StoredRoster {
             .filter(member -> !removed.contains(member.id()))
             .distinct()
             .sorted(Roster.BY_NAME)
-            .toList());
+            .toList(),
+        false);
   }
 
-  private CompletableFuture<Void> write(List<Member> members) {
-    Body next = new Body(FORMAT, body.counter() + 1, context.loop().nonce(), members);
+  private CompletableFuture<Void> write(List<Member> members, boolean upgrading) {
+    Body next = new Body(FORMAT, body.counter() + 1, context.loop().nonce(), members, upgrading);
     return storage
         .swap(KEY, blob.map(Blob::etag).orElse(null), Json.write(next))
         .thenAccept(swap -> learn(swap.current(), next.counter()));

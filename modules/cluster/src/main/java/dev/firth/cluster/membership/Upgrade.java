@@ -10,9 +10,16 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Keeps nodes of an earlier release from running beside these. Its members must all be stopped, and
- * are frozen in case they are only paused. Then the heads and the roster get formats that they
- * refuse to read, so none can change a table or join again.
+ * Keeps nodes of an earlier release from running beside these. Any number of nodes may take the
+ * steps at once, and one may die after any of them.
+ *
+ * <ol>
+ *   <li>The roster's members must all be silent. A node that hears one gives up, having written
+ *       nothing.
+ *   <li>The roster gets a format that they refuse, so none can join again. There is no way back.
+ *   <li>They are frozen, in case they are only paused, and the heads get such a format too.
+ *   <li>The roster says that this is over, and new nodes may join.
+ * </ol>
  */
 public final class Upgrade {
   /** The cause of a refusal to start, which no retry would change. */
@@ -27,21 +34,38 @@ public final class Upgrade {
     return error.getCause() instanceof StillRunning;
   }
 
-  /** Freezes the members, or fails without having written if any of them is heard from. */
-  static CompletableFuture<Void> fence(Context context, List<Member> members) {
-    return Futures.map(members, member -> NodeRecord.read(context.storage(), member.id()))
-        .thenApply(all -> all.stream().filter(Upgrade::live).toList())
+  /** Fails if any of the members is heard from. A spare may be silent for seconds on purpose. */
+  static CompletableFuture<Void> requireStopped(Context context, List<Member> members) {
+    return live(context, members)
         .thenCompose(
             live ->
-                context
-                    .loop()
-                    .sleep(live.isEmpty() ? 0 : Timing.SILENT_MS)
-                    .thenCompose(_ -> Futures.each(live, before -> requireSilent(context, before)))
-                    .thenCompose(_ -> Futures.each(live, before -> freeze(context, before))));
+                Futures.each(
+                    live,
+                    before ->
+                        requireSilent(context, before, Timing.SILENT_MS)
+                            .thenCompose(
+                                _ -> requireSilent(context, before, Timing.SPARE_BEAT_MS))));
   }
 
-  private static CompletableFuture<Void> requireSilent(Context context, Stored<NodeRecord> before) {
-    return NodeRecord.read(context.storage(), before.value().member().id())
+  /** Freezes the members, and puts every table out of their reach. */
+  static CompletableFuture<Void> fence(Context context, List<Member> members) {
+    return live(context, members)
+        .thenCompose(live -> Futures.each(live, record -> freeze(context, record)))
+        .thenCompose(_ -> context.streams().upgradeHeads());
+  }
+
+  private static CompletableFuture<List<Stored<NodeRecord>>> live(
+      Context context, List<Member> members) {
+    return Futures.map(members, member -> NodeRecord.read(context.storage(), member.id()))
+        .thenApply(all -> all.stream().filter(Upgrade::live).toList());
+  }
+
+  private static CompletableFuture<Void> requireSilent(
+      Context context, Stored<NodeRecord> before, long forMs) {
+    return context
+        .loop()
+        .sleep(forMs)
+        .thenCompose(_ -> NodeRecord.read(context.storage(), before.value().member().id()))
         .thenAccept(after -> refuseIf(live(after) && !after.equals(before), after));
   }
 
@@ -49,7 +73,7 @@ public final class Upgrade {
     Progress progress = record.value().progress();
     return NodeRecord.move(
             context.loop(), context.storage(), record, NodeRecord.State.FROZEN, progress)
-        .thenAccept(after -> refuseIf(live(after), after));
+        .thenCompose(after -> live(after) ? freeze(context, after) : Futures.done());
   }
 
   private static boolean live(Stored<NodeRecord> record) {

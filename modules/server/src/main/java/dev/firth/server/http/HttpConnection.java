@@ -78,11 +78,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
   }
 
-  private void refuse(HttpRequest head, Throwable error, boolean garbled) {
+  private void refuse(HttpRequest head, Throwable error, boolean last) {
     dropIncoming();
     FullHttpResponse refusal = Responses.error(head, error);
     // A sender that waits for leave may or may not send its body, so the next byte is ambiguous.
-    if (garbled
+    if (last
         || HttpUtil.is100ContinueExpected(head)
         || refusal.status().code() == ErrorCode.TOO_LARGE.httpStatus()) {
       HttpUtil.setKeepAlive(refusal, false);
@@ -123,8 +123,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       if (!responses.isEmpty()) {
         throw new FirthException(ErrorCode.INVALID, "An upgrade cannot follow unanswered requests");
       }
-      upgrades.start(context.channel(), head, gate.identify(authorization));
+      CompletableFuture<Void> started =
+          upgrades.start(context.channel(), head, gate.identify(authorization));
       upgrading = true;
+      Futures.on(started, _ -> {}, error -> refuse(head, error, true));
       return;
     }
     Router.Match route = router.find(head.method().name(), Uris.segments(head));

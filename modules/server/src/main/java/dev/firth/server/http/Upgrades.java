@@ -1,9 +1,11 @@
 package dev.firth.server.http;
 
+import dev.firth.runtime.Futures;
 import dev.firth.server.auth.Caller;
 import dev.firth.server.net.Connections;
 import dev.firth.server.net.Refusals;
 import dev.firth.server.net.Upgrade;
+import dev.firth.server.peer.Introductions;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.Frames;
@@ -18,15 +20,17 @@ import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Takes connections out of HTTP and moves them to their protocol's threads. By then the costly
  * part, the TLS handshake and the token's signature, has been done elsewhere.
  *
  * @param forAll protocols by name, open to any caller
- * @param forNodes protocols that only another node may enter
+ * @param forNodes protocols that only another node of this store may enter
  */
-public record Upgrades(Map<String, Upgrade> forAll, Map<String, Upgrade> forNodes) {
+public record Upgrades(
+    Map<String, Upgrade> forAll, Map<String, Upgrade> forNodes, Introductions introductions) {
 
   private static final String BETWEEN = "between-protocols";
 
@@ -34,15 +38,41 @@ public record Upgrades(Map<String, Upgrade> forAll, Map<String, Upgrade> forNode
     return request.uri().equals(Frames.PATH);
   }
 
-  void start(Channel channel, HttpRequest request, Caller caller) {
+  /** Throws a refusal, or fails with one on the channel's thread. It then still speaks HTTP. */
+  CompletableFuture<Void> start(Channel channel, HttpRequest request, Caller caller) {
     String protocol = request.headers().get(HttpHeaderNames.UPGRADE, "");
     Upgrade upgrade = find(protocol, caller);
     Connections.Seat seat = Connections.seatOf(channel);
-    if (forNodes.containsKey(protocol)) {
-      seat.giveUp();
-    } else if (seat.isInLobby()) {
-      throw Connections.full();
+    FullHttpResponse response = Responses.interim(HttpResponseStatus.SWITCHING_PROTOCOLS);
+    response
+        .headers()
+        .set(HttpHeaderNames.CONNECTION, HttpHeaderValues.UPGRADE)
+        .set(HttpHeaderNames.UPGRADE, protocol)
+        .set(Frames.TICKETS_HEADER, "1");
+    if (!forNodes.containsKey(protocol)) {
+      if (seat.isInLobby()) {
+        throw Connections.full();
+      }
+      enter(channel, upgrade, response, caller);
+      return Futures.done();
     }
+    return introductions
+        .vouch(request.headers().get(Frames.NODE_HEADER))
+        .thenCompose(_ -> introductions.own())
+        .whenCompleteAsync(
+            (own, error) -> {
+              if (error == null) {
+                seat.giveUp();
+                response.headers().set(Frames.NODE_HEADER, own);
+                enter(channel, upgrade, response, caller);
+              }
+            },
+            channel.eventLoop())
+        .thenAccept(_ -> {});
+  }
+
+  private static void enter(
+      Channel channel, Upgrade upgrade, FullHttpResponse response, Caller caller) {
     channel.config().setAutoRead(false);
     // The sender waits for the 101, so nothing arrives while the channel is between threads.
     channel
@@ -50,7 +80,7 @@ public record Upgrades(Map<String, Upgrade> forAll, Map<String, Upgrade> forNode
         .execute(
             () -> {
               if (channel.isActive()) {
-                move(channel, upgrade, () -> finish(channel, protocol, upgrade, caller));
+                move(channel, upgrade, () -> finish(channel, response, upgrade, caller));
               }
             });
   }
@@ -83,13 +113,8 @@ public record Upgrades(Map<String, Upgrade> forAll, Map<String, Upgrade> forNode
         .addListener(_ -> upgrade.threads().register(channel).addListener(whenMoved));
   }
 
-  private static void finish(Channel channel, String protocol, Upgrade upgrade, Caller caller) {
-    FullHttpResponse response = Responses.interim(HttpResponseStatus.SWITCHING_PROTOCOLS);
-    response
-        .headers()
-        .set(HttpHeaderNames.CONNECTION, HttpHeaderValues.UPGRADE)
-        .set(HttpHeaderNames.UPGRADE, protocol)
-        .set(Frames.TICKETS_HEADER, "1");
+  private static void finish(
+      Channel channel, FullHttpResponse response, Upgrade upgrade, Caller caller) {
     channel.writeAndFlush(response).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
     if (channel.isActive()) {
       channel.pipeline().remove(HttpResponseEncoder.class);

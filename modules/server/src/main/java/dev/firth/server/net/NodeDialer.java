@@ -3,11 +3,13 @@ package dev.firth.server.net;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Peers;
 import dev.firth.server.auth.Tokens;
+import dev.firth.server.peer.Introductions;
 import dev.firth.store.http.ConnectByName;
 import dev.firth.store.http.Transport;
 import dev.firth.wire.Addresses;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
+import dev.firth.wire.Frames;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -43,10 +45,13 @@ public final class NodeDialer implements Dialer {
   private final NettyLoop loop;
   private final @Nullable Tls tls;
   private final @Nullable Tokens tokens;
+  private final Introductions introductions;
   private long quietUntilMs;
 
-  public NodeDialer(NettyLoop loop, @Nullable Tls tls, @Nullable Tokens tokens) {
+  public NodeDialer(
+      NettyLoop loop, @Nullable Tls tls, @Nullable Tokens tokens, Introductions introductions) {
     this.loop = loop;
+    this.introductions = introductions;
     this.tls = tls;
     this.tokens = tokens;
   }
@@ -60,7 +65,10 @@ public final class NodeDialer implements Dialer {
             Peers.DIAL_TIMEOUT_MS,
             () -> upgraded.completeExceptionally(new IOException("no answer")));
     InetSocketAddress address = InetSocketAddress.createUnresolved(node.getHost(), node.getPort());
-    loop.execute(() -> connect(address, request(node, path, protocol), upgraded));
+    Futures.on(
+        introductions.own(),
+        own -> loop.execute(() -> connect(address, request(node, path, protocol, own), upgraded)),
+        upgraded::completeExceptionally);
     return upgraded.handle(
         (channel, error) -> {
           timer.cancel();
@@ -127,22 +135,25 @@ public final class NodeDialer implements Dialer {
         });
   }
 
-  private HttpRequest request(URI node, String path, String protocol) {
+  private HttpRequest request(URI node, String path, String protocol, String own) {
     HttpRequest request = new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, path);
     request
         .headers()
         .set(HttpHeaderNames.HOST, node.getAuthority())
         .set(HttpHeaderNames.CONNECTION, HttpHeaderValues.UPGRADE)
-        .set(HttpHeaderNames.UPGRADE, protocol);
+        .set(HttpHeaderNames.UPGRADE, protocol)
+        .set(Frames.NODE_HEADER, own);
     if (tokens != null) {
       request.headers().set(HttpHeaderNames.AUTHORIZATION, "Bearer " + tokens.forNode());
     }
     return request;
   }
 
-  /** Waits for the 101, and then takes HTTP out of the pipeline. */
-  private static final class Handshake extends SimpleChannelInboundHandler<HttpObject> {
+  /** Waits for a 101 from a node of this store, and then takes HTTP out of the pipeline. */
+  private final class Handshake extends SimpleChannelInboundHandler<HttpObject> {
     private final CompletableFuture<Channel> upgraded;
+
+    private @Nullable String answeredBy;
 
     Handshake(CompletableFuture<Channel> upgraded) {
       this.upgraded = upgraded;
@@ -150,10 +161,30 @@ public final class NodeDialer implements Dialer {
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
-      if (message instanceof HttpResponse response
-          && !response.status().equals(HttpResponseStatus.SWITCHING_PROTOCOLS)) {
-        upgraded.completeExceptionally(new IOException("it answered " + response.status()));
-      } else if (message instanceof LastHttpContent && !upgraded.isDone()) {
+      if (message instanceof HttpResponse response) {
+        answeredBy = response.headers().get(Frames.NODE_HEADER);
+        if (response.status().code() == ErrorCode.CONFLICT.httpStatus()) {
+          upgraded.completeExceptionally(new Peers.Stranger());
+        } else if (!response.status().equals(HttpResponseStatus.SWITCHING_PROTOCOLS)) {
+          upgraded.completeExceptionally(new IOException("it answered " + response.status()));
+        }
+      }
+      if (message instanceof LastHttpContent && !upgraded.isDone()) {
+        Futures.on(
+            introductions.vouch(answeredBy),
+            _ -> loop.execute(() -> finish(context)),
+            error ->
+                loop.execute(
+                    () ->
+                        upgraded.completeExceptionally(
+                            error instanceof FirthException e && e.code() == ErrorCode.CONFLICT
+                                ? new Peers.Stranger()
+                                : error)));
+      }
+    }
+
+    private void finish(ChannelHandlerContext context) {
+      if (!upgraded.isDone()) {
         context.pipeline().remove(this).remove(HttpClientCodec.class);
         upgraded.complete(context.channel());
       }

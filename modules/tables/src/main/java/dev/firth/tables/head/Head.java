@@ -30,9 +30,10 @@ public record Head(
     long cleared,
     Applied applied) {
   /**
-   * Format 1 has the same meaning. Release 0.1 refuses this one, and so cannot change the table.
+   * Earlier formats mean the same. Earlier releases refuse this one, and so cannot change the
+   * table.
    */
-  public static final int FORMAT = 2;
+  public static final int FORMAT = 3;
 
   /** What a name that was never used stands for. */
   public static final Head ABSENT =

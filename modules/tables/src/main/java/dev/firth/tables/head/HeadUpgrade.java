@@ -9,8 +9,8 @@ import dev.firth.wire.TableName;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Gives every head today's format. A node of release 0.1 serves the catalog even while it cannot
- * join, and the head is all that it reads before it changes a table.
+ * Gives every head today's format. A node of an earlier release serves the catalog even while it
+ * cannot join, and the head is all that it reads before it changes a table.
  */
 public final class HeadUpgrade {
   private final Loop loop;

@@ -268,9 +268,10 @@ public final class Heads {
   private Metadata metadata(String key, byte[] file) {
     Metadata metadata = Metadata.parse(file);
     String location = metadata.rest().path("location").asText();
-    if (storage.key(location).isEmpty()) {
+    String expected = storage.uri(Keys.table(metadata.uuid()));
+    if (!expected.equals(location + "/")) {
       throw new DamagedException(
-          key, "is a copy: its table lies at %s, outside %s".formatted(location, storage.uri("")));
+          key, "is a copy: its table lies at %s, not at %s".formatted(location, expected));
     }
     return metadata;
   }
