@@ -208,6 +208,8 @@ def _upload(groups: Iterator[pa.Table], folder: str, store: pyarrow.fs.FileSyste
     # A repeat must not replace the files of an earlier call, which may have been committed.
     call = uuid.uuid4().hex[:16]
     for first in groups:
+        # By the bounds or the dictionary of UUIDs, Spark would skip rows that it looks for.
+        usual = [(path, kind) for path, kind in _leaves(first.schema) if kind != pa.uuid()]
         files.append(f"{folder}/{call}-{len(files):05d}.parquet")
         with (
             store.open_output_stream(files[-1].split("://", 1)[1]) as sink,
@@ -217,7 +219,9 @@ def _upload(groups: Iterator[pa.Table], folder: str, store: pyarrow.fs.FileSyste
                 first.schema,
                 compression="zstd",
                 store_schema=False,
-                write_statistics=_bounded(first.schema),
+                # pyarrow leaves NaN out of its bounds, and PyIceberg would then not find it.
+                write_statistics=[path for path, kind in usual if not pa.types.is_floating(kind)],
+                use_dictionary=[path for path, _ in usual],
             ) as parquet,
         ):
             parquet.write_table(first)
@@ -226,17 +230,15 @@ def _upload(groups: Iterator[pa.Table], folder: str, store: pyarrow.fs.FileSyste
     return files
 
 
-def _bounded(fields: Iterable[pa.Field], prefix: str = "") -> list[str]:
-    """The columns that get statistics: all but UUIDs, by whose bounds Spark would miss rows."""
-    paths = []
+def _leaves(fields: Iterable[pa.Field], prefix: str = "") -> Iterator[tuple[str, pa.DataType]]:
+    """Each column of values, with its path in Parquet."""
     for field in fields:
         kind, path = field.type, prefix + field.name
         if pa.types.is_struct(kind):
-            paths += _bounded(kind, f"{path}.")
+            yield from _leaves(kind, f"{path}.")
         elif pa.types.is_map(kind):
-            paths += _bounded([kind.key_field, kind.item_field], f"{path}.key_value.")
+            yield from _leaves([kind.key_field, kind.item_field], f"{path}.key_value.")
         elif pa.types.is_list(kind):
-            paths += _bounded([kind.value_field], f"{path}.list.")
-        elif kind != pa.uuid():
-            paths.append(path)
-    return paths
+            yield from _leaves([kind.value_field], f"{path}.list.")
+        else:
+            yield path, kind

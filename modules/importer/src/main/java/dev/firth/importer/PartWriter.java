@@ -92,13 +92,10 @@ final class PartWriter implements AutoCloseable {
     StandardFile file = new StandardFile(slice, Field.row(spec.schema().columns(), spec));
     if (!file.fits(spec)) {
       convert(slice.bytes(), 2 * slice.bytes(), feed -> readers.readParquet(slice, feed));
-    } else if (file.convertsColumns()) {
-      try (var _ = memory.reserve(CONVERSION_COPIES * slice.bytes())) {
-        Parallel.compute(file, this::upload);
-      }
     } else {
-      try (var _ = memory.reserve(slice.bytes())) {
-        upload(file);
+      try (var _ =
+          memory.reserve((file.convertsColumns() ? CONVERSION_COPIES : 1) * slice.bytes())) {
+        Parallel.compute(file, this::upload);
       }
     }
   }

@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import dev.firth.imports.footer.FileCheck;
 import dev.firth.imports.footer.Footers;
 import dev.firth.imports.footer.Misfit;
+import dev.firth.imports.footer.PartitionClaim;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Gate;
 import dev.firth.runtime.Loop;
@@ -18,10 +19,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.PartitionSpec;
+import org.apache.parquet.format.ColumnMetaData;
 
 /**
- * Reads and checks the footers of reported files. Reports take their turns in the order they came,
- * so only the few at the front hold manifest entries, however many wait.
+ * Reads and checks the footers of reported files, and the columns that decide their partitions
+ * where the footers do not. Reports take their turns in the order they came, so only the few at the
+ * front hold manifest entries, however many wait.
  */
 final class Inspector {
   private static final int MAX_WAITING_FILES = 100_000;
@@ -31,6 +34,9 @@ final class Inspector {
 
   private static final int SMALL_BYTES = 256 << 10;
   private static final int LARGE_READS = 4;
+
+  private static final long MAX_CHUNK_BYTES = 128 << 20;
+  private static final long CHUNK_BYTES_AT_ONCE = 32 << 20;
 
   /** A file that fits. */
   record Checked(FileCheck.Entry entry, FileVersion version) {
@@ -43,6 +49,7 @@ final class Inspector {
   private final Storage storage;
   private final Gate reads = new Gate(SMALL_READS);
   private final Gate largeReads = new Gate(LARGE_READS);
+  private final Gate chunkReads = new Gate(CHUNK_BYTES_AT_ONCE);
   private int waitingFiles;
 
   Inspector(Loop loop, Storage storage) {
@@ -68,7 +75,7 @@ final class Inspector {
                     () ->
                         result.isDone()
                             ? failedFuture(result.exceptionNow())
-                            : entry(file, report, spec))
+                            : entry(file, report, spec).thenCompose(this::withClaimsChecked))
                 .whenComplete(
                     (_, error) -> {
                       waitingFiles--;
@@ -110,6 +117,37 @@ final class Inspector {
             });
   }
 
+  /** One chunk of a file is read at a time, so that a false claim ends the reading. */
+  private CompletableFuture<Checked> withClaimsChecked(Checked file) {
+    CompletableFuture<Void> checked = Futures.done();
+    for (PartitionClaim claim : file.entry().claims()) {
+      checked = checked.thenCompose(_ -> check(file, claim));
+    }
+    return checked.thenApply(_ -> file);
+  }
+
+  private CompletableFuture<Void> check(Checked file, PartitionClaim claim) {
+    ColumnMetaData chunk = claim.chunk();
+    long bytes = Math.max(chunk.getTotal_compressed_size(), chunk.getTotal_uncompressed_size());
+    if (bytes > MAX_CHUNK_BYTES) {
+      throw new Misfit(
+          "column '%s' must be read to check its partition, and has %d bytes in one row group. The limit is %d, so write smaller row groups",
+          claim.decoder().name(), bytes, MAX_CHUNK_BYTES);
+    }
+    String key = storage.key(file.file().location()).orElseThrow();
+    return chunkReads.run(
+        bytes,
+        () ->
+            read(key, Footers.start(chunk), (int) chunk.getTotal_compressed_size())
+                .thenCompose(
+                    blob ->
+                        loop.background(
+                            () -> {
+                              claim.check(blob.bytes());
+                              return null;
+                            })));
+  }
+
   private CompletableFuture<Blob> reread(String key, int needed, Blob first) {
     if (needed <= first.bytes().length) {
       return completedFuture(first);
@@ -125,8 +163,12 @@ final class Inspector {
   }
 
   private CompletableFuture<Blob> tail(String key, int length) {
+    return read(key, -length, length);
+  }
+
+  private CompletableFuture<Blob> read(String key, long offset, int length) {
     return storage
-        .getRange(key, -length, length)
+        .getRange(key, offset, length)
         .thenApply(blob -> blob.orElseThrow(() -> new Misfit("it is not on the store")));
   }
 }

@@ -320,9 +320,10 @@ class ParquetEncoderTest {
     assertThat(entry.nullValueCounts().get(id)).isEqualTo(Collections.frequency(all, null));
     assertThat(entry.nanValueCounts().getOrDefault(id, 0L))
         .isEqualTo(all.stream().filter(NaNUtil::isNaN).count());
-    if (column.type().typeId() != Type.TypeID.UUID || ordered.stream().distinct().count() < 2) {
-      assertThat(entry.lowerBounds().containsKey(id)).isEqualTo(!ordered.isEmpty());
-    }
+    boolean unbounded =
+        column.type() instanceof Types.UUIDType
+            || (column.type() instanceof Types.FixedType fixed && fixed.length() > 64);
+    assertThat(entry.lowerBounds().containsKey(id)).isEqualTo(!ordered.isEmpty() && !unbounded);
     if (ordered.isEmpty()) {
       return;
     }

@@ -1,27 +1,19 @@
 package dev.firth.importer.parquet;
 
 import dev.firth.importer.parquet.StandardSchema.Column;
-import dev.firth.imports.footer.Misfit;
 import dev.firth.imports.footer.OldCalendar;
+import dev.firth.imports.pages.ChunkDecoder;
 import dev.firth.rows.format.BadValue;
-import java.util.Objects;
 import org.apache.iceberg.types.Types;
-import org.apache.parquet.VersionParser;
-import org.apache.parquet.column.ColumnDescriptor;
-import org.apache.parquet.column.ColumnReader;
 import org.apache.parquet.column.ColumnWriteStore;
 import org.apache.parquet.column.ColumnWriter;
 import org.apache.parquet.column.ParquetProperties;
-import org.apache.parquet.column.impl.ColumnReaderImpl;
 import org.apache.parquet.column.page.PageReader;
 import org.apache.parquet.format.FileMetaData;
-import org.apache.parquet.format.SchemaElement;
-import org.apache.parquet.io.api.PrimitiveConverter;
 import org.apache.parquet.schema.GroupType;
 import org.apache.parquet.schema.LogicalTypeAnnotation;
 import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.PrimitiveType;
-import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
 import org.apache.parquet.schema.Type;
 import org.apache.parquet.schema.Type.Repetition;
 import org.jspecify.annotations.Nullable;
@@ -41,12 +33,12 @@ final class ChunkConverter {
 
   private final String uri;
   private final OldCalendar calendar;
-  private final VersionParser.@Nullable ParsedVersion writer;
+  private final @Nullable String createdBy;
 
   ChunkConverter(String uri, FileMetaData footer) {
     this.uri = uri;
     this.calendar = new OldCalendar(footer);
-    this.writer = version(footer);
+    this.createdBy = footer.getCreated_by();
   }
 
   /** Refuses a value that would change, and names its row, counting on from {@code rowsBefore}. */
@@ -54,7 +46,7 @@ final class ChunkConverter {
     Conversions.Conversion conversion =
         Conversions.of(
             column.source(), column.type(), column.stored(), calendar.appliesTo(column.source()));
-    PrimitiveType type = physical(column.stored());
+    PrimitiveType type = ChunkDecoder.physical(column.stored());
     if (column.type() instanceof Types.DecimalType decimal) {
       // The annotation makes bounds follow the order of numbers, and not of bytes.
       type =
@@ -62,41 +54,50 @@ final class ChunkConverter {
               LogicalTypeAnnotation.decimalType(decimal.scale(), decimal.precision()));
     }
     ChunkWriter chunk = new ChunkWriter(type);
-    long row = 0;
     MessageType schema = alone(column, type);
     try (ColumnWriteStore store = PROPERTIES.newColumnWriteStore(schema, _ -> chunk)) {
-      ColumnDescriptor source = alone(column, physical(column.source())).getColumns().getFirst();
-      ColumnReader from = new ColumnReaderImpl(source, pages, new PrimitiveConverter() {}, writer);
       ColumnWriter to = store.getColumnWriter(schema.getColumns().getFirst());
       int present = column.place().definition();
-      for (long left = pages.getTotalValueCount(); left > 0; left--) {
-        int repetition = from.getCurrentRepetitionLevel();
-        int definition = from.getCurrentDefinitionLevel();
-        if (repetition == 0 && row++ > 0) {
-          store.endRecord();
-        }
-        if (definition == present) {
-          conversion.copy(from, to, repetition, definition);
-        } else {
-          to.writeNull(repetition, definition);
-        }
-        from.consume();
-      }
-      if (row != rows) {
-        throw new Misfit(
-            "column '%s' is corrupt: it has %d rows, not %d", column.name(), row, rows);
-      }
+      long[] row = {0};
+      decoder(column)
+          .forEach(
+              pages,
+              rows,
+              from -> {
+                int repetition = from.getCurrentRepetitionLevel();
+                int definition = from.getCurrentDefinitionLevel();
+                if (repetition == 0 && row[0]++ > 0) {
+                  store.endRecord();
+                }
+                if (definition != present) {
+                  to.writeNull(repetition, definition);
+                  return;
+                }
+                try {
+                  conversion.copy(from, to, repetition, definition);
+                } catch (Conversions.Inexact e) {
+                  throw new BadValue(column.name(), String.valueOf(e.getMessage()))
+                      .in(uri + ", row " + (rowsBefore + row[0]));
+                }
+              });
       store.endRecord();
       store.flush();
       return chunk;
-    } catch (Conversions.Inexact e) {
-      throw new BadValue(column.name(), String.valueOf(e.getMessage()))
-          .in(uri + ", row " + (rowsBefore + row));
-    } catch (Misfit e) {
-      throw e;
-    } catch (RuntimeException e) {
-      throw new Misfit("column '%s' cannot be decoded (%s)", column.name(), e.getMessage());
     }
+  }
+
+  /** Refuses a chunk that would make its table unreadable if it were copied. */
+  void requireDecodable(Column column, PageReader pages, long rows) {
+    decoder(column).forEachValue(pages, rows, _ -> {});
+  }
+
+  private ChunkDecoder decoder(Column column) {
+    return new ChunkDecoder(
+        column.name(),
+        column.source(),
+        column.place().definition(),
+        column.place().repetition(),
+        createdBy);
   }
 
   /** A schema with one leaf, which has this type and the column's greatest levels. */
@@ -107,23 +108,5 @@ final class ChunkConverter {
       field = new GroupType(repeated ? Repetition.REPEATED : Repetition.OPTIONAL, "level", field);
     }
     return new MessageType("table", field);
-  }
-
-  private static PrimitiveType physical(SchemaElement leaf) {
-    String name = leaf.getType().name();
-    return new PrimitiveType(
-        Repetition.REQUIRED,
-        name.equals("BYTE_ARRAY") ? PrimitiveTypeName.BINARY : PrimitiveTypeName.valueOf(name),
-        leaf.getType_length(),
-        "value");
-  }
-
-  /** Parquet's reader works around the faults of some writers, if it knows which one this was. */
-  private static VersionParser.@Nullable ParsedVersion version(FileMetaData footer) {
-    try {
-      return VersionParser.parse(Objects.toString(footer.getCreated_by(), ""));
-    } catch (VersionParser.VersionParseException _) {
-      return null;
-    }
   }
 }

@@ -6,8 +6,10 @@ import dev.firth.imports.footer.ChunkCheck;
 import dev.firth.imports.footer.Footers;
 import dev.firth.imports.footer.Misfit;
 import dev.firth.imports.footer.ParquetTypes;
-import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
+import org.apache.iceberg.types.Types;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.FileMetaData;
@@ -90,15 +92,26 @@ final class StandardChunks {
    * reader takes those of UUIDs in another order than Parquet.
    */
   void dropMisleadingBounds(Column column, ColumnMetaData chunk) {
-    Statistics stats = chunk.getStatistics();
     boolean misleading =
         switch (column.type().typeId()) {
           case FLOAT, DOUBLE -> !BoundsOrder.coversNan(source);
-          case UUID -> !Arrays.equals(stats.getMin_value(), stats.getMax_value());
+          case UUID -> true;
           default -> false;
         };
     if (misleading) {
       dropBounds(chunk);
+    }
+  }
+
+  /**
+   * Iceberg's Java reader also skips a row group by its dictionary, in that same order, unless the
+   * footer allows for values outside the dictionary.
+   */
+  static void hideDictionaryOfUuids(Column column, ColumnMetaData chunk) {
+    if (column.type() instanceof Types.UUIDType) {
+      Set<Encoding> encodings = EnumSet.of(Encoding.PLAIN);
+      encodings.addAll(chunk.getEncodings());
+      chunk.setEncodings(List.copyOf(encodings)).unsetEncoding_stats();
     }
   }
 

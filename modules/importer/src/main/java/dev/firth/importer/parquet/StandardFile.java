@@ -7,6 +7,8 @@ import dev.firth.importer.parquet.StandardSchema.Column;
 import dev.firth.imports.footer.FileCheck;
 import dev.firth.imports.footer.Footers;
 import dev.firth.imports.footer.Misfit;
+import dev.firth.imports.pages.ChunkReader;
+import dev.firth.imports.pages.Pages;
 import dev.firth.rows.format.Field;
 import io.netty.buffer.ByteBuf;
 import java.io.ByteArrayOutputStream;
@@ -50,7 +52,7 @@ public final class StandardFile {
     }
   }
 
-  /** Whether any column must be decoded to write the file. */
+  /** Whether any column must be encoded again to write the file. */
   public boolean convertsColumns() {
     return source.getRow_groups().stream()
         .anyMatch(group -> leaves().anyMatch(leaf -> chunks.mustConvert(group, leaf)));
@@ -117,9 +119,11 @@ public final class StandardFile {
       file.append(converted.bytes());
       dictionaryBytes = converted.dictionaryBytes();
     } else {
+      converter.requireDecodable(column, new ChunkReader(input, from, pages), group.getNum_rows());
       file.append(List.of(input.nioBuffers(pages.start(), pages.length())));
       dictionaryBytes = pages.dictionaryBytes();
     }
+    StandardChunks.hideDictionaryOfUuids(column, to);
     to.setData_page_offset(start + dictionaryBytes).setTotal_compressed_size(file.length() - start);
     return dictionaryBytes == 0 ? to : to.setDictionary_page_offset(start);
   }

@@ -48,8 +48,8 @@ public final class BoundsOrder {
 
   /**
    * Whether engines believe bounds by which they would skip rows that they look for. Parquet orders
-   * UUIDs as bytes, and Iceberg's Java reader as two signed numbers, so bounds whose signs differ
-   * mislead it.
+   * UUIDs as bytes, and Iceberg's Java reader as two signed numbers. Whatever the bounds, a
+   * filter's value may have other signs.
    */
   static boolean misleads(
       FileMetaData footer,
@@ -59,15 +59,11 @@ public final class BoundsOrder {
     Statistics stats = chunk.getStatistics();
     byte[] min = stats == null ? null : stats.getMin_value();
     byte[] max = stats == null ? null : stats.getMax_value();
-    if (min == null || max == null || Arrays.equals(min, max)) {
+    if (min == null || max == null) {
       return false;
-    } else if (!(column instanceof Types.UUIDType)) {
-      return isOldArrowDecimal(footer, leaf);
     }
-    return min.length != 2 * Long.BYTES
-        || max.length != min.length
-        || (min[0] ^ max[0]) < 0
-        || (min[Long.BYTES] ^ max[Long.BYTES]) < 0;
+    return column instanceof Types.UUIDType
+        || (isOldArrowDecimal(footer, leaf) && !Arrays.equals(min, max));
   }
 
   private static boolean isOldArrowDecimal(FileMetaData footer, SchemaElement leaf) {

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What the statistics of a file's row groups say about one column.
  *
- * @param nulls null if a row group does not count them
+ * @param nulls null if there may be some, and a row group does not count them
  * @param bounds null if a row group that has values does not bound them
  */
 record ColumnSummary(long bytes, long values, @Nullable Long nulls, @Nullable Bounds bounds) {
@@ -35,7 +35,7 @@ record ColumnSummary(long bytes, long values, @Nullable Long nulls, @Nullable Bo
   record Bounds(Object lower, Object upper, boolean exact) {}
 
   /** The chunks' bounds are used only if they are known to be in the order of the type. */
-  static ColumnSummary of(PrimitiveType type, boolean ordered, List<ColumnMetaData> chunks) {
+  static ColumnSummary of(SchemaMatch.Leaf leaf, boolean ordered, List<ColumnMetaData> chunks) {
     boolean counted =
         chunks.stream()
             .allMatch(
@@ -43,11 +43,17 @@ record ColumnSummary(long bytes, long values, @Nullable Long nulls, @Nullable Bo
                     c.isSetStatistics()
                         && c.getStatistics().isSetNull_count()
                         && c.getStatistics().getNull_count() >= 0);
+    Long nulls = null;
+    if (counted) {
+      nulls = chunks.stream().mapToLong(c -> c.getStatistics().getNull_count()).sum();
+    } else if (leaf.level() == 0) {
+      nulls = 0L;
+    }
     return new ColumnSummary(
         chunks.stream().mapToLong(ColumnMetaData::getTotal_compressed_size).sum(),
         chunks.stream().mapToLong(ColumnMetaData::getNum_values).sum(),
-        counted ? chunks.stream().mapToLong(c -> c.getStatistics().getNull_count()).sum() : null,
-        ordered ? bounds(type, chunks) : null);
+        nulls,
+        ordered ? bounds(leaf.field().type().asPrimitiveType(), chunks) : null);
   }
 
   boolean allNull() {
@@ -100,7 +106,10 @@ record ColumnSummary(long bytes, long values, @Nullable Long nulls, @Nullable Bo
         case DOUBLE -> unlessNan(stored == Type.FLOAT ? plain.getFloat() : plain.getDouble());
         case DECIMAL -> new BigDecimal(integer(stored, bytes), ((Types.DecimalType) type).scale());
         case STRING -> UTF_8.newDecoder().decode(plain).toString();
-        case BINARY, FIXED -> ByteBuffer.wrap(bytes);
+        case BINARY -> ByteBuffer.wrap(bytes);
+        // Spark would give a shortened bound as the column's least or greatest value.
+        case FIXED ->
+            bytes.length == ((Types.FixedType) type).length() ? ByteBuffer.wrap(bytes) : null;
         // Iceberg's Java reader orders UUIDs as signed numbers, and Parquet orders them as bytes.
         default -> null;
       };

@@ -4,7 +4,9 @@ import static dev.firth.rows.StreamLayout.BUCKET_COLUMN;
 import static dev.firth.rows.StreamLayout.OFFSET_COLUMN;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.firth.imports.pages.ChunkDecoder;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -12,6 +14,7 @@ import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.Metrics;
+import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Type;
@@ -38,8 +41,9 @@ public final class FileCheck {
    * A file that fits.
    *
    * @param byName whether it lacks field IDs, so that readers find its columns by their names
+   * @param claims what its partition takes on its writer's word, until the rows have been read
    */
-  public record Entry(DataFile file, boolean byName) {}
+  public record Entry(DataFile file, boolean byName, List<PartitionClaim> claims) {}
 
   private FileCheck(FileMetaData footer, PartitionSpec spec) {
     this.spec = spec;
@@ -71,10 +75,38 @@ public final class FileCheck {
             .withFileSizeInBytes(size)
             .withMetrics(check.metrics())
             .withSplitOffsets(check.chunks(0).stream().map(Footers::start).sorted().toList());
+    List<PartitionClaim> claims = new ArrayList<>();
     if (!spec.fields().isEmpty() || !partition.isEmpty()) {
-      entry.withPartition(FilePartition.of(spec, check.columns, partition));
+      entry.withPartition(
+          FilePartition.of(
+              spec,
+              check.columns,
+              partition,
+              (field, value) -> claims.addAll(check.claims(field, value))));
     }
-    return new Entry(entry.build(), !check.match.hasIds());
+    return new Entry(entry.build(), !check.match.hasIds(), claims);
+  }
+
+  private List<PartitionClaim> claims(PartitionField field, @Nullable Object value) {
+    int index =
+        match.leaves().stream()
+            .map(leaf -> leaf.field().fieldId())
+            .toList()
+            .indexOf(field.sourceId());
+    SchemaMatch.Leaf leaf = match.leaves().get(index);
+    ChunkDecoder decoder =
+        new ChunkDecoder(leaf.path(), leaf.element(), leaf.level(), 0, footer.getCreated_by());
+    return groups.stream()
+        .map(
+            group ->
+                new PartitionClaim(
+                    field,
+                    value,
+                    leaf.field().type(),
+                    decoder,
+                    group.getColumns().get(index).getMeta_data(),
+                    group.getNum_rows()))
+        .toList();
   }
 
   private void summarize() {
@@ -95,8 +127,7 @@ public final class FileCheck {
         int index = i;
         boolean ordered =
             chunks.stream().allMatch(c -> BoundsOrder.isOfType(footer, index, leaf.element(), c));
-        ColumnSummary column =
-            ColumnSummary.of(leaf.field().type().asPrimitiveType(), ordered, chunks);
+        ColumnSummary column = ColumnSummary.of(leaf, ordered, chunks);
         if (isStreamColumn(leaf.path()) && !column.allNull()) {
           throw new Misfit("column '%s' must be null in imported rows. Leave it out", leaf.path());
         }
@@ -167,7 +198,10 @@ public final class FileCheck {
           }
           ColumnSummary.Bounds bounds = column.bounds();
           Type type = spec.schema().findType(id);
-          if (bounds != null && !mayHideNan(type)) {
+          // Iceberg takes a missing count of nulls for none, so a delete whose condition covered
+          // the
+          // bounds would drop the file, null rows and all.
+          if (bounds != null && column.nulls() != null && !mayHideNan(type)) {
             lower.put(id, Conversions.toByteBuffer(type, cutLower(type, bounds.lower())));
             Object cut = cutUpper(type, bounds.upper());
             if (cut != null) {
@@ -178,10 +212,7 @@ public final class FileCheck {
     return new Metrics(footer.getNum_rows(), sizes, values, nulls, null, lower, upper);
   }
 
-  /**
-   * Iceberg takes a missing count of NaNs for none, so a delete whose condition covered the bounds
-   * would drop the file, NaN rows and all.
-   */
+  /** Iceberg also takes a missing count of NaNs for none. */
   private boolean mayHideNan(Type type) {
     return (type.typeId() == Type.TypeID.FLOAT || type.typeId() == Type.TypeID.DOUBLE)
         && !BoundsOrder.coversNan(footer);

@@ -6,6 +6,7 @@ import dev.firth.rows.PartitionTransform;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import org.apache.iceberg.PartitionData;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpec;
@@ -19,8 +20,7 @@ import org.jspecify.annotations.Nullable;
  * Finds the one partition that a file belongs to.
  *
  * <p>Bounds settle it for a transform that keeps order. They cannot for a hash over several values,
- * or where there are none; then the worker states the value, and whatever statistics there are must
- * agree with it.
+ * or where there are none; then the worker states the value, and it is a {@link PartitionClaim}.
  */
 final class FilePartition {
   private static final Set<String> NOT_FINITE = Set.of("NaN", "Infinity", "-Infinity");
@@ -28,22 +28,31 @@ final class FilePartition {
   private final PartitionSpec spec;
   private final Map<Integer, ColumnSummary> columns;
   private final Map<String, JsonNode> given;
+  private final BiConsumer<PartitionField, @Nullable Object> claims;
 
   private FilePartition(
-      PartitionSpec spec, Map<Integer, ColumnSummary> columns, Map<String, JsonNode> given) {
+      PartitionSpec spec,
+      Map<Integer, ColumnSummary> columns,
+      Map<String, JsonNode> given,
+      BiConsumer<PartitionField, @Nullable Object> claims) {
+    this.claims = claims;
     this.spec = spec;
     this.columns = columns;
     this.given = given;
   }
 
+  /** Each value that the statistics do not prove is also handed to {@code claims}. */
   static StructLike of(
-      PartitionSpec spec, Map<Integer, ColumnSummary> columns, Map<String, JsonNode> given) {
+      PartitionSpec spec,
+      Map<Integer, ColumnSummary> columns,
+      Map<String, JsonNode> given,
+      BiConsumer<PartitionField, @Nullable Object> claims) {
     for (String name : given.keySet()) {
       if (spec.partitionType().field(name) == null) {
         throw new Misfit("the table has no partition field '%s'", name);
       }
     }
-    FilePartition file = new FilePartition(spec, columns, given);
+    FilePartition file = new FilePartition(spec, columns, given, claims);
     PartitionData partition = new PartitionData(spec.partitionType());
     for (int i = 0; i < spec.fields().size(); i++) {
       partition.set(i, file.value(spec.fields().get(i)));
@@ -64,7 +73,7 @@ final class FilePartition {
     // Bounds leave NaN out, so they prove nothing about a column of floats.
     boolean provable = column.noNulls() && !isFloating(source);
     if (bounds == null) {
-      return stated(field);
+      return claimed(field);
     }
     PartitionTransform transform = new PartitionTransform(field, source);
     Object low = transform.apply(bounds.lower());
@@ -73,14 +82,16 @@ final class FilePartition {
     if (provable && ordered && Objects.equals(low, high)) {
       return agreed(field, low);
     }
-    if (!bounds.exact() || !provable) {
-      return stated(field);
-    }
-    if (!Objects.equals(low, high)) {
+    if (bounds.exact() && !isFloating(source) && !Objects.equals(low, high)) {
       throw spans(field, text(field, low), text(field, high));
     }
-    stated(field);
-    return agreed(field, low);
+    return claimed(field);
+  }
+
+  private @Nullable Object claimed(PartitionField field) {
+    Object value = stated(field);
+    claims.accept(field, value);
+    return value;
   }
 
   /** The value that the statistics show, which a given one must equal. */

@@ -20,8 +20,11 @@ import org.apache.parquet.format.SchemaElement;
  * and by ID when it has. A file passes only if both ways would give the same pairs.
  */
 final class SchemaMatch {
-  /** A column of values. {@code repeated} is true inside a list or a map. */
-  record Leaf(NestedField field, SchemaElement element, String path, boolean repeated) {}
+  /**
+   * A column of values. {@code repeated} is true inside a list or a map, and {@code level} is the
+   * definition level of a value that is present.
+   */
+  record Leaf(NestedField field, SchemaElement element, String path, boolean repeated, int level) {}
 
   /**
    * A field that the table requires and the file declares optional, so that statistics must show it
@@ -99,7 +102,7 @@ final class SchemaMatch {
       throw new Misfit(
           "column '%s' is %s, but the table's is %s", path, ParquetTypes.describe(element), type);
     } else if (type.isPrimitiveType()) {
-      leaves.add(new Leaf(field, element, path, place.repeated()));
+      leaves.add(new Leaf(field, element, path, place.repeated(), place.level()));
     } else if (type.isStructType()) {
       struct(element, type.asStructType(), place);
     } else {

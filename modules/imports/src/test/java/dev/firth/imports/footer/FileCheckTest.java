@@ -67,6 +67,26 @@ final class FileCheckTest {
     assertThat(file.partition().get(0, Integer.class)).isEqualTo(-2);
   }
 
+  @Test
+  void boundsCountOnlyWhereNullsAreCountedOrImpossible() {
+    FileMetaData footer = names("a", "a");
+    footer
+        .getRow_groups()
+        .getFirst()
+        .getColumns()
+        .getFirst()
+        .getMeta_data()
+        .getStatistics()
+        .unsetNull_count();
+    assertThat(entry(footer, WHOLE).nullValueCounts()).containsEntry(1, 0L);
+    assertThat(entry(footer, WHOLE).upperBounds()).containsOnlyKeys(1);
+
+    footer.getSchema().getLast().setRepetition_type(FieldRepetitionType.OPTIONAL);
+
+    assertThat(entry(footer, WHOLE).lowerBounds()).isEmpty();
+    assertThat(entry(footer, WHOLE).upperBounds()).isEmpty();
+  }
+
   private static DataFile entry(FileMetaData footer, PartitionSpec spec) {
     return FileCheck.entry("s3://b/f.parquet", 100, footer, spec, Map.of()).file();
   }

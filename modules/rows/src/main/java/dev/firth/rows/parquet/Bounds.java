@@ -3,7 +3,6 @@ package dev.firth.rows.parquet;
 import dev.firth.rows.format.Bytes;
 import dev.firth.rows.format.Kind;
 import java.util.Arrays;
-import org.apache.iceberg.types.Type.TypeID;
 
 /** The least and the greatest of a column's values, and how many are NaN. */
 final class Bounds {
@@ -21,9 +20,6 @@ final class Bounds {
   private boolean empty = true;
   private long nans;
 
-  /** A bit for each pair of signs that the halves of a UUID have had. */
-  private int uuidSigns;
-
   /** Integers, the bits of doubles in an order-keeping form, or the first eight bytes of others. */
   private long least = Long.MAX_VALUE;
 
@@ -35,7 +31,7 @@ final class Bounds {
     this.leaf = leaf;
     this.numeric = leaf.physical().code < Leaf.Physical.BYTE_ARRAY.code;
     this.signed = leaf.field().kind == Kind.DECIMAL;
-    this.uuid = leaf.field().type.typeId() == TypeID.UUID;
+    this.uuid = leaf.isUuid();
   }
 
   /** The first eight bytes of a value, as a long that orders as they do. A decimal is signed. */
@@ -45,11 +41,11 @@ final class Bounds {
 
   /**
    * Whether there are bounds, and every reader orders the values as they do. Parquet orders UUIDs
-   * as bytes, and Iceberg's Java library as two signed numbers. They agree only on values whose
-   * signs are alike; on others, that library would skip files that hold the rows it looks for.
+   * as bytes, and Iceberg's Java library as two signed numbers. Whatever the bounds, a filter's
+   * value may have other signs, and that library would then skip or delete the wrong files.
    */
   boolean publishable() {
-    return numeric ? least <= greatest : !empty && Integer.bitCount(uuidSigns) <= 1;
+    return numeric ? least <= greatest : !empty && !uuid;
   }
 
   /** Whether repeats of a value change nothing. */
@@ -81,7 +77,6 @@ final class Bounds {
 
   void add(Bounds other) {
     nans += other.nans;
-    uuidSigns |= other.uuidSigns;
     if (numeric) {
       least = Math.min(least, other.least);
       greatest = Math.max(greatest, other.greatest);
@@ -137,10 +132,6 @@ final class Bounds {
         length = values.getInt(at);
         length = length >= longValue ? PREFIX_BYTES : length;
         at += Integer.BYTES;
-      }
-      if (uuid) {
-        byte[] bytes = values.array();
-        uuidSigns |= 1 << ((bytes[at] < 0 ? 2 : 0) + (bytes[at + Long.BYTES] < 0 ? 1 : 0));
       }
       addByteArray(values, at, Math.min(length, PREFIX_BYTES));
       at += length;

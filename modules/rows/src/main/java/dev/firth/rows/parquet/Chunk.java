@@ -60,7 +60,8 @@ final class Chunk {
     this.leaf = leaf;
     this.workspace = workspace;
     this.bounds = new Bounds(leaf);
-    this.plain = leaf.physical() == Physical.BOOLEAN;
+    // Iceberg's Java reader skips row groups by their dictionaries, and misorders UUIDs there too.
+    this.plain = leaf.physical() == Physical.BOOLEAN || leaf.isUuid();
   }
 
   /** Lets a long chunk be a little larger, if that makes compressing it faster. */

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.apache.iceberg.Metrics;
+import org.apache.iceberg.types.Type.TypeID;
 import org.apache.iceberg.util.BinaryUtil;
 import org.apache.iceberg.util.ByteBuffers;
 import org.apache.iceberg.util.UnicodeUtil;
@@ -86,7 +87,17 @@ final class FileMetrics {
     if (field.kind == Kind.FLOAT || field.kind == Kind.DOUBLE) {
       nans.put(id, bounds.nans());
     }
-    if (bounds.publishable()) {
+    if (!bounds.publishable()) {
+      return;
+    }
+    if (field.type.typeId() == TypeID.FIXED) {
+      // Spark answers min() and max() of such a column from its bounds, so they are whole or
+      // absent.
+      if (leaf.width() <= Footer.EXACT_BOUND_BYTES) {
+        lower.put(id, ByteBuffer.wrap(bounds.least()));
+        upper.put(id, ByteBuffer.wrap(bounds.greatest()));
+      }
+    } else {
       lower.put(id, ByteBuffer.wrap(shortLowerBound(field, serialized(leaf, bounds.least()))));
       byte[] greatest = shortUpperBound(field, serialized(leaf, bounds.greatest()));
       if (greatest != null) {

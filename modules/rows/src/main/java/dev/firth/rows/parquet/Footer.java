@@ -16,7 +16,7 @@ final class Footer {
 
   private static final int ZSTD = 6;
 
-  private static final int EXACT_BOUND_BYTES = 64;
+  static final int EXACT_BOUND_BYTES = 64;
 
   private Footer() {}
 

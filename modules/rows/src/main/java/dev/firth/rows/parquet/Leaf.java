@@ -4,6 +4,7 @@ import dev.firth.rows.format.Field;
 import dev.firth.rows.format.Kind;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.iceberg.types.Type.TypeID;
 import org.apache.iceberg.types.TypeUtil;
 import org.apache.iceberg.types.Types;
 
@@ -88,5 +89,9 @@ record Leaf(Field field, List<String> path, int maxRep, int maxDef, Physical phy
     for (Field child : field.children) {
       collect(child, new ArrayList<>(path), rep + repeated, present + repeated, into);
     }
+  }
+
+  boolean isUuid() {
+    return field.type.typeId() == TypeID.UUID;
   }
 }

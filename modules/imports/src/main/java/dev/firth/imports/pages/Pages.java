@@ -1,4 +1,4 @@
-package dev.firth.importer.parquet;
+package dev.firth.imports.pages;
 
 import dev.firth.imports.footer.Misfit;
 import io.netty.buffer.ByteBuf;
@@ -16,9 +16,9 @@ import org.apache.parquet.format.Util;
  * pages disagree about a chunk's length or its dictionary, as with some old writers, these are
  * right.
  */
-record Pages(List<Page> all) {
+public record Pages(List<Page> all) {
   /** Its header lies from {@code start} to {@code body}, and its content from there on. */
-  record Page(PageHeader header, int start, int body) {
+  public record Page(PageHeader header, int start, int body) {
     int end() {
       return body + header.getCompressed_page_size();
     }
@@ -36,7 +36,7 @@ record Pages(List<Page> all) {
   /**
    * Throws {@link Misfit} unless whole pages with so many values, and the right checksums, follow.
    */
-  static Pages at(ByteBuf bytes, int start, long values, String column) {
+  public static Pages at(ByteBuf bytes, int start, long values, String column) {
     List<Page> pages = new ArrayList<>();
     ByteBuf rest = bytes.duplicate().readerIndex(start);
     long found = 0;
@@ -63,16 +63,16 @@ record Pages(List<Page> all) {
     return new Pages(pages);
   }
 
-  int start() {
+  public int start() {
     return all.getFirst().start();
   }
 
-  int length() {
+  public int length() {
     return all.getLast().end() - start();
   }
 
   /** The length of the dictionary's page with its header, or 0 if there is none. */
-  int dictionaryBytes() {
+  public int dictionaryBytes() {
     Page first = all.getFirst();
     return first.header().isSetDictionary_page_header() ? first.end() - first.start() : 0;
   }

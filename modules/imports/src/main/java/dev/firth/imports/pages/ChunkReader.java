@@ -1,4 +1,4 @@
-package dev.firth.importer.parquet;
+package dev.firth.imports.pages;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -19,13 +19,13 @@ import org.apache.parquet.format.DictionaryPageHeader;
 import org.jspecify.annotations.Nullable;
 
 /** Gives the pages of a chunk in memory to Parquet's column reader, one at a time. */
-final class ChunkReader implements PageReader {
+public final class ChunkReader implements PageReader {
   private final ByteBuf bytes;
   private final ColumnMetaData chunk;
   private final Pages.Page first;
   private final Iterator<Pages.Page> data;
 
-  ChunkReader(ByteBuf bytes, ColumnMetaData chunk, Pages pages) {
+  public ChunkReader(ByteBuf bytes, ColumnMetaData chunk, Pages pages) {
     this.bytes = bytes;
     this.chunk = chunk;
     this.first = pages.all().getFirst();

@@ -1,4 +1,4 @@
-package dev.firth.importer.parquet;
+package dev.firth.imports.pages;
 
 import com.github.luben.zstd.Zstd;
 import dev.firth.imports.footer.Misfit;
@@ -15,7 +15,7 @@ import org.brotli.dec.BrotliInputStream;
 
 /** Decompresses pages. Parquet's own library needs native Hadoop libraries for several codecs. */
 final class Codecs {
-  /** Writers aim for 1 MB. A page is held several times over while it is converted. */
+  /** Writers aim for 1 MB. A page is held several times over while it is decoded. */
   private static final int MAX_PAGE_BYTES = 256 << 20;
 
   private Codecs() {}
@@ -24,9 +24,7 @@ final class Codecs {
     if (codec == CompressionCodec.UNCOMPRESSED) {
       return page;
     } else if (length > MAX_PAGE_BYTES) {
-      throw new Misfit(
-          "it must be converted, and has a page of %d bytes. The limit is %d",
-          length, MAX_PAGE_BYTES);
+      throw new Misfit("it has a page of %d bytes. The limit is %d", length, MAX_PAGE_BYTES);
     }
     byte[] plain = new byte[length];
     // Some writers store nothing at all for a page of nulls.

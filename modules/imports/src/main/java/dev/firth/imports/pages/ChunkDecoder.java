@@ -1,0 +1,89 @@
+package dev.firth.imports.pages;
+
+import dev.firth.imports.footer.Misfit;
+import dev.firth.wire.FirthException;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.apache.parquet.VersionParser;
+import org.apache.parquet.column.ColumnDescriptor;
+import org.apache.parquet.column.ColumnReader;
+import org.apache.parquet.column.impl.ColumnReaderImpl;
+import org.apache.parquet.column.page.PageReader;
+import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.io.api.PrimitiveConverter;
+import org.apache.parquet.schema.PrimitiveType;
+import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
+import org.apache.parquet.schema.Type.Repetition;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decodes the chunks of one column, without the others of its file.
+ *
+ * @param definition the column's greatest level, as is {@code repetition}
+ * @param createdBy Parquet's reader works around the faults of some writers, if it knows which
+ */
+public record ChunkDecoder(
+    String name, SchemaElement leaf, int definition, int repetition, @Nullable String createdBy) {
+
+  public static PrimitiveType physical(SchemaElement leaf) {
+    String name = leaf.getType().name();
+    return new PrimitiveType(
+        Repetition.REQUIRED,
+        name.equals("BYTE_ARRAY") ? PrimitiveTypeName.BINARY : PrimitiveTypeName.valueOf(name),
+        leaf.getType_length(),
+        "value");
+  }
+
+  /**
+   * Hands over each value as it is stored: a number, a boolean, Parquet's {@code Binary} or null.
+   * Throws {@link Misfit} unless the pages decode to so many rows.
+   */
+  public void forEachValue(PageReader pages, long rows, Consumer<@Nullable Object> action) {
+    forEach(
+        pages,
+        rows,
+        reader ->
+            action.accept(reader.getCurrentDefinitionLevel() == definition ? value(reader) : null));
+  }
+
+  /** As the other, but hands over the reader, at each value in turn. */
+  public void forEach(PageReader pages, long rows, Consumer<ColumnReader> action) {
+    var column = new ColumnDescriptor(new String[] {name}, physical(leaf), repetition, definition);
+    long found = 0;
+    try {
+      ColumnReader reader =
+          new ColumnReaderImpl(column, pages, new PrimitiveConverter() {}, writer());
+      for (long left = pages.getTotalValueCount(); left > 0; left--) {
+        found += reader.getCurrentRepetitionLevel() == 0 ? 1 : 0;
+        action.accept(reader);
+        reader.consume();
+      }
+    } catch (Misfit | FirthException e) {
+      throw e;
+    } catch (RuntimeException e) {
+      throw new Misfit("column '%s' cannot be decoded (%s)", name, e.getMessage());
+    }
+    if (found != rows) {
+      throw new Misfit("column '%s' is corrupt: it has %d rows, not %d", name, found, rows);
+    }
+  }
+
+  private Object value(ColumnReader reader) {
+    return switch (leaf.getType()) {
+      case BOOLEAN -> reader.getBoolean();
+      case INT32 -> reader.getInteger();
+      case INT64 -> reader.getLong();
+      case FLOAT -> reader.getFloat();
+      case DOUBLE -> reader.getDouble();
+      case INT96, BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY -> reader.getBinary();
+    };
+  }
+
+  private VersionParser.@Nullable ParsedVersion writer() {
+    try {
+      return VersionParser.parse(Objects.toString(createdBy, ""));
+    } catch (VersionParser.VersionParseException _) {
+      return null;
+    }
+  }
+}
