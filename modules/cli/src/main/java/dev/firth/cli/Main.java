@@ -6,6 +6,7 @@ import dev.firth.wire.FirthException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.NoSuchFileException;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -69,13 +70,17 @@ public final class Main {
     return firth
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
-        .setDefaultValueProvider(Main::fromEnvironment)
+        .setDefaultValueProvider(argument -> fromEnvironment(argument, args))
         .setParameterExceptionHandler(Main::explainUsage)
         .setExecutionExceptionHandler(Main::explainFailure);
   }
 
-  private static @Nullable String fromEnvironment(ArgSpec argument) {
+  private static @Nullable String fromEnvironment(ArgSpec argument, String[] args) {
     if (!(argument instanceof OptionSpec option) || option.usageHelp() || option.versionHelp()) {
+      return null;
+    }
+    // A switch that is given takes the opposite of its default, so it must have none.
+    if (!Collections.disjoint(List.of(option.names()), List.of(args))) {
       return null;
     }
     String name = option.longestName().replaceFirst("^-+", "").replace('-', '_');
