@@ -46,7 +46,12 @@ public record Splice(
     Metadata thinned = metadata.retain(retained);
     List<Snap> snapshots = new ArrayList<>(added);
     for (Snap snap : thinned.snapshots()) {
-      snapshots.add(snap.id() == after ? snap.withParent(added.getLast().id(), afterList) : snap);
+      if (snap.id() == after) {
+        Snap moved = snap.withParent(added.getLast().id(), afterList);
+        snapshots.add(before == null ? moved.withoutChanges() : moved);
+      } else {
+        snapshots.add(snap);
+      }
     }
     snapshots.sort(Comparator.comparingLong(Snap::sequence));
     return Optional.of(thinned.withSnapshots(snapshots));

@@ -58,9 +58,14 @@ record Summary(
     summary.put(TOTAL_RECORDS_PROP, Long.toString(live.rows()));
     Optional<JsonNode> before = parent.map(Snap::summary);
     putTotal(summary, before, TOTAL_FILE_SIZE_PROP, addedBytes - removedBytes);
-    for (String name :
-        List.of(TOTAL_DELETE_FILES_PROP, TOTAL_POS_DELETES_PROP, TOTAL_EQ_DELETES_PROP)) {
-      putTotal(summary, before, name, 0);
+    // An engine's totals can be wrong, and a reader that sees no delete files trusts the count.
+    Count deleting = total(manifests, m -> m.deletes() ? m.added().plus(m.existing()) : Count.NONE);
+    summary.put(TOTAL_DELETE_FILES_PROP, Long.toString(deleting.files()));
+    long positions = before.map(node -> node.path(TOTAL_POS_DELETES_PROP).asLong()).orElse(0L);
+    long equalities = before.map(node -> node.path(TOTAL_EQ_DELETES_PROP).asLong()).orElse(0L);
+    if (positions + equalities == deleting.rows()) {
+      summary.put(TOTAL_POS_DELETES_PROP, Long.toString(positions));
+      summary.put(TOTAL_EQ_DELETES_PROP, Long.toString(equalities));
     }
     return summary;
   }

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -62,22 +63,48 @@ public final class Ancestry {
   }
 
   /**
-   * The snapshots that no branch or tag reaches, and that lie behind a break in the main branch.
-   * Engines take them for versions that were rolled back, though the table still uses their files.
+   * The versions that release 0.1 cut off from the main branch. Engines take them for versions that
+   * were rolled back, though the table still uses their files.
+   */
+  public Set<Long> cutOffVersions() {
+    Set<Long> cutOff = cutOff();
+    cutOff.retainAll(
+        metadata.log().stream().map(Metadata.Became::snapshotId).collect(Collectors.toSet()));
+    return cutOff;
+  }
+
+  /**
+   * Whether a snapshot has the rows of no version. Release 0.2 joined appends without the deletes
+   * among them, and made those in the snapshot that follows.
+   */
+  public boolean neverWas(Snap snap) {
+    return snap.synthetic()
+        && snap.appends()
+        && metadata.snapshots().stream()
+            .anyMatch(
+                next ->
+                    Objects.equals(next.parent(), snap.id())
+                        && next.synthetic()
+                        && next.changesRows()
+                        && !next.isRoot());
+  }
+
+  /**
+   * A new set of the snapshots that no branch or tag reaches, behind a break in the main branch.
    */
   public Set<Long> cutOff() {
     Optional<Snap> oldest =
         metadata
             .current()
             .map(current -> before(current, Set.of()).stream().findFirst().orElse(current))
-            .filter(snap -> snap.parent() != null || snap.synthetic());
+            .filter(snap -> snap.parent() != null);
     if (oldest.isEmpty()) {
-      return Set.of();
+      return new HashSet<>();
     }
     Set<Long> reached = withAncestors(metadata.referenced());
     return metadata.snapshots().stream()
         .filter(snap -> snap.sequence() <= oldest.get().sequence() && !reached.contains(snap.id()))
         .map(Snap::id)
-        .collect(Collectors.toSet());
+        .collect(Collectors.toCollection(HashSet::new));
   }
 }

@@ -35,8 +35,13 @@ public record Snap(
   /** The field of a synthetic snapshot's summary that says what it is for. */
   public static final String SYNTHETIC = "firth.synthetic";
 
+  public static final String ROOT = "root";
+
   /** The field that names the parent which a version had before that expired. */
   private static final String FIRST_PARENT = "firth.first-parent-id";
+
+  /** The field that says what a version did, once a root has taken that over. */
+  private static final String FIRST_OPERATION = "firth.first-operation";
 
   /** What a snapshot keeps of its parent, each more than the last. */
   public enum Keeps {
@@ -101,6 +106,23 @@ public record Snap(
     node.withObjectProperty("summary")
         .putIfAbsent(FIRST_PARENT, TextNode.valueOf(String.valueOf(parent)));
     return of(node);
+  }
+
+  /** As the child of a root that already has all its rows, so that no changelog repeats them. */
+  public Snap withoutChanges() {
+    return changesRows()
+        ? withSummary(Map.of("operation", DataOperations.REPLACE, FIRST_OPERATION, operation))
+        : this;
+  }
+
+  /** Whether it may take rows away. An append only adds, and a compaction changes no row. */
+  public boolean changesRows() {
+    return !appends() && !operation.equals(DataOperations.REPLACE);
+  }
+
+  /** Whether it stands for all the versions before the oldest that is retained. */
+  public boolean isRoot() {
+    return synthetic && summary().path(SYNTHETIC).asText().equals(ROOT);
   }
 
   public boolean appends() {

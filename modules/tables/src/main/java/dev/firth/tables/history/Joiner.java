@@ -32,7 +32,7 @@ import org.apache.iceberg.DataOperations;
 /**
  * Writes the synthetic snapshots that close one gap. Readers of appends find in them every file
  * that the gap appended, as it was before any compaction. Engines that validate a commit, or read a
- * changelog, find every file that the gap removed.
+ * changelog, find every file that the gap compacted.
  *
  * <p>They have new IDs. A reader remembers its place by a snapshot's ID, and would miss or repeat
  * rows if that came to stand for other files.
@@ -55,7 +55,7 @@ final class Joiner {
             ? root(gap)
             : read(gap.before())
                 .thenCompose(base -> joinAppends(base, gap.mixed()))
-                .thenCompose(base -> joinTheRest(base, gap.mixed()))
+                .thenCompose(base -> joinCompactions(base, gap.mixed()))
                 .thenCompose(base -> joinAppends(base, gap.lastAppends()));
     List<Long> removed = gap.snapshots().stream().map(Snap::id).toList();
     return last.thenCompose(_ -> copyList(gap.after()))
@@ -76,6 +76,9 @@ final class Joiner {
   /**
    * An append of all the files that the oldest retained version has and does not append itself. It
    * holds no file that the table has let go of.
+   *
+   * <p>Readers of appends apply no delete files. If it has any, an overwrite that changes nothing
+   * follows it, so that a stream stops as it would have stopped at the statements that wrote them.
    */
   private CompletableFuture<Stored> root(Gap gap) {
     Snap after = gap.after();
@@ -88,7 +91,7 @@ final class Joiner {
         };
     boolean parentKnown = !gap.snapshots().isEmpty();
     Snap like = after.appends() && parentKnown ? gap.snapshots().getLast() : after;
-    Map<String, String> summary = summary(DataOperations.APPEND, "root", like);
+    Map<String, String> summary = summary(DataOperations.APPEND, Snap.ROOT, like);
     if (after.appends() && !parentKnown) {
       summary.remove(Progress.OFFSETS);
     }
@@ -99,6 +102,18 @@ final class Joiner {
               return copyAll(from, m -> m.liveFiles() > 0, root, copy);
             })
         .thenCompose(_ -> root.finish(null, like, summary))
+        .thenApply(this::made)
+        .thenCompose(this::markDeletes);
+  }
+
+  private CompletableFuture<Stored> markDeletes(Stored root) {
+    if (root.manifests().stream().noneMatch(Manifest::deletes)) {
+      return completedFuture(root);
+    }
+    Snap like = root.snap();
+    NewSnapshot mark = new NewSnapshot(context, table, deadline, like.sequence());
+    root.manifests().forEach(mark::share);
+    return mark.finish(like.id(), like, summary(DataOperations.OVERWRITE, Snap.ROOT, like))
         .thenApply(this::made);
   }
 
@@ -149,20 +164,19 @@ final class Joiner {
   }
 
   /** One snapshot that takes a base, which has all the appends, to the last of some snapshots. */
-  private CompletableFuture<Stored> joinTheRest(Stored base, List<Snap> snapshots) {
+  private CompletableFuture<Stored> joinCompactions(Stored base, List<Snap> snapshots) {
     List<Snap> changes = snapshots.stream().filter(snap -> !snap.appends()).toList();
     if (changes.isEmpty()) {
       return completedFuture(base);
     }
     Snap last = changes.getLast();
     NewSnapshot joined = new NewSnapshot(context, table, deadline, last.sequence());
-    List<String> operations = changes.stream().map(Snap::operation).distinct().toList();
-    String operation = operations.size() == 1 ? operations.getFirst() : DataOperations.OVERWRITE;
+    Map<String, String> summary = summary(DataOperations.REPLACE, "joined", last);
     Set<String> added = new HashSet<>();
     return Waves.each(changes, 1, change -> copyDeleted(change, added, joined))
         .thenCompose(_ -> read(last))
         .thenCompose(end -> copyLive(base, end, added, joined))
-        .thenCompose(_ -> joined.finish(base.snap().id(), last, summary(operation, "joined", last)))
+        .thenCompose(_ -> joined.finish(base.snap().id(), last, summary))
         .thenApply(this::made);
   }
 

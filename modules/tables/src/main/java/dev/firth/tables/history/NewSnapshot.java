@@ -137,12 +137,8 @@ final class NewSnapshot {
     }
     ObjectNode summary = json.putObject("summary");
     new TreeMap<>(fields).forEach(summary::put);
-    Count live =
-        Stream.concat(written.stream(), shared.stream())
-            .filter(manifest -> !manifest.deletes())
-            .map(manifest -> manifest.added().plus(manifest.existing()))
-            .reduce(Count.NONE, Count::plus);
-    summary.put(SnapshotSummary.TOTAL_RECORDS_PROP, Long.toString(live.rows()));
+    summary.put(SnapshotSummary.TOTAL_RECORDS_PROP, Long.toString(live(false).rows()));
+    summary.put(SnapshotSummary.TOTAL_DELETE_FILES_PROP, Integer.toString(live(true).files()));
     Count added = total(Manifest::added);
     summary.put(SnapshotSummary.ADDED_FILES_PROP, Integer.toString(added.files()));
     summary.put(SnapshotSummary.ADDED_RECORDS_PROP, Long.toString(added.rows()));
@@ -151,6 +147,13 @@ final class NewSnapshot {
       summary.put(SnapshotSummary.DELETED_FILES_PROP, Integer.toString(deleted.files()));
     }
     return Snap.of(json);
+  }
+
+  private Count live(boolean deletes) {
+    return Stream.concat(written.stream(), shared.stream())
+        .filter(manifest -> manifest.deletes() == deletes)
+        .map(manifest -> manifest.added().plus(manifest.existing()))
+        .reduce(Count.NONE, Count::plus);
   }
 
   private Count total(Function<Manifest, Count> count) {

@@ -90,7 +90,7 @@ public final class Thinner {
   /** Tries each gap once, so that one with a damaged manifest does not hold up the others. */
   private CompletableFuture<Void> next(TableName name, Head head, Set<List<Long>> tried) {
     Head.Table table = head.visible().orElse(null);
-    if (table == null || table.history().manifestList() == null) {
+    if (table == null) {
       return Futures.done();
     }
     long nowMs = context.clock().wallMs();

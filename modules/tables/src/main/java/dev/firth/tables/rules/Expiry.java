@@ -88,7 +88,7 @@ public final class Expiry {
         horizonMs(metadata, nowMs, mainRef.path(REF_MAX_AGE).asLong(maxAgeMs(properties)));
     long oldestAsideMs = horizonMs(metadata, nowMs, maxAgeMs(properties));
     Ancestry ancestry = new Ancestry(metadata);
-    Set<Long> cutOff = ancestry.cutOff();
+    Set<Long> cutOff = ancestry.cutOffVersions();
     Set<Long> lineage = metadata.lineage();
     Set<Long> main = new HashSet<>(lineage);
     Set<Long> lasting = metadata.referenced();
@@ -117,6 +117,13 @@ public final class Expiry {
       }
       if (lineage.contains(snap.id())
           && (Writers.of(snap).map(writers::add).orElse(false) || snap.parent() == null)) {
+        lasting.add(snap.id());
+      }
+    }
+    all.addAll(lasting);
+    // Without its copy, a snapshot could be published again, whatever branch and age that has.
+    for (Snap snap : metadata.snapshots()) {
+      if (Writers.source(snap).filter(all::contains).isPresent()) {
         lasting.add(snap.id());
       }
     }

@@ -36,9 +36,10 @@ public final class ExpiryGuard {
   /** Whether an engine that had loaded this metadata could go wrong without the guard. */
   private static boolean neededBy(Metadata metadata) {
     Set<Long> main = metadata.lineage();
-    return !new Ancestry(metadata).cutOff().isEmpty()
+    boolean allOnMain = main.containsAll(metadata.snapshotIds());
+    return !new Ancestry(metadata).cutOffVersions().isEmpty()
         || metadata.snapshots().stream()
-            .anyMatch(s -> s.synthetic() && !(s.appends() && main.contains(s.id())));
+            .anyMatch(s -> s.synthetic() && !(s.appends() && allOnMain));
   }
 
   /** Adds the branch, whose one snapshot is version 0: the table before it had any rows. */

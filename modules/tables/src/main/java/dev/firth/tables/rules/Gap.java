@@ -6,11 +6,13 @@ import dev.firth.tables.head.Snap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import org.apache.iceberg.SnapshotSummary;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Consecutive snapshots that the table need not retain. They cannot simply go, since incremental
- * readers walk from parent to child, so fewer synthetic snapshots take their place.
+ * readers walk from parent to child, so fewer synthetic snapshots take their place. Each of those
+ * has the rows of a true version, so only a root's gap holds a snapshot that takes rows away.
  *
  * @param before the parent of the first. If it is null the history is to begin with {@code after},
  *     behind one root that adds all the files from earlier times.
@@ -38,15 +40,18 @@ public record Gap(@Nullable Snap before, List<Snap> snapshots, Snap after) {
       List<Snap> run = ancestry.before(snap, kept.all());
       Snap first = run.isEmpty() ? snap : run.getFirst();
       if (ancestry.get(first.parent()) == null) {
-        if (run.size() != 1 || !first.synthetic() || first.parent() != null) {
+        if (!isRooted(run)) {
           gaps.add(new Gap(null, run, snap));
         }
-      } else if (kept.lasting().contains(snap.id())
-          || run.stream().filter(Snap::synthetic).count() > CHUNK) {
-        addJoin(ancestry, run, snap, gaps);
+        continue;
+      }
+      List<Snap> last = joinBetweenChanges(ancestry, run, gaps);
+      if (kept.lasting().contains(snap.id())
+          || last.stream().filter(Snap::synthetic).count() > CHUNK) {
+        addJoin(ancestry, last, snap, gaps);
       } else {
         int size = Math.clamp(recent, MIN_CHUNK, CHUNK);
-        addChunks(ancestry, run, snap, size, kept.horizonMs(), gaps);
+        addChunks(ancestry, last, snap, size, kept.horizonMs(), gaps);
       }
     }
     return gaps;
@@ -76,7 +81,7 @@ public record Gap(@Nullable Snap before, List<Snap> snapshots, Snap after) {
 
   /**
    * The snapshots up to the last one that is not an append. They become two: an append of all that
-   * they appended, and then one that does all the rest.
+   * they appended, and then one that does all their compactions.
    */
   public List<Snap> mixed() {
     int end = snapshots.size();
@@ -89,6 +94,26 @@ public record Gap(@Nullable Snap before, List<Snap> snapshots, Snap after) {
   /** The appends after those. They become one. */
   public List<Snap> lastAppends() {
     return snapshots.subList(mixed().size(), snapshots.size());
+  }
+
+  /** A root of release 0.2 has no count of delete files. It could mislead, and is written again. */
+  private static boolean isRooted(List<Snap> run) {
+    return !run.isEmpty()
+        && run.getFirst().parent() == null
+        && run.getFirst().summary().has(SnapshotSummary.TOTAL_DELETE_FILES_PROP)
+        && run.stream().allMatch(Snap::isRoot);
+  }
+
+  /** Joins what lies before each snapshot that takes rows away, and returns what follows them. */
+  private static List<Snap> joinBetweenChanges(Ancestry ancestry, List<Snap> run, List<Gap> gaps) {
+    int start = 0;
+    for (int i = 0; i < run.size(); i++) {
+      if (run.get(i).changesRows()) {
+        addJoin(ancestry, run.subList(start, i), run.get(i), gaps);
+        start = i + 1;
+      }
+    }
+    return run.subList(start, run.size());
   }
 
   /** A run that still grows at its end is joined in pieces, so that none is rewritten each time. */

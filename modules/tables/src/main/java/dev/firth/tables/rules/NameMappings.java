@@ -38,8 +38,15 @@ public final class NameMappings {
     if (moved.isEmpty()) {
       return;
     }
-    for (Schema earlier : before.schemas().values()) {
-      Map<Place, Integer> had = places(earlier);
+    List<Map<Place, Integer>> past = new ArrayList<>();
+    before.schemas().values().forEach(earlier -> past.add(places(earlier)));
+    // An engine may have removed the old schemas, and only the mapping still has their names.
+    if (before.properties().get(TableProperties.DEFAULT_NAME_MAPPING) instanceof String stored) {
+      Map<Place, Integer> mapped = new HashMap<>();
+      addPlaces(null, NameMappingParser.fromJson(stored).asMappedFields(), mapped);
+      past.add(mapped);
+    }
+    for (Map<Place, Integer> had : past) {
       moved.forEach(
           (place, id) -> {
             if (!had.getOrDefault(place, id).equals(id)) {
@@ -78,6 +85,18 @@ public final class NameMappings {
     TypeUtil.indexById(schema.asStruct())
         .forEach((id, field) -> places.put(new Place(parents.get(id), field.name()), id));
     return places;
+  }
+
+  private static void addPlaces(
+      @Nullable Integer parent, MappedFields fields, Map<Place, Integer> places) {
+    for (MappedField field : fields.fields()) {
+      if (field.id() instanceof Integer id) {
+        field.names().forEach(name -> places.put(new Place(parent, name), id));
+        if (field.nestedMapping() instanceof MappedFields nested) {
+          addPlaces(id, nested, places);
+        }
+      }
+    }
   }
 
   private static MappedFields merge(MappedFields later, NameMapping earlier) {
