@@ -63,6 +63,20 @@ public final class StoreClock {
     }
   }
 
+  /**
+   * Whether the store has surely held an object for so long. No node's time of day has a say, so
+   * this is what a deleter asks. Most calls make no request.
+   */
+  public CompletableFuture<Boolean> hasAged(Listed object, long ageMs) {
+    Reading known = last;
+    CompletableFuture<Long> reached =
+        known == null || loop.nowMs() - known.answeredMs() > READING_LIFE_MS
+            ? read()
+            : CompletableFuture.completedFuture(
+                known.storeMs() + loop.nowMs() - known.answeredMs());
+    return reached.thenApply(storeMs -> storeMs - object.modifiedMs() - RESOLUTION_MS >= ageMs);
+  }
+
   /** A time that the store's clock has reached. */
   public CompletableFuture<Long> read() {
     if (reading != null) {

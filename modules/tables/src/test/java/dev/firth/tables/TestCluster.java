@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
@@ -57,6 +58,9 @@ final class TestCluster {
 
   /** Whether more rows are always on their way, so that no bucket is ever idle. */
   boolean streaming;
+
+  /** The calls that have been sent into cut links. A test may let them arrive. */
+  final List<Supplier<?>> held = new ArrayList<>();
 
   boolean linksCut;
   boolean closeFails;

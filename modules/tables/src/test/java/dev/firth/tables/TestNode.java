@@ -77,6 +77,9 @@ final class TestNode implements Peers, Owners {
   public CompletableFuture<byte[]> call(
       String url, String operation, byte[] request, long timeoutMs) {
     TestNode peer = cluster.node(Integer.parseInt(url));
+    if (cluster.linksCut) {
+      cluster.held.add(() -> peer.handlers.get(operation).apply(request));
+    }
     CompletableFuture<byte[]> answer =
         cluster.linksCut || peer.paused
             ? new CompletableFuture<>()

@@ -49,7 +49,7 @@ public final class Checks {
     return ledger;
   }
 
-  /** A cut in time may now be off by as much, and the grace period is no longer checked. */
+  /** A cut in time may now be off by as much. */
   public void wallClocksAreWrong(long byMs) {
     tables.allowClockError(byMs);
   }

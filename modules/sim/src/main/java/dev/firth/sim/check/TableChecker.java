@@ -64,7 +64,7 @@ final class TableChecker {
   private final CutChecker cuts;
   private final Map<TableName, HeadView> heads = new HashMap<>();
   private final Map<UUID, Table> tables = new HashMap<>();
-  private long graceMs;
+  private final long graceMs;
 
   TableChecker(World world, SimStore store, Ledger ledger, long graceMs) {
     this.world = world;
@@ -75,7 +75,6 @@ final class TableChecker {
   }
 
   void allowClockError(long ms) {
-    graceMs = 0;
     cuts.allowClockError(ms);
   }
 

@@ -77,8 +77,13 @@ public final class ImportHeads implements ImportTables {
   @Override
   public CompletableFuture<Target> commit(
       TableName name, String id, List<Part> parts, boolean append) {
-    return layouts(parts)
-        .thenCompose(found -> submit(name, new Change.CommitImport(id, parts, found, append)));
+    return Futures.both(
+        context
+            .heads()
+            .read(name)
+            .thenApply(stored -> Change.Once.after(stored.head(), context.loop())),
+        layouts(parts),
+        (once, found) -> submit(name, new Change.CommitImport(once, id, parts, found, append)));
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.firth.tables.commit;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.firth.runtime.Loop;
 import dev.firth.tables.Flush;
 import dev.firth.tables.ImportTables;
 import dev.firth.tables.Peer;
@@ -16,9 +17,11 @@ import org.jspecify.annotations.Nullable;
 /** Something that waits its turn to change a head. It can be sent as JSON, and applied twice. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
 @JsonSubTypes({
+  @JsonSubTypes.Type(Change.Withdraw.class),
   @JsonSubTypes.Type(Change.Flushes.class),
   @JsonSubTypes.Type(Change.Create.class),
   @JsonSubTypes.Type(Change.Drop.class),
+  @JsonSubTypes.Type(Change.Purged.class),
   @JsonSubTypes.Type(Change.Outside.class),
   @JsonSubTypes.Type(Change.Rewrite.class),
   @JsonSubTypes.Type(Change.Fence.class),
@@ -36,7 +39,19 @@ public sealed interface Change {
    *
    * @param since the head's count of such changes at some time before this one was first offered
    */
-  record Once(String id, long since) {}
+  record Once(String id, long since) {
+    public static Once after(Head head, Loop loop) {
+      return new Once(loop.nonce(), head.applied().count());
+    }
+  }
+
+  /** A change that a table may refuse now and accept later, so a refusal must be made to last. */
+  sealed interface Single extends Change {
+    Once once();
+  }
+
+  /** Makes sure that a change which has not been made never will be. */
+  record Withdraw(Once once) implements Change {}
 
   /**
    * Offers flushes for the next {@link Cut}.
@@ -84,14 +99,17 @@ public sealed interface Change {
   record Create(String metadata, long generation) implements Change {}
 
   /** Leaves a tombstone in a table's place. */
-  record Drop(UUID table, boolean purge) implements Change {}
+  record Drop(Once once, UUID table, boolean purge) implements Single {}
+
+  /** Forgets a purge whose files have been deleted. */
+  record Purged(String id) implements Change {}
 
   /**
    * An Iceberg engine's commit, as the REST catalog received it.
    *
    * @param roots take the place of the snapshots that it expires
    */
-  record Outside(Once once, UUID table, String request, List<Splice> roots) implements Change {}
+  record Outside(Once once, UUID table, String request, List<Splice> roots) implements Single {}
 
   /**
    * A version in which some manifests or files have been replaced, or files dropped.
@@ -106,7 +124,7 @@ public sealed interface Change {
       long removedBytes,
       long oldestCopied,
       UpkeepRules.@Nullable Limit agedOutBy)
-      implements Change {}
+      implements Single {}
 
   /** Ends the doubling that leads to this many buckets. */
   record Doubled(UUID table, int buckets) implements Change {}
@@ -129,8 +147,12 @@ public sealed interface Change {
    * @param layouts all those that the manifests have
    */
   record CommitImport(
-      String id, List<ImportTables.Part> parts, List<ManifestLayout> layouts, boolean append)
-      implements Change {}
+      Once once,
+      String id,
+      List<ImportTables.Part> parts,
+      List<ManifestLayout> layouts,
+      boolean append)
+      implements Single {}
 
   /** Closes an open import without a version. */
   record AbortImport(String id) implements Change {}

@@ -77,9 +77,22 @@ public final class Commits {
 
   /** For flushes, the head in the answer may lack its snapshots. */
   CompletableFuture<Head> submit(TableName name, Change change, boolean urgent) {
-    return new Delivery(context, calls, candidates, role(name), change, urgent)
+    Delivery delivery = new Delivery(context, calls, candidates, role(name), change, urgent);
+    return delivery
         .start()
-        .thenApply(Outcome::orThrow);
+        .thenCompose(
+            outcome ->
+                outcome.isRefusedForGood()
+                        && delivery.leftCopyAstray()
+                        && change instanceof Change.Single single
+                    ? withdraw(name, single.once(), outcome)
+                    : completedFuture(outcome.orThrow()));
+  }
+
+  /** The refusal stands only once no other copy can be made, and unless one has been by then. */
+  private CompletableFuture<Head> withdraw(TableName name, Change.Once once, Outcome refused) {
+    return submit(name, new Change.Withdraw(once))
+        .thenApply(head -> head.applied().latest().contains(once.id()) ? head : refused.orThrow());
   }
 
   /** Tells the committer that the table is being loaded, so that it writes metadata files. */

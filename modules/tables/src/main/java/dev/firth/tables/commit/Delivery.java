@@ -55,6 +55,9 @@ final class Delivery {
   /** It doubles with each node that stalls, so that a commit that is slow anywhere gets made. */
   private long patienceMs = Timing.STALLED_MS;
 
+  /** Whether an offer that was never answered may still arrive, and be judged afresh. */
+  private boolean astray;
+
   Delivery(
       Context context,
       Calls calls,
@@ -78,6 +81,10 @@ final class Delivery {
     return role.head().visible().isPresent()
         ? toCommitter()
         : role.read().thenCompose(_ -> toCommitter());
+  }
+
+  boolean leftCopyAstray() {
+    return astray;
   }
 
   private CompletableFuture<Outcome> toCommitter() {
@@ -190,6 +197,7 @@ final class Delivery {
 
   private CompletableFuture<Outcome> ask(Peer to, Offer offer, byte[] request, long limitMs) {
     boolean letter = calls.outOfReach(to);
+    astray |= letter;
     CompletableFuture<byte[]> answer =
         letter
             ? calls.bothWays(to, Offer.OPERATION, request)
@@ -206,6 +214,7 @@ final class Delivery {
             patienceMs *= 2;
             return failed(to, offer, head -> head.counter() > offer.counter(), "it is too slow");
           }
+          astray |= replaced(to, offer);
           return replaced(to, offer) ? toCommitter() : ask(to, offer, request, limitMs);
         };
     return answer
@@ -282,6 +291,7 @@ final class Delivery {
    */
   private CompletableFuture<Outcome> failed(
       Peer to, Offer offer, Predicate<Head> excused, String why) {
+    astray = true;
     return role.read()
         .thenCompose(
             head -> {

@@ -30,7 +30,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,9 +37,13 @@ import org.jspecify.annotations.Nullable;
  * that is refused throws a {@link FirthException} and leaves the draft as it was.
  */
 final class Draft {
+  /** Before a change's ID among those applied, says that it must never be made. */
+  private static final String WITHDRAWN = "not-";
+
   private final TableName name;
   private final Uploads uploads;
   private final long nowMs;
+  private final Map<String, UUID> purges;
   private final Map<String, Mark> imports;
   private final @Nullable Peer named;
   private @Nullable TableDraft table;
@@ -71,6 +74,7 @@ final class Draft {
         stored == null || contents == null
             ? null
             : new TableDraft(uploads, nowMs, stored, contents);
+    purges = new TreeMap<>(head.purges());
     imports = new TreeMap<>(head.imports());
     named = head.committer();
     dropped = head.dropped();
@@ -84,23 +88,21 @@ final class Draft {
         switch (change) {
           case Change.Flushes _ -> false;
           case Change.Create create -> create(create, false);
-          case Change.Drop drop -> dropVisible(drop);
-          case Change.Outside outside ->
-              once(
-                  outside.once(),
-                  outside.table(),
-                  found ->
-                      found.commitOutside(
-                          new OutsideCommit(outside.request()), outside.roots(), anyOpen()));
+          case Change.Drop drop ->
+              find(drop.table()).isPresent() && once(drop.once(), () -> dropVisible(drop));
+          case Change.Withdraw withdraw -> withdraw(withdraw.once());
+          case Change.Purged purged -> purges.remove(purged.id()) != null;
+          case Change.Outside outside -> once(outside.once(), () -> commitOutside(outside));
           case Change.Rewrite rewrite ->
-              once(rewrite.once(), rewrite.table(), found -> found.rewrite(rewrite));
+              once(rewrite.once(), () -> require(rewrite.table()).rewrite(rewrite));
           case Change.Fence fence -> fence(fence.table());
           case Change.Doubled doubled ->
               find(doubled.table()).map(t -> t.finishDoubling(doubled.buckets())).orElse(false);
           case Change.Expire expire -> find(expire.table()).map(TableDraft::expire).orElse(false);
           case Change.Thin thin -> find(thin.table()).map(t -> t.thin(thin.splice())).orElse(false);
           case Change.OpenImport open -> openImport(open);
-          case Change.CommitImport commit -> commitImport(commit);
+          case Change.CommitImport commit ->
+              isOpen(commit.id()) && once(commit.once(), () -> commitImport(commit));
           case Change.AbortImport abort -> abortImport(abort.id());
           case Change.ClearImport clear -> clearImport(clear.id());
         };
@@ -137,6 +139,7 @@ final class Draft {
             generation,
             table == null ? null : table.finish(publish, committer),
             dropped,
+            purges,
             imports,
             cleared,
             applied);
@@ -162,17 +165,42 @@ final class Draft {
     return fenced;
   }
 
-  private boolean once(Change.Once once, UUID uuid, Consumer<TableDraft> change) {
-    if (applied.latest().contains(once.id())) {
+  private TableDraft require(UUID uuid) {
+    return find(uuid).orElseThrow(this::noSuchTable);
+  }
+
+  private boolean once(Change.Once once, Runnable change) {
+    if (applied.latest().contains(WITHDRAWN + once.id())) {
+      throw new FirthException(ErrorCode.CONFLICT, "The commit has already been refused");
+    }
+    if (isMade(once)) {
       return false;
     }
-    if (!applied.reaches(once.since())) {
+    change.run();
+    applied = applied.with(once.id());
+    return true;
+  }
+
+  private boolean withdraw(Change.Once once) {
+    if (applied.latest().contains(WITHDRAWN + once.id()) || isMade(once)) {
+      return false;
+    }
+    applied = applied.with(WITHDRAWN + once.id());
+    return true;
+  }
+
+  private boolean isMade(Change.Once once) {
+    boolean made = applied.latest().contains(once.id());
+    if (!made && !applied.reaches(once.since())) {
       throw new FirthException(
           ErrorCode.UNAVAILABLE, "The commit waited too long to tell whether it has been made");
     }
-    change.accept(find(uuid).orElseThrow(this::noSuchTable));
-    applied = applied.with(once.id());
-    return true;
+    return made;
+  }
+
+  private void commitOutside(Change.Outside outside) {
+    require(outside.table())
+        .commitOutside(new OutsideCommit(outside.request()), outside.roots(), anyOpen());
   }
 
   private boolean create(Change.Create create, boolean reserved) {
@@ -189,12 +217,11 @@ final class Draft {
     return true;
   }
 
-  private boolean dropVisible(Change.Drop drop) {
-    TableDraft found = find(drop.table()).orElse(null);
-    if (found != null && drop.purge()) {
-      requirePurgeable(found.definition());
+  private void dropVisible(Change.Drop drop) {
+    if (drop.purge()) {
+      requirePurgeable(require(drop.table()).definition());
     }
-    return found != null && drop(drop.purge());
+    drop(drop.purge());
   }
 
   static void requirePurgeable(Definition table) {
@@ -213,9 +240,9 @@ final class Draft {
 
   private boolean drop(TableRef gone, int buckets, boolean purge) {
     if (purge) {
-      uploads.add(
-          Keys.PURGES + uploads.nonce(),
-          Json.write(new Purge(Purge.FORMAT, gone, uploads.counter(), null)));
+      String id = uploads.nonce();
+      purges.put(id, gone.uuid());
+      uploads.add(Keys.PURGES + id, Json.write(Purge.of(gone, uploads.counter(), id)));
     }
     imports.replaceAll(
         (_, mark) -> mark.state() == State.OPEN ? new Mark(State.ABORTED, mark.table(), 0) : mark);
@@ -241,10 +268,7 @@ final class Draft {
     return true;
   }
 
-  private boolean commitImport(Change.CommitImport commit) {
-    if (!isOpen(commit.id())) {
-      return false;
-    }
+  private void commitImport(Change.CommitImport commit) {
     TableDraft target = requireNonNull(table);
     for (ManifestLayout layout : commit.layouts()) {
       ImportRules.requireFit(commit.id(), layout.spec(), target.definition());
@@ -255,7 +279,6 @@ final class Draft {
     }
     long version = target.addImport(commit.parts());
     imports.put(commit.id(), new Mark(State.COMMITTED, target.uuid(), version));
-    return true;
   }
 
   private boolean abortImport(String id) {

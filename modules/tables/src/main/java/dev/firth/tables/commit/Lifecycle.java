@@ -112,7 +112,9 @@ public final class Lifecycle {
                 return close(name, stored.head())
                     .thenCompose(_ -> failedFuture(Refusals.noSuchTable(name)));
               }
-              Change.Drop drop = new Change.Drop(table.uuid(), purge);
+              Change.Drop drop =
+                  new Change.Drop(
+                      Change.Once.after(stored.head(), context.loop()), table.uuid(), purge);
               return commits
                   .submit(name, drop)
                   // Damage that the committer met comes back as an internal error.

@@ -17,6 +17,11 @@ record Outcome(Head head, Answer.@Nullable Refusal refusal, boolean redirected) 
     return new Outcome(head, null, true);
   }
 
+  /** Whether the caller will take it that the change has not been made, and never will be. */
+  boolean isRefusedForGood() {
+    return refusal != null && !refusal.code().retry();
+  }
+
   /** The head, or the refusal as an exception. */
   Head orThrow() {
     if (refusal != null) {

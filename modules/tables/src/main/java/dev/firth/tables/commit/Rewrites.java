@@ -122,7 +122,14 @@ public final class Rewrites implements TableFiles {
         .merge(runs)
         .thenApply(
             merged ->
-                new Change.Rewrite(once(head), table.uuid(), merged, 0, 0, Long.MAX_VALUE, null))
+                new Change.Rewrite(
+                    Change.Once.after(head, context.loop()),
+                    table.uuid(),
+                    merged,
+                    0,
+                    0,
+                    Long.MAX_VALUE,
+                    null))
         .thenCompose(change -> commits.submit(table.name(), change))
         .thenApply(_ -> true);
   }
@@ -131,10 +138,6 @@ public final class Rewrites implements TableFiles {
   private ManifestCopier copier(Version version, Head head) {
     long snapshotId = context.loop().random().nextLong(1, Long.MAX_VALUE);
     return new ManifestCopier(context, version.table(), head.counter() + Keys.LEASE, snapshotId);
-  }
-
-  private Change.Once once(Head head) {
-    return new Change.Once(context.loop().nonce(), head.applied().count());
   }
 
   /** The note's deadline is past that of every rewrite under way, and the fence brings it on. */
@@ -252,7 +255,7 @@ public final class Rewrites implements TableFiles {
     private CompletableFuture<Boolean> commit(Head head, Replacement replacement, int left) {
       Change change =
           new Change.Rewrite(
-              once(head),
+              Change.Once.after(head, context.loop()),
               table.uuid(),
               replacement,
               added.stream().mapToLong(NewFile::bytes).sum(),

@@ -7,6 +7,7 @@ import dev.firth.runtime.Json;
 import dev.firth.tables.Definition;
 import dev.firth.tables.ImportTables;
 import dev.firth.tables.Peer;
+import dev.firth.tables.head.Ancestry;
 import dev.firth.tables.head.Contents;
 import dev.firth.tables.head.Head;
 import dev.firth.tables.head.Keys;
@@ -96,11 +97,12 @@ final class TableDraft {
     definition = metadata.definition(name);
     definitionCounter = uploads.counter();
     storedCheckpointMs = nowMs;
-    checkpoint = metadata;
     whole = true;
     mustCheckpoint = true;
     manifests = metadata.current().isEmpty() ? List.of() : null;
     progress = Progress.start(StreamRules.buckets(definition.properties()), nowMs);
+    checkpoint =
+        metadata.withSnapshots(metadata.snapshots().stream().map(progress::stamp).toList());
   }
 
   /** Whether the next version will move this tail into a checkpoint, given the history. */
@@ -235,7 +237,9 @@ final class TableDraft {
   boolean thin(Splice splice) {
     Metadata before = history().append(tail);
     Set<Long> kept = Expiry.kept(before, definition.properties(), nowMs).all();
-    Optional<Metadata> after = splice.apply(before, kept, uploads.counter());
+    // Versions that were cut off go first, as nothing tells them apart once there is a root.
+    Metadata reached = before.retain(new Ancestry(before).withAncestors(kept));
+    Optional<Metadata> after = splice.apply(reached, kept, uploads.counter());
     after.ifPresent(thinned -> replaceMetadata(before, thinned));
     return after.isPresent();
   }

@@ -45,7 +45,7 @@ public final class Collector {
     this.context = context;
     this.commits = commits;
     this.nameList = nameList;
-    this.purger = new Purger(context, graceMs);
+    this.purger = new Purger(context, commits, graceMs);
     this.graceMs = graceMs;
     this.periodMs = Math.max(MIN_PERIOD_MS, graceMs / PASSES_PER_GRACE);
   }

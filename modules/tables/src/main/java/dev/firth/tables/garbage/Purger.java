@@ -4,6 +4,8 @@ import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
 import dev.firth.store.Listed;
 import dev.firth.store.Storage;
+import dev.firth.tables.commit.Change;
+import dev.firth.tables.commit.Commits;
 import dev.firth.tables.commit.Context;
 import dev.firth.tables.commit.Counters;
 import dev.firth.tables.head.Head;
@@ -13,15 +15,21 @@ import dev.firth.tables.head.Waves;
 import dev.firth.wire.TableRef;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Deletes the files of tables that were dropped with a purge, after the grace period. */
 final class Purger {
+  private static final Logger LOG = LoggerFactory.getLogger(Purger.class);
+
   private final Context context;
+  private final Commits commits;
   private final Storage storage;
   private final long graceMs;
 
-  Purger(Context context, long graceMs) {
+  Purger(Context context, Commits commits, long graceMs) {
     this.context = context;
+    this.commits = commits;
     this.storage = context.storage();
     this.graceMs = graceMs;
   }
@@ -32,46 +40,69 @@ final class Purger {
         .thenCompose(
             listed ->
                 Waves.each(
-                    listed.stream().map(Listed::key).filter(context.owners()::tends).toList(),
+                    listed.stream().filter(record -> context.owners().tends(record.key())).toList(),
                     Waves.FILES,
-                    this::advance));
+                    this::advanceOrLog));
   }
 
-  private CompletableFuture<Void> advance(String key) {
-    return storage
-        .get(key)
-        .thenCompose(
-            blob ->
-                blob.isEmpty()
-                    ? Futures.done()
-                    : advance(key, Json.read(blob.get().bytes(), Purge.class)));
+  /** One table's trouble does not keep the others from their turn. */
+  private CompletableFuture<Void> advanceOrLog(Listed record) {
+    CompletableFuture<Void> done =
+        storage
+            .get(record.key())
+            .thenCompose(
+                blob ->
+                    blob.isEmpty()
+                        ? Futures.done()
+                        : advance(record, Json.read(blob.get().bytes(), Purge.class)));
+    Futures.logFailure(done, "Purging by " + record.key());
+    return done.handle((_, _) -> null);
   }
 
-  private CompletableFuture<Void> advance(String key, Purge purge) {
-    TableRef table = purge.table();
-    if (purge.dueMs() != null) {
-      return purge.dueMs() > context.loop().wallMs()
-          ? Futures.done()
-          : deleteAll(Keys.table(table.uuid())).thenCompose(_ -> storage.delete(List.of(key)));
-    }
+  /** The head is read last, and for every step, as a restore may have brought the table back. */
+  private CompletableFuture<Void> advance(Listed record, Purge purge) {
     return context
-        .heads()
-        .read(table.name())
+        .clock()
+        .hasAged(record, graceMs)
         .thenCompose(
-            stored -> {
-              Head.Table live = stored.head().table();
-              if (stored.head().counter() < purge.deadline()) {
-                return Futures.done();
-              }
-              if (live != null && live.uuid().equals(table.uuid())) {
-                return storage.delete(List.of(key));
-              }
-              long dueMs = context.loop().wallMs() + graceMs;
-              byte[] due = Json.write(new Purge(Purge.FORMAT, table, purge.deadline(), dueMs));
-              return storage
-                  .put(Keys.PURGES + context.loop().nonce(), due)
-                  .thenCompose(_ -> storage.delete(List.of(key)));
-            });
+            aged ->
+                context
+                    .heads()
+                    .read(purge.table().name())
+                    .thenCompose(stored -> advance(record.key(), purge, aged, stored.head())));
+  }
+
+  private CompletableFuture<Void> advance(String key, Purge purge, boolean aged, Head head) {
+    TableRef table = purge.table();
+    if (head.counter() < purge.deadline()) {
+      return Futures.done();
+    }
+    if (!purge.standsIn(head)) {
+      if (purge.id() == null && head.deletesIn().noneMatch(table.uuid()::equals)) {
+        String folder = storage.uri(Keys.table(table.uuid()));
+        LOG.warn(
+            "Nothing shows that {} was dropped with a purge. Its files stay in {}",
+            table.name(),
+            folder);
+      }
+      return storage.delete(List.of(key));
+    }
+    if (purge.id() != null && !purge.seen()) {
+      return storage
+          .put(Keys.PURGES + context.loop().nonce(), Json.write(purge.asSeen()))
+          .thenCompose(_ -> storage.delete(List.of(key)));
+    }
+    return aged
+        ? deleteAll(Keys.table(table.uuid()))
+            .thenCompose(_ -> forget(purge))
+            .thenCompose(_ -> storage.delete(List.of(key)))
+        : Futures.done();
+  }
+
+  private CompletableFuture<Void> forget(Purge purge) {
+    return purge.id() instanceof String id
+        ? commits.submit(purge.table().name(), new Change.Purged(id)).thenAccept(_ -> {})
+        : Futures.done();
   }
 
   private CompletableFuture<Void> deleteAll(String prefix) {

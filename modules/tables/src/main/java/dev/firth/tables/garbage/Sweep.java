@@ -1,6 +1,5 @@
 package dev.firth.tables.garbage;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.runtime.Futures;
@@ -82,17 +81,18 @@ final class Sweep {
   CompletableFuture<Left> run() {
     return storage
         .list(Keys.meta(table.uuid()))
-        .thenCompose(listed -> run(listed.stream().map(Listed::key).filter(Keys::isMeta).toList()));
+        .thenCompose(listed -> run(listed.stream().filter(o -> Keys.isMeta(o.key())).toList()));
   }
 
-  private CompletableFuture<Left> run(List<String> keys) {
-    List<String> trashKeys = new ArrayList<>();
+  private CompletableFuture<Left> run(List<Listed> objects) {
+    List<Listed> trashed = new ArrayList<>();
     List<String> notes = new ArrayList<>();
     List<String> unreached = new ArrayList<>();
     boolean unfenced = false;
-    for (String key : keys) {
+    for (Listed object : objects) {
+      String key = object.key();
       if (key.endsWith(Keys.TRASH)) {
-        trashKeys.add(key);
+        trashed.add(object);
       } else if (!reach.reaches(storage.uri(key))) {
         if (Keys.deadline(key) > counter) {
           unfenced = true;
@@ -108,11 +108,11 @@ final class Sweep {
       metadata.addAll(unreached);
     }
     boolean fenceNeeded = unfenced;
-    return Waves.each(trashKeys, Waves.FILES, this::readTrash)
+    return Waves.each(trashed, Waves.FILES, object -> readTrash(object.key()))
         .thenCompose(_ -> Waves.each(taken, 1, this::readNote))
         .thenCompose(_ -> writeTrash(metadata))
         .thenCompose(_ -> storage.delete(taken))
-        .thenCompose(_ -> Waves.each(List.copyOf(trash.keySet()), 1, this::emptyIfDue))
+        .thenCompose(_ -> Waves.each(trashed, 1, this::emptyIfDue))
         .thenApply(_ -> new Left(!trash.isEmpty() || taken.size() < notes.size(), fenceNeeded));
   }
 
@@ -181,36 +181,34 @@ final class Sweep {
               if (metadata.isEmpty() && garbage.isEmpty()) {
                 return Futures.done();
               }
-              long dueMs = context.loop().wallMs() + graceMs;
-              Trash record =
-                  new Trash(
-                      Trash.FORMAT,
-                      dueMs,
-                      table.definition(),
-                      relative(metadata),
-                      relative(garbage));
+              Trash record = new Trash(Trash.FORMAT, relative(metadata), relative(garbage));
               String key = Keys.meta(table.uuid(), counter, context.loop().nonce(), Keys.TRASH);
               trash.put(key, record.withoutFiles());
               return storage.put(key, Json.write(record));
             });
   }
 
-  private CompletableFuture<Void> emptyIfDue(String key) {
-    Trash record = requireNonNull(trash.get(key));
+  private CompletableFuture<Void> emptyIfDue(Listed object) {
     // Trash from a later head than this pass's is for a later pass to judge.
-    if (record.dueMs() > context.loop().wallMs() || Keys.deadline(key) > counter) {
+    if (Keys.deadline(object.key()) > counter) {
       return Futures.done();
     }
+    return context
+        .clock()
+        .hasAged(object, graceMs)
+        .thenCompose(due -> due ? empty(object.key()) : Futures.done());
+  }
+
+  private CompletableFuture<Void> empty(String key) {
     return readIfThere(storage.uri(key), bytes -> List.of(Json.read(bytes, Trash.class)))
         .thenCompose(found -> Futures.each(found, whole -> empty(key, whole)))
         .thenRun(() -> trash.remove(key));
   }
 
+  /** An engine may have added a file again since, or a restore have brought its version back. */
   private CompletableFuture<Void> empty(String key, Trash record) {
-    List<String> suspects = record.files().stream().map(file -> prefix + file).toList();
-    return (record.definition() == table.definition()
-            ? completedFuture(suspects)
-            : reach.unreached(suspects))
+    return reach
+        .unreached(record.files().stream().map(file -> prefix + file).toList())
         .thenCompose(
             garbage -> {
               List<String> keys =

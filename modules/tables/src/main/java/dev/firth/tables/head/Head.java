@@ -4,6 +4,7 @@ import dev.firth.tables.ImportTables.Mark;
 import dev.firth.tables.Peer;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param generation how many tables have had this name
  * @param table null while the name is free
  * @param dropped the last table to have been dropped, while the name is free
+ * @param purges the dropped tables whose files are yet to be deleted, by the ID of each purge
  * @param cleared how many import marks have been removed
  */
 public record Head(
@@ -26,6 +28,7 @@ public record Head(
     long generation,
     @Nullable Table table,
     @Nullable Dropped dropped,
+    Map<String, UUID> purges,
     Map<String, Mark> imports,
     long cleared,
     Applied applied) {
@@ -37,12 +40,13 @@ public record Head(
 
   /** What a name that was never used stands for. */
   public static final Head ABSENT =
-      new Head(FORMAT, 0, "", 0, null, null, Map.of(), 0, new Applied(0, List.of()));
+      new Head(FORMAT, 0, "", 0, null, null, Map.of(), Map.of(), 0, new Applied(0, List.of()));
 
   public Head {
     if (format < 1 || format > FORMAT) {
       throw new IllegalArgumentException("This Firth cannot read a head of format " + format);
     }
+    purges = Objects.requireNonNullElse(purges, Map.of());
   }
 
   /**
@@ -109,6 +113,11 @@ public record Head(
     return visible().filter(t -> t.uuid().equals(uuid));
   }
 
+  /** The tables of this name whose files a collector may delete. */
+  public Stream<UUID> deletesIn() {
+    return Stream.concat(Stream.ofNullable(table).map(Table::uuid), purges.values().stream());
+  }
+
   /** The committer of the table that readers see. */
   public @Nullable Peer committer() {
     return visible().map(Table::committer).orElse(null);
@@ -122,7 +131,16 @@ public record Head(
   /** The next head, which differs only in having today's format. */
   public Head upgraded(String newNonce) {
     return new Head(
-        FORMAT, counter + 1, newNonce, generation, table, dropped, imports, cleared, applied);
+        FORMAT,
+        counter + 1,
+        newNonce,
+        generation,
+        table,
+        dropped,
+        purges,
+        imports,
+        cleared,
+        applied);
   }
 
   /** A much smaller head, which still tells the table's offsets, definition and committer. */
@@ -135,6 +153,7 @@ public record Head(
         new History(
             all.checkpoint(), List.of(), all.manifestList(), all.metadata(), all.published());
     Table bare = table.with(none, table.committer());
-    return new Head(format, counter, nonce, generation, bare, dropped, imports, cleared, applied);
+    return new Head(
+        format, counter, nonce, generation, bare, dropped, purges, imports, cleared, applied);
   }
 }

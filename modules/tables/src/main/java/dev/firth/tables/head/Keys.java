@@ -6,7 +6,9 @@ import dev.firth.wire.TableName;
 import java.net.URLDecoder;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.Optional;
 import java.util.UUID;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 
 /** Where the catalog's objects lie on the store. */
@@ -32,6 +34,7 @@ public final class Keys {
   private static final int NAME_BYTES = 255;
 
   private static final int DEADLINE_DIGITS = 12;
+  private static final Pattern TABLE_FOLDER = Pattern.compile("^tables/[^/]+/");
   private static final Pattern OWN = Pattern.compile("/meta/\\d{12}-[^/]+$");
   private static final char ESCAPE = '~';
 
@@ -61,6 +64,11 @@ public final class Keys {
 
   public static String table(UUID table) {
     return "tables/" + table + "/";
+  }
+
+  /** The start of a key, as far as {@link #table} gives it. */
+  public static Optional<String> tableFolder(String key) {
+    return TABLE_FOLDER.matcher(key).results().map(MatchResult::group).findFirst();
   }
 
   /** The prefix of the metadata that Firth itself writes. */

@@ -62,6 +62,11 @@ public record Progress(
     return throughMs.stream().distinct().count() == 1;
   }
 
+  /** A snapshot of an engine's, as a version that has come this far. */
+  public Snap stamp(Snap snap) {
+    return offsets.isEmpty() ? snap : snap.withSummary(summary());
+  }
+
   /** What a snapshot's summary says of this progress. */
   public Map<String, String> summary() {
     Map<String, String> summary = new TreeMap<>();
