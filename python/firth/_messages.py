@@ -16,17 +16,18 @@ _DESCRIPTOR, _HEADER, _METADATA, _BODY = 1, 2, 3, 1000
 _PATH = 3
 
 
-def opening(table: str, uuid: str, schema: pa.Schema) -> bytes:
+def opening(table: str, uuid: str, schema: pa.Schema, revision: int) -> bytes:
     path = b"".join(_field(_PATH, name.encode()) for name in table.rsplit(".", 1))
-    return _frame(_field(_DESCRIPTOR, path) + _header(schema) + _field(_METADATA, uuid.encode()))
+    return _frame(_field(_DESCRIPTOR, path) + _header(uuid, schema, revision))
 
 
-def new_schema(schema: pa.Schema) -> bytes:
-    return _frame(_header(schema))
+def new_schema(uuid: str, schema: pa.Schema, revision: int) -> bytes:
+    return _frame(_header(uuid, schema, revision))
 
 
-def _header(schema: pa.Schema) -> bytes:
-    return _field(_HEADER, pa.ipc.read_message(schema.serialize()).metadata.to_pybytes())
+def _header(uuid: str, schema: pa.Schema, revision: int) -> bytes:
+    message = pa.ipc.read_message(schema.serialize()).metadata.to_pybytes()
+    return _field(_HEADER, message) + _field(_METADATA, f"{uuid} {revision}".encode())
 
 
 def serialized(rows: pa.RecordBatch) -> pa.Buffer:

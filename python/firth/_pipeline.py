@@ -1,3 +1,4 @@
+import contextlib
 import queue
 import random
 import threading
@@ -11,6 +12,7 @@ import pyarrow as pa
 
 from firth._errors import FirthError, from_json, unavailable
 from firth._receipt import Part, Receipt
+from firth._rows import DictConverter, KeptDicts
 from firth._stream import Stream
 from firth._table import Table
 from firth._timeouts import OVERDUE_S, SILENT_S, backoff_s, patience_s
@@ -23,11 +25,20 @@ class Write:
     id: str
     batch: pa.RecordBatch
     size: int
-    from_dicts: bool
+    # The revision of the table for which the dicts were converted, or 0 for Arrow data.
+    revision: int
+    dicts: KeptDicts | None
     end: Callable[[Receipt | FirthError], None]
     submitted_at: float = field(default_factory=time.monotonic)
     # Whether a try has gone unanswered, or may have been taken in part.
     in_doubt: bool = False
+
+    def convert_again(self, converter: DictConverter) -> None:
+        """Raises if the dicts no longer fit, and then leaves the write as it was."""
+        if self.dicts and self.revision < converter.revision:
+            self.batch = converter.convert(self.dicts.rows()).combine_chunks().to_batches()[0]
+            self.size = pa.ipc.get_record_batch_size(self.batch)
+            self.revision = converter.revision
 
     def fail(self, error: FirthError) -> None:
         """A refusal says nothing of an earlier try, and one of the token nothing of the write."""
@@ -152,31 +163,32 @@ class Pipeline:
             self._recover(error)
 
     def _refused(self, error: FirthError) -> None:
-        """Dicts are sent with every column, so even those that lack a dropped one are refused."""
+        """Dicts that were converted for an earlier revision are refused with `conflict`."""
         write = self._sent[0]
-        if error.code == "invalid" and write.from_dicts:
+        if error.code == "conflict" and write.dicts:
             try:
                 self._table.reload_once()
             except FirthError as trouble:
                 self._recover(trouble)
                 return
-            if write.batch.schema != self._table.converter.schema:
-                self._sent.popleft()
-                self._rewind()
-                self._waiting.appendleft(write)
-                self._convert_again()
+            if write.revision < self._table.converter.revision:
+                self._convert_again(self._table.converter)
                 return
         self._sent.popleft().fail(error)
 
-    def _convert_again(self) -> None:
-        converter = self._table.converter
+    def _convert_again(self, converter: DictConverter) -> None:
+        refused = self._sent.popleft()
+        try:
+            refused.convert_again(converter)
+        except FirthError as misfit:
+            refused.fail(misfit)
+            return
+        self._rewind()
         for write in self._waiting:
-            if write.from_dicts and write.batch.schema != converter.schema:
-                try:
-                    write.batch = converter.convert_again(write.batch)
-                except FirthError:
-                    # It does use such a column. The node will say so, in the write's turn.
-                    write.from_dicts = False
+            # One that no longer fits may be in the table already. The node will say so in its turn.
+            with contextlib.suppress(FirthError):
+                write.convert_again(converter)
+        self._waiting.appendleft(refused)
 
     def _acknowledge(self, answer: Any) -> None:
         parts = tuple(
@@ -223,8 +235,9 @@ class Pipeline:
                 if time.monotonic() < self._open_at:
                     return
                 node = self._table.best_node(self._rows_by_bucket, ask=self._failures > 1)
+                first = self._waiting[0]
                 self._stream = Stream(
-                    self._table, node, self._waiting[0].batch.schema, self._deliver
+                    self._table, node, first.batch.schema, first.revision, self._deliver
                 )
             if not self._sent:
                 self._heard_at = time.monotonic()
@@ -235,7 +248,7 @@ class Pipeline:
                 self._ask(self._stream)
                 return
             self._sent.append(self._waiting.popleft())
-            self._stream.send(write.id, write.batch)
+            self._stream.send(write.id, write.batch, write.revision)
         self._granted = 0
 
     def _ask(self, stream: Stream) -> None:

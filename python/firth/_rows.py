@@ -4,6 +4,7 @@ import datetime
 import decimal
 import math
 import numbers
+import pickle
 import uuid
 from collections.abc import Callable, Iterable, Mapping
 from typing import Any, TypeAlias
@@ -32,16 +33,38 @@ def listed(rows: Any) -> list[Any]:
     return [_copy(row) for row in ([rows] if isinstance(rows, Mapping) else rows)]
 
 
-def _copy(value: Any) -> Any:
+def _copy(value: Any, mapping: Callable[[Any], Any] = dict) -> Any:
     if value is None or isinstance(value, str | int | float | bytes):
         return value
     if isinstance(value, Mapping):
-        return {name: _copy(item) for name, item in value.items()}
+        return mapping({name: _copy(item, mapping) for name, item in value.items()})
     if isinstance(value, bytearray | memoryview):
         return bytes(value)
     if isinstance(value, tuple):
-        return tuple(map(_copy, value))
-    return list(map(_copy, value)) if isinstance(value, Iterable) else value
+        return tuple(_copy(item, mapping) for item in value)
+    return [_copy(item, mapping) for item in value] if isinstance(value, Iterable) else value
+
+
+class _Accepted(dict[Any, Any]):
+    """A dict that has fitted the table once. It may have None for a column dropped since."""
+
+
+class KeptDicts:
+    """A write's dicts, for converting again if the table changes before it is answered."""
+
+    def __init__(self, rows: list[Any]) -> None:
+        self._rows: bytes | list[Any]
+        try:
+            # As objects they would take ten times the memory.
+            self._rows = pickle.dumps(rows)
+            self.size = len(self._rows)
+        except (pickle.PicklingError, AttributeError, TypeError):
+            self._rows = rows
+            self.size = 0
+
+    def rows(self) -> list[Any]:
+        rows = pickle.loads(self._rows) if isinstance(self._rows, bytes) else self._rows
+        return [_copy(row, _Accepted) for row in rows]
 
 
 class DictConverter:
@@ -50,8 +73,9 @@ class DictConverter:
     pyarrow alone would drop unknown keys, cut 1.5 to 1 and take a local time for UTC.
     """
 
-    def __init__(self, schema: pa.Schema) -> None:
+    def __init__(self, schema: pa.Schema, revision: int = 0) -> None:
         self.schema = schema
+        self.revision = revision
         self._clean = _struct(list(schema))
 
     def convert(self, rows: list[Any]) -> pa.Table:
@@ -64,16 +88,6 @@ class DictConverter:
                 raise invalid(f"Row {number}{column}: {misfit.problem}") from None
         columns = [_column(field, [row[field.name] for row in cleaned]) for field in self.schema]
         return pa.Table.from_arrays(columns, schema=self.schema)
-
-    def convert_again(self, batch: pa.RecordBatch) -> pa.RecordBatch:
-        """Takes dicts that were converted for another schema, without the nulls that that added."""
-        return self.convert(_without_nulls(batch.to_pylist())).combine_chunks().to_batches()[0]
-
-
-def _without_nulls(value: Any) -> Any:
-    if isinstance(value, dict):
-        return {name: _without_nulls(item) for name, item in value.items() if item is not None}
-    return type(value)(map(_without_nulls, value)) if isinstance(value, list | tuple) else value
 
 
 def _column(field: pa.Field, values: list[Any]) -> pa.Array:
@@ -127,6 +141,8 @@ def _struct(fields: list[pa.Field]) -> _Cleaner:
         found = {}
         for name, item in value.items():
             if name not in current:
+                if item is None and isinstance(value, _Accepted):
+                    continue
                 raise _MisfitError("there is no such column", str(name))
             if current[name] in found:
                 raise _MisfitError("it is given twice", current[name])

@@ -53,7 +53,9 @@ class Table:
             raise self._gone() if error.code == "not_found" else error from None
 
     def _take(self, description: Any) -> None:
-        self.converter = DictConverter(to_arrow(self._same(description)["schema"]))
+        self.converter = DictConverter(
+            to_arrow(self._same(description)["schema"]), description["revision"]
+        )
         self.cluster.nodes.learn([node["url"] for node in description["nodes"]])
 
     def _same(self, answer: Any) -> Any:

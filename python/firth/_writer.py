@@ -19,7 +19,7 @@ from firth._errors import FirthError, invalid, unavailable
 from firth._frames import as_arrow
 from firth._pipeline import Pipeline, Write
 from firth._receipt import Receipt
-from firth._rows import Rows, listed
+from firth._rows import KeptDicts, Rows, listed
 from firth._table import Table
 
 _WRITE_BYTES = 32 << 20
@@ -81,14 +81,17 @@ class Writer:
         write_id = self.next_id() if id is None else id
         if not 0 < len(write_id.encode()) <= _ID_BYTES:
             raise invalid(f"A write ID takes 1 to {_ID_BYTES} bytes")
-        given = as_arrow(rows)
-        table = self._convert(listed(rows)) if given is None else given
+        table, revision, kept = as_arrow(rows), 0, None
+        if table is None:
+            dicts = listed(rows)
+            table, revision = self._convert(dicts)
+            kept = KeptDicts(dicts)
         result: Future[Receipt] = Future()
         result.set_running_or_notify_cancel()
         if table.num_rows == 0:
             result.set_result(Receipt(write_id, ()))
         else:
-            self._submit(write_id, table, given is None, result)
+            self._submit(write_id, table, revision, kept, result)
         return result
 
     def written(self, key: Any, ids: Sequence[str]) -> list[bool]:
@@ -159,15 +162,22 @@ class Writer:
         if self._pipeline.is_current_thread():
             raise RuntimeError("A callback cannot wait for the writes of its own thread")
 
-    def _convert(self, dicts: list[Any]) -> pa.Table:
+    def _convert(self, dicts: list[Any]) -> tuple[pa.Table, int]:
+        converter = self._table.converter
         try:
-            return self._table.converter.convert(dicts)
+            return converter.convert(dicts), converter.revision
         except FirthError:
             self._table.reload()
-        return self._table.converter.convert(dicts)
+        converter = self._table.converter
+        return converter.convert(dicts), converter.revision
 
     def _submit(
-        self, write_id: str, table: pa.Table, from_dicts: bool, result: Future[Receipt]
+        self,
+        write_id: str,
+        table: pa.Table,
+        revision: int,
+        dicts: KeptDicts | None,
+        result: Future[Receipt],
     ) -> None:
         batches = table.combine_chunks().to_batches()
         row_bytes = sum(map(pa.ipc.get_record_batch_size, batches))
@@ -178,7 +188,7 @@ class Writer:
                 "too_large", f"A write may hold {_WRITE_BYTES} bytes. Split it, or use an import"
             )
         batch = pa.ipc.open_stream(copy).read_next_batch()
-        size = copy.size + _OVERHEAD_BYTES
+        size = copy.size + (dicts.size if dicts else 0) + _OVERHEAD_BYTES
         with self._room:
             while not self._closed and self._bytes and self._bytes + size > self._max_bytes:
                 if self._pipeline.is_current_thread():
@@ -189,7 +199,7 @@ class Writer:
             self._bytes += size
             self._last = result
             end = functools.partial(self._end, write_id, size, result)
-            self._pipeline.submit(Write(write_id, batch, row_bytes, from_dicts, end))
+            self._pipeline.submit(Write(write_id, batch, row_bytes, revision, dicts, end))
 
     def _end(
         self, write_id: str, size: int, result: Future[Receipt], outcome: Receipt | FirthError

@@ -58,8 +58,15 @@ final class KnownTable {
     TableLayout fresh = describe(layout.table().name(), api);
     requireSame(fresh.table().uuid().toString());
     grow(fresh.buckets());
-    layout = fresh;
-    return fresh;
+    return take(fresh);
+  }
+
+  /** Lookups may end in any order. */
+  private synchronized TableLayout take(TableLayout fresh) {
+    if (!layout.isAfter(fresh)) {
+      layout = fresh;
+    }
+    return layout;
   }
 
   Route route(int bucket) {

@@ -18,8 +18,23 @@ import org.jspecify.annotations.Nullable;
  *
  * @param order how the parts' rows were interleaved, if that is known. Without it, a repeat that a
  *     doubling has parted since its first try is refused with {@link ErrorCode#SHARE_PARTED}.
+ * @param source what they were encoded from. Without it, they are refused with {@link
+ *     ErrorCode#CONFLICT} if they have a value for a column that has been dropped, or whose name
+ *     another has taken.
  */
-public record Rows(TableLayout layout, List<Part> parts, @Nullable RowOrder order) {
+public record Rows(
+    TableLayout layout, List<Part> parts, @Nullable RowOrder order, @Nullable Source source) {
+  /**
+   * The values behind some rows, which are encoded again if the table changes before the answer.
+   */
+  public interface Source {
+    /** The same rows, in the same order, with this source. Throws if they do not fit the layout. */
+    Rows encode(TableLayout layout);
+
+    /** About how much memory it takes. */
+    long bytes();
+  }
+
   /** The rows of one bucket, from position to limit. The bytes must never change. */
   public record Part(int bucket, int rowCount, ByteBuffer bytes) {}
 
@@ -37,6 +52,10 @@ public record Rows(TableLayout layout, List<Part> parts, @Nullable RowOrder orde
       bytes += part.bytes().remaining();
     }
     checkSize(bytes);
+  }
+
+  public Rows(TableLayout layout, List<Part> parts, @Nullable RowOrder order) {
+    this(layout, parts, order, null);
   }
 
   public Rows(TableLayout layout, List<Part> parts) {

@@ -1,77 +1,64 @@
 package dev.firth.client;
 
-import dev.firth.client.schema.Misfit;
-import dev.firth.wire.RowOrder;
-import dev.firth.wire.RowWriter;
-import java.util.HashSet;
+import dev.firth.client.schema.Snapshot;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
-/** Checks and encodes the rows of one write as they come. For one thread. */
+/**
+ * Checks and encodes the rows of one write as they come, and keeps a copy of their values in case
+ * the table changes before the write is answered. For one thread.
+ */
 public final class RowsBuilder {
-  private static final int FIRST_BYTES = 512;
+  /** What a copied value takes in memory besides its own bytes. */
+  private static final int VALUE_BYTES = 48;
 
-  private static final class Bucket {
-    final RowWriter out = new RowWriter(FIRST_BYTES);
-    final Set<List<@Nullable Object>> partitions = new HashSet<>();
-    int rowCount;
+  private record Values(List<Object> rows, long bytes) implements Rows.Source {
+    @Override
+    public Rows encode(TableLayout layout) {
+      return RowsEncoder.of(layout, rows).build(this);
+    }
   }
 
-  private final TableLayout layout;
-  private final Map<Integer, Bucket> buckets = new TreeMap<>();
-  private final RowOrder order = new RowOrder();
-  private int rowCount;
-  private int bytes;
+  private final TableLayout first;
+  private final List<Object> rows = new ArrayList<>();
+  private RowsEncoder encoder;
 
   public RowsBuilder(TableLayout layout) {
-    this.layout = layout;
+    first = layout;
+    encoder = new RowsEncoder(layout);
   }
 
   /**
-   * Adds a row: a {@link Map} from column names to values, or a record. One that does not fit is
-   * refused, and leaves the builder as it was.
+   * Adds a row: a {@link Map} from column names to values, or a record. Before refusing one, it
+   * asks whether the table has changed. A row that is refused leaves the builder as it was.
    */
   public RowsBuilder add(Object row) {
+    Object copy = Snapshot.of(row);
     try {
-      @Nullable Object[] values = layout.encoder().valuesOf(row);
-      append(values, layout.bucketOfRow(values));
-      return this;
-    } catch (Misfit e) {
-      throw e.at("Row " + (rowCount + 1));
+      encoder.add(copy);
+    } catch (FirthException misfit) {
+      TableLayout latest = misfit.code() == ErrorCode.INVALID ? first.latest() : first;
+      if (!latest.isAfter(encoder.layout)) {
+        throw misfit;
+      }
+      RowsEncoder again = RowsEncoder.of(latest, rows);
+      again.add(copy);
+      encoder = again;
     }
+    rows.add(copy);
+    return this;
   }
 
   /** The size of the rows so far, to decide when to send them. */
   public int bytes() {
-    return bytes;
+    return encoder.bytes();
   }
 
   public Rows build() {
-    List<Rows.Part> parts =
-        buckets.entrySet().stream()
-            .filter(entry -> entry.getValue().rowCount > 0)
-            .map(e -> new Rows.Part(e.getKey(), e.getValue().rowCount, e.getValue().out.bytes()))
-            .toList();
-    return new Rows(layout, parts, parts.size() > 1 ? order.copy() : null);
-  }
-
-  private void append(@Nullable Object[] values, int number) {
-    Bucket bucket = buckets.computeIfAbsent(number, unused -> new Bucket());
-    int start = bucket.out.size();
-    try {
-      layout.encoder().writeFields(values, bucket.out);
-      Rows.checkSize((long) bytes + bucket.out.size() - start);
-      layout.partitions().admit(bucket.out.bytes().position(start), bucket.partitions);
-    } catch (RuntimeException e) {
-      bucket.out.truncate(start);
-      throw e;
-    }
-    bytes += bucket.out.size() - start;
-    order.add(number, bucket.out.size() - start);
-    bucket.rowCount++;
-    rowCount++;
+    long values = (long) rows.size() * encoder.layout.columns().size();
+    return encoder.build(new Values(List.copyOf(rows), bytes() + values * VALUE_BYTES));
   }
 }

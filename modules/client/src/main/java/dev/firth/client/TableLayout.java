@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One schema of a streaming table, with its key and its buckets. Immutable. */
@@ -28,19 +29,23 @@ public final class TableLayout {
 
   private final TableRef table;
   private final int schemaId;
+  private final int revision;
   private final int buckets;
   private final List<String> columns;
-  private final List<JsonNode> fields = new ArrayList<>();
+  private final List<JsonNode> fields;
   private final StructEncoder encoder;
   private final Partitions partitions;
   private final int keyPlace;
   private final String keyType;
+  private final Supplier<TableLayout> lookUp;
 
   /** Takes the answer to {@code GET /api/tables/{name}}. */
   TableLayout(TableName name, JsonNode description) {
     table = new TableRef(UUID.fromString(description.path("uuid").asText()), name);
     schemaId = description.path("schema").path("schema-id").asInt();
+    revision = description.path("revision").asInt();
     buckets = description.path("buckets").asInt();
+    fields = new ArrayList<>();
     description.path("schema").path("fields").forEach(fields::add);
     fields.removeIf(field -> ADDED_BY_FIRTH.contains(field.path("name").asText()));
     columns = fields.stream().map(field -> field.path("name").asText()).toList();
@@ -49,6 +54,22 @@ public final class TableLayout {
     keyPlace = ids.indexOf(description.path("key_field_id").asInt());
     keyType = fields.get(keyPlace).path("type").asText();
     partitions = new Partitions(fields, description.path("partition_spec"));
+    lookUp = () -> this;
+  }
+
+  /** The same layout, for builders that may ask for the table's latest. */
+  TableLayout(TableLayout same, Supplier<TableLayout> lookUp) {
+    table = same.table;
+    schemaId = same.schemaId;
+    revision = same.revision;
+    buckets = same.buckets;
+    columns = same.columns;
+    fields = same.fields;
+    encoder = same.encoder;
+    partitions = same.partitions;
+    keyPlace = same.keyPlace;
+    keyType = same.keyType;
+    this.lookUp = lookUp;
   }
 
   public TableRef table() {
@@ -57,6 +78,11 @@ public final class TableLayout {
 
   public int schemaId() {
     return schemaId;
+  }
+
+  /** Rises with each change of the table's schema or partition spec. */
+  public int revision() {
+    return revision;
   }
 
   public int buckets() {
@@ -75,6 +101,15 @@ public final class TableLayout {
     } catch (Misfit e) {
       throw e.at("The key");
     }
+  }
+
+  boolean isAfter(TableLayout other) {
+    return revision > other.revision;
+  }
+
+  /** The table's layout as it is now, or this one if it cannot ask. It may block. */
+  TableLayout latest() {
+    return lookUp.get();
   }
 
   StructEncoder encoder() {

@@ -2,7 +2,7 @@ package dev.firth.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.firth.client.net.IoThread;
-import dev.firth.client.schema.Snapshot;
+import dev.firth.client.stream.Reviser;
 import dev.firth.client.stream.Splitter;
 import dev.firth.client.stream.Write;
 import dev.firth.wire.Answer;
@@ -12,10 +12,10 @@ import dev.firth.wire.Frames;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes to one table. Safe for any thread.
@@ -29,7 +29,8 @@ import java.util.concurrent.CompletableFuture;
  * <p>A bucket's writes are committed, and their futures completed, in the order of the calls.
  * Futures complete on an I/O thread, so what is chained to them must not block.
  *
- * <p>Writes carry on, in order, when the buckets are doubled.
+ * <p>Writes carry on, in order, when the buckets are doubled. When the table's columns change,
+ * those that are under way are encoded again.
  *
  * <p>If the table is dropped, writes fail with {@link ErrorCode#STALE_TABLE}, even when a new table
  * has the name. {@link FirthClient#table} then gives a writer for the new one.
@@ -51,7 +52,7 @@ public final class TableWriter {
   }
 
   public TableLayout layout() {
-    return table.layout(api);
+    return new TableLayout(table.layout(api), () -> table.reload(api));
   }
 
   /**
@@ -67,16 +68,9 @@ public final class TableWriter {
    * refusing one, it asks whether the schema has changed.
    */
   public Rows encode(Iterable<?> rows) {
-    // Any other Iterable may be a view of a cursor, which cannot be read twice.
-    Iterable<?> again = rows instanceof Collection ? rows : Snapshot.ofRows(rows);
-    try {
-      return encode(again, layout());
-    } catch (FirthException e) {
-      if (e.code() != ErrorCode.INVALID) {
-        throw e;
-      }
-      return encode(again, table.reload(api));
-    }
+    RowsBuilder builder = new RowsBuilder(layout());
+    rows.forEach(builder::add);
+    return builder.build();
   }
 
   /** Writes rows, as {@link #encode} takes them, under a new ID. */
@@ -151,12 +145,6 @@ public final class TableWriter {
     return write.parts().stream().allMatch(part -> part.offset() < committed[part.bucket()]);
   }
 
-  private static Rows encode(Iterable<?> rows, TableLayout layout) {
-    RowsBuilder builder = new RowsBuilder(layout);
-    rows.forEach(builder::add);
-    return builder.build();
-  }
-
   private CompletableFuture<WriteResult> submit(String id, Rows rows) {
     Frames.checkId(id);
     if (!rows.layout().table().equals(table.route(0).table())) {
@@ -165,23 +153,69 @@ public final class TableWriter {
       return CompletableFuture.completedFuture(new WriteResult(id, List.of()));
     }
     Ending ending = new Ending(rows);
-    Write write = new Write(id, rows.layout().schemaId(), ending);
-    for (Rows.Part part : rows.parts()) {
+    // Rows that were built before a change would be turned back, with all that are under way.
+    ending.encodeAgain(Integer.MAX_VALUE);
+    Write write = new Write(id, ending.all.layout().schemaId(), ending);
+    for (Rows.Part part : ending.all.parts()) {
       write.add(table.route(part.bucket()), part.rowCount(), part.bytes());
     }
-    write.splitWith(ending, rows.layout().buckets());
+    write.splitWith(ending, ending.all.layout().buckets());
+    if (rows.source() != null) {
+      write.reviseWith(ending, rows.source().bytes());
+    }
     outbox.submit(write);
     return ending.result;
   }
 
-  private final class Ending implements Write.Listener, Splitter {
+  private final class Ending implements Write.Listener, Splitter, Reviser {
     final CompletableFuture<WriteResult> result = new CompletableFuture<>();
-    private final Rows all;
-    private final TableLayout layout;
+    private Rows all;
+    private TableLayout layout;
+    private TableLayout tried;
+    private Answer.@Nullable Refusal misfit;
 
     Ending(Rows all) {
       this.all = all;
       this.layout = all.layout();
+      this.tried = layout;
+    }
+
+    @Override
+    public int revision() {
+      return layout.revision();
+    }
+
+    @Override
+    public int schemaId() {
+      return layout.schemaId();
+    }
+
+    @Override
+    public boolean isBehind() {
+      return table.layout(api).isAfter(tried);
+    }
+
+    @Override
+    public boolean encodeAgain(int buckets) {
+      TableLayout latest = table.layout(api);
+      Rows.Source source = all.source();
+      if (source == null || !latest.isAfter(tried) || latest.buckets() > buckets) {
+        return false;
+      }
+      tried = latest;
+      try {
+        all = source.encode(latest);
+        layout = latest;
+        misfit = null;
+      } catch (FirthException e) {
+        misfit = new Answer.Refusal(e.code(), e.getMessage());
+      }
+      return misfit == null;
+    }
+
+    @Override
+    public Answer.@Nullable Refusal misfit() {
+      return misfit;
     }
 
     @Override

@@ -28,6 +28,7 @@ final class FakeCluster implements AutoCloseable {
   volatile UUID uuid = UUID.randomUUID();
   volatile String columns = "robot string not null, n long, payload binary";
   volatile String partitionFields = "";
+  private final List<String> definitions = new ArrayList<>();
 
   /** Gives the code with which to refuse a share before its owner sees it, or null. */
   volatile Function<Share, ErrorCode> refusals = share -> null;
@@ -94,9 +95,17 @@ final class FakeCluster implements AutoCloseable {
     }
     String members = nodes.stream().map(n -> "{\"url\": \"" + n.url + "\"}").collect(joining(","));
     return """
-        {"uuid": "%s", "buckets": %d, "key_field_id": 1, "schema": %s, "nodes": [%s],
+        {"uuid": "%s", "revision": %d, "buckets": %d, "key_field_id": 1, "schema": %s, "nodes": [%s],
          "partition_spec": {"fields": [%s]}}"""
-        .formatted(uuid, BUCKETS, SchemaText.parse(columns), members, partitionFields);
+        .formatted(uuid, revision(), BUCKETS, SchemaText.parse(columns), members, partitionFields);
+  }
+
+  private synchronized int revision() {
+    String now = columns + partitionFields;
+    if (definitions.isEmpty() || !definitions.get(definitions.size() - 1).equals(now)) {
+      definitions.add(now);
+    }
+    return definitions.size();
   }
 
   @Override

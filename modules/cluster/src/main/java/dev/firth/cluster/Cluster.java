@@ -12,6 +12,7 @@ import dev.firth.cluster.membership.Pulse;
 import dev.firth.cluster.membership.StallMeter;
 import dev.firth.cluster.membership.Upgrade;
 import dev.firth.cluster.ownership.Doubler;
+import dev.firth.cluster.ownership.Revisions;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Loop;
 import dev.firth.runtime.Peers;
@@ -87,7 +88,7 @@ public final class Cluster implements Writes, Owners {
     this.settings = settings;
     this.tables = buildTables.apply(this);
     this.streams = tables.streams();
-    this.known = new KnownTables(streams, this::dropped);
+    this.known = new KnownTables(streams, world.loop()::nowMs, this::dropped);
     this.lastHeartbeat = new LastHeartbeat(world.loop(), world.storage());
     this.stalls = new StallMeter(world.loop());
     this.comeback = new Comeback(world.loop(), stalls);
@@ -95,6 +96,7 @@ public final class Cluster implements Writes, Owners {
     this.kin = new Kin(world.storage());
     this.current = incarnate();
     serveLetters(Doubler.CLOSE, request -> current.doubler.closeAsked(request));
+    serveLetters(Revisions.LEARN, request -> current.revisions.learnAsked(request));
   }
 
   /** Joins, and rejoins whenever it is fenced. Completes when it first takes writes. */
@@ -165,6 +167,11 @@ public final class Cluster implements Writes, Owners {
   @Override
   public CompletableFuture<StreamTable> reload(TableName name) {
     return inService().thenCompose(_ -> known.reload(name));
+  }
+
+  @Override
+  public void onChange(Consumer<StreamTable> listener) {
+    known.listen(listener);
   }
 
   @Override
@@ -276,6 +283,11 @@ public final class Cluster implements Writes, Owners {
   @Override
   public CompletableFuture<Void> finishDoubling(TableRef table) {
     return current.doubler.finish(table);
+  }
+
+  @Override
+  public CompletableFuture<Void> announceRevision(TableRef table) {
+    return current.revisions.announce(table);
   }
 
   @Override

@@ -17,6 +17,7 @@ import dev.firth.cluster.ownership.Doubler;
 import dev.firth.cluster.ownership.Heir;
 import dev.firth.cluster.ownership.IdCollector;
 import dev.firth.cluster.ownership.Mover;
+import dev.firth.cluster.ownership.Revisions;
 import dev.firth.cluster.routing.Atlas;
 import dev.firth.cluster.routing.Router;
 import dev.firth.cluster.routing.StreamEnds;
@@ -41,6 +42,7 @@ final class Incarnation {
   final StreamEnds ends;
   final Closer closer;
   final Doubler doubler;
+  final Revisions revisions;
   final Health health;
   private final StoredRoster storedRoster;
 
@@ -75,6 +77,7 @@ final class Incarnation {
     balancer = new Balancer(context, ingest, health, mover);
     closer = new Closer(context, tables, ingest, directory);
     doubler = new Doubler(context, tables, owners, directory, mover);
+    revisions = new Revisions(context, tables, owners, directory);
     router = new Router(context, tables, owners, ingest, directory, health);
     ends = new StreamEnds(context, ingest, directory, pulse::provenMs);
     atlas = new Atlas(context, directory);

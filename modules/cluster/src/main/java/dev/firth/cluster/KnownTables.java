@@ -2,6 +2,7 @@ package dev.firth.cluster;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.firth.runtime.Futures;
 import dev.firth.runtime.SharedReads;
 import dev.firth.tables.StreamTable;
 import dev.firth.tables.StreamTables;
@@ -9,25 +10,44 @@ import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The streaming tables that this process has met, by name and by UUID. Used on the loop. */
 public final class KnownTables {
   private final StreamTables streams;
+  private final LongSupplier clock;
+  private final List<Consumer<StreamTable>> listeners = new ArrayList<>();
   private final Consumer<KnownTable> onDrop;
   private final Map<TableRef, KnownTable> byRef = new HashMap<>();
   private final Map<TableName, KnownTable> byName = new HashMap<>();
   private final SharedReads<TableName, StreamTable> loads;
+  private final SharedReads<TableRef, Optional<StreamTable>> refreshes;
 
-  KnownTables(StreamTables streams, Consumer<KnownTable> onDrop) {
+  KnownTables(StreamTables streams, LongSupplier clock, Consumer<KnownTable> onDrop) {
+    this.clock = clock;
     this.streams = streams;
     this.onDrop = onDrop;
     this.loads = new SharedReads<>(this::load);
+    this.refreshes = new SharedReads<>(streams::load);
+  }
+
+  void listen(Consumer<StreamTable> listener) {
+    listeners.add(listener);
+  }
+
+  /** Renews what is known of a table, if anything is, from a head read after this call. */
+  public CompletableFuture<Void> refresh(TableRef ref) {
+    return byRef.get(ref) instanceof KnownTable known
+        ? refreshes.read(ref).thenAccept(known::learn)
+        : Futures.done();
   }
 
   CompletableFuture<StreamTable> named(TableName name) {
@@ -41,11 +61,6 @@ public final class KnownTables {
 
   public @Nullable KnownTable cached(TableRef ref) {
     return byRef.get(ref);
-  }
-
-  public boolean knowsSchema(TableRef ref, int schemaId) {
-    return byRef.get(ref) instanceof KnownTable known
-        && known.current().layout().schemas().containsKey(schemaId);
   }
 
   /** The table, read from its head if it is new here. Fails if it has been dropped. */
@@ -72,9 +87,18 @@ public final class KnownTables {
   }
 
   private KnownTable learn(StreamTable head) {
-    KnownTable known = byRef.computeIfAbsent(head.ref(), _ -> new KnownTable(head, this::forget));
+    KnownTable known =
+        byRef.computeIfAbsent(head.ref(), _ -> new KnownTable(head, clock, this::changed));
     known.learn(Optional.of(head));
     return known;
+  }
+
+  private void changed(KnownTable table) {
+    if (table.dropped()) {
+      forget(table);
+    } else {
+      listeners.forEach(listener -> listener.accept(table.current()));
+    }
   }
 
   private void forget(KnownTable table) {

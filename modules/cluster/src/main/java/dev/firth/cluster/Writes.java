@@ -30,6 +30,9 @@ public interface Writes {
    */
   CompletableFuture<StreamTable> reload(TableName name);
 
+  /** Has the listener told whenever this node learns of a table's new revision or buckets. */
+  void onChange(Consumer<StreamTable> listener);
+
   /**
    * Takes a request, already checked against its table, to its owner: here or elsewhere. It waits
    * out a handoff, within limits of time and memory. Direct rows need stay valid only during the

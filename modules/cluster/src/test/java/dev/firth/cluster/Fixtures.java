@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.apache.iceberg.PartitionSpec;
 
 /** Parts of a world for tests that need no catalog and no peers. */
 public final class Fixtures {
@@ -45,8 +46,8 @@ public final class Fixtures {
 
   /** A table of two buckets, whose rows can be logged but not flushed. */
   public static KnownTable table(TableRef ref) {
-    StreamLayout layout = new StreamLayout(Map.of(), 0, null, 1, 2);
-    return new KnownTable(new StreamTable(ref, layout, "", List.of(0L, 0L)), _ -> {});
+    StreamLayout layout = new StreamLayout(Map.of(), 0, PartitionSpec.unpartitioned(), 1, 2);
+    return new KnownTable(new StreamTable(ref, layout, "", List.of(0L, 0L)), () -> 0, _ -> {});
   }
 
   /** A store that counts requests, and can delay them or hold those for one key. */

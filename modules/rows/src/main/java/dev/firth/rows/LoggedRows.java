@@ -1,9 +1,19 @@
 package dev.firth.rows;
 
+import dev.firth.wire.Basis;
 import java.nio.ByteBuffer;
 
-/** One share's encoded rows, with the place that the log gave them. */
-public record LoggedRows(int bucket, long offset, int rowCount, int schemaId, ByteBuffer bytes) {
+/**
+ * One share's encoded rows, with the place that the log gave them.
+ *
+ * @param specId the partition spec that they were checked against, or {@link Basis#NO_SPEC}
+ */
+public record LoggedRows(
+    int bucket, long offset, int rowCount, int schemaId, int specId, ByteBuffer bytes) {
+  public LoggedRows(int bucket, long offset, int rowCount, int schemaId, ByteBuffer bytes) {
+    this(bucket, offset, rowCount, schemaId, Basis.NO_SPEC, bytes);
+  }
+
   /** Rounded up. The share must have a row. */
   int meanRowBytes() {
     return Math.ceilDiv(bytes.remaining(), rowCount);

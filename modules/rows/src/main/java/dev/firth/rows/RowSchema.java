@@ -78,6 +78,10 @@ public final class RowSchema {
     return keyIndex != NO_KEY;
   }
 
+  public int specId() {
+    return spec.specId();
+  }
+
   public int schemaId() {
     return schema.schemaId();
   }

@@ -2,6 +2,7 @@ package dev.firth.rows;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.firth.wire.Basis;
 import java.util.List;
 import java.util.Map;
 import org.apache.iceberg.PartitionSpec;
@@ -14,13 +15,28 @@ import org.apache.iceberg.types.Types.NestedField;
  *
  * @param schemas every schema that the table has had, by ID, with {@code _bucket} and {@code
  *     _offset}
+ * @param specs likewise for partition specs
+ * @param revision rises with each change of the schemas or the specs, or of which are current
  */
 public record StreamLayout(
-    Map<Integer, Schema> schemas, int schemaId, PartitionSpec spec, int keyFieldId, int buckets) {
+    Map<Integer, Schema> schemas,
+    int schemaId,
+    PartitionSpec spec,
+    int keyFieldId,
+    int buckets,
+    Map<Integer, PartitionSpec> specs,
+    int revision) {
   public static final String KEY_PROPERTY = "firth.bucket-key";
   public static final String BUCKETS_PROPERTY = "firth.buckets";
+  public static final String REVISION_PROPERTY = "firth.revision";
   public static final String BUCKET_COLUMN = "_bucket";
   public static final String OFFSET_COLUMN = "_offset";
+
+  /** The layout of a table that has had one spec, and a revision for each schema. */
+  public StreamLayout(
+      Map<Integer, Schema> schemas, int schemaId, PartitionSpec spec, int keyFieldId, int buckets) {
+    this(schemas, schemaId, spec, keyFieldId, buckets, Map.of(spec.specId(), spec), schemas.size());
+  }
 
   /** Whether a top-level column is one of the two that Firth fills in. */
   public static boolean isPosition(NestedField column) {
@@ -29,11 +45,18 @@ public record StreamLayout(
 
   /** This layout, for files that are partitioned by another of the table's specs. */
   public StreamLayout in(PartitionSpec other) {
-    return new StreamLayout(schemas, schemaId, other, keyFieldId, buckets);
+    return new StreamLayout(schemas, schemaId, other, keyFieldId, buckets, specs, revision);
+  }
+
+  /** As {@link #in(PartitionSpec)}. {@link Basis#NO_SPEC} stands for the current spec. */
+  public StreamLayout in(int specId) {
+    return specId == Basis.NO_SPEC || specId == spec.specId()
+        ? this
+        : in(requireNonNull(specs.get(specId), "the share's spec"));
   }
 
   public StreamLayout withBuckets(int count) {
-    return new StreamLayout(schemas, schemaId, spec, keyFieldId, count);
+    return new StreamLayout(schemas, schemaId, spec, keyFieldId, count, specs, revision);
   }
 
   /** How many Parquet columns the current schema has, apart from the two that Firth fills in. */

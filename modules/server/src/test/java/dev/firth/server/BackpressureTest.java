@@ -266,6 +266,9 @@ class BackpressureTest {
     }
 
     @Override
+    public void onChange(Consumer<StreamTable> listener) {}
+
+    @Override
     public Answer ping() {
       return Answer.PONG;
     }

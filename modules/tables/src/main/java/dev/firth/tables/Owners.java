@@ -53,6 +53,14 @@ public interface Owners {
     return CompletableFuture.completedFuture(null);
   }
 
+  /**
+   * Completes once no owner will take new rows for an earlier revision than the table has now.
+   * Fails with {@link dev.firth.wire.ErrorCode#UNAVAILABLE} if that takes longer than a handoff.
+   */
+  default CompletableFuture<Void> announceRevision(TableRef table) {
+    return CompletableFuture.completedFuture(null);
+  }
+
   /** Whether it falls to this node to look after something. Two nodes may briefly both think so. */
   boolean tends(String name);
 

@@ -31,6 +31,17 @@ public record StreamTable(
     return bucket < committed.size() ? committed.get(bucket) : 0;
   }
 
+  /** Whether both are one table, with the same revision and buckets. */
+  public boolean hasLayoutOf(StreamTable other) {
+    return ref.equals(other.ref)
+        && layout.revision() == other.layout.revision()
+        && layout.buckets() == other.layout.buckets();
+  }
+
+  public StreamTable with(StreamLayout other) {
+    return new StreamTable(ref, other, dataPrefix, committed, firstBuckets, doubling);
+  }
+
   public boolean doubled() {
     return layout.buckets() > firstBuckets;
   }

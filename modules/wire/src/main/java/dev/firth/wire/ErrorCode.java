@@ -34,7 +34,9 @@ public enum ErrorCode {
   /** The table that the sender knew by this name is gone or has more buckets. Look it up again. */
   STALE_TABLE(503, true),
   /** The write was split before the buckets were doubled. Clients are told {@link #STALE_TABLE}. */
-  STALE_BUCKETS(503, true);
+  STALE_BUCKETS(503, true),
+  /** The rows were made for an earlier revision of the table, and their ID is new to the bucket. */
+  STALE_REVISION(503, true);
 
   private final int httpStatus;
   private final boolean retry;

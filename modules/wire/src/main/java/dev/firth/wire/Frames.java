@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import java.util.UUID;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,11 @@ public final class Frames {
 
   /** Added to a share's type when {@link Share#wholeFrom()} follows its number of rows. */
   private static final int SAYS_WHOLE = 64;
+
+  /** Added to a share's type when its {@link Basis} comes last before its rows. */
+  private static final int SAYS_BASIS = 32;
+
+  private static final List<Basis.Claim> CLAIMS = List.of(Basis.Claim.values());
 
   /** Senders of the {@link #FIRST_PROTOCOL} use tickets if the upgrade's answer has this header. */
   public static final String TICKETS_HEADER = "firth-tickets";
@@ -96,7 +102,7 @@ public final class Frames {
   }
 
   public static boolean isShare(byte type) {
-    int kind = type & ~SAYS_WHOLE;
+    int kind = type & ~(SAYS_WHOLE | SAYS_BASIS);
     return kind == SHARE || kind == TICKETED_SHARE || kind == GRANTED_SHARE;
   }
 
@@ -123,7 +129,9 @@ public final class Frames {
     Place place = share.place();
     boolean tickets = place.ticket() != Place.NO_TICKET || place.afterTicket() != Place.NO_TICKET;
     byte type = share.granted() ? GRANTED_SHARE : tickets ? TICKETED_SHARE : SHARE;
-    int start = begin(out, share.wholeFrom() == 0 ? type : (byte) (type | SAYS_WHOLE), tag);
+    Basis basis = share.basis();
+    int says = (share.wholeFrom() == 0 ? 0 : SAYS_WHOLE) | (basis.revision() == 0 ? 0 : SAYS_BASIS);
+    int start = begin(out, (byte) (type | says), tag);
     if (type != SHARE) {
       out.putLong(place.ticket()).putLong(place.afterTicket());
     }
@@ -135,6 +143,11 @@ public final class Frames {
     if (share.wholeFrom() != 0) {
       Counts.put(out, share.wholeFrom());
     }
+    if (basis.revision() != 0) {
+      Counts.put(out, basis.revision());
+      Counts.put(out, CLAIMS.indexOf(basis.claim()));
+      Counts.put(out, basis.specId() + 1);
+    }
     end(out, start, share.rows().remaining());
   }
 
@@ -144,7 +157,7 @@ public final class Frames {
    * @param known finds a table that the reader knows, which saves decoding its name
    */
   public static Share getShare(ByteBuffer frame, Function<UUID, @Nullable TableRef> known) {
-    int kind = type(frame) & ~SAYS_WHOLE;
+    int kind = type(frame) & ~(SAYS_WHOLE | SAYS_BASIS);
     boolean tickets = kind != SHARE;
     if (frame.position(MIN_BYTES).remaining() < (tickets ? 4 : 2) * Long.BYTES) {
       throw invalid("The frame is cut short");
@@ -157,7 +170,8 @@ public final class Frames {
     String after = getText(frame, Limits.WRITE_ID_BYTES, "preceding write ID");
     int schemaId = Counts.getInt(frame);
     int rowCount = Counts.getInt(frame);
-    int wholeFrom = kind == type(frame) ? 0 : Counts.getInt(frame);
+    int wholeFrom = (type(frame) & SAYS_WHOLE) == 0 ? 0 : Counts.getInt(frame);
+    Basis basis = (type(frame) & SAYS_BASIS) == 0 ? Basis.NONE : getBasis(frame);
     if (id.isEmpty() || rowCount == 0) {
       throw invalid("A share needs a write ID and at least one row");
     }
@@ -175,7 +189,17 @@ public final class Frames {
         rowCount,
         frame.slice(),
         kind == GRANTED_SHARE,
-        wholeFrom);
+        wholeFrom,
+        basis);
+  }
+
+  private static Basis getBasis(ByteBuffer frame) {
+    int revision = Counts.getInt(frame);
+    int claim = Counts.getInt(frame);
+    if (claim >= CLAIMS.size()) {
+      throw invalid("A share cannot have the claim " + claim);
+    }
+    return new Basis(revision, Counts.getInt(frame) - 1, CLAIMS.get(claim));
   }
 
   /** Reads an ask. {@code known} is as for {@link #getShare}. */

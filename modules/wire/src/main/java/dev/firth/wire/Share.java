@@ -14,6 +14,7 @@ import java.util.function.ToIntFunction;
  * @param granted it is sent on an {@link Answer.Grant}, so the owner has kept room for it
  * @param wholeFrom the least N under which its bucket would get these rows of the write and no
  *     others, or 0 if the sender does not say
+ * @param basis the definition of the table that the rows were made for
  */
 public record Share(
     TableRef table,
@@ -24,7 +25,8 @@ public record Share(
     int rowCount,
     ByteBuffer rows,
     boolean granted,
-    int wholeFrom)
+    int wholeFrom,
+    Basis basis)
     implements Request {
 
   /**
@@ -59,12 +61,29 @@ public record Share(
     this(table, bucket, id, place, schemaId, rowCount, rows, false, 0);
   }
 
+  public Share(
+      TableRef table,
+      int bucket,
+      String id,
+      Place place,
+      int schemaId,
+      int rowCount,
+      ByteBuffer rows,
+      boolean granted,
+      int wholeFrom) {
+    this(table, bucket, id, place, schemaId, rowCount, rows, granted, wholeFrom, Basis.NONE);
+  }
+
+  public Share on(Basis other) {
+    return new Share(table, bucket, id, place, schemaId, rowCount, rows, granted, wholeFrom, other);
+  }
+
   public Share asGranted() {
-    return new Share(table, bucket, id, place, schemaId, rowCount, rows, true, wholeFrom);
+    return new Share(table, bucket, id, place, schemaId, rowCount, rows, true, wholeFrom, basis);
   }
 
   public Share at(Place other) {
-    return new Share(table, bucket, id, other, schemaId, rowCount, rows, granted, wholeFrom);
+    return new Share(table, bucket, id, other, schemaId, rowCount, rows, granted, wholeFrom, basis);
   }
 
   /** This share with rows that outlive the network buffer it was read from. */
@@ -75,6 +94,15 @@ public record Share(
     byte[] copy = new byte[rows.remaining()];
     rows.get(rows.position(), copy);
     return new Share(
-        table, bucket, id, place, schemaId, rowCount, ByteBuffer.wrap(copy), granted, wholeFrom);
+        table,
+        bucket,
+        id,
+        place,
+        schemaId,
+        rowCount,
+        ByteBuffer.wrap(copy),
+        granted,
+        wholeFrom,
+        basis);
   }
 }

@@ -17,13 +17,6 @@ public final class Snapshot {
 
   private Snapshot() {}
 
-  /** Reads the rows once. An iterator may yield one object again and again, with other values. */
-  public static List<Object> ofRows(Iterable<?> rows) {
-    List<Object> copies = new ArrayList<>();
-    rows.forEach(row -> copies.add(of(row)));
-    return copies;
-  }
-
   /**
    * A value that an {@link Encoder} takes for this one, and that shares nothing mutable with it.
    */

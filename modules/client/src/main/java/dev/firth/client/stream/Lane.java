@@ -64,7 +64,10 @@ final class Lane {
 
   /** Takes everything back, and leaves the lane empty. */
   void abandon() {
-    sent.forEach(Part::abandon);
+    for (Part part : sent) {
+      part.inDoubt |= part.connection != null;
+      part.abandon();
+    }
     withdrawAsk();
     List.of(unfinished, sent, waiting).forEach(Deque::clear);
   }
@@ -164,7 +167,8 @@ final class Lane {
   /** Takes a refusal that may be retried. After the first in a row, it pauses before it asks. */
   void retry(Attempt attempt, Answer.Refusal refusal, long nowMs, RandomGenerator random) {
     if (attempt instanceof Part part) {
-      part.inDoubt |= refusal.code() != ErrorCode.UNAUTHENTICATED;
+      part.inDoubt |=
+          refusal.code() != ErrorCode.UNAUTHENTICATED && refusal.code() != ErrorCode.STALE_REVISION;
       rewindTo(part);
     } else {
       ask = null;

@@ -38,6 +38,9 @@ final class Part extends Attempt {
   /** Whether a try of it may have been logged without an acknowledgement. */
   boolean inDoubt;
 
+  /** Whether its owner has had a later revision of the table than it is for. */
+  boolean turnedBack;
+
   Part(Write write, Route route, int rowCount, ByteBuffer rows) {
     this.write = write;
     this.route = route;
@@ -79,6 +82,7 @@ final class Part extends Attempt {
         rowCount,
         rows,
         granted,
-        wholeFrom);
+        wholeFrom,
+        write.basis());
   }
 }

@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CountDownLatch;
+import java.util.function.Consumer;
 
 /**
  * Carries one client's writes to their owners, through refusals and failures. Its public methods
@@ -104,13 +105,35 @@ public final class Session {
       return before;
     }
     doubled.put(table, buckets);
+    startOver(table, unfinished -> unfinished.splitAgain(buckets));
+    return buckets;
+  }
+
+  /** Takes all of a table's writes back, changes their parts, and sends them in their old order. */
+  private void startOver(TableRef table, Consumer<Write> change) {
     for (Write unfinished : lanes.removeAll(table)) {
-      unfinished.splitAgain(buckets);
+      change.accept(unfinished);
       unfinished.parts.forEach(this::enter);
     }
     List.copyOf(lanes.all()).forEach(lanes::endWrites);
     pumpAll(transport.nowMs());
-    return buckets;
+  }
+
+  /** Until the table has been looked up again, the part is only retried. */
+  private void turnedBack(Part part, Answer.Refusal refusal, long nowMs) {
+    Write write = part.write;
+    Answer.Refusal last = write.turnedBack(part);
+    if (last != null) {
+      part.lane().refused(part, last);
+      return;
+    }
+    part.lane().retry(part, refusal, nowMs, transport.random());
+    if (write.isBehind()) {
+      followDoubling(write);
+      startOver(part.route.table(), Write::encodeAgain);
+    } else if (write.reviser != null && write.splitter != null) {
+      write.splitter.doubt();
+    }
   }
 
   private void pump(Lane lane, long nowMs) {
@@ -228,6 +251,8 @@ public final class Session {
         // The connection's token has expired. A new connection asks for a new one.
         attempt.lane().retry(attempt, refusal, nowMs, transport.random());
         drop(connection);
+      } else if (code == ErrorCode.STALE_REVISION && attempt instanceof Part part) {
+        turnedBack(part, refusal, nowMs);
       } else if (code.retry() && code != ErrorCode.STALE_TABLE) {
         if (code == ErrorCode.UNAVAILABLE) {
           // The trouble may be this node's own, or only that of an owner behind it.

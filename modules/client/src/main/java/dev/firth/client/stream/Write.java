@@ -2,6 +2,7 @@ package dev.firth.client.stream;
 
 import dev.firth.client.route.Route;
 import dev.firth.wire.Answer;
+import dev.firth.wire.Basis;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.Share;
@@ -22,7 +23,7 @@ public final class Write {
     void refused(Write write, Answer.Refusal refusal);
   }
 
-  final int schemaId;
+  int schemaId;
   final List<Part> parts = new ArrayList<>(1);
   long submittedAtMs;
 
@@ -32,6 +33,9 @@ public final class Write {
   /** Null if it is refused when its table is doubled. */
   @Nullable Splitter splitter;
 
+  /** Null if its rows were given encoded. */
+  @Nullable Reviser reviser;
+
   /** How many buckets its parts were made for. */
   int buckets;
 
@@ -39,6 +43,9 @@ public final class Write {
   private final Listener listener;
   private long bytes;
   private boolean anyParted;
+
+  /** Whether some parts are in the table, so that the others must follow as they are. */
+  private boolean begun;
 
   /** Whether some of its rows are in two parts, as {@link #joinParted} leaves them. */
   private boolean overlapping;
@@ -61,6 +68,60 @@ public final class Write {
     this.splitter = splitter;
     this.buckets = buckets;
     parts.forEach(part -> part.buckets = buckets);
+  }
+
+  /** Lets it follow a change of its table's columns, for which so many more bytes are kept. */
+  public void reviseWith(Reviser reviser, long keptBytes) {
+    this.reviser = reviser;
+    bytes += keptBytes;
+  }
+
+  Basis basis() {
+    return reviser == null
+        ? Basis.NONE
+        : new Basis(reviser.revision(), Basis.NO_SPEC, begun ? Basis.Claim.BEGUN : Basis.Claim.NEW);
+  }
+
+  /** Whether it could be encoded for a later revision, with none of its parts answered. */
+  boolean isBehind() {
+    return reviser != null
+        && reviser.isBehind()
+        && parts.stream().allMatch(part -> part.outcome == null);
+  }
+
+  /** Gives it parts for the latest revision, if it is behind. None of its own may be in a lane. */
+  void encodeAgain() {
+    if (reviser != null && splitter != null && isBehind() && reviser.encodeAgain(buckets)) {
+      long charged = bytes;
+      boolean inDoubt = parts.stream().anyMatch(part -> part.inDoubt);
+      parts.clear();
+      schemaId = reviser.schemaId();
+      splitter.splitAll(buckets, this);
+      parts.forEach(part -> part.inDoubt = inDoubt);
+      bytes = charged;
+    }
+  }
+
+  /**
+   * Takes note that a part's owner has a later revision, and has not seen the write's ID. Returns
+   * the refusal for the part once it is sure that nothing of the write is in the table or can be.
+   */
+  Answer.@Nullable Refusal turnedBack(Part part) {
+    part.turnedBack = true;
+    part.inDoubt = false;
+    begun |=
+        parts.stream().anyMatch(other -> other.outcome instanceof Answer.Ack || other.isParted());
+    if (reviser == null
+        || begun
+        || parts.stream().anyMatch(other -> other.outcome == null && !other.turnedBack)) {
+      return null;
+    }
+    for (Part other : parts) {
+      if (other.outcome instanceof Answer.Refusal refusal) {
+        return refusal;
+      }
+    }
+    return isBehind() ? null : reviser.misfit();
   }
 
   /**

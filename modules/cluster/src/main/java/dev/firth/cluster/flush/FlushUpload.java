@@ -38,6 +38,7 @@ final class FlushUpload {
   private final CompletableFuture<Void> leadingFilesStored;
   private final Context context;
   private final StreamTable table;
+  private final PartitionSpec spec;
   private final String incarnation;
   private final List<CompletableFuture<Entries>> batches = new ArrayList<>();
   private boolean failed;
@@ -46,6 +47,7 @@ final class FlushUpload {
   FlushUpload(
       Context context,
       StreamTable table,
+      PartitionSpec spec,
       String incarnation,
       Runnable afterEachFile,
       CompletableFuture<Void> leadingFilesStored) {
@@ -53,6 +55,7 @@ final class FlushUpload {
     this.leadingFilesStored = leadingFilesStored;
     this.context = context;
     this.table = table;
+    this.spec = spec;
     this.incarnation = incarnation;
   }
 
@@ -129,7 +132,7 @@ final class FlushUpload {
             .map(_ -> DataKey.fresh(table.dataPrefix(), context.loop(), incarnation, false))
             .toList();
     List<String> uris = keys.stream().map(context.storage()::uri).toList();
-    PartitionSpec spec = table.layout().spec();
+
     CompletableFuture<Entries> entries = context.loop().compute(() -> entries(spec, files, uris));
     CompletableFuture<Void> stored =
         Futures.each(

@@ -1,5 +1,8 @@
 package dev.firth.cluster.flush;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
 import dev.firth.cluster.Context;
 import dev.firth.rows.EncodedFile;
 import dev.firth.rows.LoggedRows;
@@ -9,11 +12,14 @@ import dev.firth.runtime.Futures;
 import dev.firth.tables.Flush;
 import dev.firth.tables.StreamTable;
 import io.netty.buffer.ByteBufAllocator;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.apache.iceberg.PartitionSpec;
 
 /** Turns logged rows into uploaded Parquet files. */
 public final class FlushWriter {
@@ -26,19 +32,23 @@ public final class FlushWriter {
   /** A flush whose first files are in memory. {@link #upload} releases them and makes the rest. */
   public static final class Encoded {
     private final List<Flush.Range> ranges;
-    private final ParquetEncoder encoder;
-    private final int firstCount;
-    private final List<EncodedFile> first;
+    private final List<OfSpec> parts = new ArrayList<>();
     private final CompletableFuture<Void> rowsFree = new CompletableFuture<>();
     private final CompletableFuture<Void> leadingFilesStored = new CompletableFuture<>();
     private Runnable afterEachFile = () -> {};
 
     private Encoded(StreamLayout layout, List<LoggedRows> rows, ByteBufAllocator allocator) {
       ranges = ranges(rows);
-      encoder = new ParquetEncoder(layout, rows);
-      firstCount = Math.min(encoder.files(), FIRST_FILES);
-      first = encoder.encode(0, firstCount, allocator);
-      if (firstCount == encoder.files()) {
+      Map<Integer, List<LoggedRows>> bySpec =
+          rows.stream().collect(groupingBy(LoggedRows::specId, TreeMap::new, toList()));
+      try {
+        bySpec.forEach(
+            (specId, shares) -> parts.add(OfSpec.encode(layout.in(specId), shares, allocator)));
+      } catch (RuntimeException | OutOfMemoryError failure) {
+        parts.forEach(part -> part.first().forEach(file -> file.bytes().release()));
+        throw failure;
+      }
+      if (parts.stream().allMatch(part -> part.firstCount() == part.encoder().files())) {
         rowsFree.complete(null);
       }
     }
@@ -59,6 +69,19 @@ public final class FlushWriter {
     }
   }
 
+  /**
+   * The shares that were checked against one partition spec. They are written under that one, as
+   * another might give them any number of files, or wrong partitions.
+   */
+  private record OfSpec(
+      PartitionSpec spec, ParquetEncoder encoder, int firstCount, List<EncodedFile> first) {
+    static OfSpec encode(StreamLayout layout, List<LoggedRows> shares, ByteBufAllocator allocator) {
+      ParquetEncoder encoder = new ParquetEncoder(layout, shares);
+      int count = Math.min(encoder.files(), FIRST_FILES);
+      return new OfSpec(layout.spec(), encoder, count, encoder.encode(0, count, allocator));
+    }
+  }
+
   private final Context context;
 
   public FlushWriter(Context context) {
@@ -74,13 +97,22 @@ public final class FlushWriter {
   /** The incarnation is the one whose log holds the rows. */
   public CompletableFuture<Flush> upload(
       StreamTable table, String incarnation, Encoded encoded, long oldestAckMs, long throughMs) {
-    FlushUpload upload =
-        new FlushUpload(
-            context, table, incarnation, encoded.afterEachFile, encoded.leadingFilesStored);
-    upload.add(encoded.first);
-    return upload
-        .finish(encoded.encoder, encoded.firstCount)
+    return Futures.map(
+            encoded.parts,
+            part -> {
+              FlushUpload upload =
+                  new FlushUpload(
+                      context,
+                      table,
+                      part.spec(),
+                      incarnation,
+                      encoded.afterEachFile,
+                      encoded.leadingFilesStored);
+              upload.add(part.first());
+              return upload.finish(part.encoder(), part.firstCount());
+            })
         .whenComplete((_, _) -> encoded.rowsFree.complete(null))
+        .thenApply(bySpec -> bySpec.stream().flatMap(List::stream).toList())
         .thenApply(files -> new Flush(encoded.ranges, files, oldestAckMs, throughMs));
   }
 

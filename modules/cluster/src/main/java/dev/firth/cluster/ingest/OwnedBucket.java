@@ -133,6 +133,9 @@ public final class OwnedBucket {
     if (seen instanceof Sighting.Pending pending) {
       return pending.ready();
     }
+    if (table.isBehind(share)) {
+      return table.reload();
+    }
     // An ID says nothing of the other half's rows, unless it is from when they were this bucket's.
     if (half != null
         && !half.hasAll(table.known().current().layout(), share)
@@ -146,6 +149,14 @@ public final class OwnedBucket {
     }
     if (Repeats.needsNewer(table.known().current().layout(), seen)) {
       return table.reload();
+    }
+    if (seen instanceof Sighting.Never && !table.takes(share)) {
+      callback.accept(
+          new Answer.Refusal(
+              ErrorCode.STALE_REVISION,
+              "%s has changed, and now has revision %d. Send the write again under its ID."
+                  .formatted(table.known(), table.known().revision())));
+      return null;
     }
     Sighting previous = previous(share.place());
     if (previous instanceof Sighting.Pending pending) {

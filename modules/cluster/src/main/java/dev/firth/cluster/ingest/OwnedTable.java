@@ -8,6 +8,8 @@ import dev.firth.cluster.flush.Backlog;
 import dev.firth.cluster.flush.FileAccount;
 import dev.firth.cluster.flush.TableFlusher;
 import dev.firth.cluster.log.LogWriter;
+import dev.firth.runtime.Futures;
+import dev.firth.wire.Basis;
 import dev.firth.wire.Share;
 import java.util.Arrays;
 import java.util.List;
@@ -17,6 +19,12 @@ import org.jspecify.annotations.Nullable;
 
 /** A table of which this incarnation owns, or has owned, some buckets. */
 public final class OwnedTable {
+  /**
+   * Whoever changes a table tells its owners, but may die first. Each commit shows an owner the
+   * head, and one that has not seen it for so long reads it before it takes more rows.
+   */
+  private static final long TRUSTED_MS = 10_000;
+
   private final Context context;
   private final KnownTable known;
   private final LogWriter log;
@@ -29,6 +37,7 @@ public final class OwnedTable {
 
   final Grants grants;
 
+  private CompletableFuture<Void> reloading = Futures.done();
   private boolean closed;
 
   OwnedTable(Context context, KnownTable known, LogWriter log, Admission admission) {
@@ -97,7 +106,22 @@ public final class OwnedTable {
 
   /** See {@link FileAccount#charge}. */
   long chargeFiles(Share share) {
-    return account().files.charge(known.current().layout(), share);
+    return account().files.charge(known.current().layout().in(share.basis().specId()), share);
+  }
+
+  /** Whether the head must be read before the share can be judged. */
+  boolean isBehind(Share share) {
+    return share.basis().revision() > known.revision() || known.ageMs() > TRUSTED_MS;
+  }
+
+  /** Whether a share with a new ID may be logged. */
+  boolean takes(Share share) {
+    Basis basis = share.basis();
+    return switch (basis.claim()) {
+      case NEW -> !basis.checked() || basis.revision() == known.revision();
+      case REPEAT -> false;
+      case BEGUN -> true;
+    };
   }
 
   /** Logs a share, and returns its digest. */
@@ -118,8 +142,14 @@ public final class OwnedTable {
     return flusher.account();
   }
 
+  /**
+   * The read may have begun before this call, so the caller must look again at what it waited for.
+   */
   CompletableFuture<Void> reload() {
-    return context.streams().load(known.ref()).thenAccept(known::learn);
+    if (reloading.isDone()) {
+      reloading = context.streams().load(known.ref()).thenAccept(known::learn);
+    }
+    return reloading;
   }
 
   Context context() {

@@ -10,6 +10,7 @@ import java.util.function.Function;
 /**
  * The log's description of one share. The rows themselves lie elsewhere in the segment.
  *
+ * @param specId the partition spec that the rows were checked against, or {@link Basis#NO_SPEC}
  * @param length of the rows, in bytes
  * @param digest the CRC32C of the rows
  */
@@ -19,6 +20,7 @@ public record Entry(
     long offset,
     int rowCount,
     int schemaId,
+    int specId,
     int length,
     int digest,
     String id) {
@@ -41,7 +43,8 @@ public record Entry(
 
   void writeTo(ByteBuffer out) {
     out.putShort((short) bucket).putLong(epoch).putLong(offset);
-    out.putInt(rowCount).putInt(schemaId).putInt(length).putInt(digest);
+    out.putInt(rowCount).putChar((char) (specId + 1)).putChar((char) schemaId);
+    out.putInt(length).putInt(digest);
     Segment.putText(out, id);
   }
 
@@ -58,13 +61,19 @@ public record Entry(
     ByteBuffer in = encoded.duplicate();
     List<Entry> entries = new ArrayList<>();
     while (in.hasRemaining()) {
+      int bucket = in.getShort();
+      long epoch = in.getLong();
+      long offset = in.getLong();
+      int rowCount = in.getInt();
+      int specId = in.getChar() - 1;
       entries.add(
           new Entry(
-              in.getShort(),
-              in.getLong(),
-              in.getLong(),
-              in.getInt(),
-              in.getInt(),
+              bucket,
+              epoch,
+              offset,
+              rowCount,
+              in.getChar(),
+              specId,
               in.getInt(),
               in.getInt(),
               id.apply(in)));

@@ -56,6 +56,7 @@ public final class Section {
             offset,
             share.rowCount(),
             share.schemaId(),
+            share.basis().specId(),
             length,
             digest,
             share.id());
@@ -96,7 +97,7 @@ public final class Section {
     // In the order in which a flush reads them, which would otherwise make two more views of each.
     bytes.order(ByteOrder.LITTLE_ENDIAN);
     return new LoggedRows(
-        entry.bucket(), entry.offset(), entry.rowCount(), entry.schemaId(), bytes);
+        entry.bucket(), entry.offset(), entry.rowCount(), entry.schemaId(), entry.specId(), bytes);
   }
 
   public void release() {

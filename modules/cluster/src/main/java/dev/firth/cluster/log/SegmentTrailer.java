@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.firth.runtime.Crc;
 import dev.firth.store.Blob;
 import dev.firth.store.Storage;
+import dev.firth.wire.Basis;
 import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
 import java.nio.ByteBuffer;
@@ -106,7 +107,8 @@ final class SegmentTrailer {
       in.get(buckets);
       List<Entry> unknown =
           BitSet.valueOf(buckets).stream()
-              .mapToObj(bucket -> new Entry(bucket, 1, Long.MAX_VALUE, 0, 0, 0, 0, ""))
+              .mapToObj(
+                  bucket -> new Entry(bucket, 1, Long.MAX_VALUE, 0, 0, Basis.NO_SPEC, 0, 0, ""))
               .toList();
       parts.add(new Part(table, slot, 0, 0, 0, unknown));
     }

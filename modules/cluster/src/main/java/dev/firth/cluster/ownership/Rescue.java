@@ -3,16 +3,19 @@ package dev.firth.cluster.ownership;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.cluster.Context;
+import dev.firth.cluster.KnownTables;
 import dev.firth.cluster.Stage;
 import dev.firth.cluster.flush.FlushWriter;
 import dev.firth.cluster.flush.SharedFlushes;
 import dev.firth.cluster.log.DeadLog;
 import dev.firth.cluster.log.Part;
 import dev.firth.rows.LoggedRows;
+import dev.firth.rows.StreamLayout;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Gate;
 import dev.firth.tables.Flush;
 import dev.firth.tables.StreamTable;
+import dev.firth.wire.Basis;
 import dev.firth.wire.TableRef;
 import java.util.ArrayList;
 import java.util.List;
@@ -110,9 +113,10 @@ final class Rescue {
       return completedFuture(begun.head());
     }
     StreamTable head = begun.head().get();
-    return flushes(
-            head, log, parts.stream().filter(part -> part.slot() > begun.lastSlot()).toList())
-        .thenApply(later -> Stream.concat(begun.flushes().stream(), later.stream()).toList())
+    List<Part> later = parts.stream().filter(part -> part.slot() > begun.lastSlot()).toList();
+    return layoutFor(head, later)
+        .thenCompose(layout -> flushes(head.with(layout), log, later))
+        .thenApply(more -> Stream.concat(begun.flushes().stream(), more.stream()).toList())
         .thenCompose(
             flushes ->
                 flushes.isEmpty()
@@ -120,6 +124,22 @@ final class Rescue {
                     : offer(head, log, flushes)
                         .thenCompose(next -> begin(log, next, parts))
                         .thenCompose(again -> commit(log, parts, again)));
+  }
+
+  /** Rows that were logged after the head was read may be for a later revision of the table. */
+  private CompletableFuture<StreamLayout> layoutFor(StreamTable head, List<Part> later) {
+    StreamLayout layout = head.layout();
+    return later.stream()
+            .flatMap(part -> part.entries().stream())
+            .allMatch(
+                e ->
+                    e.schemaId() == layout.schemaId()
+                        && (e.specId() == Basis.NO_SPEC || layout.specs().containsKey(e.specId())))
+        ? completedFuture(layout)
+        : context
+            .streams()
+            .load(head.ref())
+            .thenApply(now -> now.orElseThrow(() -> KnownTables.gone(head.ref())).layout());
   }
 
   private CompletableFuture<Optional<StreamTable>> offer(

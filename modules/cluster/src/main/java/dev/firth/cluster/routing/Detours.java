@@ -2,16 +2,13 @@ package dev.firth.cluster.routing;
 
 import dev.firth.cluster.Context;
 import dev.firth.cluster.Counters;
-import dev.firth.cluster.KnownTables;
 import dev.firth.cluster.Member;
 import dev.firth.cluster.membership.Health;
-import dev.firth.runtime.Futures;
 import dev.firth.tables.Owners;
 import dev.firth.wire.Answer;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.Frames;
 import dev.firth.wire.Request;
-import dev.firth.wire.Share;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -32,7 +29,7 @@ final class Detours {
   private record Sent(Member to, Consumer<Answer> callback, long atMs) {}
 
   private final Context context;
-  private final KnownTables tables;
+
   private final Health health;
   private final BiConsumer<Request, Consumer<Answer>> intake;
   private final Letterbox letterbox;
@@ -44,13 +41,10 @@ final class Detours {
 
   /** The intake is given the shares that other nodes send here through the store. */
   Detours(
-      Context context,
-      KnownTables tables,
-      Owners owners,
-      Health health,
-      BiConsumer<Request, Consumer<Answer>> intake) {
+      Context context, Owners owners, Health health, BiConsumer<Request, Consumer<Answer>> intake) {
+
     this.context = context;
-    this.tables = tables;
+
     this.health = health;
     this.intake = intake;
     this.letterbox = new Letterbox(context, owners, this::received);
@@ -113,14 +107,7 @@ final class Detours {
       intake.accept(Frames.getAsk(frame, _ -> null), reply);
       return;
     }
-    Share share = Frames.getShare(frame, _ -> null);
-    if (tables.knowsSchema(share.table(), share.schemaId())) {
-      intake.accept(share, reply);
-    } else {
-      // Its sender holds it and those behind it, which keeps their order.
-      Futures.on(tables.reload(share.table().name()), _ -> {}, _ -> {});
-      reply.accept(new Answer.Refusal(ErrorCode.NOT_OWNER, "its table is being loaded"));
-    }
+    intake.accept(Frames.getShare(frame, _ -> null), reply);
   }
 
   private void answer(int tag, Answer answer) {

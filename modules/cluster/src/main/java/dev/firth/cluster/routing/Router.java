@@ -41,6 +41,7 @@ public final class Router {
   record Question(TableRef table, int bucket, List<String> ids) {}
 
   private final Context context;
+  private final KnownTables tables;
   private final Ingest ingest;
   private final Directory directory;
   private final Detours detours;
@@ -60,13 +61,13 @@ public final class Router {
       Directory directory,
       Health health) {
     this.context = context;
+    this.tables = tables;
     this.ingest = ingest;
     this.settled = new Tickets(context);
     this.memory = new ForwardingMemory(context.bufferBytes() / 4);
     this.directory = directory;
     this.detours =
-        new Detours(
-            context, tables, owners, health, (request, answer) -> submit(request, false, answer));
+        new Detours(context, owners, health, (request, answer) -> submit(request, false, answer));
     this.quiet = new QuietOwners(context, this);
     context.peers().serve(WRITTEN, this::writtenAsked);
     directory.news().listen(this::heard);
@@ -92,7 +93,7 @@ public final class Router {
       case Ask ask -> passOn(ask, mayForward, sender);
       case Share share -> {
         Consumer<Answer> callback =
-            mayForward ? new Noting(settled, share.place().ticket(), sender) : sender;
+            mayForward ? new Noting(this, share.table(), share.place().ticket(), sender) : sender;
         if (local != null && (memory.isEmpty() || route(share).isClear())) {
           local.accept(local.tookPrevious(share) ? share : vouchedFor(share), callback);
         } else {
@@ -225,7 +226,7 @@ public final class Router {
         : answer;
   }
 
-  private record Noting(Tickets settled, long ticket, Consumer<Answer> sender)
+  private record Noting(Router router, TableRef table, long ticket, Consumer<Answer> sender)
       implements Consumer<Answer> {
     @Override
     public void accept(Answer answer) {
@@ -234,9 +235,14 @@ public final class Router {
       if (!(answer instanceof Answer.Refusal refusal)
           || refusal.code() == ErrorCode.ID_REUSED
           || refusal.code() == ErrorCode.SHARE_PARTED) {
-        settled.add(ticket);
+        router.settled.add(ticket);
       }
-      sender.accept(forClient(answer));
+      if (answer instanceof Answer.Refusal refusal && refusal.code() == ErrorCode.STALE_REVISION) {
+        // This node may be the one that is behind, and must not check the share's next try so too.
+        var _ = router.tables.refresh(table).whenComplete((_, _) -> sender.accept(answer));
+      } else {
+        sender.accept(forClient(answer));
+      }
     }
   }
 

@@ -42,6 +42,7 @@ final class TableApi {
       int buckets,
       int keyFieldId,
       int schemaId,
+      int revision,
       JsonNode schema,
       JsonNode partitionSpec,
       List<Address> nodes) {}
@@ -84,6 +85,7 @@ final class TableApi {
         layout.buckets(),
         layout.keyFieldId(),
         layout.schemaId(),
+        layout.revision(),
         withFormerNames(SchemaParser.toJson(layout.schema()), target.schema().formerNames()),
         Json.read(PartitionSpecParser.toJson(layout.spec()).getBytes(UTF_8), JsonNode.class),
         someNodes());

@@ -1,6 +1,7 @@
 package dev.firth.server.api;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
 
 import dev.firth.rows.ArrowRows;
 import dev.firth.rows.BucketRows;
@@ -11,6 +12,7 @@ import dev.firth.runtime.api.ApiRequest;
 import dev.firth.runtime.api.ApiResponse;
 import dev.firth.server.auth.Caller;
 import dev.firth.server.http.Router;
+import dev.firth.server.ingest.AcrossChanges;
 import dev.firth.server.ingest.Crowds;
 import dev.firth.server.ingest.Intake;
 import dev.firth.server.ingest.PartedShares;
@@ -19,6 +21,7 @@ import dev.firth.server.ingest.Spread;
 import dev.firth.server.ingest.Target;
 import dev.firth.server.ingest.Write;
 import dev.firth.server.net.Refusals;
+import dev.firth.wire.Answer;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.Place;
@@ -28,9 +31,11 @@ import io.netty.handler.codec.http.HttpHeaders;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +43,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WriteApi implements Router.Upload {
   private static final String ID_HEADER = "idempotency-key";
+
+  private static final List<ErrorCode> MAY_BE_STALE =
+      List.of(
+          ErrorCode.INVALID, ErrorCode.CONFLICT, ErrorCode.STALE_TABLE, ErrorCode.STALE_REVISION);
 
   private final Intake intake;
   private final Crowds crowds;
@@ -141,57 +150,69 @@ public final class WriteApi implements Router.Upload {
       caller.requireWrite(table, id);
       CompletableFuture<Target> recent = intake.targets().recent(table);
       return recent.state() == CompletableFuture.State.SUCCESS
-          ? tryFirst(recent.resultNow())
-          : recent.thenComposeAsync(this::tryFirst, io);
-    }
-
-    private CompletableFuture<Receipt> tryFirst(Target recent) {
-      return send(recent)
-          .thenCompose(
-              receipt ->
-                  receipt.isRefused(ErrorCode.INVALID)
-                          || receipt.isRefused(ErrorCode.STALE_TABLE)
-                          || receipt.isRefused(ErrorCode.CONFLICT)
-                      ? tryAgain(recent, receipt)
-                      : CompletableFuture.completedFuture(receipt));
-    }
-
-    private CompletableFuture<Receipt> tryAgain(Target recent, Receipt refusal) {
-      return intake
-          .targets()
-          .fresh(table)
-          .thenComposeAsync(
-              fresh ->
-                  recent.hasSchemaOf(fresh.table())
-                      ? CompletableFuture.completedFuture(refusal)
-                      : send(fresh),
-              io);
+          ? send(recent.resultNow())
+          : recent.thenComposeAsync(this::send, io);
     }
 
     private CompletableFuture<Receipt> send(Target target) {
+      return submit(() -> convert(target), null)
+          .thenCompose(
+              receipt ->
+                  MAY_BE_STALE.stream().anyMatch(receipt::isRefused)
+                      ? intake
+                          .targets()
+                          .fresh(table)
+                          .thenComposeAsync(fresh -> tryAgain(target, fresh, receipt), io)
+                      : CompletableFuture.completedFuture(receipt));
+    }
+
+    private CompletableFuture<Receipt> tryAgain(Target tried, Target fresh, Receipt refusal) {
+      if (!tried.table().hasLayoutOf(fresh.table())) {
+        return send(fresh);
+      } else if (!refusal.isRefused(ErrorCode.INVALID)) {
+        return CompletableFuture.completedFuture(refusal);
+      }
+      FirthException misfit =
+          new FirthException(ErrorCode.INVALID, requireNonNull(refusal.error()).message());
+      return submit(() -> AcrossChanges.asRepeat(fresh, misfit, this::convert), refusal);
+    }
+
+    private Write convert(Target target) {
+      return Write.checked(target, id, parser.apply(target.schema(), body), caller);
+    }
+
+    /** {@code ifNew} stands for the answer if all the owners turn the write back. */
+    private CompletableFuture<Receipt> submit(Callable<Write> conversion, @Nullable Receipt ifNew) {
+      // The rows are converted again if they are needed, so that they do not wait for the answer.
+      Supplier<CompletableFuture<List<Share>>> again =
+          () -> intake.convert(body.length, conversion, io).thenApply(this::sharesOf);
       return intake
-          .convert(
-              body.length,
-              () -> Write.checked(target, id, parser.apply(target.schema(), body), caller),
-              io)
-          .thenCompose(this::submit)
+          .convert(body.length, conversion, io)
+          .thenCompose(
+              write -> {
+                Spread spread = Spread.of(write, body.length);
+                return PartedShares.submit(intake, write, sharesOf(write), io)
+                    .thenCompose(answers -> AcrossChanges.finish(intake, answers, again, io))
+                    .thenApply(
+                        answers ->
+                            ifNew != null && AcrossChanges.allTurnedBack(answers)
+                                ? ifNew
+                                : receipt(spread, answers));
+              })
           .exceptionally(error -> Receipt.refused(id, Refusals.of(error)));
     }
 
-    private CompletableFuture<Receipt> submit(Write write) {
-      List<Share> shares =
-          write.parts().stream()
-              .map(part -> write.share(part, Place.ALONE))
-              .map(share -> granted ? share.asGranted() : share)
-              .toList();
-      Spread spread = Spread.of(write, body.length);
-      return PartedShares.submit(intake, write, shares, io)
-          .thenApply(
-              answers -> {
-                Receipt receipt = Receipt.of(id, answers);
-                crowds.note(table, id, receipt.callsForAsking() ? spread : null, intake.nowMs());
-                return receipt;
-              });
+    private List<Share> sharesOf(Write write) {
+      return write.parts().stream()
+          .map(part -> write.share(part, Place.ALONE))
+          .map(share -> granted ? share.asGranted() : share)
+          .toList();
+    }
+
+    private Receipt receipt(Spread spread, List<Answer> answers) {
+      Receipt receipt = Receipt.of(id, answers);
+      crowds.note(table, id, receipt.callsForAsking() ? spread : null, intake.nowMs());
+      return receipt;
     }
   }
 }

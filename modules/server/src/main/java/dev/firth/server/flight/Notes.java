@@ -5,9 +5,11 @@ import dev.firth.server.ingest.Intake;
 import dev.firth.wire.Answer;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
+import dev.firth.wire.TableRef;
 import dev.firth.wire.Timeouts;
 import io.netty.util.concurrent.EventExecutor;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
@@ -31,6 +33,27 @@ final class Notes {
         throw new FirthException(ErrorCode.INVALID, "An ask needs a bucket and a first write");
       }
       return ask;
+    }
+  }
+
+  /**
+   * What a sender says with a schema: its table's UUID and, after a space, the revision for which
+   * it has converted its values. The first may be empty and the second 0.
+   */
+  record Meant(String uuid, int revision) {
+    static final Meant ANY = new Meant("", 0);
+
+    static Meant parse(ByteBuffer metadata) {
+      String[] words = StandardCharsets.UTF_8.decode(metadata).toString().split(" ", 2);
+      try {
+        return new Meant(words[0], words.length == 1 ? 0 : Integer.parseUnsignedInt(words[1]));
+      } catch (NumberFormatException e) {
+        throw new FirthException(ErrorCode.INVALID, "A schema's revision must be a number", e);
+      }
+    }
+
+    boolean is(TableRef table) {
+      return uuid.isEmpty() || uuid.equals(table.uuid().toString());
     }
   }
 

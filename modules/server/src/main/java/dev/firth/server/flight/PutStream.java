@@ -1,18 +1,18 @@
 package dev.firth.server.flight;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.rows.BucketRows;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.api.Access.Scope;
 import dev.firth.server.auth.Caller;
 import dev.firth.server.flight.FlightMessages.Data;
+import dev.firth.server.ingest.AcrossChanges;
 import dev.firth.server.ingest.Intake;
 import dev.firth.server.ingest.PartedShares;
 import dev.firth.server.ingest.Receipt;
 import dev.firth.server.ingest.Spread;
-import dev.firth.server.ingest.Target;
 import dev.firth.server.ingest.Write;
 import dev.firth.server.net.Refusals;
 import dev.firth.tables.StreamTable;
@@ -42,11 +42,6 @@ import org.jspecify.annotations.Nullable;
 final class PutStream extends ServerCall.Listener<byte[]> {
   private static final int UNSETTLED_SHARES = 65_536;
 
-  /** A stream's first misfits each check for a schema change. After that, one a second does. */
-  private static final int EAGER_RELOADS = 3;
-
-  private static final long RELOAD_SPACING_NS = 1_000_000_000;
-
   private final Intake intake;
   private final Caller caller;
   private final Executor home;
@@ -56,12 +51,10 @@ final class PutStream extends ServerCall.Listener<byte[]> {
   private final @Nullable Notes notes;
   private final StreamOrder order = new StreamOrder();
   private @Nullable TableName table;
-  private @Nullable ByteBuffer schemaMessage;
-  private @Nullable BatchReader reader;
+
+  private @Nullable Conversions conversions;
   private @Nullable Spread spread;
   private int messageBytes;
-  private int reloads;
-  private long reloadedAtNs;
 
   PutStream(
       Results results,
@@ -113,7 +106,7 @@ final class PutStream extends ServerCall.Listener<byte[]> {
       return;
     }
     Notes.Ask ask = Notes.Ask.parse(data.metadata());
-    StreamTable target = reader().target().table();
+    StreamTable target = conversions().target().table();
     int guess = ask.bucket() % target.layout().buckets();
     Spread expected = spread != null ? spread : new Spread(target.ref(), Map.of(guess, 1), 1);
     then(
@@ -126,22 +119,25 @@ final class PutStream extends ServerCall.Listener<byte[]> {
   }
 
   private void takeSchema(Data data, TableName name) {
-    if (schemaMessage != null && notes == null) {
+    if (conversions != null && notes == null) {
       throw new FirthException(
           ErrorCode.INVALID, "A stream has one schema; open another for a new one");
     }
-    schemaMessage = ByteBuffer.allocate(data.header().remaining()).put(data.header()).flip();
-    inbox.keep(schemaMessage.capacity());
-    if (reader != null) {
-      bind(reader.target());
-      return;
-    }
-    String uuid = notes == null ? "" : UTF_8.decode(data.metadata()).toString();
+    ByteBuffer message = ByteBuffer.allocate(data.header().remaining()).put(data.header()).flip();
+    inbox.keep(message.capacity());
+    Notes.Meant meant = notes == null ? Notes.Meant.ANY : Notes.Meant.parse(data.metadata());
     then(
-        intake.targets().fresh(name),
+        conversions == null ? intake.targets().fresh(name) : completedFuture(conversions.target()),
         target -> {
-          if (uuid.isEmpty() || uuid.equals(target.table().ref().uuid().toString())) {
-            bind(target);
+          if (meant.is(target.table().ref())) {
+            conversions =
+                new Conversions(
+                    new BatchReader(target, message, caller),
+                    meant.revision(),
+                    intake,
+                    inbox,
+                    home);
+            next();
           } else {
             fail(tableChanged());
           }
@@ -150,21 +146,15 @@ final class PutStream extends ServerCall.Listener<byte[]> {
   }
 
   private void takeDictionary(Data data) {
-    long held = reader().keepDictionary(data);
-    inbox.keep(requireNonNull(schemaMessage).capacity() + held);
+    conversions().keepDictionary(data);
     next();
   }
 
-  private BatchReader reader() {
-    if (reader == null) {
+  private Conversions conversions() {
+    if (conversions == null) {
       throw new FirthException(ErrorCode.INVALID, "A stream must begin with its schema");
     }
-    return reader;
-  }
-
-  private void bind(Target target) {
-    reader = new BatchReader(target, requireNonNull(schemaMessage), caller);
-    next();
+    return conversions;
   }
 
   private void takeBatch(Data data) {
@@ -180,53 +170,28 @@ final class PutStream extends ServerCall.Listener<byte[]> {
       refuse(id, e);
       return;
     }
-    convert(id, data, true);
+    convert(id, data);
   }
 
-  private void convert(String id, Data data, boolean mayReload) {
-    BatchReader current = reader();
+  private void convert(String id, Data data) {
     then(
-        intake.convert(data.body().remaining(), () -> current.read(id, data), home),
-        write -> submitInTurn(write, intake.nowMs()),
+        conversions().convert(id, data),
+        converted -> submitInTurn(converted, intake.nowMs()),
         error -> {
           FirthException refusal = Refusals.of(error);
           if (refusal.code().retry()) {
             fail(refusal);
-          } else if (mayReload && refusal.code() == ErrorCode.INVALID && takeReloadTurn()) {
-            reloadFor(id, data, refusal);
           } else {
+            // An earlier try may have been refused for now, and would block the later writes.
+            order.answered(id, List.of(), List.of(), false);
             refuse(id, refusal);
           }
         });
   }
 
-  private boolean takeReloadTurn() {
-    if (++reloads > EAGER_RELOADS && System.nanoTime() - reloadedAtNs < RELOAD_SPACING_NS) {
-      return false;
-    }
-    reloadedAtNs = System.nanoTime();
-    return true;
-  }
-
-  private void reloadFor(String id, Data data, FirthException refusal) {
-    BatchReader old = reader();
-    then(
-        intake.targets().fresh(requireNonNull(table)),
-        fresh -> {
-          if (old.target().hasSchemaOf(fresh.table())) {
-            refuse(id, refusal);
-          } else if (old.canRebindTo(fresh)) {
-            reader = new BatchReader(fresh, requireNonNull(schemaMessage), caller);
-            convert(id, data, false);
-          } else {
-            fail(tableChanged());
-          }
-        },
-        this::fail);
-  }
-
   /** Asks for what has arrived behind this write too, so that one grant serves them all. */
-  private void submitInTurn(Write write, long sinceMs) {
+  private void submitInTurn(Conversions.Converted converted, long sinceMs) {
+    Write write = converted.write();
     if (spread == null) {
       allowance.begin(requireNonNull(table), write.id());
     }
@@ -234,7 +199,7 @@ final class PutStream extends ServerCall.Listener<byte[]> {
     spread = write.parts().isEmpty() ? spread : own;
     long cost = UnaskedWindow.costOf(write.bytes(), write.parts().size());
     if (write.parts().isEmpty() || allowance.permits(cost)) {
-      submit(write, own, cost);
+      submit(write, converted.ifNew(), own, cost);
       return;
     }
     inbox.awaitRoom();
@@ -242,11 +207,15 @@ final class PutStream extends ServerCall.Listener<byte[]> {
     int writes = Math.clamp(bytes / messageBytes, 1, Integer.MAX_VALUE);
     then(
         allowance.ask(own, writes, bytes, messageBytes, intake.nowMs() - sinceMs),
-        _ -> submitInTurn(write, sinceMs),
+        _ -> submitInTurn(converted, sinceMs),
         this::fail);
   }
 
-  private void submit(Write write, Spread own, long cost) {
+  /**
+   * A write that is turned back is sent again by the sender. But one that can only be a repeat is
+   * settled here, and no later one may follow it until then.
+   */
+  private void submit(Write write, @Nullable FirthException ifNew, Spread own, long cost) {
     if (order.size() > UNSETTLED_SHARES) {
       fail(
           new FirthException(
@@ -263,21 +232,34 @@ final class PutStream extends ServerCall.Listener<byte[]> {
               write,
               granted ? shares.stream().map(Share::asGranted).toList() : shares,
               home);
+      if (ifNew != null) {
+        answers =
+            answers.thenCompose(
+                all -> AcrossChanges.finish(intake, all, () -> completedFuture(shares), home));
+      }
       List<Integer> buckets = write.parts().stream().map(BucketRows::bucket).toList();
       Results.Slot slot = results.reserve(write.bytes(), buckets.size());
       then(
           answers,
           all -> {
-            Receipt receipt = Receipt.of(id, all);
+            Receipt receipt =
+                ifNew != null && AcrossChanges.allTurnedBack(all)
+                    ? Receipt.refused(id, ifNew)
+                    : Receipt.of(id, all);
             order.answered(id, buckets, all, receipt.asksForRetry());
             allowance.answered(id, own, cost, receipt);
             slot.fill(receipt);
             if (receipt.isRefused(ErrorCode.STALE_TABLE)) {
               results.end(tableChanged());
             }
+            if (ifNew != null) {
+              next();
+            }
           },
           results::abort);
-      next();
+      if (ifNew == null) {
+        next();
+      }
     } catch (FirthException blocked) {
       refuse(id, blocked);
     }
@@ -299,7 +281,7 @@ final class PutStream extends ServerCall.Listener<byte[]> {
   }
 
   private FirthException tableChanged() {
-    return new FirthException(ErrorCode.STALE_TABLE, table + " has changed; open a new stream");
+    return Conversions.tableChanged(requireNonNull(table));
   }
 
   /** Goes on at once if the future is complete, and otherwise later, on this stream's thread. */

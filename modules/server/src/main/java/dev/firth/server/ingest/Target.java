@@ -2,13 +2,23 @@ package dev.firth.server.ingest;
 
 import dev.firth.rows.RowSchema;
 import dev.firth.tables.StreamTable;
+import java.util.stream.Stream;
 
-/** A table, and the schema that writes to it are converted to. */
-public record Target(StreamTable table, RowSchema schema) {
-  public boolean hasSchemaOf(StreamTable other) {
-    return table.ref().equals(other.ref())
-        && table.layout().schemaId() == other.layout().schemaId()
-        && table.layout().buckets() == other.layout().buckets()
-        && table.layout().spec().equals(other.layout().spec());
+/** A table, and the schema that writes to it are converted to. Safe for any thread. */
+public record Target(StreamTable table, RowSchema schema, Compiled compiled) {
+  public Target(StreamTable table, RowSchema schema) {
+    this(table, schema, new Compiled(table, schema));
+  }
+
+  public int revision() {
+    return table.layout().revision();
+  }
+
+  /**
+   * The same table with earlier schemas or specs, latest first. Between them they take the writes
+   * that it once took and no longer does.
+   */
+  public Stream<Target> earlier() {
+    return compiled.earlier().stream().map(other -> new Target(table, other, compiled));
   }
 }

@@ -1,16 +1,27 @@
 package dev.firth.server.ingest;
 
+import dev.firth.cluster.KnownTables;
 import dev.firth.cluster.Writes;
 import dev.firth.rows.RowSchema;
+import dev.firth.rows.StreamLayout;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Loop;
 import dev.firth.tables.StreamTable;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
 import dev.firth.wire.TableName;
+import dev.firth.wire.TableRef;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
-/** Finds tables by name for threads other than the loop, mostly without a trip to it. */
+/**
+ * Finds tables by name for threads other than the loop, mostly without a trip to it. It follows
+ * what the node knows, and whoever converts or checks rows asks it for each write.
+ */
 public final class Targets {
   private static final long TRUSTED_MS = 1_000;
   private static final long FORGOTTEN_MS = 60_000;
@@ -25,6 +36,7 @@ public final class Targets {
   public Targets(Loop loop, Writes writes) {
     this.loop = loop;
     this.writes = writes;
+    loop.execute(() -> writes.onChange(this::changed));
     loop.execute(this::forgetUnused);
   }
 
@@ -45,13 +57,57 @@ public final class Targets {
     return Futures.enter(loop, () -> writes.reload(name).thenApply(table -> remember(name, table)));
   }
 
+  /** The latest that this node knows of this very table, if that is at hand. */
+  public @Nullable Target latest(TableRef table) {
+    return known.get(table.name()) instanceof Known entry
+            && entry.target().table().ref().equals(table)
+        ? entry.target()
+        : null;
+  }
+
+  /**
+   * This very table, from its head if what the node knows will not do. Fails with {@link
+   * ErrorCode#STALE_TABLE} if it no longer has its name.
+   */
+  public CompletableFuture<Target> find(TableRef table, Predicate<Target> willDo) {
+    return recent(table.name())
+        .thenCompose(
+            recent ->
+                recent.table().ref().equals(table) && willDo.test(recent)
+                    ? CompletableFuture.completedFuture(recent)
+                    : fresh(table.name()))
+        .handle(
+            (target, error) -> {
+              if (error != null && !meansGone(Futures.cause(error))) {
+                throw new CompletionException(Futures.cause(error));
+              } else if (error != null || !target.table().ref().equals(table)) {
+                throw KnownTables.gone(table);
+              }
+              return target;
+            });
+  }
+
+  /** The name is free, or belongs to a table that takes no streams. */
+  private static boolean meansGone(Throwable error) {
+    return error instanceof FirthException refusal
+        && (refusal.code() == ErrorCode.NOT_FOUND || refusal.code() == ErrorCode.INVALID);
+  }
+
+  private void changed(StreamTable table) {
+    if (latest(table.ref()) != null) {
+      remember(table.ref().name(), table);
+    }
+  }
+
+  /** Heads arrive in any order. */
   private Target remember(TableName name, StreamTable table) {
-    Known old = known.get(name);
-    RowSchema schema =
-        old != null && old.target().hasSchemaOf(table)
-            ? old.target().schema()
-            : RowSchema.of(table.layout(), table.layout().schemaId());
-    Target target = new Target(table, schema);
+    StreamLayout layout = table.layout();
+    Target target =
+        latest(table.ref()) instanceof Target old
+                && old.revision() >= layout.revision()
+                && old.table().layout().buckets() >= layout.buckets()
+            ? old
+            : new Target(table, RowSchema.of(layout, layout.schemaId()));
     known.put(name, new Known(target, loop.nowMs()));
     return target;
   }

@@ -2,6 +2,7 @@ package dev.firth.server.ingest;
 
 import dev.firth.rows.BucketRows;
 import dev.firth.server.auth.Caller;
+import dev.firth.wire.Basis;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.Frames;
@@ -14,7 +15,16 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 
 /** A write that has been checked whole, and split by bucket. */
-public record Write(Target target, String id, List<BucketRows> parts, long bytes) {
+public record Write(
+    Target target, String id, List<BucketRows> parts, long bytes, Basis.Claim claim) {
+  public Write(Target target, String id, List<BucketRows> parts, long bytes) {
+    this(target, id, parts, bytes, Basis.Claim.NEW);
+  }
+
+  public Write as(Basis.Claim other) {
+    return new Write(target, id, parts, bytes, other);
+  }
+
   /** Makes the checks that converting the rows did not: their size, and whose they are. */
   public static Write checked(Target target, String id, List<BucketRows> parts, Caller caller) {
     long bytes = 0;
@@ -60,6 +70,7 @@ public record Write(Target target, String id, List<BucketRows> parts, long bytes
         part.rowCount(),
         part.bytes(),
         false,
-        wholeFrom);
+        wholeFrom,
+        new Basis(target.revision(), target.schema().specId(), claim));
   }
 }

@@ -1,21 +1,24 @@
 package dev.firth.server.stream;
 
-import dev.firth.rows.RowSchema;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.api.Access;
 import dev.firth.server.auth.Caller;
+import dev.firth.server.ingest.Target;
 import dev.firth.server.net.BodyBudget;
 import dev.firth.server.net.Refusals;
+import dev.firth.wire.Answer;
 import dev.firth.wire.Ask;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.Share;
 import dev.firth.wire.TableName;
+import dev.firth.wire.TableRef;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +29,7 @@ final class Admission {
   private static final int SHARE_OVERHEAD_BYTES = 1024;
 
   private record Held(
-      Share share, int tag, BodyBudget.Claim memory, CompletableFuture<RowSchema> schema) {}
+      Share share, int tag, BodyBudget.Claim memory, CompletableFuture<Target> target) {}
 
   private final StreamServer server;
   private final Caller caller;
@@ -46,18 +49,49 @@ final class Admission {
    */
   void admit(Share share, int tag) {
     caller.requireWrite(share.table().name(), share.id());
-    RowSchema schema = server.schemas.of(share);
-    if (schema == null || (held != null && held.containsKey(share.table().name()))) {
-      hold(share, tag);
-    } else {
-      checkAndSubmit(share, schema, tag);
+    Target target = latest(share.table());
+    if (target == null
+        || !CheckedShare.canCheck(share, target)
+        || (held != null && held.containsKey(share.table().name()))) {
+      hold(share, tag, false);
+      return;
     }
+    CheckedShare checked;
+    try {
+      checked = check(share, target);
+    } catch (FirthException misfit) {
+      if (!target.table().layout().spec().isPartitioned()) {
+        throw misfit;
+      }
+      checked = null;
+    }
+    if (checked == null || checked.ifNew() != null) {
+      // The table may have changed again, and would then take it.
+      hold(share, tag, true);
+    } else {
+      submit(checked, tag);
+    }
+  }
+
+  private @Nullable Target latest(TableRef table) {
+    Target target = server.targets.latest(table);
+    if (target != null && server.refs.find(table.uuid()) == null) {
+      server.refs.remember(table);
+    }
+    return target;
+  }
+
+  private CompletableFuture<Target> load(TableRef table, Predicate<Target> willDo) {
+    return server
+        .targets
+        .find(table, willDo)
+        .whenCompleteAsync((_, _) -> latest(table), server.thread);
   }
 
   /** Sees that the ask is answered, or throws. Asks have no order to keep. */
   void admit(Ask ask, int tag) {
     caller.require(Access.Scope.WRITE, ask.table().name());
-    int buckets = server.schemas.buckets(ask.table());
+    int buckets = latest(ask.table()) instanceof Target target ? bucketsOf(target) : 0;
     if (ask.bucket() < buckets) {
       checkAndSubmit(ask, buckets, tag);
       return;
@@ -65,29 +99,38 @@ final class Admission {
     BodyBudget.Claim memory = server.budget.open();
     memory.grow(SHARE_OVERHEAD_BYTES);
     Futures.on(
-        server
-            .schemas
-            .loadBuckets(ask)
+        load(ask.table(), found -> ask.bucket() < bucketsOf(found))
             .whenComplete((_, _) -> memory.release())
-            .thenAccept(loaded -> checkAndSubmit(ask, loaded, tag)),
+            .thenAccept(loaded -> checkAndSubmit(ask, bucketsOf(loaded), tag)),
         _ -> {},
         error -> answers.send(tag, Refusals.answer(error)));
+  }
+
+  private static int bucketsOf(Target target) {
+    return target.table().layout().buckets();
   }
 
   private void checkAndSubmit(Ask ask, int buckets, int tag) {
     if (ask.bucket() >= buckets) {
       throw new FirthException(ErrorCode.INVALID, ask.table() + " has no bucket " + ask.bucket());
     }
-    server.relay.submit(ask, forwarded, answers, tag);
+    server.relay.submit(ask, forwarded, answers, tag, null);
   }
 
-  private void checkAndSubmit(Share share, RowSchema schema, int tag) {
-    schema.check(share.rows(), share.rowCount(), server.schemas.firstBucket(share));
-    caller.requireOwnRows(schema, share.rows(), share.rowCount());
-    server.relay.submit(share, forwarded, answers, tag);
+  private CheckedShare check(Share share, Target target) {
+    return forwarded && share.basis().checked()
+        ? CheckedShare.fromPeer(share, target)
+        : CheckedShare.fromClient(share, target);
   }
 
-  private void hold(Share share, int tag) {
+  private void submit(CheckedShare checked, int tag) {
+    Share share = checked.share();
+    caller.requireOwnRows(checked.schema(), share.rows(), share.rowCount());
+    Answer ifNew = checked.ifNew() == null ? null : Refusals.answer(checked.ifNew());
+    server.relay.submit(share, forwarded, answers, tag, ifNew);
+  }
+
+  private void hold(Share share, int tag, boolean afresh) {
     BodyBudget.Claim memory = server.budget.open();
     memory.grow(SHARE_OVERHEAD_BYTES + (long) share.rows().remaining());
     if (held == null) {
@@ -95,9 +138,14 @@ final class Admission {
     }
     Share kept = share.detached();
     TableName name = share.table().name();
-    Held waiting = new Held(kept, tag, memory, server.schemas.load(kept));
+    Held waiting =
+        new Held(
+            kept,
+            tag,
+            memory,
+            load(kept.table(), found -> !afresh && CheckedShare.canCheck(kept, found)));
     held.computeIfAbsent(name, _ -> new ArrayDeque<>()).add(waiting);
-    Futures.on(waiting.schema(), _ -> release(name), _ -> release(name));
+    Futures.on(waiting.target(), _ -> release(name), _ -> release(name));
   }
 
   private void release(TableName name) {
@@ -105,11 +153,11 @@ final class Admission {
     if (held == null || queue == null) {
       return;
     }
-    while (!queue.isEmpty() && queue.element().schema().isDone()) {
+    while (!queue.isEmpty() && queue.element().target().isDone()) {
       Held next = queue.remove();
       next.memory().release();
       try {
-        checkAndSubmit(next.share(), next.schema().join(), next.tag());
+        submit(check(next.share(), next.target().join()), next.tag());
       } catch (RuntimeException e) {
         answers.send(next.tag(), Refusals.answer(e));
       }

@@ -6,6 +6,7 @@ import dev.firth.cluster.Writes;
 import dev.firth.runtime.Loop;
 import dev.firth.server.net.Refusals;
 import dev.firth.wire.Answer;
+import dev.firth.wire.ErrorCode;
 import dev.firth.wire.Frames;
 import dev.firth.wire.Request;
 import dev.firth.wire.Share;
@@ -50,6 +51,7 @@ final class Relay {
     final boolean forwarded;
     @Nullable Request request;
     @Nullable Answer answer;
+    @Nullable Answer ifNew;
 
     Trip(@Nullable Request request, boolean forwarded, Answers answers, int tag) {
       this.request = request;
@@ -60,7 +62,12 @@ final class Relay {
 
     @Override
     public void accept(Answer given) {
-      answer = given;
+      answer =
+          ifNew != null
+                  && given instanceof Answer.Refusal refusal
+                  && refusal.code() == ErrorCode.STALE_REVISION
+              ? ifNew
+              : given;
       if (outbound.isEmpty()) {
         loop.execute(Relay.this::sendAnswers);
       }
@@ -108,8 +115,12 @@ final class Relay {
     this.naps = new Naps(loop);
   }
 
-  void submit(Request request, boolean forwarded, Answers answers, int tag) {
-    inbound.add(new Trip(request, forwarded, answers, tag));
+  /** {@code ifNew} stands for the answer if the owner turns a share back. */
+  void submit(
+      Request request, boolean forwarded, Answers answers, int tag, @Nullable Answer ifNew) {
+    Trip trip = new Trip(request, forwarded, answers, tag);
+    trip.ifNew = ifNew;
+    inbound.add(trip);
     weigh(SHARE_KB);
   }
 

@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  * connections can share is kept here, and a connection keeps nothing for the tables it writes to.
  */
 final class StreamServer {
-  final Schemas schemas;
+  final Targets targets;
+  final TableRefs refs = new TableRefs();
   final Function<UUID, @Nullable TableRef> tables;
   final Relay relay;
   final Slabs slabs;
@@ -35,7 +36,7 @@ final class StreamServer {
   final Loop loop;
   final ByteBuffer scratch = ByteBuffer.allocateDirect(8 * Frames.HEAD_BYTES);
 
-  private final Executor thread;
+  final Executor thread;
   private final Set<StreamConnection> connections = new HashSet<>();
   private final Queue<Answers> unflushed = new ArrayDeque<>();
   private long reassureAtMs = Long.MIN_VALUE;
@@ -46,8 +47,8 @@ final class StreamServer {
     this.budget = budget;
     relay = new Relay(loop, writes, thread, this::flushAll, this::reassureAll);
     slabs = new Slabs(relay::release);
-    schemas = new Schemas(targets, thread);
-    tables = schemas::table;
+    this.targets = targets;
+    tables = refs::find;
   }
 
   void accept(Channel channel, Caller caller, Sender sender) {
@@ -90,6 +91,6 @@ final class StreamServer {
 
   void age(long elapsedMs) {
     List.copyOf(connections).forEach(connection -> connection.age(elapsedMs));
-    schemas.age(elapsedMs);
+    refs.age(elapsedMs);
   }
 }

@@ -63,6 +63,9 @@ abstract class StreamFixture {
     }
 
     @Override
+    public void onChange(Consumer<StreamTable> listener) {}
+
+    @Override
     public Answer ping() {
       return pingAnswer;
     }

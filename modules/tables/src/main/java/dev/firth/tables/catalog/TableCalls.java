@@ -172,7 +172,20 @@ final class TableCalls {
 
   private CompletableFuture<ApiResponse> update(TableName name, OutsideCommit commit, String json) {
     return submit(name, commit, json, commit.removesSnapshots() ? EXPIRY_TRIES : 1)
-        .thenCompose(head -> awaitDoubling(name, head).thenCompose(_ -> respond(name, head)));
+        .thenCompose(
+            head ->
+                Futures.both(
+                    awaitOwners(name, commit, head),
+                    awaitDoubling(name, head),
+                    (_, _) -> respond(name, head)));
+  }
+
+  /** A write that follows the answer must not be taken by an owner that has the old definition. */
+  private CompletableFuture<Void> awaitOwners(TableName name, OutsideCommit commit, Head head) {
+    Head.Table table = visible(name, head);
+    return commit.revises() && table.progress().buckets() > 0
+        ? context.owners().announceRevision(new TableRef(table.uuid(), name))
+        : Futures.done();
   }
 
   private CompletableFuture<Head> submit(

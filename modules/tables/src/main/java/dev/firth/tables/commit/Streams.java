@@ -19,6 +19,7 @@ import dev.firth.tables.head.StoredHead;
 import dev.firth.tables.rules.StreamRules;
 import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +39,9 @@ public final class Streams implements StreamTables {
   private final Damage damage;
   private final HeadUpgrade upgrade;
   private final Set<UUID> met = new HashSet<>();
+
+  /** For each table, the counter of the latest definition that this node has handed out. */
+  private final Map<UUID, Long> handedOut = new HashMap<>();
 
   public Streams(Context context, Commits commits, CompactionPauses pauses) {
     this.pauses = pauses;
@@ -160,11 +164,14 @@ public final class Streams implements StreamTables {
 
   /** A definition at least as new as any that this node has handed out. */
   private CompletableFuture<Optional<Definition>> definition(TableRef table) {
+    long least = handedOut.getOrDefault(table.uuid(), 0L);
     Function<StoredHead, CompletableFuture<Optional<Definition>>> of =
         stored ->
             stored
                 .head()
                 .visible(table.uuid())
+                // A committer's answer does not renew the cached head.
+                .filter(found -> found.definition() >= least)
                 .map(found -> heads.definition(table.name(), found).thenApply(Optional::of))
                 .orElseGet(() -> completedFuture(Optional.empty()));
     return of.apply(heads.cached(table.name()))
@@ -210,6 +217,7 @@ public final class Streams implements StreamTables {
 
   private CompletableFuture<StreamTable> view(TableName name, Head.Table table) {
     Progress progress = table.progress();
+    handedOut.merge(table.uuid(), table.definition(), Math::max);
     return heads
         .definition(name, table)
         .thenApply(

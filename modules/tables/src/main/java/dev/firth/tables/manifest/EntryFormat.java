@@ -18,6 +18,7 @@ import org.apache.iceberg.Metrics;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.StructLike;
+import org.apache.iceberg.types.TypeUtil;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.types.Types.NestedField;
 import org.apache.iceberg.types.Types.StructType;
@@ -90,6 +91,12 @@ public final class EntryFormat {
           }
         });
     return uris;
+  }
+
+  /** Throws if a manifest of this spec could not be written, or read back by its fields' IDs. */
+  public static void requireWritable(PartitionSpec spec) {
+    var _ = DataFiles.builder(spec);
+    var _ = TypeUtil.indexById(of(spec).schema().asStruct());
   }
 
   static RecordFormat of(PartitionSpec spec) {

@@ -43,6 +43,17 @@ public final class OutsideCommit {
         .anyMatch(UpdateRequirement.AssertTableDoesNotExist.class::isInstance);
   }
 
+  /** Whether it may raise a streaming table's revision. */
+  public boolean revises() {
+    return request.updates().stream()
+        .anyMatch(
+            update ->
+                update instanceof MetadataUpdate.AddSchema
+                    || update instanceof MetadataUpdate.SetCurrentSchema
+                    || update instanceof MetadataUpdate.AddPartitionSpec
+                    || update instanceof MetadataUpdate.SetDefaultPartitionSpec);
+  }
+
   public boolean removesSnapshots() {
     return request.updates().stream().anyMatch(MetadataUpdate.RemoveSnapshots.class::isInstance);
   }

@@ -4,6 +4,7 @@ import static dev.firth.rows.StreamLayout.BUCKETS_PROPERTY;
 import static dev.firth.rows.StreamLayout.BUCKET_COLUMN;
 import static dev.firth.rows.StreamLayout.KEY_PROPERTY;
 import static dev.firth.rows.StreamLayout.OFFSET_COLUMN;
+import static dev.firth.rows.StreamLayout.REVISION_PROPERTY;
 
 import dev.firth.rows.RowSchema;
 import dev.firth.rows.StreamLayout;
@@ -13,9 +14,11 @@ import dev.firth.wire.FirthException;
 import dev.firth.wire.Limits;
 import dev.firth.wire.TableName;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpec;
@@ -30,6 +33,9 @@ import org.apache.iceberg.types.Types.NestedField;
 /** What a table that takes streams must look like, and how it may change. */
 public final class StreamRules {
   private static final int DEFAULT_BUCKETS = 4;
+
+  /** The log and the digests of writes keep these IDs in 15 bits. */
+  private static final int LAST_ID = Short.MAX_VALUE;
 
   /** Under serializable isolation, every row that arrives during a statement would fail it. */
   private static final List<String> ISOLATION_LEVELS =
@@ -64,7 +70,13 @@ public final class StreamRules {
         table.schemaId(),
         table.spec(),
         field.fieldId(),
-        buckets(table.properties()));
+        buckets(table.properties()),
+        table.specs(),
+        revision(table.properties()));
+  }
+
+  private static int revision(Map<String, String> properties) {
+    return (int) Settings.number(properties, REVISION_PROPERTY, 1, Integer.MAX_VALUE);
   }
 
   /** Gives a table that is about to take streams its two columns and its properties. */
@@ -91,7 +103,9 @@ public final class StreamRules {
         TableMetadata.buildFrom(table)
             .setCurrentSchema(new Schema(columns, table.schema().identifierFieldIds()), lastId)
             .setProperties(properties)
+            .removeProperties(Set.of(REVISION_PROPERTY))
             .build();
+    TableRules.checkSpec(started.spec());
     checkRows(name, started);
     return started;
   }
@@ -114,16 +128,64 @@ public final class StreamRules {
           "change its number of buckets, except to double it from %d to %d"
               .formatted(buckets, 2 * buckets));
     }
-    if (!after.schemasById().keySet().containsAll(before.schemasById().keySet())
-        || !after.specsById().keySet().containsAll(before.specsById().keySet())) {
+    if (!remembers(before, after)) {
       throw refused("forget a schema or a partition spec, which logged rows may still use");
     }
     checkColumns(before, after.schema());
     checkPartitions(before, after);
+    checkKeyName(before, after, keyId);
+    if (Math.max(
+            Collections.max(after.schemasById().keySet()),
+            Collections.max(after.specsById().keySet()))
+        > LAST_ID) {
+      throw refused("have a schema or a partition spec with an ID over " + LAST_ID);
+    }
     TableMetadata evolved =
-        TableMetadata.buildFrom(after).setProperties(Map.of(KEY_PROPERTY, keyNow)).build();
+        withRevision(before, after).setProperties(Map.of(KEY_PROPERTY, keyNow)).build();
     checkRows(name, evolved);
     return evolved;
+  }
+
+  /** Whether every ID of a schema or a spec still stands for what it did. */
+  private static boolean remembers(TableMetadata before, TableMetadata after) {
+    return before.schemas().stream()
+            .allMatch(
+                was ->
+                    after.schemasById().get(was.schemaId()) instanceof Schema is
+                        && is.sameSchema(was))
+        && before.specs().stream()
+            .allMatch(
+                was ->
+                    after.spec(was.specId()) instanceof PartitionSpec is
+                        && is.fields().equals(was.fields()));
+  }
+
+  /** Only Firth sets the property, whatever the commit did to it. The first revision has none. */
+  private static TableMetadata.Builder withRevision(TableMetadata before, TableMetadata after) {
+    boolean same =
+        before.currentSchemaId() == after.currentSchemaId()
+            && before.defaultSpecId() == after.defaultSpecId()
+            && before.schemas().size() == after.schemas().size()
+            && before.specs().size() == after.specs().size();
+    int revision = revision(before.properties()) + (same ? 0 : 1);
+    TableMetadata.Builder builder = TableMetadata.buildFrom(after);
+    return revision == 1
+        ? builder.removeProperties(Set.of(REVISION_PROPERTY))
+        : builder.setProperties(Map.of(REVISION_PROPERTY, Integer.toString(revision)));
+  }
+
+  /** Writers name their columns, so a repeat would have other keys, and go to other buckets. */
+  private static void checkKeyName(TableMetadata before, TableMetadata after, int keyId) {
+    for (Schema earlier : before.schemas()) {
+      if (earlier.findField(keyId) instanceof NestedField key
+          && after.schema().asStruct().field(key.name()) instanceof NestedField bearer
+          && bearer.fieldId() != keyId
+          && !key.name().equals(before.schema().findColumnName(bearer.fieldId()))) {
+        throw refused(
+            "give another column the name '%s', which its bucket key has had"
+                .formatted(key.name()));
+      }
+    }
   }
 
   static FirthException refused(String what) {
@@ -154,6 +216,12 @@ public final class StreamRules {
         if (id <= before.lastColumnId()) {
           throw refused("give the new column '%s' the ID of an earlier one".formatted(name));
         }
+        if (parent != null
+            && old.findType(parent) instanceof Type around
+            && !around.isStructType()) {
+          throw refused(
+              "give '%s' a new ID, which would hide the values that it has".formatted(name));
+        }
         if (field.isRequired() && (parent == null || old.findField(parent) != null)) {
           throw refused("add the required column '%s', which logged rows lack".formatted(name));
         }
@@ -170,6 +238,13 @@ public final class StreamRules {
       PartitionSpec old = before.spec(spec.specId());
       for (PartitionField field : spec.fields()) {
         Type source = after.schema().findType(field.sourceId());
+        if (source == null
+            && old != null
+            && spec.specId() != after.defaultSpecId()
+            && before.schema().findType(field.sourceId()) == null) {
+          // The column was dropped before the table took streams.
+          continue;
+        }
         if (source == null) {
           throw refused("drop the column behind the partition field '%s'".formatted(field.name()));
         }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.firth.rows.StreamLayout;
 import dev.firth.tables.ImportTables;
 import dev.firth.tables.head.Keys;
+import dev.firth.tables.manifest.EntryFormat;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.TableName;
@@ -22,6 +23,7 @@ import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.exceptions.CommitFailedException;
 import org.apache.iceberg.transforms.UnknownTransform;
+import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.TypeUtil;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.types.Types.NestedField;
@@ -90,6 +92,9 @@ public final class TableRules {
       }
     }
     checkTransforms(after.spec());
+    if (before == null || before.defaultSpecId() != after.defaultSpecId()) {
+      checkSpec(after.spec());
+    }
     checkNewColumns(before, after.schema());
     Expiry.check(after.properties());
     UpkeepRules.of(after.properties(), after.schema());
@@ -118,6 +123,26 @@ public final class TableRules {
             "The partition field '%s' has the unknown transform '%s'"
                 .formatted(field.name(), field.transform()));
       }
+    }
+  }
+
+  /** Iceberg's library takes specs under which no file or manifest can be written. */
+  static void checkSpec(PartitionSpec spec) {
+    for (PartitionField field : spec.fields()) {
+      if (spec.schema().findType(field.sourceId()) instanceof Type source
+          && source.isNestedType()) {
+        throw invalid(
+            "The partition field '%s' must come from a primitive column".formatted(field.name()));
+      }
+    }
+    try {
+      EntryFormat.requireWritable(spec);
+    } catch (RuntimeException e) {
+      throw new FirthException(
+          ErrorCode.INVALID,
+          "No manifest can hold this partition spec. Its fields need IDs of their own, from 1000 up, and names that differ in Avro too: "
+              + e.getMessage(),
+          e);
     }
   }
 

@@ -1,0 +1,135 @@
+package dev.firth.server.flight;
+
+import static java.util.Objects.requireNonNullElse;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.firth.server.flight.FlightMessages.Data;
+import dev.firth.server.ingest.AcrossChanges;
+import dev.firth.server.ingest.Intake;
+import dev.firth.server.ingest.Target;
+import dev.firth.server.ingest.Write;
+import dev.firth.server.net.Refusals;
+import dev.firth.wire.Basis;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import dev.firth.wire.TableName;
+import dev.firth.wire.TableRef;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Converts one stream's batches, each for the table's revision as this node then knows it. Used on
+ * the stream's thread, for one batch at a time.
+ */
+final class Conversions {
+  /**
+   * A batch as a write.
+   *
+   * @param ifNew why the table no longer takes it. It is refused so unless it is a repeat.
+   */
+  record Converted(Write write, @Nullable FirthException ifNew) {}
+
+  private final Intake intake;
+  private final Inbox inbox;
+  private final Executor home;
+  private final int madeFor;
+  private BatchReader reader;
+
+  /** {@code madeFor} is the revision for which the sender has converted its values, or 0. */
+  Conversions(BatchReader reader, int madeFor, Intake intake, Inbox inbox, Executor home) {
+    this.reader = reader;
+    this.madeFor = madeFor;
+    this.intake = intake;
+    this.inbox = inbox;
+    this.home = home;
+  }
+
+  static FirthException tableChanged(TableName table) {
+    return new FirthException(ErrorCode.STALE_TABLE, table + " has changed; open a new stream");
+  }
+
+  Target target() {
+    return reader.target();
+  }
+
+  void keepDictionary(Data data) {
+    reader.keepDictionary(data);
+    inbox.keep(reader.keptBytes());
+  }
+
+  CompletableFuture<Converted> convert(String id, Data data) {
+    TableRef table = target().table().ref();
+    CompletableFuture<Target> latest =
+        intake.targets().latest(table) instanceof Target known && known.revision() >= madeFor
+            ? completedFuture(known)
+            : find(found -> found.revision() >= madeFor);
+    return latest.thenCompose(target -> convert(target, id, data));
+  }
+
+  private CompletableFuture<Converted> convert(Target target, String id, Data data) {
+    follow(target);
+    BatchReader current = reader;
+    return intake
+        .convert(data.body().remaining(), () -> current.read(id, data), home)
+        .thenApply(
+            write ->
+                outdated() == null
+                    ? new Converted(write, null)
+                    : new Converted(write.as(Basis.Claim.REPEAT), outdated()))
+        .exceptionallyCompose(
+            error ->
+                Refusals.of(error).code() == ErrorCode.INVALID
+                    ? find(_ -> false)
+                        .thenCompose(
+                            fresh ->
+                                fresh.revision() > target().revision()
+                                    ? convert(fresh, id, data)
+                                    : asRepeat(id, data, Refusals.of(error)))
+                    : failedFuture(error));
+  }
+
+  private CompletableFuture<Converted> asRepeat(String id, Data data, FirthException misfit) {
+    BatchReader current = reader;
+    FirthException refusal = requireNonNullElse(outdated(), misfit);
+    long bytes = data.body().remaining() + current.keptBytes();
+    return intake
+        .convert(
+            Math.clamp(bytes, 0, Integer.MAX_VALUE),
+            () ->
+                AcrossChanges.asRepeat(
+                    current.target(), refusal, earlier -> current.rebound(earlier).read(id, data)),
+            home)
+        .thenApply(write -> new Converted(write, refusal));
+  }
+
+  private @Nullable FirthException outdated() {
+    return madeFor == 0 || madeFor >= target().revision()
+        ? null
+        : new FirthException(
+            ErrorCode.CONFLICT,
+            "The rows were converted for revision %d of %s, which now has %d"
+                .formatted(madeFor, target().table().ref(), target().revision()));
+  }
+
+  private void follow(Target target) {
+    if (target.revision() <= target().revision()) {
+      return;
+    }
+    // A stream's order is kept for each bucket, so it cannot follow a doubling.
+    if (target.table().layout().buckets() != target().table().layout().buckets()) {
+      throw tableChanged(target.table().ref().name());
+    }
+    reader = reader.rebound(target);
+    inbox.keep(reader.keptBytes());
+  }
+
+  private CompletableFuture<Target> find(Predicate<Target> willDo) {
+    return intake
+        .targets()
+        .find(target().table().ref(), willDo)
+        .whenCompleteAsync((_, _) -> {}, home);
+  }
+}

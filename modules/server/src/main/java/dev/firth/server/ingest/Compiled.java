@@ -1,0 +1,93 @@
+package dev.firth.server.ingest;
+
+import dev.firth.rows.OtherSchema;
+import dev.firth.rows.RowSchema;
+import dev.firth.rows.StreamLayout;
+import dev.firth.tables.StreamTable;
+import dev.firth.wire.FirthException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.apache.iceberg.PartitionSpec;
+import org.jspecify.annotations.Nullable;
+
+/** One revision of a table, whose schemas are compiled as they are needed. Safe for any thread. */
+public final class Compiled {
+  private record Key(int schemaId, int specId) {}
+
+  private final StreamLayout layout;
+  private final int firstBuckets;
+  private final RowSchema current;
+  private final Map<Key, RowSchema> forShares = new ConcurrentHashMap<>();
+  private final Map<Integer, OtherSchema> others = new ConcurrentHashMap<>();
+  private volatile @Nullable List<RowSchema> earlier;
+
+  Compiled(StreamTable table, RowSchema current) {
+    this.layout = table.layout();
+    this.firstBuckets = table.firstBuckets();
+    this.current = current;
+  }
+
+  /**
+   * What checks a share that came encoded. Its sender may have split the write under any N that the
+   * table has had, so this goes by the first N, and the bucket's owner checks the rest.
+   */
+  public RowSchema forShares(int schemaId, int specId) {
+    return forShares.computeIfAbsent(
+        new Key(schemaId, specId),
+        _ -> RowSchema.of(layout.in(specId).withBuckets(firstBuckets), schemaId));
+  }
+
+  public OtherSchema other(int schemaId) {
+    return others.computeIfAbsent(
+        schemaId, _ -> new OtherSchema(forShares(schemaId, current.specId()), current));
+  }
+
+  /** The other specs that rows can still be written under, latest first. */
+  public List<Integer> otherSpecs() {
+    return layout.specs().values().stream()
+        .filter(spec -> spec.specId() != current.specId())
+        .filter(
+            spec ->
+                spec.fields().stream()
+                    .allMatch(field -> layout.schema().findField(field.sourceId()) != null))
+        .map(PartitionSpec::specId)
+        .sorted(Comparator.reverseOrder())
+        .toList();
+  }
+
+  List<RowSchema> earlier() {
+    List<RowSchema> found = earlier;
+    if (found == null) {
+      found = findEarlier();
+      earlier = found;
+    }
+    return found;
+  }
+
+  private List<RowSchema> findEarlier() {
+    List<RowSchema> schemas = new ArrayList<>(List.of(current));
+    for (int id : new TreeSet<>(layout.schemas().keySet()).reversed()) {
+      try {
+        RowSchema schema = RowSchema.of(layout, id);
+        new OtherSchema(schema, current).requireUsable();
+        if (schemas.stream().noneMatch(later -> OtherSchema.covers(later, schema))) {
+          schemas.add(schema);
+        }
+      } catch (FirthException _) {
+        // The table has taken no stream in this schema.
+      }
+    }
+    Stream<RowSchema> inOtherSpecs =
+        otherSpecs().stream()
+            .flatMap(
+                specId ->
+                    schemas.stream()
+                        .map(schema -> RowSchema.of(layout.in(specId), schema.schemaId())));
+    return Stream.concat(schemas.stream().skip(1), inOtherSpecs).toList();
+  }
+}

@@ -1,0 +1,83 @@
+package dev.firth.server.stream;
+
+import dev.firth.rows.OtherSchema;
+import dev.firth.rows.RowSchema;
+import dev.firth.rows.StreamLayout;
+import dev.firth.server.ingest.Target;
+import dev.firth.tables.StreamTable;
+import dev.firth.wire.Basis;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import dev.firth.wire.Share;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A share that came encoded, checked against the revision of its table that this node knows.
+ *
+ * @param ifNew why its rows no longer fit the table. It is refused so unless it is a repeat.
+ */
+record CheckedShare(Share share, RowSchema schema, @Nullable FirthException ifNew) {
+  /** Whether the table is known well enough to check the share. */
+  static boolean canCheck(Share share, Target target) {
+    StreamLayout layout = target.table().layout();
+    return share.basis().revision() <= layout.revision()
+        && layout.schemas().containsKey(share.schemaId())
+        && share.bucket() < layout.buckets();
+  }
+
+  /** For a share that a peer has checked, and that keeps the basis which that gave it. */
+  static CheckedShare fromPeer(Share share, Target target) {
+    return new CheckedShare(share, check(share, target, share.basis().specId()), null);
+  }
+
+  /** Throws if the table has never taken such rows. */
+  static CheckedShare fromClient(Share share, Target target) {
+    try {
+      return under(target.schema().specId(), share, target, null);
+    } catch (FirthException misfit) {
+      for (int specId : target.compiled().otherSpecs()) {
+        try {
+          return under(specId, share, target, misfit);
+        } catch (FirthException _) {
+          // It may fit one that is earlier still.
+        }
+      }
+      throw misfit;
+    }
+  }
+
+  private static CheckedShare under(
+      int specId, Share share, Target target, @Nullable FirthException misfit) {
+    RowSchema schema = check(share, target, specId);
+    Basis sent = share.basis();
+    FirthException ifNew = misfit;
+    if (share.schemaId() != target.schema().schemaId()) {
+      OtherSchema other = target.compiled().other(share.schemaId());
+      other.requireUsable();
+      // A sender that names a revision is turned back, and can encode its values again.
+      if (sent.revision() == 0 && ifNew == null) {
+        ifNew = other.lostValue(share.rows(), share.rowCount());
+      }
+    }
+    boolean outdated =
+        ifNew != null || (sent.revision() != 0 && sent.revision() < target.revision());
+    Basis.Claim claim =
+        outdated && sent.claim() == Basis.Claim.NEW ? Basis.Claim.REPEAT : sent.claim();
+    return new CheckedShare(share.on(new Basis(target.revision(), specId, claim)), schema, ifNew);
+  }
+
+  private static RowSchema check(Share share, Target target, int specId) {
+    StreamTable table = target.table();
+    if (share.basis().revision() > target.revision()) {
+      throw new FirthException(
+          ErrorCode.INVALID, table.ref() + " has no revision " + share.basis().revision());
+    }
+    RowSchema schema = target.compiled().forShares(share.schemaId(), specId);
+    int bucket = share.bucket();
+    schema.check(
+        share.rows(),
+        share.rowCount(),
+        bucket < table.layout().buckets() ? bucket % table.firstBuckets() : bucket);
+    return schema;
+  }
+}
