@@ -68,9 +68,9 @@ public final class OtherSchema {
     if (!widens(other, field)) {
       return false;
     }
-    for (int i = 0; i < other.children.length; i++) {
-      int place = field.kind == Kind.STRUCT ? field.indexOf(other.children[i].name) : i;
-      if (place < 0 || !covers(field.children[place], other.children[i])) {
+    for (String name : other.childNames()) {
+      int place = field.indexOf(name);
+      if (place < 0 || !covers(field.children[place], other.children[other.indexOf(name)])) {
         return false;
       }
     }

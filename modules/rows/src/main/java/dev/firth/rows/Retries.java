@@ -5,96 +5,215 @@ import dev.firth.rows.format.Field;
 import dev.firth.rows.format.Kind;
 import dev.firth.rows.format.RowBytes;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.iceberg.types.TypeUtil;
+import org.jspecify.annotations.Nullable;
 
-/** Lets a retry be compared with its first try when the table's schema has changed between them. */
+/**
+ * Lets a retry be compared with its first try when the table's schema has changed between them.
+ * Writers go by names, and a name may have passed to another column, so a retry can have more than
+ * one encoding in the first try's schema. For one thread.
+ */
 public final class Retries {
-  private final ByteBuffer in;
-  private final Bytes out = new Bytes(256);
-  private boolean widened;
+  /** Encodings past the first two are tried only so far, as they are made on the owner's loop. */
+  private static final int MOST_TRIES = 256;
 
-  private Retries(ByteBuffer in) {
-    this.in = in;
-  }
+  private static final int MOST_BYTES = 4 << 20;
 
   /**
-   * Rows in another schema.
+   * Rows in another schema. Those that it cannot hold come out as bytes that no rows of it have.
    *
    * @param widened a float stands for a double, and may have lost digits that the sender has
    */
   public record Encoded(ByteBuffer rows, boolean widened) {}
 
-  /**
-   * Rows of one schema as they would have been encoded in another. Rows that the other cannot hold
-   * come out as bytes that no rows of it have.
-   */
-  public static Encoded encodedAs(RowSchema from, RowSchema to, ByteBuffer rows, int rowCount) {
-    Retries copy = new Retries(RowBytes.littleEndian(rows));
-    int at = rows.position();
-    for (int row = 0; row < rowCount; row++) {
-      copy.value(from.row(), to.row(), at);
-      at = RowBytes.skip(from.row(), copy.in, at);
-    }
-    return new Encoded(copy.out.view(), copy.widened);
-  }
+  /** A field of the retry's schema, and one of the first try's that its values may have gone to. */
+  private static final class Pair {
+    final Field from;
+    final Field to;
+    final int place;
 
-  private void value(Field from, Field to, int at) {
-    if (from.kind == Kind.STRUCT) {
-      struct(from, to, at);
-    } else if (from.children.length > 0) {
-      container(from, to, at);
-    } else if (from.kind == to.kind) {
-      out.put(in, at, RowBytes.skip(from, in, at) - at);
-    } else if (from.kind == Kind.INT) {
-      out.putLong(in.getInt(at));
-    } else if (from.kind == Kind.LONG) {
-      long wide = in.getLong(at);
-      out.putPrefix(wide, wide == (int) wide ? Integer.BYTES : Long.BYTES);
-    } else if (from.kind == Kind.DOUBLE) {
-      out.putInt(Float.floatToRawIntBits((float) in.getDouble(at)));
-    } else {
-      out.putLong(Double.doubleToRawLongBits(in.getFloat(at)));
-      widened = true;
+    /** For each child of {@code from}, the pairs that it may be in, the likeliest first. */
+    final List<List<Pair>> children = new ArrayList<>();
+
+    Pair(Field from, Field to, int place) {
+      this.from = from;
+      this.to = to;
+      this.place = place;
     }
   }
 
-  private void struct(Field from, Field to, int at) {
-    int bitmap = out.putZeros(RowBytes.bitmapBytes(to.children.length));
-    for (int i = 0; i < to.children.length; i++) {
-      int source = from.indexOf(to.children[i].id);
-      int start = source < 0 ? -1 : RowBytes.find(from, in, at, source);
-      if (start >= 0) {
-        out.setBit(bitmap, i);
-        value(from.children[source], to.children[i], start);
-      }
-    }
+  private final ColumnNames names;
+  private final Pair row;
+
+  public Retries(StreamLayout layout, int retrySchemaId, int firstSchemaId) {
+    names = new ColumnNames(layout);
+    row =
+        pair(
+            RowSchema.of(layout, retrySchemaId).row(),
+            RowSchema.of(layout, firstSchemaId).row(),
+            0);
+  }
+
+  /** The ways in which the rows may have been encoded at first. Each is made when it is reached. */
+  public Stream<Encoded> encodings(ByteBuffer rows, int rowCount) {
+    Copy byName = new Copy(rows, Set.of());
+    Encoded likeliest = byName.encode(rowCount);
+    List<Pair> others = List.copyOf(byName.passedOver);
+    Set<Pair> byId =
+        others.stream().filter(pair -> pair.from.id == pair.to.id).collect(Collectors.toSet());
+    Stream<Set<Pair>> ones = others.stream().map(Set::of);
+    Stream<Set<Pair>> twos =
+        IntStream.range(0, others.size())
+            .boxed()
+            .flatMap(i -> others.stream().limit(i).map(other -> Set.of(other, others.get(i))));
+    return Stream.concat(
+        Stream.of(likeliest),
+        Stream.concat(Stream.of(byId), Stream.concat(ones, twos))
+            .filter(chosen -> !chosen.isEmpty())
+            .limit(Math.clamp(MOST_BYTES / Math.max(1, rows.remaining()), 1, MOST_TRIES))
+            .map(chosen -> new Copy(rows, chosen).encode(rowCount)));
+  }
+
+  private Pair pair(Field from, Field to, int place) {
+    Pair pair = new Pair(from, to, place);
     for (int i = 0; i < from.children.length; i++) {
-      if (RowBytes.bit(in, at, i) && to.indexOf(from.children[i].id) < 0) {
-        out.putInt(from.children[i].id);
+      Field child = from.children[i];
+      pair.children.add(
+          (from.kind == Kind.STRUCT ? names.placesOf(child, to) : IntStream.of(i))
+              .filter(at -> alike(child, to.children[at]))
+              .mapToObj(at -> pair(child, to.children[at], at))
+              .toList());
+    }
+    return pair;
+  }
+
+  private static boolean alike(Field one, Field other) {
+    if (one.type.isNestedType() || other.type.isNestedType()) {
+      return one.typeId == other.typeId;
+    }
+    return TypeUtil.isPromotionAllowed(one.type, other.type.asPrimitiveType())
+        || TypeUtil.isPromotionAllowed(other.type, one.type.asPrimitiveType());
+  }
+
+  /** One encoding, which takes time in proportion to the rows' bytes and columns. */
+  private final class Copy {
+    /** The pairs that some value could have been copied by, and was not. */
+    final Set<Pair> passedOver = new LinkedHashSet<>();
+
+    private final ByteBuffer in;
+    private final Set<Pair> chosen;
+    private final Bytes out = new Bytes(256);
+    private boolean widened;
+    private boolean misfit;
+
+    Copy(ByteBuffer rows, Set<Pair> chosen) {
+      this.in = RowBytes.littleEndian(rows);
+      this.chosen = chosen;
+    }
+
+    Encoded encode(int rowCount) {
+      int at = in.position();
+      for (int i = 0; i < rowCount; i++) {
+        at = struct(row, at);
+      }
+      return new Encoded(misfit ? ByteBuffer.allocate(0) : out.view(), widened && !misfit);
+    }
+
+    private @Nullable Pair choose(List<Pair> pairs) {
+      Pair taken = pairs.isEmpty() ? null : pairs.getFirst();
+      for (int i = 1; i < pairs.size(); i++) {
+        passedOver.add(pairs.get(i));
+        taken = chosen.contains(pairs.get(i)) ? pairs.get(i) : taken;
+      }
+      return taken;
+    }
+
+    private void value(Pair pair, int at) {
+      Field from = pair.from;
+      if (from.kind == Kind.STRUCT) {
+        struct(pair, at);
+      } else if (from.children.length > 0) {
+        container(pair, at);
+      } else if (from.kind == pair.to.kind) {
+        out.put(in, at, RowBytes.skip(from, in, at) - at);
+      } else if (from.kind == Kind.INT) {
+        out.putLong(in.getInt(at));
+      } else if (from.kind == Kind.LONG) {
+        long wide = in.getLong(at);
+        misfit |= wide != (int) wide;
+        out.putInt((int) wide);
+      } else if (from.kind == Kind.DOUBLE) {
+        out.putInt(Float.floatToRawIntBits((float) in.getDouble(at)));
+      } else {
+        out.putLong(Double.doubleToRawLongBits(in.getFloat(at)));
+        widened = true;
       }
     }
-  }
 
-  private void container(Field from, Field to, int at) {
-    int count = RowBytes.count(in, at);
-    out.putVarint(count);
-    int next = at + RowBytes.countBytes(count);
-    for (int child = 0; child < from.children.length; child++) {
-      next = items(from.children[child], to.children[child], next, count);
-    }
-  }
-
-  private int items(Field from, Field to, int at, int count) {
-    int next = from.required ? at : at + RowBytes.bitmapBytes(count);
-    int bitmap = out.putZeros(to.required ? 0 : RowBytes.bitmapBytes(count));
-    for (int i = 0; i < count; i++) {
-      if (from.required || RowBytes.bit(in, at, i)) {
-        if (!to.required) {
-          out.setBit(bitmap, i);
+    /** Returns the end of the struct. */
+    private int struct(Pair pair, int at) {
+      Field[] fields = pair.from.children;
+      @Nullable Pair[] sources = new Pair[pair.to.children.length];
+      int[] starts = new int[sources.length];
+      int next = at + RowBytes.bitmapBytes(fields.length);
+      for (int i = 0; i < fields.length; i++) {
+        if (RowBytes.bit(in, at, i)) {
+          if (choose(pair.children.get(i)) instanceof Pair child && sources[child.place] == null) {
+            sources[child.place] = child;
+            starts[child.place] = next;
+          } else {
+            misfit = true;
+          }
+          next = RowBytes.skip(fields[i], in, next);
         }
-        value(from, to, next);
-        next = RowBytes.skip(from, in, next);
+      }
+      int bitmap = out.putZeros(RowBytes.bitmapBytes(sources.length));
+      for (int place = 0; place < sources.length; place++) {
+        if (sources[place] instanceof Pair child) {
+          out.setBit(bitmap, place);
+          value(child, starts[place]);
+        }
+      }
+      return next;
+    }
+
+    private void container(Pair pair, int at) {
+      int count = RowBytes.count(in, at);
+      out.putVarint(count);
+      int next = at + RowBytes.countBytes(count);
+      for (List<Pair> items : pair.children) {
+        if (items.isEmpty()) {
+          misfit = true;
+          return;
+        }
+        next = items(items.getFirst(), next, count);
       }
     }
-    return next;
+
+    private int items(Pair pair, int at, int count) {
+      Field from = pair.from;
+      boolean required = pair.to.required;
+      int next = from.required ? at : at + RowBytes.bitmapBytes(count);
+      int bitmap = out.putZeros(required ? 0 : RowBytes.bitmapBytes(count));
+      for (int i = 0; i < count; i++) {
+        if (from.required || RowBytes.bit(in, at, i)) {
+          if (!required) {
+            out.setBit(bitmap, i);
+          }
+          value(pair, next);
+          next = RowBytes.skip(from, in, next);
+        } else {
+          misfit |= required;
+        }
+      }
+      return next;
+    }
   }
 }

@@ -56,8 +56,10 @@ class RetriesTest {
 
   private static ByteBuffer converted(String json, int from, int to) {
     BucketRows rows = parsed(json, from);
-    return Retries.encodedAs(
-            RowSchema.of(LAYOUT, from), RowSchema.of(LAYOUT, to), rows.bytes(), rows.rowCount())
+    return new Retries(LAYOUT, from, to)
+        .encodings(rows.bytes(), rows.rowCount())
+        .findFirst()
+        .orElseThrow()
         .rows();
   }
 

@@ -218,7 +218,7 @@ public final class OwnedBucket {
   }
 
   private Answer repeat(Share share, Sighting first) {
-    Repeats.Verdict verdict = Repeats.compare(table.known().current().layout(), share, first);
+    Repeats.Verdict verdict = table.repeats.compare(table.known().current().layout(), share, first);
     if (verdict != Repeats.Verdict.RETRY) {
       return Repeats.refusal(verdict, share.id(), this);
     }

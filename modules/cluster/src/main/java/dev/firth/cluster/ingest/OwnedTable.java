@@ -36,6 +36,7 @@ public final class OwnedTable {
   private long[] spentEpochs;
 
   final Grants grants;
+  final Repeats repeats = new Repeats();
 
   private CompletableFuture<Void> reloading = Futures.done();
   private boolean closed;

@@ -11,14 +11,17 @@ import dev.firth.wire.ErrorCode;
 import dev.firth.wire.Share;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Tells a retry from other rows under the same ID. Equal rows in one schema have equal bytes,
  * whatever format they were sent in, so a retry is encoded in its first try's schema and compared
  * with that one's checksum. What cannot be compared is refused, unless its ID was stored without a
- * checksum.
+ * checksum. Each table has its own.
  */
 final class Repeats {
   /** What a comparison shows. An ID may have several digests, and then the earliest here holds. */
@@ -35,7 +38,12 @@ final class Repeats {
     OTHER_ROWS
   }
 
-  private Repeats() {}
+  /** So many pairs of schemas stay compiled. Repeats come in runs, from few of them. */
+  private static final int KEPT_PAIRS = 32;
+
+  private record Schemas(int revision, int retry, int first) {}
+
+  private final SequencedMap<Schemas, Retries> compiled = new LinkedHashMap<>();
 
   /** Whether the first try may be in a schema that is newer than this layout. */
   static boolean needsNewer(StreamLayout layout, Sighting first) {
@@ -60,7 +68,7 @@ final class Repeats {
                             .allIn(share.rows(), share.rowCount(), share.bucket() % n));
   }
 
-  static Verdict compare(StreamLayout layout, Share share, Sighting first) {
+  Verdict compare(StreamLayout layout, Share share, Sighting first) {
     if (first instanceof Sighting.Recent recent && recent.rowCount() != share.rowCount()) {
       return Verdict.OTHER_ROWS;
     }
@@ -70,28 +78,40 @@ final class Repeats {
         .orElse(Verdict.RETRY);
   }
 
-  private static Verdict compare(StreamLayout layout, Share share, Digest first) {
+  private Verdict compare(StreamLayout layout, Share share, Digest first) {
     if (first.buckets() != 0 && share.wholeFrom() > first.buckets()) {
       return Verdict.PARTED;
     }
-    Retries.Encoded encoded = new Retries.Encoded(share.rows(), false);
+    Stream<Retries.Encoded> encodings = Stream.of(new Retries.Encoded(share.rows(), false));
     if (share.schemaId() != first.schemaId()) {
       if (!layout.schemas().keySet().containsAll(Set.of(share.schemaId(), first.schemaId()))) {
         return Verdict.OLDER_SCHEMA;
       }
-      encoded =
-          Retries.encodedAs(
-              RowSchema.of(layout, share.schemaId()),
-              RowSchema.of(layout, first.schemaId()),
-              share.rows(),
-              share.rowCount());
+      encodings =
+          retries(layout, share.schemaId(), first.schemaId())
+              .encodings(share.rows(), share.rowCount());
     }
-    if (Entry.digestOf(encoded.rows()) == first.crc()) {
+    boolean[] widened = {false};
+    if (encodings.anyMatch(
+        encoded -> {
+          widened[0] |= encoded.widened();
+          return encoded.rows().hasRemaining() && Entry.digestOf(encoded.rows()) == first.crc();
+        })) {
       return Verdict.RETRY;
     } else if (first.buckets() != 0 && share.wholeFrom() == 0) {
       return Verdict.PERHAPS_PARTED;
     }
-    return encoded.widened() ? Verdict.OLDER_SCHEMA : Verdict.OTHER_ROWS;
+    return widened[0] ? Verdict.OLDER_SCHEMA : Verdict.OTHER_ROWS;
+  }
+
+  private Retries retries(StreamLayout layout, int retry, int first) {
+    Retries found =
+        compiled.computeIfAbsent(
+            new Schemas(layout.revision(), retry, first), _ -> new Retries(layout, retry, first));
+    if (compiled.size() > KEPT_PAIRS) {
+      compiled.pollFirstEntry();
+    }
+    return found;
   }
 
   /** The refusal for any verdict but a retry. None of them changes the table. */

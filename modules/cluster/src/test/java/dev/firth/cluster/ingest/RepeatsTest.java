@@ -97,7 +97,7 @@ class RepeatsTest {
     Sighting inherited = new Sighting.Old(List.of(new Digest(0, Entry.digestOf(first.rows()), 3)));
 
     assertThat(isRetry(split(rows(1, 7), 1, 6).getFirst(), inherited)).isTrue();
-    var verdict = Repeats.compare(layout(6), split(rows(1, 8), 1, 6).getFirst(), inherited);
+    var verdict = new Repeats().compare(layout(6), split(rows(1, 8), 1, 6).getFirst(), inherited);
     assertThat(Repeats.refusal(verdict, "id", "a bucket").code()).isEqualTo(ErrorCode.CONFLICT);
   }
 
@@ -107,7 +107,7 @@ class RepeatsTest {
     Sighting first = stored(split(row.formatted(0.5), 1, 1).getFirst());
 
     assertThat(isRetry(split(row.formatted(0.5), 0, 1).getFirst(), first)).isTrue();
-    assertThat(Repeats.compare(layout(1), split(row.formatted(0.7), 0, 1).getFirst(), first))
+    assertThat(new Repeats().compare(layout(1), split(row.formatted(0.7), 0, 1).getFirst(), first))
         .isEqualTo(Repeats.Verdict.OLDER_SCHEMA);
   }
 
@@ -133,6 +133,6 @@ class RepeatsTest {
   }
 
   private static boolean isRetry(Share share, Sighting first) {
-    return Repeats.compare(layout(1), share, first) == Repeats.Verdict.RETRY;
+    return new Repeats().compare(layout(1), share, first) == Repeats.Verdict.RETRY;
   }
 }

@@ -3,12 +3,14 @@ package dev.firth.rows.format;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.UUID;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.types.Type;
@@ -19,6 +21,9 @@ import org.apache.iceberg.types.Types.NestedField;
 public final class Field {
   /** Bounds recursion, and keeps Parquet's levels within a byte. */
   private static final int MAX_DEPTH = 50;
+
+  /** The {@link #id} of a row. */
+  public static final int ROW_ID = -1;
 
   public final int id;
   public final String name;
@@ -120,12 +125,17 @@ public final class Field {
   public static Field row(
       List<NestedField> columns, PartitionSpec spec, Collection<Schema> history) {
     return new Field(
-        NestedField.required(-1, "table", Types.StructType.of(columns)), "", spec, history, 0);
+        NestedField.required(ROW_ID, "table", Types.StructType.of(columns)), "", spec, history, 0);
   }
 
   /** The position of the child with this name, or -1. */
   public int indexOf(String childName) {
     return childIndexes.getOrDefault(childName, -1);
+  }
+
+  /** The names that find a child, former ones too. */
+  public Set<String> childNames() {
+    return Collections.unmodifiableSet(childIndexes.keySet());
   }
 
   /** Adds the former names that find each renamed field below this one, by its ID. */
