@@ -68,18 +68,9 @@ final class Listing {
   }
 
   private CompletableFuture<Optional<ObjectNode>> entry(Plan plan) {
-    return glance(plan).thenCompose(found -> found.map(this::describe).orElseGet(Listing::none));
-  }
-
-  /** Most imports are settled, and their outcomes are remembered, so no head need be read. */
-  private CompletableFuture<Optional<Standing>> glance(Plan plan) {
-    return records
-        .outcome(plan)
-        .thenCompose(
-            outcome ->
-                outcome.isPresent()
-                    ? completedFuture(Optional.of(new Standing(plan, outcome.get().mark(), null)))
-                    : lifecycle.find(plan));
+    return lifecycle
+        .find(plan)
+        .thenCompose(found -> found.map(this::describe).orElseGet(Listing::none));
   }
 
   private CompletableFuture<Optional<ObjectNode>> describe(Standing now) {

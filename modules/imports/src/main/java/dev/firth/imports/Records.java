@@ -21,6 +21,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The objects under {@code imports/}. Plans, part records and outcomes are created once and never
@@ -125,6 +126,7 @@ final class Records {
         .thenApply(_ -> new Progress(plan, parts));
   }
 
+  /** It counts only if a head without the import's mark has been read first. */
   CompletableFuture<Optional<Outcome>> outcome(Plan plan) {
     return read(OUTCOMES + plan.id(), Outcome.class, storage::find);
   }
@@ -133,8 +135,25 @@ final class Records {
     return DamagedException.missing(OUTCOMES + plan.id());
   }
 
+  /**
+   * Answers with the outcome that was first, unless that has another mark. Then it was left from a
+   * time that a restored backup has undone, and the head's mark replaces it: by its word, the
+   * collector would delete the files of an import that has committed.
+   */
   CompletableFuture<Outcome> createOutcome(Plan plan, Outcome outcome) {
-    return create(OUTCOMES + plan.id(), outcome, Outcome.class);
+    return putOutcome(OUTCOMES + plan.id(), null, outcome);
+  }
+
+  private CompletableFuture<Outcome> putOutcome(
+      String key, @Nullable String etag, Outcome outcome) {
+    return storage
+        .swap(key, etag, Json.write(outcome))
+        .thenApply(swap -> swap.current().orElseThrow(() -> DamagedException.missing(key)))
+        .thenCompose(
+            found ->
+                Versioned.parse(found, Outcome.class).mark().equals(outcome.mark())
+                    ? completedFuture(remember(key, found, Outcome.class))
+                    : putOutcome(key, found.etag(), outcome));
   }
 
   /** Tells the collector that the import has, or is about to have, files to look at. */

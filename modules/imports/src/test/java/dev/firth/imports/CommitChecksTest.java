@@ -177,6 +177,26 @@ class CommitChecksTest {
   }
 
   @Test
+  void anOutcomeThatARestoredHeadHasUndoneDeletesNothing() {
+    node.ask("PUT night", PLAN);
+    String file = work("night", 1);
+    String head = "catalog/tables/fleet/history";
+    byte[] backup = store.get(head).join().orElseThrow().bytes();
+    node.ask("POST night/abort");
+    loop.advance(5_000);
+    node.stop();
+    store.put(head, Unpooled.wrappedBuffer(backup)).join();
+
+    TestNode restarted = new TestNode(loop, store);
+    assertThat(restarted.ask("GET").findValuesAsText("state")).containsExactly("open");
+    restarted.ask("POST night/commit");
+    loop.advance(3 * TestNode.GRACE_MS);
+
+    assertThat(store.get(file).join()).isPresent();
+    assertThat(restarted.ask("GET night").path("state").asText()).isEqualTo("committed");
+  }
+
+  @Test
   void aPlanIsNotAnsweredWithSuccessOnceItsTableIsDropped() {
     node.ask("PUT night", PLAN);
     work("night", 1);

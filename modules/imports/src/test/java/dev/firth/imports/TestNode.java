@@ -44,6 +44,10 @@ final class TestNode implements Peers, Owners {
     imports.start();
   }
 
+  void stop() {
+    imports.stop();
+  }
+
   /** Starts a call such as {@code POST night/commit}. */
   CompletableFuture<JsonNode> start(String call, Object body) {
     return request(imports.api(), call, body);
