@@ -105,7 +105,14 @@ def write(batches: Iterator[pa.RecordBatch], uri: str, store: dict[str, str]) ->
     if first is None:
         return []
     s3 = S3FileSystem(region=store["s3.region"], endpoint_override=store.get("s3.endpoint"))
-    options = {"filesystem": s3, "compression": "zstd", "store_schema": False}
+    # pyarrow leaves NaN out of the bounds of floats, and PyIceberg would then not find it.
+    bounded = [field.name for field in first.schema if not pa.types.is_floating(field.type)]
+    options = {
+        "filesystem": s3,
+        "compression": "zstd",
+        "store_schema": False,
+        "write_statistics": bounded,
+    }
     with pq.ParquetWriter(uri.removeprefix("s3://"), first.schema, **options) as file:
         group, size = [], 0
         for batch in chain([first], batches):

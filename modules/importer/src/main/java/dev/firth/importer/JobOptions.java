@@ -5,6 +5,12 @@ import dev.firth.importer.text.ReadOptions;
 import dev.firth.runtime.Json;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
+import java.util.List;
+import java.util.Optional;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.SchemaParser;
+import org.apache.iceberg.types.Types.NestedField;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a plan tells its workers.
@@ -14,9 +20,16 @@ import dev.firth.wire.FirthException;
  * @param split whether a file may be read in pieces
  * @param settings a digest of the rest of the job, to tell a resumption from another job
  * @param bytes the size of all the inputs
+ * @param columns the field IDs that the cells of a row without a header stand for. Null if files
+ *     have headers, or the table is new and so cannot change.
  */
 record JobOptions(
-    int importerFormat, ReadOptions read, boolean split, String settings, long bytes) {
+    int importerFormat,
+    ReadOptions read,
+    boolean split,
+    String settings,
+    long bytes,
+    @Nullable List<Integer> columns) {
   static final int FORMAT = 1;
 
   static JobOptions of(ImportStatus status) {
@@ -26,5 +39,27 @@ record JobOptions(
           "Import " + status.id() + " was not planned by this version of 'firth import'");
     }
     return Json.MAPPER.convertValue(status.options(), JobOptions.class);
+  }
+
+  static @Nullable List<Integer> columnsToPin(ReadOptions read, Optional<Schema> table) {
+    return table
+        .filter(_ -> read.noHeader())
+        .map(schema -> schema.columns().stream().map(NestedField::fieldId).toList())
+        .orElse(null);
+  }
+
+  /** The table's columns in the order of the plan, however they have been moved since. */
+  Schema schemaOf(ImportStatus status) {
+    Schema now = SchemaParser.fromJson(status.schema());
+    if (columns == null) {
+      return now;
+    }
+    if (!columns.stream().allMatch(id -> now.asStruct().field(id) != null)) {
+      throw new FirthException(
+          ErrorCode.CONFLICT,
+          "Table %s has lost a column since import %s was planned, and its files have no header. Abort it"
+              .formatted(status.table(), status.id()));
+    }
+    return new Schema(columns.stream().map(now.asStruct()::field).toList());
   }
 }

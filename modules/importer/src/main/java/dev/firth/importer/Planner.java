@@ -92,7 +92,14 @@ public final class Planner {
     ImportPlan target = target(job, existing, files, count);
     boolean inferred = job.schema() == null && existing.isEmpty();
     ReadOptions read = inferred ? job.read().forInferredColumns() : job.read();
-    JobOptions options = new JobOptions(JobOptions.FORMAT, read, job.split(), settings(job), bytes);
+    JobOptions options =
+        new JobOptions(
+            JobOptions.FORMAT,
+            read,
+            job.split(),
+            settings(job),
+            bytes,
+            JobOptions.columnsToPin(read, existing));
     List<JsonNode> parts =
         Parts.split(files, count, job.split()).stream()
             .map(Json.MAPPER::<JsonNode>valueToTree)

@@ -21,7 +21,6 @@ import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.PartitionSpecParser;
-import org.apache.iceberg.SchemaParser;
 
 /** Does missing parts of an import that {@link Planner} planned. Any number may run, anywhere. */
 public final class Worker {
@@ -61,8 +60,7 @@ public final class Worker {
     }
     JobOptions options = JobOptions.of(status);
     PartitionSpec spec =
-        PartitionSpecParser.fromJson(
-            SchemaParser.fromJson(status.schema()), status.partitionSpec());
+        PartitionSpecParser.fromJson(options.schemaOf(status), status.partitionSpec());
     Readers readers = new Readers(new Inputs(stores), options.read(), notes);
     new Scheduler(
             new Scheduler.Settings(partsAtOnce, STRAGGLER_PATIENCE, progress, notes),

@@ -15,7 +15,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
 import java.util.function.Consumer;
-import java.util.zip.GZIPInputStream;
 import java.util.zip.ZipException;
 import org.apache.iceberg.types.Type;
 
@@ -28,7 +27,6 @@ import org.apache.iceberg.types.Type;
  */
 public final class TextFile {
   private static final int WINDOW_BYTES = 256 << 10;
-  private static final int ZIPPED_BYTES = 64 << 10;
   private static final int CANDIDATES = 500;
   private static final byte[] GZIP_MAGIC = {0x1f, (byte) 0x8b};
 
@@ -157,9 +155,7 @@ public final class TextFile {
 
   /** Each call to zlib starts and ends slowly, and saves its window, so it is asked for much. */
   private InputStream content(InputStream stored) throws IOException {
-    return zipped
-        ? new BufferedInputStream(new GZIPInputStream(stored, ZIPPED_BYTES), WINDOW_BYTES)
-        : stored;
+    return zipped ? new BufferedInputStream(new GzipMembers(stored), WINDOW_BYTES) : stored;
   }
 
   private final class Records implements Dialect.Body, Closeable {
