@@ -71,7 +71,10 @@ class Client:
     def drop_table(self, name: str) -> None:
         """Drops a table and its rows."""
         levels, table = _split(name)
-        self._cluster.call("DELETE", f"{_tables_path(levels)}/{segment(table)}?purgeRequested=true")
+        path = f"{_tables_path(levels)}/{segment(table)}"
+        # A try that was given up may still arrive, when another table has the name.
+        uuid = self._cluster.call("GET", f"{path}?only=uuid")["metadata"]["table-uuid"]
+        self._cluster.call("DELETE", f"{path}?purgeRequested=true&tableUuid={uuid}")
 
     def writer(
         self, table: str, *, name: str = "python", max_in_flight_bytes: int = 64 << 20

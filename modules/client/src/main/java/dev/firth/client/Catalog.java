@@ -63,7 +63,9 @@ public final class Catalog {
   /** Drops a table and its rows. */
   public void dropTable(String name) {
     TableName table = TableName.parse(name);
-    api.call("DELETE", pathOf(table) + "?purgeRequested=true", null);
+    // A try that was given up may still arrive, when another table has the name.
+    String uuid = api.get(pathOf(table) + "?only=uuid").at("/metadata/table-uuid").asText();
+    api.call("DELETE", pathOf(table) + "?purgeRequested=true&tableUuid=" + uuid, null);
     tables.forget(table);
   }
 

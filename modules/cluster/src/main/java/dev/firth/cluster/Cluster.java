@@ -291,6 +291,17 @@ public final class Cluster implements Writes, Owners {
   }
 
   @Override
+  public CompletableFuture<Boolean> stoppedByDamage(
+      TableRef table, int buckets, @Nullable Peer committer) {
+    return current.closer.stoppedByDamage(table, buckets, committer);
+  }
+
+  @Override
+  public long awakeMs() {
+    return world.loop().nowMs() - stalls.wokeMs();
+  }
+
+  @Override
   public boolean tends(String name) {
     return current.serving() && tender(name).filter(self()::equals).isPresent();
   }

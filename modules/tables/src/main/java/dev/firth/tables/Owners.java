@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** What tables need to know of bucket ownership. Used on the loop. */
 public interface Owners {
@@ -59,6 +60,20 @@ public interface Owners {
    */
   default CompletableFuture<Void> announceRevision(TableRef table) {
     return CompletableFuture.completedFuture(null);
+  }
+
+  /**
+   * Whether the committer, an owner or an heir knows of damage that keeps a table's rows from being
+   * committed.
+   */
+  default CompletableFuture<Boolean> stoppedByDamage(
+      TableRef table, int buckets, @Nullable Peer committer) {
+    return CompletableFuture.completedFuture(false);
+  }
+
+  /** For how long this process has run since it was last paused. */
+  default long awakeMs() {
+    return Long.MAX_VALUE;
   }
 
   /** Whether it falls to this node to look after something. Two nodes may briefly both think so. */

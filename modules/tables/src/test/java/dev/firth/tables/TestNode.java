@@ -173,6 +173,18 @@ final class TestNode implements Peers, Owners {
   }
 
   @Override
+  public CompletableFuture<Void> finishDoubling(TableRef table) {
+    return tables
+        .streams()
+        .load(table)
+        .thenCompose(
+            found ->
+                Futures.each(
+                    found.stream().toList(),
+                    open -> tables.streams().finishDoubling(table, 2 * open.layout().buckets())));
+  }
+
+  @Override
   public boolean tends(String name) {
     return index == 0;
   }

@@ -28,7 +28,7 @@ import java.util.UUID;
  */
 public record Segment(boolean seal, List<Part> parts) {
   public static final String PREFIX = "logs/";
-  static final int HEADER_BYTES = 24;
+  public static final int HEADER_BYTES = 24;
 
   private static final int MAGIC = 0x46544c47;
   private static final short FORMAT = 1;
@@ -39,7 +39,7 @@ public record Segment(boolean seal, List<Part> parts) {
   private static final int CHECKSUM_AT = 20;
   private static final int PART_FIXED_BYTES = 34;
 
-  static String prefix(String incarnation) {
+  public static String prefix(String incarnation) {
     return PREFIX + incarnation + "/";
   }
 

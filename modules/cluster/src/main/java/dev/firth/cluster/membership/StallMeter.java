@@ -83,7 +83,7 @@ public final class StallMeter {
   }
 
   /** When the last stall ended that was long enough to get the node frozen. */
-  long wokeMs() {
+  public long wokeMs() {
     note();
     return wokeMs;
   }

@@ -7,17 +7,28 @@ import dev.firth.cluster.KnownTable;
 import dev.firth.cluster.KnownTables;
 import dev.firth.cluster.Member;
 import dev.firth.cluster.ingest.Ingest;
+import dev.firth.cluster.log.Segment;
+import dev.firth.cluster.membership.Health;
+import dev.firth.cluster.membership.NodeRecord;
+import dev.firth.cluster.membership.Timing;
 import dev.firth.cluster.ownership.BucketRecords.Read;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
+import dev.firth.tables.Peer;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
+import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Closes the buckets of a dropped table, so that no node that still knows the old table can
@@ -25,30 +36,89 @@ import java.util.stream.IntStream;
  */
 public final class Closer {
   private static final String STOP = "stop-table";
-  private static final long CALL_TIMEOUT_MS = 1_500;
+  private static final String DAMAGED = "table-damaged";
+
+  /** An owner answers when its log is durable, and gives way if that takes longer than this. */
+  private static final long CALL_TIMEOUT_MS = 3_000;
 
   record Stop(String incarnation, TableRef table) {}
+
+  record Inquiry(TableName table, List<String> owners) {}
 
   private final Context context;
   private final KnownTables tables;
   private final Ingest ingest;
   private final Directory directory;
+  private final Health health;
 
-  public Closer(Context context, KnownTables tables, Ingest ingest, Directory directory) {
+  public Closer(
+      Context context, KnownTables tables, Ingest ingest, Directory directory, Health health) {
+    this.health = health;
     this.context = context;
     this.tables = tables;
     this.ingest = ingest;
     this.directory = directory;
     context.peers().serve(STOP, request -> stopAsked(Json.read(request, Stop.class)));
+    context
+        .peers()
+        .serve(
+            DAMAGED,
+            request -> completedFuture(Json.write(knowsDamage(Json.read(request, Inquiry.class)))));
   }
 
   /** See {@link Owners#close}. */
   public CompletableFuture<Void> close(TableRef table, int buckets) {
-    stop(table);
     Map<Member, CompletableFuture<Void>> stopped = new HashMap<>();
+    stopped.put(context.self(), stop(table));
     return Futures.each(
         IntStream.range(0, buckets).boxed().toList(),
         bucket -> directory.records().find(table, bucket).thenCompose(r -> close(r, stopped)));
+  }
+
+  /** See {@link Owners#stoppedByDamage}. */
+  public CompletableFuture<Boolean> stoppedByDamage(
+      TableRef table, int buckets, @Nullable Peer committer) {
+    return Futures.map(
+            IntStream.range(0, buckets).boxed().toList(), bucket -> directory.peek(table, bucket))
+        .thenCompose(
+            reads -> {
+              List<Member> owners =
+                  reads.stream()
+                      .flatMap(read -> Stream.ofNullable(read.record().owner()))
+                      .distinct()
+                      .toList();
+              Inquiry inquiry = new Inquiry(table.name(), owners.stream().map(Member::id).toList());
+              Set<String> urls = new TreeSet<>();
+              Stream.ofNullable(committer).map(Peer::url).forEach(urls::add);
+              for (Member owner : owners) {
+                urls.add(owner.url());
+                health.heirs(owner).forEach(heir -> urls.add(heir.url()));
+              }
+              urls.remove(context.self().url());
+              return Futures.map(urls, url -> ask(url, inquiry))
+                  .thenApply(answers -> answers.contains(true) || knowsDamage(inquiry));
+            });
+  }
+
+  private CompletableFuture<Boolean> ask(String url, Inquiry inquiry) {
+    return context
+        .peers()
+        .call(url, DAMAGED, Json.write(inquiry), 2 * Timing.ROUND_MS)
+        .handle((answer, error) -> error == null && Json.read(answer, Boolean.class));
+  }
+
+  /** Damage to a dead owner's holdings or log may belong to no one table. */
+  private boolean knowsDamage(Inquiry inquiry) {
+    return context.storage().damage().findings().stream()
+        .anyMatch(
+            found ->
+                found.table() == null
+                    ? inquiry.owners().stream()
+                        .anyMatch(
+                            id ->
+                                found.key().startsWith(Holdings.prefix(id))
+                                    || found.key().startsWith(Segment.prefix(id)))
+                    : inquiry.table().equals(found.table()));
   }
 
   private CompletableFuture<Void> close(Read read, Map<Member, CompletableFuture<Void>> stopped) {
@@ -57,7 +127,7 @@ public final class Closer {
     }
     Member owner = read.record().owner();
     CompletableFuture<Void> ownerStopped =
-        owner == null || context.isSelf(owner)
+        owner == null
             ? Futures.done()
             : stopped.computeIfAbsent(owner, _ -> askToStop(owner, read.table()));
     return ownerStopped
@@ -65,13 +135,13 @@ public final class Closer {
         .thenCompose(next -> close(next, stopped));
   }
 
-  /** An owner that cannot say that it has stopped must be waited for, until it is retired. */
+  /** An owner that cannot say that it has stopped must be waited for, until its log is sealed. */
   private CompletableFuture<Void> askToStop(Member owner, TableRef table) {
     return context
         .peers()
         .call(owner.url(), STOP, Json.write(new Stop(owner.id(), table)), CALL_TIMEOUT_MS)
         .thenApply(_ -> true)
-        .exceptionallyCompose(_ -> directory.retired(owner))
+        .exceptionallyCompose(_ -> fenced(owner))
         .thenAccept(
             stopped -> {
               if (!stopped) {
@@ -83,18 +153,38 @@ public final class Closer {
             });
   }
 
+  /** Damage may keep an owner from ever being retired, and the seal is what stops its answers. */
+  private CompletableFuture<Boolean> fenced(Member owner) {
+    return NodeRecord.read(context.storage(), owner.id())
+        .thenCompose(
+            found ->
+                switch (found.value().state()) {
+                  case LIVE -> completedFuture(false);
+                  case FROZEN ->
+                      context
+                          .storage()
+                          .list(Segment.prefix(owner.id()))
+                          .thenApply(
+                              log ->
+                                  log.stream()
+                                      .anyMatch(slot -> slot.size() == Segment.HEADER_BYTES));
+                  case RETIRED -> completedFuture(true);
+                });
+  }
+
   private CompletableFuture<byte[]> stopAsked(Stop stop) {
     if (!stop.incarnation().equals(context.self().id())) {
       throw new FirthException(ErrorCode.NOT_OWNER, "This is another incarnation");
     }
-    stop(stop.table());
-    return completedFuture(new byte[0]);
+    return stop(stop.table()).thenApply(_ -> new byte[0]);
   }
 
-  private void stop(TableRef table) {
+  /** Completes when the answers that wait in the log have left, or have been refused. */
+  private CompletableFuture<Void> stop(TableRef table) {
     ingest.drop(table);
     if (tables.cached(table) instanceof KnownTable known) {
       known.learn(Optional.empty());
     }
+    return ingest.log().durable().exceptionally(_ -> null);
   }
 }

@@ -28,7 +28,8 @@ import org.slf4j.LoggerFactory;
  * Doubles a table's buckets once its head says to. Each bucket is closed by its owner as in a
  * planned move, its upper half gets a copy of its record, and then one swap of the head ends the
  * doubling. Each step is one conditional put that any node may repeat, so whoever meets a doubling
- * sees it through, and none depends on the node that began it.
+ * sees it through, and none depends on the node that began it. A drop that keeps its files is a
+ * doubling too, whose last swap leaves a tombstone.
  */
 public final class Doubler {
   public static final String CLOSE = "close-for-doubling";
@@ -113,6 +114,9 @@ public final class Doubler {
         .thenAccept(
             head -> {
               table.learn(head);
+              if (head.isEmpty()) {
+                return;
+              }
               // Writers find owners sooner for this. A bucket that it misses gets one when needed.
               below(close.buckets())
                   .forEach(

@@ -164,7 +164,13 @@ public final class Routes {
 
   private static ApiRequest withoutBody(ApiRequest sent) {
     return new ApiRequest(
-        sent.method(), sent.path(), sent.query(), sent.headers(), new byte[0], sent.access());
+        sent.method(),
+        sent.path(),
+        sent.query(),
+        sent.headers(),
+        new byte[0],
+        sent.access(),
+        sent.abandoned());
   }
 
   /** Adds an action that runs on the loop, and whose result is sent as JSON. */

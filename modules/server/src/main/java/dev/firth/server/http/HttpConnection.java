@@ -198,7 +198,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             Uris.query(head.uri()),
             headersOf(head),
             request.body().bytes(),
-            request.caller());
+            request.caller(),
+            () -> !context.channel().isActive());
     CompletableFuture<ApiResponse> answer =
         request.endpoint().handle(parsed, request.caller(), context.executor());
     incoming = null;

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * A table's head, read as docs/storage-format.md describes it.
  *
  * @param table null while the name is free, or only reserved
+ * @param dropping whether it has left the catalog, and waits for its last rows
  * @param committed the IDs of the imports that it marks as committed
  * @param checkpoint the key of a metadata file
  * @param metadata the key of the file that readers are sent to
@@ -21,6 +22,7 @@ record HeadView(
     TableName name,
     long counter,
     @Nullable UUID table,
+    boolean dropping,
     List<Long> offsets,
     List<String> committed,
     String checkpoint,
@@ -40,6 +42,7 @@ record HeadView(
         TableName.parse(key.substring(PREFIX.length()).replace('/', '.')),
         head.required("counter").asLong(),
         visible ? UUID.fromString(table.required("uuid").asText()) : null,
+        table.path("progress").path("dropping").asBoolean(),
         table.path("progress").path("offsets").valueStream().map(JsonNode::asLong).toList(),
         head.path("imports")
             .propertyStream()

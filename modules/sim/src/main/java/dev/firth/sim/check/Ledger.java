@@ -28,6 +28,7 @@ public final class Ledger {
   private final Map<UUID, Long> versions = new HashMap<>();
   private final Map<UUID, Integer> buckets = new HashMap<>();
   private final Set<UUID> dropped = new HashSet<>();
+  private final Set<UUID> unlisted = new HashSet<>();
   private final Set<UUID> replaced = new HashSet<>();
   private final Set<String> metadataFiles = new HashSet<>();
   private long writes;
@@ -154,7 +155,7 @@ public final class Ledger {
   /** The table that readers should now find under a name. */
   public @Nullable UUID tableNamed(TableName name) {
     UUID table = tablesByName.get(name);
-    return dropped.contains(table) ? null : table;
+    return dropped.contains(table) || unlisted.contains(table) ? null : table;
   }
 
   /** The highest version that the table's head has had. */
@@ -216,6 +217,11 @@ public final class Ledger {
       world.fail("P5 forward", "the head of " + name + " went back to version " + version);
     }
     versions.put(table, version);
+  }
+
+  /** The table has left the catalog, but every promise about its rows holds until it is dropped. */
+  void unlist(UUID table) {
+    unlisted.add(table);
   }
 
   /** One swap may both commit an import and drop its table. */

@@ -90,6 +90,9 @@ final class TableChecker {
     }
     if (head.table() instanceof UUID uuid) {
       published(head, uuid, table(uuid));
+      if (head.dropping()) {
+        ledger.unlist(uuid);
+      }
     }
   }
 

@@ -44,7 +44,8 @@ public final class Reader {
             reply -> {
               if (reply.ok()) {
                 judge(reply.body(), before, least);
-              } else if (reply.status() != 404 || (before != null && !ledger.dropped(before))) {
+              } else if (reply.status() != 404
+                  || (before != null && before.equals(ledger.tableNamed(name)))) {
                 world.fail("P5 forward", name + " exists, but a reader got " + reply);
               }
               world.after(world.between(0, 3_000), this::load);

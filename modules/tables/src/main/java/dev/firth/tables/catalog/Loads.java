@@ -135,7 +135,7 @@ final class Loads {
         .thenCompose(
             stored -> {
               Head.Table table =
-                  stored.head().visible().orElseThrow(() -> Refusals.noSuchTable(name));
+                  stored.head().listed().orElseThrow(() -> Refusals.noSuchTable(name));
               if (form.withFile()) {
                 maybeWatch(name, stored.head());
               }

@@ -22,6 +22,7 @@ import dev.firth.tables.history.Thinner;
 import dev.firth.tables.manifest.Manifest;
 import dev.firth.tables.manifest.ManifestList;
 import dev.firth.tables.rules.OutsideCommit;
+import dev.firth.tables.rules.TableRules;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.TableName;
@@ -62,8 +63,7 @@ final class TableCalls {
   CompletableFuture<ApiResponse> list(String namespace, ApiRequest request) {
     return namespaces
         .load(namespace)
-        .thenCompose(
-            _ -> context.heads().names(Keys.heads(namespace), h -> h.visible().isPresent()))
+        .thenCompose(_ -> context.heads().names(Keys.heads(namespace), h -> h.listed().isPresent()))
         .thenApply(
             names ->
                 names.stream()
@@ -77,8 +77,21 @@ final class TableCalls {
   }
 
   CompletableFuture<ApiResponse> load(TableName name, ApiRequest request) {
+    if ("uuid".equals(request.query().get("only"))) {
+      return uuid(name, request);
+    }
     request.access().require(Access.Scope.READ, name);
     return loads.load(name, request);
+  }
+
+  /** What a drop should name. It needs only the head, so a damaged table answers too. */
+  private CompletableFuture<ApiResponse> uuid(TableName name, ApiRequest request) {
+    request.access().require(Access.Scope.ADMIN, name);
+    return context
+        .heads()
+        .read(name)
+        .thenApply(stored -> visible(name, stored.head()).uuid())
+        .thenApply(uuid -> ApiResponse.json(200, Map.of("metadata", Map.of("table-uuid", uuid))));
   }
 
   CompletableFuture<ApiResponse> exists(TableName name, ApiRequest request) {
@@ -93,7 +106,12 @@ final class TableCalls {
   CompletableFuture<ApiResponse> drop(TableName name, ApiRequest request) {
     request.access().require(Access.Scope.ADMIN, name);
     boolean purge = Boolean.parseBoolean(request.query().get("purgeRequested"));
-    return lifecycle.drop(name, purge).thenApply(_ -> Bodies.NO_CONTENT);
+    String uuid = request.query().get("tableUuid");
+    return (uuid == null
+            ? lifecycle.drop(name, purge, request.abandoned())
+            : lifecycle.drop(
+                new TableRef(TableRules.judge(() -> UUID.fromString(uuid)), name), purge))
+        .thenApply(_ -> Bodies.NO_CONTENT);
   }
 
   /** A staged table gets Firth's columns at its commit, as the engine writes those it asked for. */
@@ -270,7 +288,7 @@ final class TableCalls {
   }
 
   private static Head.Table visible(TableName name, Head head) {
-    return head.visible().orElseThrow(() -> Refusals.noSuchTable(name));
+    return head.listed().orElseThrow(() -> Refusals.noSuchTable(name));
   }
 
   private static FirthException invalid(String message) {

@@ -10,25 +10,29 @@ import dev.firth.tables.head.Head;
 import dev.firth.tables.head.Keys;
 import dev.firth.tables.head.StoredHead;
 import dev.firth.wire.TableName;
+import dev.firth.wire.TableRef;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Drops a table for which no committer can make a change, as its metadata file or manifest list
- * cannot be read. A drop needs only the head, so this node swaps that itself.
+ * Drops a table that damage keeps from being changed, or from committing its last rows. A drop
+ * needs only the head, so this node swaps that itself.
  */
 final class DamagedDrop {
   private static final Logger LOG = LoggerFactory.getLogger(DamagedDrop.class);
 
   private final Context context;
   private final TableName name;
-  private final Change.Drop drop;
+  private final UUID uuid;
+  private final boolean purgeAsked;
 
-  DamagedDrop(Context context, TableName name, Change.Drop drop) {
+  DamagedDrop(Context context, TableRef table, boolean purge) {
     this.context = context;
-    this.name = name;
-    this.drop = drop;
+    this.name = table.name();
+    this.uuid = table.uuid();
+    this.purgeAsked = purge;
   }
 
   /** Answers with a head that no longer has the table. */
@@ -40,14 +44,14 @@ final class DamagedDrop {
             stored ->
                 stored
                     .head()
-                    .visible(drop.table())
+                    .visible(uuid)
                     .map(table -> mayPurge(table).thenCompose(purge -> swap(stored, table, purge)))
                     .orElseGet(() -> completedFuture(stored.head())));
   }
 
   /** Files stay if it cannot be known whether {@code gc.enabled} protects them. */
   private CompletableFuture<Boolean> mayPurge(Head.Table table) {
-    if (!drop.purge()) {
+    if (!purgeAsked || table.progress().dropping()) {
       return completedFuture(false);
     }
     return context

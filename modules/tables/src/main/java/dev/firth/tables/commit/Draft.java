@@ -13,7 +13,6 @@ import dev.firth.tables.head.Contents;
 import dev.firth.tables.head.Head;
 import dev.firth.tables.head.Keys;
 import dev.firth.tables.head.Metadata;
-import dev.firth.tables.head.Progress;
 import dev.firth.tables.head.Purge;
 import dev.firth.tables.manifest.Entries;
 import dev.firth.tables.manifest.Manifest;
@@ -89,7 +88,8 @@ final class Draft {
           case Change.Flushes _ -> false;
           case Change.Create create -> create(create, false);
           case Change.Drop drop ->
-              find(drop.table()).isPresent() && once(drop.once(), () -> dropVisible(drop));
+              listed(drop.table()).isPresent()
+                  && once(drop.once(), () -> dropListed(require(drop.table()), drop.purge()));
           case Change.Withdraw withdraw -> withdraw(withdraw.once());
           case Change.Purged purged -> purges.remove(purged.id()) != null;
           case Change.Outside outside -> once(outside.once(), () -> commitOutside(outside));
@@ -97,7 +97,7 @@ final class Draft {
               once(rewrite.once(), () -> require(rewrite.table()).rewrite(rewrite));
           case Change.Fence fence -> fence(fence.table());
           case Change.Doubled doubled ->
-              find(doubled.table()).map(t -> t.finishDoubling(doubled.buckets())).orElse(false);
+              find(doubled.table()).map(t -> finishDoubling(t, doubled.buckets())).orElse(false);
           case Change.Expire expire -> find(expire.table()).map(TableDraft::expire).orElse(false);
           case Change.Thin thin -> find(thin.table()).map(t -> t.thin(thin.splice())).orElse(false);
           case Change.OpenImport open -> openImport(open);
@@ -122,11 +122,7 @@ final class Draft {
 
   /** The next head, without a table whose files cannot be read. */
   Next dropUnread(Head.Table stored, boolean purge) {
-    Progress progress = stored.progress();
-    drop(
-        new TableRef(stored.uuid(), name),
-        progress.buckets() * (progress.doubling() ? 2 : 1),
-        purge);
+    drop(new TableRef(stored.uuid(), name), stored.progress().bucketRecords(), purge);
     return next(false, null);
   }
 
@@ -160,13 +156,17 @@ final class Draft {
     return Optional.ofNullable(table).filter(t -> !t.reserved() && t.uuid().equals(uuid));
   }
 
+  private Optional<TableDraft> listed(UUID uuid) {
+    return find(uuid).filter(t -> !t.progress().dropping());
+  }
+
   private boolean fence(UUID uuid) {
     fenced |= find(uuid).isPresent();
     return fenced;
   }
 
   private TableDraft require(UUID uuid) {
-    return find(uuid).orElseThrow(this::noSuchTable);
+    return listed(uuid).orElseThrow(this::noSuchTable);
   }
 
   private boolean once(Change.Once once, Runnable change) {
@@ -217,11 +217,27 @@ final class Draft {
     return true;
   }
 
-  private void dropVisible(Change.Drop drop) {
-    if (drop.purge()) {
-      requirePurgeable(require(drop.table()).definition());
+  /** Files that stay must hold every acknowledged row, and a doubling commits those. */
+  private void dropListed(TableDraft found, boolean purge) {
+    if (purge) {
+      requirePurgeable(found.definition());
+      drop(true);
+    } else if (found.progress().buckets() > 0) {
+      found.beginDropping();
+      abortImports();
+    } else {
+      dropKeepingFiles(found);
     }
-    drop(drop.purge());
+  }
+
+  private boolean finishDoubling(TableDraft found, int buckets) {
+    boolean due = found.finishDoubling(buckets);
+    return (due && found.progress().dropping()) ? dropKeepingFiles(found) : due;
+  }
+
+  private boolean dropKeepingFiles(TableDraft found) {
+    found.writeLastMetadata();
+    return drop(false);
   }
 
   static void requirePurgeable(Definition table) {
@@ -235,7 +251,8 @@ final class Draft {
 
   private boolean drop(boolean purge) {
     TableDraft gone = requireNonNull(table);
-    return drop(gone.definition().ref(), gone.reserved() ? 0 : gone.bucketRecords(), purge);
+    return drop(
+        gone.definition().ref(), gone.reserved() ? 0 : gone.progress().bucketRecords(), purge);
   }
 
   private boolean drop(TableRef gone, int buckets, boolean purge) {
@@ -244,11 +261,15 @@ final class Draft {
       purges.put(id, gone.uuid());
       uploads.add(Keys.PURGES + id, Json.write(Purge.of(gone, uploads.counter(), id)));
     }
-    imports.replaceAll(
-        (_, mark) -> mark.state() == State.OPEN ? new Mark(State.ABORTED, mark.table(), 0) : mark);
+    abortImports();
     dropped = new Head.Dropped(gone.uuid(), buckets);
     table = null;
     return true;
+  }
+
+  private void abortImports() {
+    imports.replaceAll(
+        (_, mark) -> mark.state() == State.OPEN ? new Mark(State.ABORTED, mark.table(), 0) : mark);
   }
 
   private boolean openImport(Change.OpenImport open) {
@@ -261,7 +282,7 @@ final class Draft {
     }
     if (open.create() != null) {
       create(open.create(), true);
-    } else if (table == null || table.reserved()) {
+    } else if (table == null || listed(table.uuid()).isEmpty()) {
       throw noSuchTable();
     }
     imports.put(open.id(), new Mark(State.OPEN, requireNonNull(table).uuid(), 0));

@@ -1,21 +1,26 @@
 package dev.firth.tables.commit;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.firth.runtime.Futures;
 import dev.firth.tables.ImportTables;
+import dev.firth.tables.Owners;
 import dev.firth.tables.head.Head;
 import dev.firth.tables.head.Keys;
 import dev.firth.tables.head.Metadata;
+import dev.firth.tables.head.StoredHead;
 import dev.firth.tables.rules.TableRules;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
+import dev.firth.wire.Timeouts;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.apache.iceberg.SortOrder;
 import org.apache.iceberg.TableMetadata;
 
@@ -37,13 +42,14 @@ public final class Lifecycle {
     return context
         .heads()
         .read(name)
-        .thenCompose(
-            stored -> {
-              Head.Table table = stored.head().table();
+        .thenCompose(stored -> finishDrop(name, stored.head()))
+        .thenApply(
+            head -> {
+              Head.Table table = head.table();
               if (table != null) {
                 throw Refusals.taken(name, table.reserved());
               }
-              return close(name, stored.head()).thenApply(_ -> stored.head());
+              return head;
             });
   }
 
@@ -96,36 +102,109 @@ public final class Lifecycle {
   }
 
   /**
-   * Drops a table. When this succeeds, no node acknowledges another write to it.
+   * Drops whichever table has the name. A client that has given up may have dropped the table
+   * through another node and made a new one, so a request that may be that old is refused.
    *
-   * @param purge whether to delete its files after the grace period
+   * @param abandoned whether the client has hung up
    */
-  public CompletableFuture<Void> drop(TableName name, boolean purge) {
+  public CompletableFuture<Void> drop(TableName name, boolean purge, BooleanSupplier abandoned) {
+    long startMs = context.loop().nowMs();
     return context
         .heads()
         .read(name)
         .thenCompose(
             stored -> {
-              Head.Table table = stored.head().visible().orElse(null);
+              Head head = stored.head();
+              Head.Table table = head.listed().orElse(null);
               if (table == null) {
                 // The retry of a drop that failed halfway finishes it.
-                return close(name, stored.head())
+                return finishDrop(name, head)
                     .thenCompose(_ -> failedFuture(Refusals.noSuchTable(name)));
               }
-              Change.Drop drop =
-                  new Change.Drop(
-                      Change.Once.after(stored.head(), context.loop()), table.uuid(), purge);
-              return commits
-                  .submit(name, drop)
-                  // Damage that the committer met comes back as an internal error.
-                  .exceptionallyCompose(
-                      error ->
-                          Futures.cause(error) instanceof FirthException e
-                                  && e.code() == ErrorCode.INTERNAL
-                              ? new DamagedDrop(context, name, drop).run()
-                              : failedFuture(error))
-                  .thenCompose(head -> close(name, head));
+              long waitedMs = context.loop().nowMs() - startMs;
+              if (abandoned.getAsBoolean()
+                  || waitedMs > Timeouts.SILENT_MS
+                  || context.owners().awakeMs() < waitedMs + Timeouts.SILENT_MS) {
+                throw new FirthException(
+                    ErrorCode.UNAVAILABLE,
+                    "The drop was held up, and %s may be another table by now. Send it again"
+                        .formatted(name));
+              }
+              return drop(name, head, table.uuid(), purge);
             });
+  }
+
+  /**
+   * Drops this very table, and can be repeated. When this succeeds, no node acknowledges another
+   * write to it.
+   *
+   * @param purge whether to delete its files after the grace period
+   */
+  public CompletableFuture<Void> drop(TableRef table, boolean purge) {
+    TableName name = table.name();
+    return context
+        .heads()
+        .read(name)
+        .thenCompose(
+            stored -> {
+              Head head = stored.head();
+              if (head.listed().filter(found -> found.uuid().equals(table.uuid())).isPresent()) {
+                return drop(name, head, table.uuid(), purge);
+              }
+              return Drops.onceHeld(table, head)
+                  ? finishDrop(name, head).thenAccept(_ -> {})
+                  : failedFuture(Refusals.noSuchTable(name));
+            });
+  }
+
+  private CompletableFuture<Void> drop(TableName name, Head head, UUID table, boolean purge) {
+
+    return commits
+        .submit(name, new Change.Drop(Change.Once.after(head, context.loop()), table, purge))
+        // Damage that the committer met comes back as an internal error.
+        .exceptionallyCompose(
+            error ->
+                Futures.cause(error) instanceof FirthException e && e.code() == ErrorCode.INTERNAL
+                    ? new DamagedDrop(context, new TableRef(table, name), purge).run()
+                    : failedFuture(error))
+        .thenCompose(next -> finishDrop(name, next))
+        .thenAccept(_ -> {});
+  }
+
+  /** Does what is left of any drop that the head shows, and answers with the head after it. */
+  private CompletableFuture<Head> finishDrop(TableName name, Head head) {
+    return saveRows(name, head, context.loop().nowMs() + Timeouts.HANDOFF_MS)
+        .thenCompose(after -> close(name, after).thenApply(_ -> after));
+  }
+
+  /**
+   * Waits for the doubling that ends in the tombstone. Only damage is a reason to do without it.
+   */
+  private CompletableFuture<Head> saveRows(TableName name, Head head, long untilMs) {
+    Head.Table table = head.table();
+    if (table == null || !table.progress().dropping()) {
+      return completedFuture(head);
+    }
+    if (context.loop().nowMs() > untilMs) {
+      return failedFuture(
+          new FirthException(
+              ErrorCode.UNAVAILABLE,
+              "The last rows of the dropped table %s are being committed. Try again shortly"
+                  .formatted(name)));
+    }
+    Owners owners = context.owners();
+    TableRef ref = new TableRef(table.uuid(), name);
+    return Futures.within(
+            context.loop(), Timeouts.SILENT_MS, "Dropping", owners.finishDoubling(ref).copy())
+        .thenApply(_ -> false)
+        .exceptionallyCompose(
+            _ -> owners.stoppedByDamage(ref, table.progress().buckets(), table.committer()))
+        .thenCompose(
+            damaged ->
+                damaged
+                    ? new DamagedDrop(context, ref, false).run()
+                    : context.heads().read(name).thenApply(StoredHead::head))
+        .thenCompose(next -> saveRows(name, next, untilMs));
   }
 
   private CompletableFuture<Void> close(TableName name, Head head) {

@@ -137,7 +137,9 @@ final class Swapper {
                   c ->
                       c instanceof Change.Outside
                           || c instanceof Change.Expire
-                          || c instanceof Change.Thin)) {
+                          || c instanceof Change.Thin
+                          || (c instanceof Change.Drop drop && !drop.purge())
+                          || (c instanceof Change.Doubled && table.progress().dropping()))) {
         return outlined.thenCombine(heads.checkpoint(name, table), Contents::withHistory);
       }
       return outlined.thenCompose(

@@ -132,9 +132,20 @@ final class TableDraft {
     return manifests;
   }
 
-  /** How many buckets may have records. A doubling writes the new ones' before it ends. */
-  int bucketRecords() {
-    return StreamRules.buckets(definition.properties());
+  Progress progress() {
+    return progress;
+  }
+
+  void beginDropping() {
+    progress = progress.beginDropping();
+  }
+
+  /** Leaves a metadata file that names every version, for a table that will have no head. */
+  void writeLastMetadata() {
+    mustCheckpoint |= !tail.isEmpty();
+    if (mustCheckpoint) {
+      writeCheckpoint();
+    }
   }
 
   /** Tells whether that doubling was still under way. */
@@ -207,7 +218,8 @@ final class TableDraft {
       NameMappings.refuseReuse(definition, next.schema());
     }
     boolean doubles =
-        progress.buckets() > 0 && StreamRules.buckets(next.properties()) != bucketRecords();
+        progress.buckets() > 0
+            && StreamRules.buckets(next.properties()) != progress.bucketRecords();
     if (doubles && progress.doubling()) {
       throw new FirthException(
           ErrorCode.CONFLICT, "The last doubling of " + name + " has not ended. Try again shortly");

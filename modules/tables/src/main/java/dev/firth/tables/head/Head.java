@@ -103,7 +103,12 @@ public record Head(
     }
   }
 
-  /** The table that readers see under this name. */
+  /** The table that clients find under this name. One that is being dropped has left already. */
+  public Optional<Table> listed() {
+    return visible().filter(t -> !t.progress().dropping());
+  }
+
+  /** The table that has versions under this name, and takes flushes. */
   public Optional<Table> visible() {
     return Optional.ofNullable(table).filter(t -> !t.reserved());
   }

@@ -18,18 +18,20 @@ import java.util.stream.Stream;
  *     row is later than the latest of these, so if all are equal the table is a cut in time.
  * @param doublings how often the buckets have been doubled
  * @param doubling whether they are being closed, to be doubled once more
+ * @param dropping whether that doubling ends in a drop, which thus finds every row committed
  */
 public record Progress(
     List<Long> offsets,
     List<Long> throughMs,
     @JsonInclude(NON_DEFAULT) int doublings,
-    @JsonInclude(NON_DEFAULT) boolean doubling) {
+    @JsonInclude(NON_DEFAULT) boolean doubling,
+    @JsonInclude(NON_DEFAULT) boolean dropping) {
   public static final String OFFSETS = "firth.offsets";
   public static final String COMPLETE_THROUGH = "firth.complete-through-ms";
   public static final String CUT = "firth.cut";
 
   public Progress(List<Long> offsets, List<Long> throughMs) {
-    this(offsets, throughMs, 0, false);
+    this(offsets, throughMs, 0, false, false);
   }
 
   public static Progress start(int buckets, long nowMs) {
@@ -42,16 +44,25 @@ public record Progress(
 
   /** The same buckets, at the offsets and times of the other. */
   public Progress advancedTo(Progress other) {
-    return new Progress(other.offsets, other.throughMs, doublings, doubling);
+    return new Progress(other.offsets, other.throughMs, doublings, doubling, dropping);
   }
 
   public Progress beginDoubling() {
-    return new Progress(offsets, throughMs, doublings, true);
+    return new Progress(offsets, throughMs, doublings, true, dropping);
+  }
+
+  public Progress beginDropping() {
+    return new Progress(offsets, throughMs, doublings, true, true);
+  }
+
+  /** How many buckets may have records. A doubling writes the new ones' before it ends. */
+  public int bucketRecords() {
+    return buckets() * (doubling ? 2 : 1);
   }
 
   /** Bucket b has become b and b + N, and both go on from where it ended. */
   public Progress doubled() {
-    return new Progress(twice(offsets), twice(throughMs), doublings + 1, false);
+    return new Progress(twice(offsets), twice(throughMs), doublings + 1, false, dropping);
   }
 
   private static List<Long> twice(List<Long> values) {

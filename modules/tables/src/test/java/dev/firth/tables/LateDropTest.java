@@ -1,0 +1,52 @@
+package dev.firth.tables;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.firth.runtime.api.Access;
+import dev.firth.runtime.api.ApiRequest;
+import dev.firth.runtime.api.ApiResponse;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+/** A drop arrives when its sender has moved on. */
+final class LateDropTest {
+  private static final String EVENTS = "v1/namespaces/fleet/tables/events";
+
+  private final TestCluster cluster = new TestCluster(1, 2);
+
+  @Test
+  void aDropThatNamesItsTableCanBeRepeatedAndSparesTheNext() {
+    Map<String, String> old = Map.of("tableUuid", cluster.create(1).ref().uuid().toString());
+    assertThat(drop(cluster.node(0), old, false).status()).isEqualTo(204);
+    cluster.create(1);
+
+    assertThat(drop(cluster.node(1), old, false).status()).isEqualTo(204);
+    assertThat(
+            drop(cluster.node(1), Map.of("tableUuid", new UUID(1, 2).toString()), false).status())
+        .isEqualTo(404);
+    assertThat(drop(cluster.node(1), Map.of("tableUuid", "events"), false).status()).isEqualTo(400);
+    assertThat(cluster.node(0).load(Map.of()).status()).isEqualTo(200);
+  }
+
+  @Test
+  void aDropByNameWhoseClientHasHungUpIsNotMade() {
+    cluster.create(1);
+
+    assertThat(drop(cluster.node(0), Map.of(), true).status()).isEqualTo(503);
+    assertThat(cluster.node(0).load(Map.of()).status()).isEqualTo(200);
+  }
+
+  private static ApiResponse drop(TestNode node, Map<String, String> query, boolean hungUp) {
+    return node.handle(
+        new ApiRequest(
+            "DELETE",
+            List.of(EVENTS.split("/")),
+            query,
+            Map.of(),
+            new byte[0],
+            Access.OPEN,
+            () -> hungUp));
+  }
+}
