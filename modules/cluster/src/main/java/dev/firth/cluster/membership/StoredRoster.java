@@ -35,6 +35,11 @@ public final class StoredRoster {
   private static final String JOINING = "joining/";
   private static final String LEAVING = "leaving/";
 
+  /** Ends the marker of a member that is too long for a key, and so must add itself. */
+  private static final String UNNAMED = ".unnamed";
+
+  private static final int MOST_MARKER_BYTES = 700;
+
   /**
    * The roster as it is stored.
    *
@@ -175,8 +180,10 @@ public final class StoredRoster {
   private CompletableFuture<Void> swapIn(List<Listed> markers) {
     List<Member> marked = new ArrayList<>(List.of(context.self()));
     for (Listed marker : markers) {
-      String encoded = marker.key().substring(JOINING.length());
-      marked.add(Json.read(Base64.getUrlDecoder().decode(encoded), Member.class));
+      if (!marker.key().endsWith(UNNAMED)) {
+        String encoded = marker.key().substring(JOINING.length()).replace("/", "");
+        marked.add(Json.read(Base64.getUrlDecoder().decode(encoded), Member.class));
+      }
     }
     return joined() ? Futures.done() : swap(marked, Set.of());
   }
@@ -235,7 +242,12 @@ public final class StoredRoster {
     }
   }
 
+  /** MinIO takes at most 255 bytes between two slashes, and any store 1,024 in a whole key. */
   private static String marker(Member member) {
-    return JOINING + Base64.getUrlEncoder().withoutPadding().encodeToString(Json.write(member));
+    String encoded = Base64.getUrlEncoder().withoutPadding().encodeToString(Json.write(member));
+    return JOINING
+        + (encoded.length() > MOST_MARKER_BYTES
+            ? member.id() + UNNAMED
+            : encoded.replaceAll(".{200}(?=.)", "$0/"));
   }
 }

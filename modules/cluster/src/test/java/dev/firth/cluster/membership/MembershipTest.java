@@ -26,6 +26,8 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Heartbeats, the roster and watching, on a store that answers in 50 to 200 simulated ms. */
 class MembershipTest {
@@ -35,6 +37,7 @@ class MembershipTest {
   private final Map<String, Function<byte[], CompletableFuture<byte[]>>> handlers = new HashMap<>();
   private final Set<Member> everFoundDead = new HashSet<>();
   private boolean refusing;
+  private String padding = "";
   private final Store shared = new MemoryStore(loop::wallMs);
 
   @Test
@@ -46,6 +49,23 @@ class MembershipTest {
     assertThat(loop.nowMs() - startMs).isLessThan(10_000);
     assertThat(crowd).allMatch(node -> node.roster().members().size() == 500);
     assertThat(requestsPerNodeSecond(crowd)).isBetween(2.5, small * 1.1);
+  }
+
+  /** MinIO takes 255 bytes between two slashes of a key, and any store 1,024 in all. */
+  @ParameterizedTest
+  @ValueSource(ints = {50, 200})
+  void aCrowdOfNodesWithLongNamesJoinsByKeysThatEveryStoreTakes(int length) {
+    padding = "n".repeat(length);
+    CompletableFuture<List<Joined>> crowd = Futures.map(Collections.nCopies(8, shared), this::join);
+    Set<String> markers = new HashSet<>();
+    while (!crowd.isDone()) {
+      loop.advance(20);
+      shared.list("joining/", "").join().forEach(marker -> markers.add(marker.key()));
+    }
+    assertThat(crowd.join()).hasSize(8);
+    assertThat(markers)
+        .isNotEmpty()
+        .allMatch(key -> key.length() < 800 && !key.matches(".*[^/]{256}.*"));
   }
 
   @Test
@@ -121,7 +141,7 @@ class MembershipTest {
 
   private CompletableFuture<Joined> join(Store behind) {
     HoldingStore store = new HoldingStore(loop, behind, 200);
-    String id = loop.nonce();
+    String id = loop.nonce() + padding;
     Context context = Fixtures.context(loop, store, id, new DirectPeers("http://" + id));
     Pulse pulse = new Pulse(context, loop, store);
     Roster roster = new Roster(context);
