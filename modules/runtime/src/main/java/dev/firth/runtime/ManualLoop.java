@@ -17,7 +17,7 @@ public final class ManualLoop implements Loop {
   private final TreeSet<Task> tasks =
       new TreeSet<>(Comparator.comparingLong(Task::dueMs).thenComparingLong(Task::order));
   private final RandomGenerator random;
-  private final long startWallMs;
+  private long startWallMs;
   private long nowMs;
   private long scheduled;
 
@@ -81,6 +81,11 @@ public final class ManualLoop implements Loop {
   @Override
   public long wallMs() {
     return startWallMs + nowMs;
+  }
+
+  /** Sets the time of day forward or back. The monotonic clock and the timers do not move. */
+  public void stepWallClock(long ms) {
+    startWallMs += ms;
   }
 
   @Override

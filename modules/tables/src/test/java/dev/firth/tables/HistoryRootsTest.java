@@ -2,6 +2,7 @@ package dev.firth.tables;
 
 import static dev.firth.tables.TestCluster.GRACE_MS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
@@ -11,7 +12,11 @@ import dev.firth.tables.head.Keys;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.StreamSupport;
+import org.apache.iceberg.DataFile;
 import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.util.SnapshotUtil;
 import org.junit.jupiter.api.Test;
 
 /** No reader is given a history that lacks its beginning. */
@@ -75,18 +80,101 @@ final class HistoryRootsTest extends HistoryFixture {
     assertThat(planned(cluster.read().newIncrementalAppendScan())).hasSize(20);
   }
 
-  /** Edits the checkpoint, and starts the nodes again so that none remembers it. */
+  @Test
+  void aRootWithDeleteFilesStopsAStreamAsTheirStatementsWouldHave() {
+    table = cluster.create(1);
+    stream(2);
+    long start = engine().currentSnapshot().snapshotId();
+    deleteRows(start, UpkeepTest.live(cluster).getFirst().file()).commit();
+    stream(2);
+
+    engine().expireSnapshots().expireOlderThan(Long.MAX_VALUE).commit();
+    collect();
+    long settled = headCounter();
+
+    assertThat(SnapshotUtil.currentAncestors(cluster.read()))
+        .extracting(Snapshot::operation)
+        .containsExactly("append", "overwrite", "append");
+    collect();
+    assertThat(headCounter()).as("the root is not written again").isEqualTo(settled);
+  }
+
+  @Test
+  void aRootOfTheSecondReleaseIsWrittenAgainSoThatNoChangelogRepeatsRows() {
+    table = cluster.create(1);
+    stream(2);
+    DataFile replaced = UpkeepTest.live(cluster).getFirst().file();
+    engine().newOverwrite().deleteFile(replaced).addFile(cluster.file(table, 1)).commit();
+    engine().expireSnapshots().expireOlderThan(Long.MAX_VALUE).commit();
+    editSnapshots(
+        summary -> {
+          summary.remove("total-delete-files");
+          if (summary.has("firth.first-operation")) {
+            summary.set("operation", summary.remove("firth.first-operation"));
+          }
+        });
+
+    collect();
+
+    assertThat(cluster.read().newIncrementalChangelogScan().planFiles()).hasSize(2);
+  }
+
+  /** That release made a gap's deletes in the synthetic snapshot that follows its appends. */
+  @Test
+  void nothingIsBuiltOnAJoinOfTheSecondReleaseThatLacksItsDeletes() {
+    table = cluster.create(1, FEW_RECENT);
+    stream(4);
+    UpkeepTest.compact(cluster, table, UpkeepTest.live(cluster));
+    stream(12);
+    engine().updateProperties().set("a", "b").commit();
+    collect();
+    editSnapshots(
+        summary -> {
+          if (summary.has("firth.synthetic")
+              && summary.get("operation").asText().equals("replace")) {
+            summary.put("operation", "overwrite");
+          }
+        });
+    Snapshot deletes =
+        StreamSupport.stream(engine().snapshots().spliterator(), false)
+            .filter(snapshot -> snapshot.operation().equals("overwrite"))
+            .findFirst()
+            .orElseThrow();
+
+    assertThatThrownBy(
+            () -> engine().manageSnapshots().createBranch("b", deletes.parentId()).commit())
+        .hasMessageContaining("has the rows of none");
+    engine().manageSnapshots().createBranch("b", deletes.snapshotId()).commit();
+  }
+
+  private void editSnapshots(Consumer<ObjectNode> editSummary) {
+    editCheckpoint(
+        metadata ->
+            metadata.findValues("summary").forEach(node -> editSummary.accept((ObjectNode) node)));
+  }
+
   private void leaveOnlyVersions(Set<Long> numbers) {
+    editCheckpoint(
+        metadata -> {
+          ArrayNode snapshots = metadata.withArray("snapshots");
+          snapshots.removeIf(
+              snapshot -> !numbers.contains(snapshot.get("sequence-number").asLong()));
+          List<JsonNode> ids = snapshots.findValues("snapshot-id");
+          metadata
+              .withArray("snapshot-log")
+              .removeIf(entry -> !ids.contains(entry.get("snapshot-id")));
+        });
+  }
+
+  /** Edits the checkpoint, and starts the nodes again so that none remembers it. */
+  private void editCheckpoint(Consumer<ObjectNode> edit) {
     JsonNode head = Json.read(stored(Keys.head(TestCluster.EVENTS)), JsonNode.class);
     String key = head.at("/table/history/checkpoint").asText();
     ObjectNode metadata = Json.read(stored(key), ObjectNode.class);
-    ArrayNode snapshots = metadata.withArray("snapshots");
-    snapshots.removeIf(snapshot -> !numbers.contains(snapshot.get("sequence-number").asLong()));
-    List<JsonNode> ids = snapshots.findValues("snapshot-id");
-    metadata.withArray("snapshot-log").removeIf(entry -> !ids.contains(entry.get("snapshot-id")));
+    edit.accept(metadata);
     metadata.remove("crc32c");
     cluster.store.memory.delete(List.of(key)).join();
     cluster.store.putNow(key, Json.write(metadata));
-    cluster.nodes.set(0, new TestNode(cluster, 0));
+    cluster.nodes.replaceAll(node -> new TestNode(cluster, cluster.nodes.indexOf(node)));
   }
 }

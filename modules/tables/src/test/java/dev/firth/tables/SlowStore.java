@@ -32,6 +32,9 @@ final class SlowStore implements Store {
   /** The keys whose conditional puts are refused for good. */
   Predicate<String> refuse = _ -> false;
 
+  /** How far its clock is behind the nodes'. */
+  long behindMs;
+
   long puts;
   long gets;
   long putBytes;
@@ -40,7 +43,7 @@ final class SlowStore implements Store {
 
   SlowStore(ManualLoop loop) {
     this.loop = loop;
-    memory = new MemoryStore(loop::wallMs);
+    memory = new MemoryStore(() -> loop.wallMs() - behindMs);
   }
 
   void putNow(String key, byte[] bytes) {

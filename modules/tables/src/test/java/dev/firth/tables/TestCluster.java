@@ -86,6 +86,11 @@ final class TestCluster {
     return cluster;
   }
 
+  void stepNodesClocks(long ms) {
+    loop.stepWallClock(ms);
+    store.behindMs += ms;
+  }
+
   TestNode node(int index) {
     return nodes.get(index);
   }

@@ -8,7 +8,6 @@ import dev.firth.runtime.Futures;
 import dev.firth.runtime.api.Access;
 import dev.firth.runtime.api.ApiRequest;
 import dev.firth.runtime.api.ApiResponse;
-import dev.firth.store.Blob;
 import dev.firth.tables.commit.Change;
 import dev.firth.tables.commit.Commits;
 import dev.firth.tables.commit.Context;
@@ -17,10 +16,7 @@ import dev.firth.tables.commit.Refusals;
 import dev.firth.tables.head.Head;
 import dev.firth.tables.head.Keys;
 import dev.firth.tables.head.Metadata;
-import dev.firth.tables.head.Waves;
 import dev.firth.tables.history.Thinner;
-import dev.firth.tables.manifest.Manifest;
-import dev.firth.tables.manifest.ManifestList;
 import dev.firth.tables.rules.OutsideCommit;
 import dev.firth.tables.rules.TableRules;
 import dev.firth.wire.ErrorCode;
@@ -28,11 +24,9 @@ import dev.firth.wire.FirthException;
 import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /** The catalog's calls on tables. Loading one takes the read scope, and changing one an admin. */
 final class TableCalls {
@@ -177,7 +171,8 @@ final class TableCalls {
                                 .creation(name, vacancy, table)
                                 .thenCompose(
                                     change ->
-                                        checkLists(UUID.fromString(table.uuid()), commit)
+                                        AddedSnapshots.check(
+                                                context, UUID.fromString(table.uuid()), commit)
                                             .thenCompose(_ -> create(name, change)))));
   }
 
@@ -214,9 +209,8 @@ final class TableCalls {
         .thenCompose(
             stored -> {
               UUID uuid = visible(name, stored.head()).uuid();
-              Change.Once once =
-                  new Change.Once(context.loop().nonce(), stored.head().applied().count());
-              return checkLists(uuid, commit)
+              Change.Once once = Change.Once.after(stored.head(), context.loop());
+              return AddedSnapshots.check(context, uuid, commit)
                   .thenCompose(_ -> thinner.rootsFor(name, stored.head(), commit))
                   .thenCompose(
                       roots -> commits.submit(name, new Change.Outside(once, uuid, json, roots)));
@@ -244,54 +238,11 @@ final class TableCalls {
         .exceptionally(_ -> null);
   }
 
-  /** Every later commit builds on a snapshot's manifest list, so a bad one would stop the table. */
-  private CompletableFuture<Void> checkLists(UUID table, OutsideCommit commit) {
-    return Waves.each(
-        commit.addedSnapshots(),
-        Waves.FILES,
-        snapshot -> checkList(table, snapshot.manifestListLocation()));
-  }
-
-  private CompletableFuture<Void> checkList(UUID table, @Nullable String uri) {
-    String prefix = context.storage().uri(Keys.table(table));
-    if (uri == null || !Keys.isUnder(prefix, uri) || Keys.isMeta(uri)) {
-      throw invalid(
-          "A snapshot's manifest list must lie under " + prefix + "metadata/, not at " + uri);
-    }
-    return context
-        .storage()
-        .get(context.storage().key(uri).orElseThrow())
-        .thenApply(
-            blob -> blob.orElseThrow(() -> invalid("The manifest list " + uri + " does not exist")))
-        .thenCompose(blob -> context.loop().compute(() -> parseList(uri, blob)))
-        .thenAccept(
-            manifests -> {
-              for (Manifest manifest : manifests) {
-                if (!Keys.isUnder(prefix, manifest.uri())) {
-                  throw invalid("The manifest " + manifest.uri() + " must lie under " + prefix);
-                }
-              }
-            });
-  }
-
-  private static List<Manifest> parseList(String uri, Blob blob) {
-    try {
-      return ManifestList.read(blob.bytes());
-    } catch (RuntimeException e) {
-      throw new FirthException(
-          ErrorCode.INVALID, uri + " is not a manifest list of format 2: " + e.getMessage(), e);
-    }
-  }
-
   private CompletableFuture<ApiResponse> respond(TableName name, Head head) {
     return loads.respond(name, visible(name, head));
   }
 
   private static Head.Table visible(TableName name, Head head) {
     return head.listed().orElseThrow(() -> Refusals.noSuchTable(name));
-  }
-
-  private static FirthException invalid(String message) {
-    return new FirthException(ErrorCode.INVALID, message);
   }
 }

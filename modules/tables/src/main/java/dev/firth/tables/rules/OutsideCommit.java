@@ -5,12 +5,10 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.firth.runtime.Json;
-import dev.firth.tables.head.Ancestry;
 import dev.firth.tables.head.Metadata;
 import dev.firth.tables.head.Progress;
 import dev.firth.tables.head.Snap;
 import dev.firth.wire.ErrorCode;
-import dev.firth.wire.FirthException;
 import dev.firth.wire.TableName;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -83,46 +81,31 @@ public final class OutsideCommit {
               request.requirements().forEach(requirement -> requirement.validate(base));
               return update(TableMetadata.buildFrom(base), before.sequence(), before.snapshotIds());
             });
-    Metadata after = Metadata.of(TableRules.admit(name, root, base, updated));
+    Metadata after =
+        HistoryRules.withoutSpentSources(
+            before, Metadata.of(TableRules.admit(name, root, base, updated)));
     Optional<Long> oldTip = before.current().map(Snap::id);
     Set<Long> lineage = after.lineage();
     if (progress.buckets() > 0 && oldTip.isPresent() && !lineage.contains(oldTip.get())) {
       throw StreamRules.refused("be rolled back or replaced: acknowledged rows would be lost");
     }
-    refuseCutOff(before, after);
+    HistoryRules.check(before, request.updates(), after);
+    Set<Long> earlier = before.lineage();
     List<Snap> snapshots =
         after.snapshots().stream()
             .map(snap -> snap.sequence() > before.sequence() ? notAfter(nowMs, snap) : snap)
             .map(
                 snap ->
-                    snap.sequence() > before.sequence() && lineage.contains(snap.id())
-                        ? withProgress(snap, progress)
+                    lineage.contains(snap.id()) && !earlier.contains(snap.id())
+                        ? progress.stamp(snap)
                         : snap)
             .toList();
     return withLogs(before, after.withSnapshots(snapshots), nowMs);
   }
 
-  /** Older versions would be left unreachable, and Firth would have to expire them unasked. */
-  private static void refuseCutOff(Metadata before, Metadata after) {
-    Set<Long> cutOff = new Ancestry(after).cutOff();
-    Set<Long> lineage = before.lineage();
-    for (Snap snap : after.snapshots()) {
-      if (cutOff.contains(snap.id()) && lineage.contains(snap.id()) && !snap.synthetic()) {
-        throw new FirthException(
-            ErrorCode.INVALID,
-            "This would cut snapshot %d off from its branch. Expire the older snapshots too, or tag the newest of them."
-                .formatted(snap.id()));
-      }
-    }
-  }
-
   /** An engine's fast clock would hold all later versions in the future too. */
   private static Snap notAfter(long nowMs, Snap snap) {
     return snap.timestampMs() > nowMs + CLOCK_ERROR_MS ? snap.withTimestamp(nowMs) : snap;
-  }
-
-  private static Snap withProgress(Snap snap, Progress progress) {
-    return progress.buckets() == 0 ? snap : snap.withSummary(progress.summary());
   }
 
   private static Metadata withLogs(Metadata before, Metadata after, long nowMs) {

@@ -1,0 +1,114 @@
+package dev.firth.tables.catalog;
+
+import dev.firth.runtime.Futures;
+import dev.firth.store.Storage;
+import dev.firth.tables.commit.Context;
+import dev.firth.tables.head.Keys;
+import dev.firth.tables.head.Waves;
+import dev.firth.tables.manifest.EntryFormat;
+import dev.firth.tables.manifest.Manifest;
+import dev.firth.tables.manifest.ManifestList;
+import dev.firth.tables.rules.OutsideCommit;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.apache.iceberg.Snapshot;
+
+/**
+ * Checks the files of the snapshots that an engine's commit adds. Every later commit builds on a
+ * snapshot's manifest list, so a bad one would stop the table.
+ */
+final class AddedSnapshots {
+  private final Context context;
+  private final Storage storage;
+  private final String prefix;
+
+  /** The folders of other tables in which the commit adds files. */
+  private final Set<String> lenders = new HashSet<>();
+
+  private AddedSnapshots(Context context, UUID table) {
+    this.context = context;
+    this.storage = context.storage();
+    this.prefix = storage.uri(Keys.table(table));
+  }
+
+  static CompletableFuture<Void> check(Context context, UUID table, OutsideCommit commit) {
+    AddedSnapshots checks = new AddedSnapshots(context, table);
+    return Waves.each(commit.addedSnapshots(), Waves.FILES, checks::check)
+        .thenCompose(_ -> checks.refuseBorrowing());
+  }
+
+  private CompletableFuture<Void> check(Snapshot snapshot) {
+    String uri = snapshot.manifestListLocation();
+    if (uri == null || !Keys.isUnder(prefix, uri) || Keys.isMeta(uri)) {
+      throw invalid(
+          "A snapshot's manifest list must lie under " + prefix + "metadata/, not at " + uri);
+    }
+    return read(uri, "manifest list", ManifestList::read)
+        .thenCompose(all -> Waves.each(all, Waves.FILES, manifest -> check(snapshot, manifest)));
+  }
+
+  private CompletableFuture<Void> check(Snapshot snapshot, Manifest manifest) {
+    if (!Keys.isUnder(prefix, manifest.uri())) {
+      throw invalid("The manifest " + manifest.uri() + " must lie under " + prefix);
+    }
+    if (manifest.snapshotId() != snapshot.snapshotId() || manifest.added().files() == 0) {
+      return Futures.done();
+    }
+    return read(manifest.uri(), "manifest", file -> otherFolders(EntryFormat.liveUris(file)))
+        .thenAccept(lenders::addAll);
+  }
+
+  private List<String> otherFolders(List<String> files) {
+    return files.stream()
+        // Hadoop's readers write s3a for the same object.
+        .map(uri -> uri.replaceFirst("^s3[an]:", "s3:"))
+        .filter(uri -> !uri.startsWith(prefix))
+        .flatMap(uri -> storage.key(uri).flatMap(Keys::tableFolder).stream())
+        .distinct()
+        .toList();
+  }
+
+  /** A table deletes the files that it no longer needs, and cannot know that another has them. */
+  private CompletableFuture<Void> refuseBorrowing() {
+    if (lenders.isEmpty()) {
+      return Futures.done();
+    }
+    return context
+        .heads()
+        .names(Keys.HEADS, head -> head.deletesIn().map(Keys::table).anyMatch(lenders::contains))
+        .thenAccept(
+            owners -> {
+              if (!owners.isEmpty()) {
+                throw invalid(
+                    "The commit adds files of another table, which will delete them. Copy their rows instead");
+              }
+            });
+  }
+
+  private <T> CompletableFuture<T> read(String uri, String kind, Function<byte[], T> parser) {
+    return storage
+        .get(storage.key(uri).orElseThrow())
+        .thenApply(
+            blob -> blob.orElseThrow(() -> invalid("The " + kind + " " + uri + " does not exist")))
+        .thenCompose(blob -> context.loop().compute(() -> parse(uri, kind, blob.bytes(), parser)));
+  }
+
+  private static <T> T parse(String uri, String kind, byte[] file, Function<byte[], T> parser) {
+    try {
+      return parser.apply(file);
+    } catch (RuntimeException e) {
+      throw new FirthException(
+          ErrorCode.INVALID, uri + " is not a " + kind + " of format 2: " + e.getMessage(), e);
+    }
+  }
+
+  private static FirthException invalid(String message) {
+    return new FirthException(ErrorCode.INVALID, message);
+  }
+}

@@ -1,0 +1,94 @@
+package dev.firth.tables.rules;
+
+import dev.firth.tables.head.Ancestry;
+import dev.firth.tables.head.Metadata;
+import dev.firth.tables.head.Snap;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.apache.iceberg.MetadataUpdate;
+
+/** What an engine's commit may not do to a table's snapshots, branches and tags. */
+final class HistoryRules {
+  private HistoryRules() {}
+
+  static void check(Metadata before, List<MetadataUpdate> updates, Metadata after) {
+    refuseLostNames(before, updates, after);
+    refuseCutOff(before, after);
+    refuseUntrueStates(before, after);
+  }
+
+  /**
+   * A staged write expires with the version that published it. Only that version keeps it from
+   * being published again.
+   */
+  static Metadata withoutSpentSources(Metadata before, Metadata after) {
+    Set<Long> main = before.lineage();
+    Set<Long> retained = after.snapshotIds();
+    Set<Long> spent = new HashSet<>();
+    for (Snap snap : before.snapshots()) {
+      if (main.contains(snap.id()) && !retained.contains(snap.id())) {
+        Writers.source(snap).ifPresent(spent::add);
+      }
+    }
+    spent.removeAll(new Ancestry(after).withAncestors(after.referenced()));
+    return retained.removeAll(spent) ? after.retain(retained) : after;
+  }
+
+  /**
+   * Iceberg removes a snapshot's branches and tags with it. An expiry states no requirement, so one
+   * that was planned before they were set would take them unawares.
+   */
+  private static void refuseLostNames(
+      Metadata before, List<MetadataUpdate> updates, Metadata after) {
+    Set<String> lost = new HashSet<>();
+    before.refs().fieldNames().forEachRemaining(lost::add);
+    lost.removeIf(after.refs()::has);
+    for (MetadataUpdate update : updates) {
+      if (update instanceof MetadataUpdate.RemoveSnapshotRef removal) {
+        lost.remove(removal.name());
+      }
+    }
+    if (!lost.isEmpty()) {
+      throw new FirthException(
+          ErrorCode.CONFLICT,
+          "This would expire the snapshot that '%s' names. Load the table again"
+              .formatted(lost.iterator().next()));
+    }
+  }
+
+  /** Older versions would be left on no branch, and a read from one of them would be short. */
+  private static void refuseCutOff(Metadata before, Metadata after) {
+    Set<Long> cutOff = new Ancestry(after).cutOff();
+    Set<Long> lineage = before.lineage();
+    for (Snap snap : after.snapshots()) {
+      if (cutOff.contains(snap.id()) && lineage.contains(snap.id()) && !snap.synthetic()) {
+        throw new FirthException(
+            ErrorCode.INVALID,
+            "This would cut snapshot %d off from its branch. Expire the older snapshots too, or tag the newest of them."
+                .formatted(snap.id()));
+      }
+    }
+  }
+
+  private static void refuseUntrueStates(Metadata before, Metadata after) {
+    Ancestry ancestry = new Ancestry(before);
+    Set<Long> used = after.referenced();
+    for (Snap snap : after.snapshots()) {
+      if (ancestry.get(snap.id()) == null && snap.parent() != null) {
+        used.add(snap.parent());
+      }
+    }
+    used.removeAll(before.referenced());
+    for (long id : used) {
+      if (ancestry.get(id) instanceof Snap snap && ancestry.neverWas(snap)) {
+        throw new FirthException(
+            ErrorCode.INVALID,
+            "Snapshot %d stands for versions that have expired, and has the rows of none of them. Choose one from the table's history"
+                .formatted(id));
+      }
+    }
+  }
+}

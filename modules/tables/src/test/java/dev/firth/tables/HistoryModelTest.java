@@ -1,0 +1,200 @@
+package dev.firth.tables;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.ChangelogOperation;
+import org.apache.iceberg.ChangelogScanTask;
+import org.apache.iceberg.ContentScanTask;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.exceptions.CherrypickAncestorCommitException;
+import org.apache.iceberg.exceptions.DuplicateWAPCommitException;
+import org.apache.iceberg.util.SnapshotUtil;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * Engines' deletes, overwrites, staged writes, rollbacks and expiry go on beside streams,
+ * compaction and thinning. A row is the name of the file that first held it.
+ */
+final class HistoryModelTest extends HistoryFixture {
+  /** The rows of the files that compaction wrote. */
+  private final Map<String, Set<String>> compacted = new HashMap<>();
+
+  private final Set<Set<String>> versions = new HashSet<>();
+  private final Set<String> rows = new TreeSet<>();
+  private final List<Long> staged = new ArrayList<>();
+  private final Map<Long, String> unpublished = new HashMap<>();
+  private SplittableRandom random;
+  private int syntheticSeen;
+
+  @ParameterizedTest
+  @CsvSource({"1,true", "2,true", "3,true", "4,false", "5,false", "6,false"})
+  void everySnapshotHasTheRowsOfAVersionAndEveryChangelogSumsUp(long seed, boolean streams) {
+    random = new SplittableRandom(seed);
+    table = cluster.create(1, FEW_RECENT);
+    if (!streams) {
+      cluster.node(0).call("DELETE", "v1/namespaces/fleet/tables/events", "");
+      Object plain = TestCluster.creation("events", Map.of(FEW_RECENT[0], FEW_RECENT[1]));
+      cluster.node(0).call("POST", "v1/namespaces/fleet/tables", plain);
+    }
+    for (int step = 0; step < 90; step++) {
+      switch (rows.isEmpty() ? 0 : random.nextInt(16)) {
+        case 7, 8 -> compact();
+        case 9 -> takeAway(false);
+        case 10 -> takeAway(true);
+        case 11 -> stage();
+        case 12, 13 -> publish();
+        case 14 -> expire();
+        case 15 -> rollBack(streams);
+        default -> append(streams);
+      }
+      versions.add(Set.copyOf(rows));
+      cluster.loop.advance(2_000);
+      check(cluster.read());
+    }
+    assertThat(syntheticSeen).isPositive();
+    Reachable.checkNothingIsMissing(cluster);
+  }
+
+  private void check(BaseTable read) {
+    assertThat(rowsOf(read, read.currentSnapshot())).isEqualTo(rows);
+    for (Snapshot snapshot : SnapshotUtil.currentAncestors(read)) {
+      if (snapshot.summary().containsKey("firth.synthetic")) {
+        syntheticSeen++;
+        assertThat(versions).as("the versions, for %s", snapshot).contains(rowsOf(read, snapshot));
+      }
+    }
+    Map<String, Integer> net = new HashMap<>();
+    for (ChangelogScanTask task : read.newIncrementalChangelogScan().planFiles()) {
+      int change = task.operation() == ChangelogOperation.INSERT ? 1 : -1;
+      rowsOf(((ContentScanTask<?>) task).file().location())
+          .forEach(row -> net.merge(row, change, Integer::sum));
+    }
+    net.values().removeIf(count -> count == 0);
+    assertThat(net).isEqualTo(rows.stream().collect(Collectors.toMap(row -> row, _ -> 1)));
+  }
+
+  private void append(boolean streams) {
+    if (streams) {
+      stream(1);
+      rows.addAll(appended.lastEntry().getValue());
+    } else {
+      DataFile file = newFile();
+      engine().newAppend().appendFile(file).commit();
+      rows.add(file.location());
+    }
+  }
+
+  private void compact() {
+    Table engine = engine();
+    List<DataFile> files = TestCluster.files(engine.newScan());
+    DataFile merged = newFile();
+    var rewrite = engine.newRewrite().validateFromSnapshot(engine.currentSnapshot().snapshotId());
+    files.forEach(rewrite::deleteFile);
+    rewrite.addFile(merged).commit();
+    compacted.put(merged.location(), Set.copyOf(rows));
+  }
+
+  private void takeAway(boolean replace) {
+    Table engine = engine();
+    DataFile victim = pick(TestCluster.files(engine.newScan()));
+    rows.removeAll(rowsOf(victim.location()));
+    if (replace) {
+      DataFile file = newFile();
+      engine.newOverwrite().deleteFile(victim).addFile(file).commit();
+      rows.add(file.location());
+    } else {
+      engine.newDelete().deleteFile(victim).commit();
+    }
+  }
+
+  private void stage() {
+    Table engine = engine();
+    DataFile file = newFile();
+    String job = file.location();
+    engine.newAppend().appendFile(file).set("wap.id", job).stageOnly().commit();
+    for (Snapshot snapshot : engine.snapshots()) {
+      if (job.equals(snapshot.summary().get("wap.id"))) {
+        staged.add(snapshot.snapshotId());
+        unpublished.put(snapshot.snapshotId(), file.location());
+      }
+    }
+  }
+
+  /** A job's last step may be repeated, and must add its rows once. */
+  private void publish() {
+    if (staged.isEmpty()) {
+      return;
+    }
+    long id = pick(staged);
+    String file = unpublished.remove(id);
+    if (file != null) {
+      engine().manageSnapshots().cherrypick(id).commit();
+      rows.add(file);
+    } else if (engine().snapshot(id) != null) {
+      try {
+        engine().manageSnapshots().cherrypick(id).commit();
+      } catch (DuplicateWAPCommitException | CherrypickAncestorCommitException refused) {
+        assertThat(refused).hasMessageNotContaining("unknown");
+      }
+    }
+  }
+
+  /** Expires the oldest part of the main branch, and none of the writes that are still staged. */
+  private void expire() {
+    Table engine = engine();
+    List<Long> main = SnapshotUtil.currentAncestorIds(engine);
+    var expiry = engine.expireSnapshots().expireOlderThan(0);
+    main.subList(1 + random.nextInt(main.size()), main.size()).forEach(expiry::expireSnapshotId);
+    expiry.commit();
+  }
+
+  /** To any ancestor, as a rollback by time may choose a synthetic one. */
+  private void rollBack(boolean streams) {
+    if (streams) {
+      return;
+    }
+    Table engine = engine();
+    long id = pick(SnapshotUtil.currentAncestorIds(engine));
+    engine.manageSnapshots().rollbackTo(id).commit();
+    rows.clear();
+    rows.addAll(rowsOf(engine, engine.currentSnapshot()));
+    assertThat(versions).contains(rows);
+    // Whatever was published since is rightly open to be published again.
+    staged.retainAll(unpublished.keySet());
+  }
+
+  private DataFile newFile() {
+    Table engine = engine();
+    String prefix = engine.location().substring(cluster.store.root().length()) + "/data/";
+    return cluster.file(engine.spec(), prefix, 1).build();
+  }
+
+  private Set<String> rowsOf(Table read, Snapshot snapshot) {
+    List<String> found = new ArrayList<>();
+    TestCluster.uris(TestCluster.files(read.newScan().useSnapshot(snapshot.snapshotId())))
+        .forEach(file -> found.addAll(rowsOf(file)));
+    assertThat(found).doesNotHaveDuplicates();
+    return new TreeSet<>(found);
+  }
+
+  private Set<String> rowsOf(String file) {
+    return compacted.getOrDefault(file, Set.of(file));
+  }
+
+  private <T> T pick(List<T> among) {
+    return among.get(random.nextInt(among.size()));
+  }
+}
