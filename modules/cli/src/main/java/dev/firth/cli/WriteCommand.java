@@ -27,7 +27,7 @@ final class WriteCommand implements Callable<Integer> {
   @Option(
       names = "--writer",
       paramLabel = "NAME",
-      description = "Names the writes NAME:0, NAME:1 and so on, so that a repeat adds nothing.")
+      description = "Makes the write IDs from this name, so that a repeat adds nothing.")
   @Nullable String writer;
 
   @Mixin TextOptions text = new TextOptions();

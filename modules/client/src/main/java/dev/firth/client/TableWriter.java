@@ -55,6 +55,11 @@ public final class TableWriter {
     return new TableLayout(table.layout(api), () -> table.reload(api));
   }
 
+  /** Asks the cluster for the layout, where {@link #layout} gives the one last seen. */
+  public TableLayout reloadLayout() {
+    return table.reload(api);
+  }
+
   /**
    * A write ID that has never been used: {@code writer/nonce:number}. The nonce is random, because
    * a restarted robot can trust neither its clock nor its disk.

@@ -1,6 +1,7 @@
 package dev.firth.importer;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.firth.client.Api;
 import dev.firth.client.FirthClient;
 import dev.firth.client.Rows;
@@ -22,30 +23,38 @@ import dev.firth.wire.RowOrder;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
-import org.apache.iceberg.PartitionSpec;
+import java.util.function.Predicate;
+import org.apache.iceberg.PartitionSpecParser;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.SchemaParser;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Streams files, or a pipe, into a table as ordinary writes. They are read as imports read them.
+ * The first write that fails ends the reading.
  */
 public final class FileWrites {
-  private static final int WRITE_BYTES = 1 << 20;
-
   private final FirthClient client;
   private final TableWriter table;
-  private final TableLayout layout;
-  private final RowSchema schema;
-  private final @Nullable String idPrefix;
+  private final @Nullable String writer;
   private final Queue<CompletableFuture<WriteResult>> uncounted = new ArrayDeque<>();
-  private long writes;
+  private TableLayout layout;
+  private RowSchema schema;
+  private @Nullable EarlierRun earlier;
+  private boolean repeating;
+  private boolean failed;
+  private int writes;
+  private long added;
   private long duplicates;
 
   /**
@@ -59,82 +68,206 @@ public final class FileWrites {
   /**
    * Looks the table up.
    *
-   * @param idPrefix numbers the writes as {@code PREFIX:n}, so that writing the same files again
-   *     adds nothing. Without it, the IDs are new.
+   * @param writer starts the write IDs of files, so that writing the same files again adds nothing.
+   *     Without it, the IDs are new.
    */
-  public FileWrites(FirthClient client, String name, @Nullable String idPrefix) {
+  public FileWrites(FirthClient client, String name, @Nullable String writer) {
     this.client = client;
     this.table = client.table(name);
+    this.writer = writer;
     this.layout = table.layout();
-    this.idPrefix = idPrefix;
-    JsonNode description = client.api().get("/api/tables/" + Api.segment(name));
-    Schema columns = SchemaParser.fromJson(description.path("schema"));
-    if (columns.schemaId() != layout.schemaId()) {
-      throw new IllegalArgumentException("The schema of " + name + " has just changed. Try again");
-    }
-    this.schema =
-        RowSchema.of(
-            new StreamLayout(
-                Map.of(columns.schemaId(), columns),
-                columns.schemaId(),
-                PartitionSpec.unpartitioned(),
-                description.path("key_field_id").asInt(),
-                layout.buckets()),
-            columns.schemaId());
+    this.schema = compile(layout);
   }
 
   /** Reads the files through once, so that a bad row anywhere means that nothing is written. */
   public Written files(
       List<String> places, ObjectStores stores, ReadOptions options, Consumer<String> notes)
       throws IOException {
-    Inputs inputs = new Inputs(stores);
+    Inputs inputs = new Inputs(stores).checkingEachRead();
     List<InputFile> files = inputs.find(places);
-    RowFeed trial = new RowFeed(schema, WRITE_BYTES, TextRows::clear);
-    for (InputFile file : files) {
-      new Readers(inputs, options, notes).read(file, trial);
+    Readers quiet = new Readers(inputs, options, _ -> {});
+    quiet.requireNoFolderColumns(places, files);
+    Trial trial = new Trial();
+    read(new Readers(inputs, options, notes), files, new RowFeed(schema, new WriteCuts(), trial));
+    Predicate<TextRows> cuts = new WriteCuts();
+    if (writer != null) {
+      // Releases up to 0.2.0 cut by encoded size, and what they began must go on under their IDs.
+      earlier = trial.findEarlier(writer);
+      if (earlier.wroteAnything()) {
+        cuts = rows -> rows.bytes() >= WriteCuts.WRITE_BYTES;
+      } else {
+        earlier = trial.findEarlier(writer + "/files");
+      }
     }
-    RowFeed feed = new RowFeed(schema, WRITE_BYTES, this::send);
-    for (InputFile file : files) {
-      new Readers(inputs, options, _ -> {}).read(file, feed);
-    }
-    return finish(feed);
+    RowFeed feed = new RowFeed(schema, cuts, this::send);
+    return finish(() -> read(quiet, files, feed));
   }
 
   /** A pipe cannot be read twice, so the rows before a bad one are written. */
   public Written pipe(InputStream pipe, ReadOptions options, Consumer<String> notes)
       throws IOException {
-    RowFeed feed = new RowFeed(schema, WRITE_BYTES, this::send);
-    try {
-      TextPipe.read("Standard input", pipe, options, feed, notes);
-    } catch (FirthException e) {
-      String written = ". The %d row(s) before it were written".formatted(finish(feed).rows());
-      throw new FirthException(e.code(), e.getMessage() + written, e);
-    }
-    return finish(feed);
+    RowFeed feed = new RowFeed(schema, new WriteCuts(), new PipeDrain());
+    return finish(
+        () -> {
+          try {
+            TextPipe.read("Standard input", pipe, options, feed, notes);
+          } finally {
+            if (!failed) {
+              feed.flush();
+            }
+          }
+        });
   }
 
-  private Written finish(RowFeed feed) throws IOException {
+  private static void read(Readers readers, List<InputFile> files, RowFeed feed)
+      throws IOException {
+    for (InputFile file : files) {
+      readers.read(file, feed);
+    }
     feed.flush();
-    client.flush();
-    uncounted.forEach(write -> duplicates += write.join().duplicateRows());
-    uncounted.clear();
-    return new Written(feed.count() - duplicates, duplicates);
+  }
+
+  private interface Reading {
+    void run() throws IOException;
+  }
+
+  /** Waits for all that the reading sends. A failure says how much of it is in the table. */
+  private Written finish(Reading reading) throws IOException {
+    try {
+      try {
+        reading.run();
+      } finally {
+        settle();
+      }
+      return new Written(added, duplicates);
+    } catch (FirthException e) {
+      String tally =
+          failed
+              ? ". Other writes added %d row(s)".formatted(added)
+              : ". The %d row(s) before it were written".formatted(added + duplicates);
+      throw new FirthException(e.code(), e.getMessage().replaceFirst("\\.$", "") + tally, e);
+    }
   }
 
   private void send(TextRows rows) {
+    count();
     List<BucketRows> taken = rows.take();
     RowOrder order = taken.isEmpty() ? null : taken.getFirst().order();
     List<Rows.Part> parts =
         taken.stream().map(r -> new Rows.Part(r.bucket(), r.rowCount(), r.bytes())).toList();
-    String id = idPrefix == null ? table.nextId() : idPrefix + ":" + writes++;
-    // A failure is thrown by the client's flush.
-    CompletableFuture<WriteResult> write = table.write(id, new Rows(layout, parts, order));
-    // Under a new ID, a duplicate is only this run's own retry.
-    if (idPrefix != null) {
-      uncounted.add(write);
+    if (earlier != null) {
+      // Rows are added only once the earlier run's writes have proved to be the same as these.
+      Set<Integer> having = earlier.bucketsOf(writes);
+      if (repeating && !parts.stream().allMatch(part -> having.contains(part.bucket()))) {
+        settle();
+      }
+      repeating |= !having.isEmpty();
     }
+    String id = earlier == null ? table.nextId() : earlier.id(writes++);
+    uncounted.add(table.write(id, new Rows(layout, parts, order)));
+  }
+
+  /** Counts the writes that have ended, and throws if one has failed. */
+  private void count() {
     while (!uncounted.isEmpty() && uncounted.element().state() == Future.State.SUCCESS) {
-      duplicates += uncounted.remove().join().duplicateRows();
+      count(uncounted.remove().join());
+    }
+    if (!uncounted.isEmpty() && uncounted.element().isCompletedExceptionally()) {
+      settle();
+    }
+  }
+
+  private void count(WriteResult write) {
+    // Under a new ID, a duplicate is only this run's own retry.
+    long had = earlier == null ? 0 : write.duplicateRows();
+    duplicates += had;
+    added += write.parts().stream().mapToLong(part -> part.rows()).sum() - had;
+  }
+
+  /** Waits for every write, and throws if one has failed. */
+  private void settle() {
+    for (CompletableFuture<WriteResult> write; (write = uncounted.poll()) != null; ) {
+      Optional<WriteResult> result =
+          write.thenApply(Optional::of).exceptionally(_ -> Optional.empty()).join();
+      result.ifPresent(this::count);
+      failed |= result.isEmpty();
+    }
+    repeating = false;
+    client.flush();
+  }
+
+  private RowSchema compile(TableLayout wanted) {
+    String name = wanted.table().name().toString();
+    JsonNode description = client.api().get("/api/tables/" + Api.segment(name));
+    Schema columns = SchemaParser.fromJson(description.path("schema"));
+    if (columns.schemaId() != wanted.schemaId()) {
+      throw new IllegalArgumentException("The schema of " + name + " has just changed. Try again");
+    }
+    Map<Integer, Schema> schemas = underFormerNames(description.path("schema"));
+    schemas.put(columns.schemaId(), columns);
+    return RowSchema.of(
+        new StreamLayout(
+            schemas,
+            columns.schemaId(),
+            PartitionSpecParser.fromJson(columns, description.path("partition_spec")),
+            description.path("key_field_id").asInt(),
+            wanted.buckets()),
+        columns.schemaId());
+  }
+
+  /** Stand-ins for the table's earlier schemas, which between them have every former name. */
+  private static Map<Integer, Schema> underFormerNames(JsonNode schema) {
+    Map<Integer, Schema> schemas = new HashMap<>();
+    JsonNode former = schema.deepCopy();
+    List<JsonNode> renamed = former.findParents("former-names");
+    int most = renamed.stream().mapToInt(f -> f.path("former-names").size()).max().orElse(0);
+    for (int n = 0; n < most; n++) {
+      for (JsonNode field : renamed) {
+        if (field.path("former-names").has(n)) {
+          ((ObjectNode) field).set("name", field.path("former-names").get(n));
+        }
+      }
+      schemas.put(-1 - n, SchemaParser.fromJson(former));
+    }
+    return schemas;
+  }
+
+  /** Checks each write as a node would, and notes where the writes go. */
+  private final class Trial implements RowFeed.Drain {
+    private final Set<Integer> buckets = new HashSet<>();
+    private int count;
+
+    @Override
+    public void accept(TextRows rows) {
+      rows.take().forEach(share -> buckets.add(share.bucket()));
+      count++;
+    }
+
+    EarlierRun findEarlier(String prefix) {
+      return new EarlierRun(client.api(), layout, prefix, count, buckets);
+    }
+  }
+
+  private final class PipeDrain implements RowFeed.Drain {
+    @Override
+    public void accept(TextRows rows) {
+      send(rows);
+    }
+
+    @Override
+    public void idle() {
+      count();
+    }
+
+    @Override
+    public Optional<RowSchema> newerSchema() {
+      TableLayout now = table.reloadLayout();
+      if (now.schemaId() == layout.schemaId()) {
+        return Optional.empty();
+      }
+      schema = compile(now);
+      layout = now;
+      return Optional.of(schema);
     }
   }
 }

@@ -30,8 +30,6 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.PartitionSpecParser;
 import org.apache.iceberg.Schema;
@@ -45,7 +43,6 @@ import org.jspecify.annotations.Nullable;
 public final class Planner {
   private static final int DIGEST_CHARS = 12;
   private static final int NAME_CHARS = 80;
-  private static final Pattern COLUMN_FOLDER = Pattern.compile("/([^/=]+)=[^/]*(?=/)");
 
   private final FirthClient client;
   private final Inputs inputs;
@@ -113,7 +110,7 @@ public final class Planner {
   private ImportPlan target(Job job, Optional<Schema> existing, List<InputFile> files, int parts)
       throws IOException {
     Readers readers = new Readers(inputs, job.read(), _ -> {});
-    requireNoFolderColumns(job, files.getFirst(), readers);
+    readers.requireNoFolderColumns(job.places(), files);
     if (existing.isPresent()) {
       if (job.schema() != null || !job.partitionBy().isEmpty() || !job.properties().isEmpty()) {
         throw new FirthException(
@@ -162,21 +159,6 @@ public final class Planner {
                   creator.isTextual()
                       ? "was made by import " + creator.asText()
                       : "has been loaded before"));
-    }
-  }
-
-  /** Spark and Hive move a partition column out of the files and into the folders' names. */
-  private static void requireNoFolderColumns(Job job, InputFile first, Readers readers)
-      throws IOException {
-    String below = first.uri().substring(Inputs.absolute(job.places().getFirst()).length());
-    for (Matcher folder = COLUMN_FOLDER.matcher(below); folder.find(); ) {
-      if (readers.infer(List.of(first)).caseInsensitiveFindField(folder.group(1)) == null) {
-        throw new FirthException(
-            ErrorCode.INVALID,
-            ("Column '%s' of %s is only in a folder's name, and would be lost. Write it into the"
-                    + " files, or name those folders as the inputs to do without it")
-                .formatted(folder.group(1), first.uri()));
-      }
     }
   }
 

@@ -27,6 +27,8 @@ public final class TextRows {
   /** The end of the last row that fitted. */
   private int kept;
 
+  private int lastRowAt;
+
   public TextRows(RowSchema schema) {
     this.schema = schema;
     this.parser = new RowParser(schema.row(), out);
@@ -66,7 +68,9 @@ public final class TextRows {
   public <E extends Exception> void add(Encoder<E> encoder) throws E {
     out.truncate(kept);
     encoder.encode(parser, out);
-    kept = encoder.wasPlain() && takesPlainRows ? out.size() : schema.checkRow(view(), kept);
+    int end = encoder.wasPlain() && takesPlainRows ? out.size() : schema.checkRow(view(), kept);
+    lastRowAt = kept;
+    kept = end;
     rowCount++;
   }
 
@@ -77,6 +81,11 @@ public final class TextRows {
     } catch (BadValue bad) {
       throw bad.inRow(row);
     }
+  }
+
+  /** The row just added, from the position on. It is valid until the next is. */
+  public ByteBuffer lastRow() {
+    return RowBytes.littleEndian(view().duplicate().position(lastRowAt));
   }
 
   /** The encoded size of the rows gathered. */

@@ -33,9 +33,20 @@ public final class Inputs {
   private static final int DISK_READ_BYTES = 64 << 10;
 
   private final ObjectStores stores;
+  private final boolean checksEachRead;
 
   public Inputs(ObjectStores stores) {
+    this(stores, false);
+  }
+
+  private Inputs(ObjectStores stores, boolean checksEachRead) {
     this.stores = stores;
+    this.checksEachRead = checksEachRead;
+  }
+
+  /** For a reader that cannot take rows back: it gets no byte of another version of a file. */
+  public Inputs checkingEachRead() {
+    return new Inputs(stores, true);
   }
 
   /** The files at or under these paths and URIs, each once, in the order given. */
@@ -94,14 +105,29 @@ public final class Inputs {
   }
 
   private Source source(InputFile file) throws IOException {
-    return onStore(file.uri())
-        ? new OnStore(stores, file)
-        : new OnDisk(FileChannel.open(Path.of(file.uri())), file);
+    Source source =
+        onStore(file.uri())
+            ? new OnStore(stores, file)
+            : new OnDisk(FileChannel.open(Path.of(file.uri())), file);
+    return checksEachRead ? new Checked(this, file, source) : source;
   }
 
   /** An open file. */
   interface Source extends Closeable {
     void fill(long offset, ByteBuffer target) throws IOException;
+  }
+
+  private record Checked(Inputs inputs, InputFile file, Source source) implements Source {
+    @Override
+    public void fill(long offset, ByteBuffer target) throws IOException {
+      source.fill(offset, target);
+      inputs.requireUnchanged(file);
+    }
+
+    @Override
+    public void close() throws IOException {
+      source.close();
+    }
   }
 
   private record OnStore(ObjectStores stores, InputFile file) implements Source {
@@ -192,6 +218,6 @@ public final class Inputs {
 
   private static FirthException changed(InputFile file, String how) {
     return new FirthException(
-        ErrorCode.CONFLICT, "Input %s %s since the import was planned".formatted(file.uri(), how));
+        ErrorCode.CONFLICT, "Input %s %s since the job was planned".formatted(file.uri(), how));
   }
 }

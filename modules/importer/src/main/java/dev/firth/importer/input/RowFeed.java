@@ -6,12 +6,22 @@ import dev.firth.rows.format.ColumnBatch;
 import dev.firth.rows.format.Field;
 import dev.firth.rows.text.RowParser;
 import java.io.IOException;
+import java.util.Optional;
+import java.util.function.Predicate;
 
 /** Where every reader puts its rows. They are passed on in batches. For one thread. */
 public final class RowFeed {
   /** Takes the gathered rows out. */
   public interface Drain {
     void accept(TextRows rows) throws IOException;
+
+    /** Called often while the input has nothing to give. It may throw, to end the reading. */
+    default void idle() {}
+
+    /** The table's schema, if it has changed since the last that the feed was given. */
+    default Optional<RowSchema> newerSchema() {
+      return Optional.empty();
+    }
   }
 
   /** A drain for a table without a key or partitions, which needs no row whole. */
@@ -19,15 +29,20 @@ public final class RowFeed {
     void accept(ColumnBatch rows) throws IOException;
   }
 
-  private final TextRows rows;
-  private final int batchBytes;
+  private TextRows rows;
+  private final Predicate<TextRows> isFull;
   private final Drain drain;
   private long count;
   private boolean midRow;
 
   public RowFeed(RowSchema schema, int batchBytes, Drain drain) {
+    this(schema, rows -> rows.bytes() >= batchBytes, drain);
+  }
+
+  /** Asks after each row whether the batch is full. */
+  public RowFeed(RowSchema schema, Predicate<TextRows> isFull, Drain drain) {
     this.rows = new TextRows(schema);
-    this.batchBytes = batchBytes;
+    this.isFull = isFull;
     this.drain = drain;
   }
 
@@ -53,7 +68,7 @@ public final class RowFeed {
       midRow = false;
     }
     count++;
-    if (rows.bytes() >= batchBytes) {
+    if (isFull.test(rows)) {
       flush();
     }
   }
@@ -71,6 +86,20 @@ public final class RowFeed {
 
   public long count() {
     return count;
+  }
+
+  /** The input has run dry for now. */
+  public void idle() throws IOException {
+    flush();
+    drain.idle();
+  }
+
+  /** After a misfit, changes to the table's newer schema, and tells whether it has one. */
+  public boolean renew() throws IOException {
+    flush();
+    Optional<RowSchema> newer = drain.newerSchema();
+    newer.ifPresent(schema -> rows = new TextRows(schema));
+    return newer.isPresent();
   }
 
   /** Passes on what has gathered, unless a row is half read. */

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.json.JsonReadFeature;
+import com.fasterxml.jackson.databind.util.TokenBuffer;
 import dev.firth.importer.input.RowFeed;
 import dev.firth.importer.schema.Widening;
 import dev.firth.rows.format.BadValue;
@@ -85,10 +86,22 @@ final class JsonDialect implements Dialect {
           if (toSkip.getAndDecrement() > 0) {
             json.skipChildren();
           } else {
-            JsonParser respelled = respeller.respell(feed.row(), json);
-            feed.add((parser, _) -> parser.object(respelled));
+            add(json, respeller, feed);
           }
         });
+  }
+
+  private static void add(JsonParser row, JsonRespeller respeller, RowFeed feed)
+      throws IOException {
+    TokenBuffer respelled = respeller.respell(feed.row(), row);
+    try {
+      feed.add((parser, _) -> parser.object(respelled.asParserOnFirstToken()));
+    } catch (BadValue bad) {
+      if (!feed.renew()) {
+        throw bad;
+      }
+      add(respelled.asParserOnFirstToken(), respeller, feed);
+    }
   }
 
   @Override

@@ -20,13 +20,11 @@ final class JsonRespeller {
     this.standard = standard;
   }
 
-  /** Reads the value at the parser's token, and gives a parser at the start of the new one. */
-  JsonParser respell(Field row, JsonParser in) throws IOException {
+  /** Reads the value at the parser's token, and gives the new one. */
+  TokenBuffer respell(Field row, JsonParser in) throws IOException {
     TokenBuffer out = new TokenBuffer(null, false);
     value(row, in, out);
-    JsonParser result = out.asParser();
-    result.nextToken();
-    return result;
+    return out;
   }
 
   private void value(Field field, JsonParser in, TokenBuffer out) throws IOException {

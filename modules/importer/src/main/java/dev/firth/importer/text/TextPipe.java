@@ -1,23 +1,29 @@
 package dev.firth.importer.text;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import dev.firth.importer.input.RowFeed;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.EOFException;
-import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PushbackInputStream;
 import java.io.SequenceInputStream;
+import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.ZipException;
 
 /** CSV or JSON from a pipe, which may be slow and may never end. */
 public final class TextPipe {
   private static final Duration LULL = Duration.ofMillis(200);
+  private static final Pattern RECORD_END = Pattern.compile("[\n}]");
+
+  /** How long the first rows may wait for a sample to fill. */
+  private static final Duration SAMPLING = Duration.ofSeconds(1);
 
   private TextPipe() {}
 
@@ -25,8 +31,7 @@ public final class TextPipe {
   public static void read(
       String name, InputStream pipe, ReadOptions options, RowFeed feed, Consumer<String> notes)
       throws IOException {
-    try {
-      InputStream content = unzip(pipe);
+    try (Arrivals content = new Arrivals(unzip(pipe))) {
       ByteArrayOutputStream sample = new ByteArrayOutputStream();
       boolean whole = readHead(content, sample);
       TextHead head = TextHead.of(name, sample.toByteArray(), whole, options);
@@ -52,37 +57,61 @@ public final class TextPipe {
   }
 
   /**
-   * Reads up to a sample's worth, or until a lull that follows whole lines.
+   * Reads up to a sample's worth, until a lull that follows whole lines, or for {@link #SAMPLING}
+   * after the first line.
    *
    * @return whether the sample ends in a whole line
    */
-  private static boolean readHead(InputStream content, ByteArrayOutputStream sample)
+  private static boolean readHead(Arrivals content, ByteArrayOutputStream sample)
       throws IOException {
-    byte[] block = new byte[64 << 10];
+    boolean whole = false;
+    Long firstLineAtNs = null;
     while (sample.size() < TextHead.SAMPLE_BYTES) {
-      int count = content.read(block);
-      if (count < 0) {
+      ByteBuffer block = content.next(LULL);
+      if (block == null ? whole : !block.hasRemaining()) {
         return true;
-      }
-      sample.write(block, 0, count);
-      if (block[count - 1] == '\n' && content.available() == 0) {
-        LockSupport.parkNanos(LULL.toNanos());
-        if (content.available() == 0) {
-          return true;
+      } else if (block != null) {
+        sample.writeBytes(block.array());
+        String text = new String(block.array(), ISO_8859_1);
+        whole = text.endsWith("\n");
+        if (firstLineAtNs == null && RECORD_END.matcher(text).find()) {
+          firstLineAtNs = System.nanoTime();
         }
+      }
+      if (firstLineAtNs != null && System.nanoTime() - firstLineAtNs > SAMPLING.toNanos()) {
+        return whole;
       }
     }
     return false;
   }
 
-  private static InputStream flushingWhenDry(InputStream content, RowFeed feed) {
-    return new FilterInputStream(content) {
+  private static InputStream flushingWhenDry(Arrivals content, RowFeed feed) {
+    return new InputStream() {
+      private ByteBuffer block = ByteBuffer.allocate(0);
+
+      @Override
+      public int read() throws IOException {
+        return hasMore() ? block.get() & 0xFF : -1;
+      }
+
       @Override
       public int read(byte[] target, int from, int length) throws IOException {
-        if (available() == 0) {
-          feed.flush();
+        if (length > 0 && !hasMore()) {
+          return -1;
         }
-        return super.read(target, from, length);
+        int count = Math.min(length, block.remaining());
+        block.get(target, from, count);
+        return count;
+      }
+
+      private boolean hasMore() throws IOException {
+        ByteBuffer next = block.hasRemaining() ? block : content.next(Duration.ZERO);
+        while (next == null) {
+          feed.idle();
+          next = content.next(LULL);
+        }
+        block = next;
+        return block.hasRemaining();
       }
     };
   }

@@ -1,0 +1,65 @@
+package dev.firth.importer;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.firth.client.Api;
+import dev.firth.client.TableLayout;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
+
+/**
+ * Which of the writes {@code PREFIX:0}, {@code PREFIX:1} and so on a table already has, and where.
+ */
+final class EarlierRun {
+  private static final int IDS_PER_REQUEST = 1000;
+  private static final int REQUESTS_AT_ONCE = 16;
+
+  private final String prefix;
+  private final Map<Integer, Set<Integer>> bucketsByWrite = new ConcurrentHashMap<>();
+
+  /** Asks about so many writes, in these buckets. */
+  EarlierRun(Api api, TableLayout layout, String prefix, int writes, Set<Integer> buckets) {
+    this.prefix = prefix;
+    try (ExecutorService threads = Executors.newFixedThreadPool(REQUESTS_AT_ONCE)) {
+      List<CompletableFuture<Void>> asked =
+          buckets.stream()
+              .map(b -> CompletableFuture.runAsync(() -> ask(api, layout, b, writes), threads))
+              .toList();
+      asked.forEach(CompletableFuture::join);
+    }
+  }
+
+  String id(int write) {
+    return prefix + ":" + write;
+  }
+
+  boolean wroteAnything() {
+    return !bucketsByWrite.isEmpty();
+  }
+
+  /** The buckets that have this write's ID. */
+  Set<Integer> bucketsOf(int write) {
+    return bucketsByWrite.getOrDefault(write, Set.of());
+  }
+
+  private void ask(Api api, TableLayout layout, int bucket, int writes) {
+    String path = "/api/tables/" + Api.segment(layout.table().name().toString()) + "/written";
+    for (int from = 0; from < writes; from += IDS_PER_REQUEST) {
+      int to = Math.min(writes, from + IDS_PER_REQUEST);
+      List<String> ids = IntStream.range(from, to).mapToObj(this::id).toList();
+      JsonNode written =
+          api.call("POST", path, Map.of("bucket", bucket, "buckets", layout.buckets(), "ids", ids))
+              .path("written");
+      for (int write = from; write < to; write++) {
+        if (written.path(write - from).asBoolean()) {
+          bucketsByWrite.computeIfAbsent(write, _ -> ConcurrentHashMap.newKeySet()).add(bucket);
+        }
+      }
+    }
+  }
+}

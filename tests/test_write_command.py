@@ -1,0 +1,129 @@
+"""`firth write` adds each row once, or says what went wrong while that still helps."""
+
+import contextlib
+import itertools
+import json
+import subprocess
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+from pyiceberg.transforms import IdentityTransform
+from pyiceberg.types import DoubleType, LongType
+
+import firth
+from dev_cluster import ROOT, DevCluster, clean_environment, eventually
+
+SCHEMA = pa.schema([("robot", pa.string()), ("n", pa.int32())])
+
+
+def create(cluster: DevCluster, table: str) -> None:
+    cluster.catalog().create_table(table, SCHEMA, properties={"firth.bucket-key": "robot"})
+
+
+def csv(path: Path, rows: range, last: str = "") -> str:
+    path.write_text("robot,n\n" + "".join(f"robot-{n % 7},{n}\n" for n in rows) + last)
+    return str(path)
+
+
+@contextlib.contextmanager
+def piping(cluster: DevCluster, table: str) -> Iterator[subprocess.Popen[bytes]]:
+    with subprocess.Popen(
+        [ROOT / "bin" / "firth", "write", table],
+        env={**clean_environment(), **cluster.environment()},
+        stdin=subprocess.PIPE,
+        stderr=subprocess.PIPE,
+        bufsize=0,
+    ) as command:
+        try:
+            yield command
+        finally:
+            command.kill()
+
+
+def test_a_repeat_adds_nothing_whatever_has_changed(
+    cluster: DevCluster, table: str, tmp_path: Path
+) -> None:
+    create(cluster, table)
+    rows = csv(tmp_path / "rows.csv", range(80_000))
+    cluster.firth("write", table, rows, "--writer", "night")
+    with cluster.catalog().load_table(table).update_schema() as schema:
+        schema.update_column("n", LongType())
+        schema.rename_column("n", "number")
+
+    repeat = cluster.firth("write", table, rows, "--writer", "night")
+    longer = csv(tmp_path / "longer.csv", range(1, 160_000))
+    other = cluster.firth("write", table, longer, "--writer", "night", check=False)
+
+    assert "Wrote 0 row(s)" in repeat.stdout
+    assert "used for other rows" in other.stderr
+    with firth.Client(cluster.url) as client:
+        writer = client.writer(table)
+        last = writer.write([{"robot": f"robot-{n}"} for n in range(7)])
+        writer.wait_visible(last)
+    assert cluster.read(table, 0).num_rows == 80_007
+
+
+def test_a_file_that_an_earlier_release_began_is_finished_under_its_ids(
+    cluster: DevCluster, table: str, tmp_path: Path
+) -> None:
+    create(cluster, table)
+    # A row takes 13 bytes, and a write ended with the one that filled a MiB.
+    first = [{"robot": f"robot-{n % 7}", "n": n} for n in range(-(-(1 << 20) // 13))]
+    with firth.Client(cluster.url) as client:
+        client.writer(table).write(first, id="night:0")
+
+    done = cluster.firth(
+        "write", table, csv(tmp_path / "a.csv", range(90_000)), "--writer", "night"
+    )
+
+    assert f"Wrote {90_000 - len(first)} row(s)" in done.stdout
+    assert sorted(cluster.read(table, 90_000)["n"].to_pylist()) == list(range(90_000))
+
+
+def test_files_that_would_lose_something_are_refused_whole(
+    cluster: DevCluster, table: str, tmp_path: Path
+) -> None:
+    create(cluster, table)
+    with cluster.catalog().load_table(table).update_spec() as spec:
+        spec.add_field("robot", IdentityTransform())
+    too_long = csv(tmp_path / "long.csv", range(100_000), "r" * 2000 + ",1\n")
+    pq.write_to_dataset(pa.table({"robot": ["r"], "n": [1]}), tmp_path / "folders", ["n"])
+
+    for place, problem in (too_long, "partition value"), (tmp_path / "folders", "Column 'n'"):
+        assert problem in cluster.firth("write", table, str(place), check=False).stderr
+
+    with firth.Client(cluster.url) as client:
+        assert client.writer(table).write({"robot": "robot-0"}).result().parts[0].offset == 0
+
+
+def test_a_busy_pipe_is_sent_on_follows_its_table_and_ends_with_it(
+    cluster: DevCluster, table: str
+) -> None:
+    create(cluster, table)
+    numbers = itertools.count()
+    with piping(cluster, table) as command:
+        assert command.stdin
+        assert command.stderr
+        pipe = command.stdin
+        pipe.write(b'{"robot": "r", ')
+
+        def feed_until_stored(column: str) -> bool | None:
+            """No piece ends with a line, as when the producer's output is buffered."""
+            for _ in range(10):
+                pipe.write(f'"{column}": {next(numbers)}}}\n{{"robot": "r", '.encode())
+                time.sleep(0.02)
+            stored = cluster.read(table, 0)[column]
+            return stored.null_count < len(stored) or None
+
+        eventually(lambda: feed_until_stored("n"), "the pipe's first rows")
+        with cluster.catalog().load_table(table).update_schema() as schema:
+            schema.add_column("battery", DoubleType())
+        eventually(lambda: feed_until_stored("battery"), "the new column's values")
+        cluster.catalog().drop_table(table)
+        pipe.write(json.dumps({"n": -1})[1:].encode() + b"\n")
+
+        assert command.wait(60) == 1
+        assert b"failed" in command.stderr.read()
