@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.firth.importer.input.InputFile;
 import dev.firth.importer.input.Inputs;
+import dev.firth.importer.input.ObjectStores;
+import dev.firth.store.MemoryStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,7 +17,7 @@ class ReplacedInputTest {
   @Test
   void noByteOfAnotherVersionIsRead(@TempDir Path folder) throws IOException {
     Path path = Files.writeString(folder.resolve("a.csv"), "n\n1\n");
-    Inputs inputs = new Inputs(null).checkingEachRead();
+    Inputs inputs = new Inputs(new ObjectStores(_ -> new MemoryStore(() -> 0))).checkingEachRead();
     InputFile file = inputs.find(List.of(path.toString())).getFirst();
 
     Files.writeString(path, "n\n123456\n");

@@ -71,8 +71,8 @@ public final class TextPipe {
       if (block == null ? whole : !block.hasRemaining()) {
         return true;
       } else if (block != null) {
-        sample.writeBytes(block.array());
-        String text = new String(block.array(), ISO_8859_1);
+        String text = ISO_8859_1.decode(block).toString();
+        sample.writeBytes(text.getBytes(ISO_8859_1));
         whole = text.endsWith("\n");
         if (firstLineAtNs == null && RECORD_END.matcher(text).find()) {
           firstLineAtNs = System.nanoTime();
