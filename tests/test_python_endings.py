@@ -1,17 +1,19 @@
 """Every write of the Python client ends, and its end tells the truth."""
 
 import os
+import subprocess
 import sys
 import threading
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from typing import Any
 
 import pyarrow as pa
 import pytest
 
 import firth
-from dev_cluster import DevCluster, eventually
+from dev_cluster import ROOT, DevCluster, clean_environment, eventually
 from firth._cluster import Cluster
 from firth._stream import Stream
 
@@ -150,3 +152,28 @@ def test_a_refused_token_does_not_deny_a_write_whose_answer_was_lost(
         writer.close()
     assert failure.value.retry
     assert cluster.read(table, 1).num_rows == 1
+
+
+def test_a_write_that_fails_at_exit_fails_the_program(
+    cluster: DevCluster, client: firth.Client, table: str, tmp_path: Path
+) -> None:
+    program = f"""
+import atexit
+atexit.register(print, "an earlier handler ran")
+import firth, pyarrow as pa
+left_open = open("log", "w")
+left_open.write("kept")
+firth.Client("{cluster.url}").writer("{table}").write(pa.table({{"robot": ["r"], "n": ["one"]}}))
+"""
+    done = subprocess.run(
+        [sys.executable, "-c", program],
+        env={**clean_environment(), "PYTHONPATH": str(ROOT / "python")},
+        cwd=tmp_path,
+        capture_output=True,
+        text=True,
+        check=False,
+    )
+
+    assert (done.returncode, done.stdout) == (1, "an earlier handler ran\n")
+    assert "A write failed" in done.stderr
+    assert (tmp_path / "log").read_text() == "kept"

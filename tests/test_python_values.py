@@ -11,6 +11,7 @@ from typing import Any
 
 import numpy as np
 import pandas as pd
+import polars as pl
 import pyarrow as pa
 import pytest
 from pyiceberg.types import LongType
@@ -76,6 +77,11 @@ def test_values_that_pyarrow_would_change_are_refused(client: firth.Client, tabl
     misfits: list[tuple[str, Any]] = [
         ("price", {"robot": "r", "price": Decimal.from_float(1007.62)}),
         ("single", {"robot": "r", "single": True}),
+        ("single", {"robot": "r", "single": 1e-60}),
+        ("wide", {"robot": "r", "wide": np.uint64(2**64 - 1)}),
+        ("tags", {"robot": "r", "tags": pd.DataFrame({"a": ["b"]})}),
+        ("blob", pl.DataFrame({"robot": ["r"], "blob": [uuid.uuid4()]})),
+        ("n", pd.DataFrame({"robot": "r", "n": pd.period_range("2027-01", periods=1, freq="M")})),
         ("local", {"robot": "r", "local": FAR}),
         ("counts", {"robot": "r", "counts": [("a", 1), ("a", 2)]}),
         ("local", objects("local", NOON.date(), NOON)),
@@ -157,3 +163,33 @@ def test_an_import_takes_text_for_a_number_only_with_all_its_digits(
     stored = cluster.read(table, 0).to_pydict()
     assert (stored["wide"], stored["single"]) == ([0.1, 0.1, -math.inf], [1.5, 2000, None])
     assert (stored["small"], stored["price"]) == ([7, -1, None], [Decimal("1.5"), 100, None])
+
+
+def test_an_import_sees_through_unusual_arrow_types(
+    cluster: DevCluster, client: firth.Client, table: str
+) -> None:
+    job = client.bulk_import(str(uuid.uuid4()))
+    columns = {"at": pa.timestamp("us"), "id": pa.uuid(), "window": pa.list_(pa.float32())}
+    job.plan(table, 1, pa.schema(columns))
+    misfits = {
+        "at": pa.array(pd.Series(pd.period_range("2027-01", periods=1, freq="M"))),
+        "id": ["sixteen letters!"],
+        "window": pa.FixedShapeTensorArray.from_numpy_ndarray(np.array([[0.5, 1e60]])),
+    }
+    for column, values in misfits.items():
+        with pytest.raises(firth.FirthError, match=f"Column '{column}'"):
+            job.write(0, pa.table({column: values}), cluster.filesystem())
+
+    windows = pa.ListViewArray.from_arrays([0, 1, 2], [2, 2, 2], [1.0, 2.0, 3.0, 4.0])
+    assert job.write(0, pa.table({"window": windows}), cluster.filesystem())
+    job.commit()
+
+    assert cluster.read(table, 0)["window"].to_pylist() == [[1, 2], [2, 3], [3, 4]]
+
+
+def test_a_dictionary_counts_toward_a_writes_size(client: firth.Client, table: str) -> None:
+    client.create_table(table, all_types.SCHEMA, key="robot")
+    words = pa.DictionaryArray.from_arrays([0], ["r", "x" * (70 << 20)])
+
+    with pytest.raises(firth.FirthError, match="A write may hold"):
+        client.writer(table).write(pa.table({"robot": words}))

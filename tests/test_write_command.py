@@ -66,6 +66,20 @@ def test_a_repeat_adds_nothing_whatever_has_changed(
     assert cluster.read(table, 0).num_rows == 80_007
 
 
+def test_the_same_files_in_another_order_add_nothing(
+    cluster: DevCluster, table: str, tmp_path: Path
+) -> None:
+    create(cluster, table)
+    # Each has one robot, and the two fall in different buckets.
+    files = [csv(tmp_path / f"{n}.csv", range(n, 70_000, 7)) for n in (0, 1)]
+    cluster.firth("write", table, *files, "--writer", "night")
+
+    repeat = cluster.firth("write", table, *reversed(files), "--writer", "night", check=False)
+
+    assert "Other writes added 0 row(s)" in repeat.stderr
+    assert len(cluster.read(table, 20_000)["_bucket"].unique()) == 2
+
+
 def test_a_file_that_an_earlier_release_began_is_finished_under_its_ids(
     cluster: DevCluster, table: str, tmp_path: Path
 ) -> None:

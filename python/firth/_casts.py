@@ -8,21 +8,42 @@ import pyarrow.compute as pc
 
 from firth._errors import invalid
 
+_STRINGS = (pa.string(), pa.large_string(), pa.string_view())
+# Any other extension's storage is a code for its values, as a pandas period's is.
+_MEANT_AS_STORED = ("arrow.uuid", "arrow.json", "arrow.bool8", "arrow.fixed_shape_tensor")
+
 
 def fit(table: pa.Table, schema: pa.Schema) -> pa.Table:
     """The rows in the table's own types. A cast that would lose something is refused."""
     for name, values in zip(table.column_names, table.columns, strict=True):
-        _check_field(name, values, schema, "")
+        _check_field(name, _plain(values), schema, "")
     columns = []
     for field in schema:
         given = field.name in table.column_names
         try:
-            columns.append((table[field.name] if given else pa.nulls(len(table))).cast(field.type))
+            values = _plain(table[field.name]) if given else pa.nulls(len(table))
+            columns.append(values.cast(field.type))
         except pa.ArrowException as error:
             raise invalid(f"Column '{field.name}': {error}") from error
         if columns[-1].null_count and not field.nullable:
             raise invalid(f"Column '{field.name}': a value is required")
     return pa.Table.from_arrays(columns, schema=schema)
+
+
+def _plain(values: pa.ChunkedArray) -> pa.ChunkedArray:
+    """pyarrow's casts misread list views, so those are built anew as lists."""
+    kind = _without_views(values.type)
+    return values if kind == values.type else pa.chunked_array([values.to_pylist()], kind)
+
+
+def _without_views(kind: pa.DataType) -> pa.DataType:
+    fields = [kind.field(n) for n in range(kind.num_fields)]
+    plain = [field.with_type(_without_views(field.type)) for field in fields]
+    if plain == fields and not isinstance(kind, pa.ListViewType | pa.LargeListViewType):
+        return kind
+    if pa.types.is_map(kind):
+        return pa.map_(*plain[0].type)
+    return pa.struct(plain) if pa.types.is_struct(kind) else pa.large_list(plain[0])
 
 
 def _check_field(name: str, values: pa.ChunkedArray, among: Any, path: str) -> None:
@@ -40,7 +61,13 @@ def _check(values: pa.ChunkedArray, wanted: pa.DataType, path: str) -> None:
     given = values.type
     if given == wanted:
         return
-    if pa.types.is_dictionary(given):
+    if isinstance(given, pa.BaseExtensionType):
+        if given.extension_name not in _MEANT_AS_STORED:
+            raise invalid(f"Column '{path}': a {given.extension_name} cannot fill a {wanted}")
+        _check(values.cast(given.storage_type), wanted, path)
+    elif wanted == pa.uuid() and given in _STRINGS:
+        raise invalid(f"Column '{path}': give a UUID as its 16 bytes, not as text")
+    elif pa.types.is_dictionary(given):
         _check(values.cast(given.value_type), wanted, path)
     elif pa.types.is_struct(given) and pa.types.is_struct(wanted):
         for field, child in zip(given, values.flatten(), strict=True):
@@ -86,9 +113,7 @@ def _check_spelled(texts: pa.ChunkedArray, wanted: pa.DataType, path: str) -> No
 
 
 def _is_text(kind: pa.DataType) -> bool:
-    strings = (pa.string(), pa.large_string(), pa.string_view())
-    binaries = (pa.binary(), pa.large_binary(), pa.binary_view())
-    return kind in strings + binaries
+    return kind in (*_STRINGS, pa.binary(), pa.large_binary(), pa.binary_view())
 
 
 def _is_number(kind: pa.DataType) -> bool:

@@ -22,6 +22,10 @@ def as_arrow(rows: Any) -> pa.Table | None:
     if _is_frame_of("pandas", rows):
         return _from_pandas(rows)
     if _is_frame_of("polars", rows):
+        for name, kind in rows.schema.items():
+            # Its Arrow form would be the objects' addresses.
+            if kind.is_object():
+                raise invalid(f"Column '{name}' holds Python objects. Give it a Polars type")
         # Its own strings are views, and a slice of those would carry the whole frame's text.
         return rows.to_arrow()
     if isinstance(rows, pa.Table):
@@ -47,6 +51,8 @@ def _from_pandas(frame: Any) -> pa.Table:
 
 def _column(name: str, values: Any) -> pa.Array:
     try:
+        if str(values.dtype).startswith("period"):
+            raise invalid(f"Column '{name}' holds periods. Make them times, as to_timestamp() does")
         if values.dtype == "category":
             _Objects(name, values.cat.categories.astype(object))
         elif values.dtype == object:

@@ -1,5 +1,6 @@
 """Turns dicts into Arrow batches."""
 
+import array
 import datetime
 import decimal
 import math
@@ -16,8 +17,6 @@ from firth._frames import ArrowStream
 from firth._schemas import former_names
 
 Rows: TypeAlias = ArrowStream | Mapping[str, Any] | Iterable[Mapping[str, Any]]
-
-_FLOAT32_LIMIT = 3.4028235e38
 
 _Cleaner: TypeAlias = Callable[[Any], Any]
 
@@ -42,7 +41,9 @@ def _copy(value: Any, mapping: Callable[[Any], Any] = dict) -> Any:
         return bytes(value)
     if isinstance(value, tuple):
         return tuple(_copy(item, mapping) for item in value)
-    return [_copy(item, mapping) for item in value] if isinstance(value, Iterable) else value
+    # A frame would give the names of its columns.
+    is_list = isinstance(value, Iterable) and not hasattr(value, "columns")
+    return [_copy(item, mapping) for item in value] if is_list else value
 
 
 class _Accepted(dict[Any, Any]):
@@ -170,8 +171,8 @@ def _cleaner(kind: pa.DataType) -> _Cleaner:
         return lambda value: _timestamp(value, zoned=kind.tz is not None)
     if pa.types.is_time(kind):
         return _time
-    if pa.types.is_float32(kind):
-        return _single
+    if pa.types.is_floating(kind):
+        return _single if kind == pa.float32() else _double
     if pa.types.is_decimal(kind):
         return _decimal(kind)
     if kind == pa.uuid():
@@ -184,7 +185,6 @@ def _cleaner(kind: pa.DataType) -> _Cleaner:
 
 _SCALARS: list[tuple[Callable[[pa.DataType], bool], Any, Any, str]] = [
     (pa.types.is_integer, (int, numbers.Integral), bool, "an int"),
-    (pa.types.is_floating, (float, numbers.Real), bool, "a float"),
     (pa.types.is_string, str, (), "a str"),
     (pa.types.is_binary, bytes, (), "bytes"),
     (pa.types.is_date, datetime.date, datetime.datetime, "a date"),
@@ -216,12 +216,29 @@ def _decimal(kind: pa.Decimal128Type) -> _Cleaner:
     return clean
 
 
-def _single(value: Any) -> Any:
-    if isinstance(value, bool):
+def _double(value: Any) -> float:
+    """pyarrow takes numpy's largest integers for negative ones."""
+    if type(value) is float:
+        return value
+    if isinstance(value, bool) or not isinstance(value, numbers.Real):
         raise _wrong_type(value, "a float")
-    if _FLOAT32_LIMIT < abs(_require(value, (float, numbers.Real), "a float")) < math.inf:
+    exact = int(value) if isinstance(value, numbers.Integral) else value
+    try:
+        if (double := float(exact)) == exact or value != value:
+            return double
+    except OverflowError:
+        pass
+    raise _MisfitError("the number does not fit a double")
+
+
+def _single(value: Any) -> float:
+    """A fraction goes to the nearest float, if that is not zero. An integer keeps every digit."""
+    double = _double(value)
+    nearest = array.array("f", [double])[0]
+    must_equal = isinstance(value, numbers.Integral) or nearest == 0 or math.isinf(nearest)
+    if must_equal and nearest != double:
         raise _MisfitError(f"{value} does not fit a float")
-    return value
+    return double
 
 
 def _time(value: Any) -> Any:
@@ -241,7 +258,7 @@ def _timestamp(value: Any, zoned: bool) -> Any:
 
 
 def _items(value: object) -> Iterable[Any]:
-    if isinstance(value, str | bytes | Mapping) or not isinstance(value, Iterable):
+    if not isinstance(value, list | tuple):
         raise _wrong_type(value, "a list")
     return value
 

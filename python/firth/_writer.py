@@ -1,4 +1,3 @@
-import atexit
 import base64
 import functools
 import itertools
@@ -14,7 +13,7 @@ from typing import Any, Self
 
 import pyarrow as pa
 
-from firth import _messages
+from firth import _exit, _messages
 from firth._errors import FirthError, invalid, unavailable
 from firth._frames import as_arrow
 from firth._pipeline import Pipeline, Write
@@ -58,7 +57,7 @@ class Writer:
         self._process = os.getpid()
         self._closed = False
         self._pipeline = Pipeline(table)
-        atexit.register(self.close)
+        _exit.close_at_exit(self.close)
 
     @property
     def schema(self) -> pa.Schema:
@@ -144,7 +143,7 @@ class Writer:
         try:
             self.flush()
         finally:
-            atexit.unregister(self.close)
+            _exit.forget(self.close)
             self._pipeline.close()
 
     def __enter__(self) -> Self:

@@ -119,6 +119,29 @@ class OutcomesTest {
         .hasMessageEndingWith("Its rows for buckets [0, 3] were written");
   }
 
+  @Test
+  void aNumberIsRefusedWhereItsColumnWouldChangeIt() {
+    cluster.columns = "robot string not null, f float, d double";
+    try (FirthClient client = FirthClient.connect(cluster.settings())) {
+      RowsBuilder rows = new RowsBuilder(client.table(TABLE).layout());
+      Map<String, List<Number>> misfits =
+          Map.of(
+              "f", List.of(1e-60, 1e60, (1 << 24) + 1),
+              "d", List.of((1L << 53) + 1, new BigDecimal("1e400"), new BigDecimal("1e-400")));
+
+      for (Number fits : List.of(0.1, -0.0, Double.NaN, 1L << 60, new BigDecimal("0.1"))) {
+        rows.add(Map.of("robot", "r", "f", fits, "d", fits));
+      }
+      misfits.forEach(
+          (column, values) ->
+              assertThat(values)
+                  .allSatisfy(
+                      value ->
+                          assertThatThrownBy(() -> rows.add(Map.of("robot", "r", column, value)))
+                              .hasMessageContaining("does not fit")));
+    }
+  }
+
   static Stream<Arguments> edgesOfPartitions() {
     Instant lastHour = Instant.ofEpochSecond(3600L * Integer.MAX_VALUE);
     return Stream.of(

@@ -18,6 +18,7 @@ import dev.firth.rows.BucketRows;
 import dev.firth.rows.RowSchema;
 import dev.firth.rows.StreamLayout;
 import dev.firth.rows.TextRows;
+import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.RowOrder;
 import java.io.IOException;
@@ -155,16 +156,41 @@ public final class FileWrites {
     RowOrder order = taken.isEmpty() ? null : taken.getFirst().order();
     List<Rows.Part> parts =
         taken.stream().map(r -> new Rows.Part(r.bucket(), r.rowCount(), r.bytes())).toList();
+    String id = earlier == null ? table.nextId() : earlier.id(writes);
     if (earlier != null) {
-      // Rows are added only once the earlier run's writes have proved to be the same as these.
-      Set<Integer> having = earlier.bucketsOf(writes);
-      if (repeating && !parts.stream().allMatch(part -> having.contains(part.bucket()))) {
-        settle();
-      }
-      repeating |= !having.isEmpty();
+      requireSameSoFar(id, new Rows(layout, parts, order), earlier.bucketsOf(writes++));
     }
-    String id = earlier == null ? table.nextId() : earlier.id(writes++);
     uncounted.add(table.write(id, new Rows(layout, parts, order)));
+  }
+
+  /**
+   * Lets a write add rows only once all that the earlier run wrote, up to this write's own shares,
+   * has proved to be these same rows. A bucket that has the ID compares, and adds nothing.
+   */
+  private void requireSameSoFar(String id, Rows rows, Set<Integer> having) {
+    List<Rows.Part> compared =
+        rows.parts().stream().filter(part -> having.contains(part.bucket())).toList();
+    if (compared.size() == rows.parts().size()) {
+      repeating = true;
+      return;
+    }
+    if (!having.isEmpty()) {
+      if (compared.isEmpty()) {
+        failed = true;
+        throw new FirthException(
+            ErrorCode.ID_REUSED,
+            "The ID '%s' was used for other rows. Other files, or another order, need another name"
+                .formatted(id));
+      }
+      repeating = true;
+      CompletableFuture<WriteResult> probe =
+          table.write(id, new Rows(layout, compared, rows.order()));
+      // Its rows are counted when the whole write is sent.
+      uncounted.add(probe.thenApply(_ -> new WriteResult(id, List.of())));
+    }
+    if (repeating) {
+      settle();
+    }
   }
 
   /** Counts the writes that have ended, and throws if one has failed. */

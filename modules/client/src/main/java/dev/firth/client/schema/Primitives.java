@@ -4,6 +4,7 @@ import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.RowWriter;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -29,7 +30,7 @@ final class Primitives {
       case "int" -> (value, out) -> out.putInt(narrow(whole(value)));
       case "long" -> (value, out) -> out.putLong(whole(value));
       case "float" -> (value, out) -> out.putFloat(single(as(Number.class, value)));
-      case "double" -> (value, out) -> out.putDouble(as(Number.class, value).doubleValue());
+      case "double" -> (value, out) -> out.putDouble(wide(as(Number.class, value)));
       case "date" -> (value, out) -> out.putInt(narrow(as(LocalDate.class, value).toEpochDay()));
       case "time" -> (value, out) -> out.putLong(as(LocalTime.class, value).toNanoOfDay() / 1000);
       case "timestamp" ->
@@ -122,10 +123,30 @@ final class Primitives {
   }
 
   private static float single(Number value) {
-    if (Float.isInfinite(value.floatValue()) && Double.isFinite(value.doubleValue())) {
-      throw new Misfit(value + " does not fit a float");
-    }
+    requireKept(value, value.floatValue(), "float");
     return value.floatValue();
+  }
+
+  private static double wide(Number value) {
+    requireKept(value, value.doubleValue(), "double");
+    return value.doubleValue();
+  }
+
+  /** A fraction goes to the nearest value, if that is not zero. An integer keeps every digit. */
+  private static void requireKept(Number given, double nearest, String type) {
+    boolean kept;
+    if (given instanceof BigDecimal exact) {
+      kept = Double.isFinite(nearest) && (nearest != 0 || exact.signum() == 0);
+    } else if (given instanceof Long || given instanceof Integer || given instanceof BigInteger) {
+      kept =
+          Double.isFinite(nearest)
+              && new BigDecimal(nearest).compareTo(new BigDecimal(given.toString())) == 0;
+    } else {
+      kept = (nearest != 0 && !Double.isInfinite(nearest)) || nearest == given.doubleValue();
+    }
+    if (!kept) {
+      throw new Misfit(given + " does not fit a " + type);
+    }
   }
 
   private static Instant instant(Object value) {
