@@ -43,6 +43,7 @@ paths:
                   buckets: { type: integer }
                   key_field_id: { type: integer }
                   schema_id: { type: integer }
+                  revision: { type: integer, description: Rises with each change of the schema or the partition spec }
                   schema:
                     type: object
                     description: An Iceberg schema. A renamed field also has `former-names`, which writers may still use.

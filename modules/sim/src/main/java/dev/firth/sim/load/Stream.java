@@ -6,6 +6,7 @@ import dev.firth.sim.world.Network;
 import dev.firth.sim.world.World;
 import dev.firth.tables.StreamTable;
 import dev.firth.wire.Answer;
+import dev.firth.wire.Basis;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.Place;
 import dev.firth.wire.Share;
@@ -197,7 +198,9 @@ public final class Stream {
         write.rowCount(),
         Rows.encode(table.layout(), first, write),
         false,
-        write.wholeFrom());
+        write.wholeFrom(),
+        // Its columns keep their meaning through every change, so it need never be turned back.
+        new Basis(table.layout().revision(), table.layout().spec().specId(), Basis.Claim.BEGUN));
   }
 
   private long newTicket() {

@@ -91,6 +91,9 @@ public final class TableRules {
         throw invalid("The property " + property + " cannot be set: files stay under " + location);
       }
     }
+    if (after.schema() == null || after.spec() == null) {
+      throw invalid("The current schema and partition spec cannot be removed");
+    }
     checkTransforms(after.spec());
     if (before == null || before.defaultSpecId() != after.defaultSpecId()) {
       checkSpec(after.spec());

@@ -1,0 +1,171 @@
+package dev.firth.sim;
+
+import static dev.firth.sim.Story.FOREVER;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.firth.runtime.Futures;
+import dev.firth.runtime.api.Access;
+import dev.firth.runtime.api.ApiRequest;
+import dev.firth.sim.check.Write;
+import dev.firth.sim.load.Api;
+import dev.firth.sim.load.Stream;
+import dev.firth.sim.world.Host;
+import dev.firth.tables.StreamTable;
+import dev.firth.wire.Answer;
+import dev.firth.wire.Basis;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.Place;
+import dev.firth.wire.Share;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** A table's definition changes while its owners are idle, paused, cut off or dying. */
+final class RevisionStoriesTest {
+  private static final String PATH = "namespaces/fleet/tables/frames";
+  private static final String BY_VALUE =
+      """
+      {"requirements": [], "updates": [
+        {"action": "add-spec", "spec": {"spec-id": 1, "fields": [
+          {"source-id": 2, "field-id": 1000, "name": "run", "transform": "identity"}]}},
+        {"action": "set-default-spec", "spec-id": 1}]}""";
+
+  @Stories
+  void onceAChangeIsAnsweredNoOwnerTakesRowsForTheOldRevision(long seed) {
+    List<BiConsumer<Story, Host>> troubles =
+        List.of(
+            (_, _) -> {},
+            (story, owner) -> story.faults.pause(owner, 1_200),
+            (story, owner) -> story.faults.pause(owner, 6_000),
+            (story, owner) -> story.faults.crash(owner, 0),
+            (story, owner) ->
+                story.rig.running().stream()
+                    .filter(other -> other != owner)
+                    .forEach(other -> story.faults.cut(other.name(), owner.name(), FOREVER)));
+    for (BiConsumer<Story, Host> trouble : troubles) {
+      Story story = new Story(seed, 16);
+      IntStream.range(0, 16).forEach(bucket -> story.write(story.stream(bucket)));
+      story.world.run(4_000);
+      int bucket =
+          IntStream.range(0, 16)
+              .filter(b -> story.owner(b) != story.committer())
+              .findFirst()
+              .orElseThrow();
+      trouble.accept(story, story.owner(bucket));
+
+      assertThat(change(story).status()).isEqualTo(200);
+      assertThat(tryOldRevision(story, bucket)).isEqualTo(ErrorCode.STALE_REVISION);
+      story.end();
+    }
+  }
+
+  @Stories
+  void anIdleOwnerThatWasNeverToldReadsTheHeadFirst(long seed) {
+    Story story = new Story(seed, 16);
+    IntStream.range(0, 16).forEach(bucket -> story.write(story.stream(bucket)));
+    story.world.run(4_000);
+    Host committer = story.committer();
+    int bucket =
+        IntStream.range(0, 16).filter(b -> story.owner(b) != committer).findFirst().orElseThrow();
+    long before = story.head().table().definition();
+
+    var _ =
+        Futures.enter(
+            committer.loop(),
+            () ->
+                committer
+                    .node()
+                    .catalog()
+                    .handle(
+                        new ApiRequest(
+                            "POST",
+                            List.of(("v1/" + PATH).split("/", -1)),
+                            Map.of(),
+                            Map.of(),
+                            BY_VALUE.getBytes(StandardCharsets.UTF_8),
+                            Access.OPEN)));
+    story.until(() -> story.head().table().definition() > before);
+    story.faults.crash(committer, FOREVER);
+    story.world.run(11_000);
+
+    assertThat(tryOldRevision(story, bucket)).isEqualTo(ErrorCode.STALE_REVISION);
+  }
+
+  @Stories
+  void loggedRowsKeepTheSpecThatTheyWereCheckedAgainst(long seed) {
+    for (boolean ownerDies : List.of(false, true)) {
+      Story story = new Story(seed, 1);
+      Stream stream = story.stream(0);
+      story.write(stream);
+      story.world.run(4_000);
+      Host owner = story.owner(0);
+      assertThat(change(story).status()).isEqualTo(200);
+      long before = files(story);
+
+      // The stream still has the first description, and its shares claim to have been begun.
+      Write many = stream.write("many", 50);
+      story.until(many::acknowledged);
+      if (ownerDies) {
+        story.faults.crash(owner, 0);
+      }
+      story.until(() -> files(story) > before);
+
+      assertThat(files(story)).isEqualTo(before + 1);
+      story.end();
+    }
+  }
+
+  @Stories
+  void ownersThatAreNotTheCommitterGoOnCommittingUnderANewSpec(long seed) {
+    Story story = new Story(seed, 16);
+    List<Stream> streams = IntStream.range(0, 16).mapToObj(story::stream).toList();
+    streams.forEach(story::write);
+    story.world.run(4_000);
+    story.keepTime();
+
+    assertThat(change(story).status()).isEqualTo(200);
+    StreamTable changed = story.load(Story.TABLE);
+    assertThat(changed.layout().spec().isPartitioned()).isTrue();
+    for (Stream stream : streams) {
+      stream.describe(changed);
+      story.write(stream);
+    }
+    story.world.run(11_000);
+    story.end();
+  }
+
+  private static Api.Reply change(Story story) {
+    return story.await(then -> story.rig.clients().api().catalog("POST", PATH, BY_VALUE, then));
+  }
+
+  private static long files(Story story) {
+    CompletableFuture<Api.Reply> loaded = new CompletableFuture<>();
+    story.rig.clients().api().catalog("GET", PATH, "", loaded::complete);
+    story.until(loaded::isDone);
+    JsonNode metadata = loaded.join().body().path("metadata");
+    return metadata
+        .path("snapshots")
+        .valueStream()
+        .filter(
+            snapshot -> snapshot.path("snapshot-id").equals(metadata.path("current-snapshot-id")))
+        .mapToLong(snapshot -> snapshot.at("/summary/total-data-files").asLong())
+        .sum();
+  }
+
+  /** What the bucket's owner itself says, at once, to a share for the table's first revision. */
+  private static @Nullable ErrorCode tryOldRevision(Story story, int bucket) {
+    Share share =
+        new Share(story.table.ref(), bucket, "late", Place.ALONE, 0, 1, ByteBuffer.allocate(21))
+            .on(new Basis(1, 0, Basis.Claim.NEW));
+    Host owner = story.owner(bucket);
+    Answer answer =
+        story.await(then -> owner.loop().execute(() -> owner.node().writes().submit(share, then)));
+    return answer instanceof Answer.Refusal refusal ? refusal.code() : null;
+  }
+}
