@@ -39,8 +39,10 @@ None of these was built, so there are no numbers.
 
 - A Java client up to 0.2.0 names no revision. Its values for a lost column are refused, but it still rounds for a widened column until it looks the table up, within a minute. A Python client up to 0.2.0 rounds until it looks.
 - `Rows.encoded` is judged share by share, so a write of several can be refused in part. The refusal says so.
+- The Java client asks the owners about each write of several shares that no longer fits, one write after another. A backlog of hundreds that all use a dropped column holds the good writes behind it for as many round trips.
 
 ## Tests
 
 `test_values_stay_with_their_names` changes a live table at random under ten open writers, and checks each row, refusal and repeat against a model. `ChangedTableTest`, `RevisionStoriesTest` and `DefinitionRulesTest` take the cases one by one.
 The random test's first run found a fault in this design: see [repeat-under-moved-names.md](repeat-under-moved-names.md).
+`pipelinedWritesKeepTheirOrderThroughChanges` found another, in one run of four. The Java client claimed `BEGUN` only for a write that had been turned back, so when one bucket was far ahead of another, each write of the backlog cost a round trip, and it gave up after 20 s. It now claims so from the first acknowledgement.

@@ -152,6 +152,7 @@ final class Lane {
 
   void acknowledged(Part part, Answer.Ack ack) {
     crowded = ack.crowded();
+    part.write.begun = true;
     settle(part, ack);
   }
 

@@ -45,7 +45,7 @@ public final class Write {
   private boolean anyParted;
 
   /** Whether some parts are in the table, so that the others must follow as they are. */
-  private boolean begun;
+  boolean begun;
 
   /** Whether some of its rows are in two parts, as {@link #joinParted} leaves them. */
   private boolean overlapping;
@@ -109,8 +109,7 @@ public final class Write {
   Answer.@Nullable Refusal turnedBack(Part part) {
     part.turnedBack = true;
     part.inDoubt = false;
-    begun |=
-        parts.stream().anyMatch(other -> other.outcome instanceof Answer.Ack || other.isParted());
+    begun |= parts.stream().anyMatch(Part::isParted);
     if (reviser == null
         || begun
         || parts.stream().anyMatch(other -> other.outcome == null && !other.turnedBack)) {
