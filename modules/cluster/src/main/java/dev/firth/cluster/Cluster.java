@@ -3,6 +3,7 @@ package dev.firth.cluster;
 import static java.util.Objects.requireNonNull;
 
 import dev.firth.cluster.flush.Backlog;
+import dev.firth.cluster.flush.UnwritableTables;
 import dev.firth.cluster.membership.Comeback;
 import dev.firth.cluster.membership.Health;
 import dev.firth.cluster.membership.Kin;
@@ -309,9 +310,13 @@ public final class Cluster implements Writes, Owners {
   @Override
   public Optional<Peer> tender(String name) {
     List<Member> members = current.roster.members();
-    return members.isEmpty()
-        ? Optional.empty()
-        : Optional.of(members.get(Math.floorMod(name.hashCode(), members.size())).peer());
+    if (members.isEmpty()) {
+      return Optional.empty();
+    }
+    Member chosen = members.get(Math.floorMod(name.hashCode(), members.size()));
+    return current.health.lingers(chosen)
+        ? current.health.heirs(chosen).stream().findFirst().map(Member::peer)
+        : Optional.of(chosen.peer());
   }
 
   @Override
@@ -338,6 +343,9 @@ public final class Cluster implements Writes, Owners {
     } else if (world.storage().damage().stopping(request.table().name())
         instanceof DamagedException found) {
       callback.accept(new Answer.Refusal(found.code(), found.getMessage()));
+    } else if (current.ingest.backlog().unwritable().contains(request.table())) {
+      FirthException why = UnwritableTables.refusal(request.table());
+      callback.accept(new Answer.Refusal(why.code(), why.getMessage()));
     } else {
       current.router.submit(request, mayForward, callback);
     }

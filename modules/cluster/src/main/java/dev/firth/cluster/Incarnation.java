@@ -102,6 +102,7 @@ final class Incarnation {
               heir.start();
               balancer.start();
               ingest.backlog().sharedFlushes().start(health);
+              ingest.backlog().unwritable().start(health);
             });
   }
 

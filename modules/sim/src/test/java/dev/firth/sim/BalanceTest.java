@@ -3,11 +3,14 @@ package dev.firth.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.firth.runtime.Futures;
+import dev.firth.sim.check.Write;
+import dev.firth.sim.faults.Faults;
 import dev.firth.sim.load.Admin;
 import dev.firth.sim.load.Stream;
 import dev.firth.sim.world.Host;
 import dev.firth.sim.world.World;
 import dev.firth.tables.StreamTable;
+import dev.firth.tables.head.Keys;
 import dev.firth.wire.TableName;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -69,6 +72,35 @@ class BalanceTest {
     rig.healAndSettle(0);
   }
 
+  @Stories
+  void aStuckTableDoesNotKeepItsOwnerFromGivingOthersAway(long seed) {
+    world = new World(seed, null);
+    rig = new Rig(world, new Rig.Budgets(64 << 20, 1 << 20, 3_600_000));
+    Host first = rig.start("node-0");
+    List<StreamTable> tables = createUntimedTables();
+    StreamTable stuck = tables.getFirst();
+    startWriting(tables.getLast());
+    List<Write> writes =
+        IntStream.range(0, BUCKETS)
+            .mapToObj(bucket -> new Stream(rig.clients(), stuck, bucket, true))
+            .map(stream -> stream.write("robot:" + ids++))
+            .toList();
+    until(() -> writes.stream().allMatch(Write::acknowledged));
+    rig.faults().corrupt(Keys.head(stuck.ref().name()), Faults.UNTIL_HEALED);
+
+    for (int nodes = 2; nodes <= 4; nodes += 2) {
+      IntStream.range(nodes / 2, nodes).forEach(i -> rig.start("node-" + i));
+      world.run(30_000);
+      long before = first.node().status().counters().get("writes");
+      long all = writesByNode(WINDOW_MS).getSum();
+      assertThat(first.node().status().counters().get("writes") - before)
+          .isLessThan(all * 3 / 2 / nodes);
+    }
+
+    writing = false;
+    rig.healAndSettle(5_000);
+  }
+
   private void settles(long withinMs) {
     world.run(withinMs);
     long moved = total("buckets_moved");
@@ -101,6 +133,12 @@ class BalanceTest {
   }
 
   private List<StreamTable> createTables() {
+    List<StreamTable> tables = createUntimedTables();
+    rig.ledger().deadlines().enforceAfter(0);
+    return tables;
+  }
+
+  private List<StreamTable> createUntimedTables() {
     until(() -> rig.running().stream().allMatch(Host::started));
     world.run(2_000);
     List<TableName> names = List.of(Admin.name("frames"), Admin.name("events"));
@@ -109,7 +147,6 @@ class BalanceTest {
     until(admin::idle);
     var tables = Futures.map(names, n -> rig.clients().api().once(at -> at.writes().table(n)));
     until(tables::isDone);
-    rig.ledger().deadlines().enforceAfter(0);
     return tables.join();
   }
 

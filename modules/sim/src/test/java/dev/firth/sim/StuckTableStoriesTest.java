@@ -14,6 +14,7 @@ import dev.firth.sim.world.Request;
 import dev.firth.tables.head.Keys;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** A table that cannot be committed stops only itself, for however long, and loses nothing. */
@@ -49,6 +50,21 @@ class StuckTableStoriesTest {
 
     static Scene withCorruptHead(long seed) {
       return new Scene(seed, story -> story.faults.corrupt(HEAD, FOREVER));
+    }
+
+    /** The store fails the puts of the table's files, from the nodes that the test picks. */
+    static Scene withFailingPuts(long seed, Predicate<Request> from) {
+      return new Scene(
+          seed,
+          story ->
+              story.faults.cutFromStore(
+                  from.and(it -> it.writes() && it.key().startsWith(story.table.dataPrefix())),
+                  false,
+                  FOREVER));
+    }
+
+    List<String> incarnations() {
+      return story.rig.running().stream().map(host -> host.node().status().self().id()).toList();
     }
 
     void writeToOthersFor(long ms) {
@@ -160,6 +176,68 @@ class StuckTableStoriesTest {
     story.faults.crash(scene.owner, 0);
 
     scene.assertOthersAreServed();
+    scene.repairAndEnd();
+  }
+
+  @Stories
+  void noNodeLeavesWhenTheStoreTakesItsFilesFromNone(long seed) {
+    Scene scene = Scene.withFailingPuts(seed, _ -> true);
+    List<String> incarnations = scene.incarnations();
+
+    scene.writeToOthersFor(10_000);
+    Write refused = scene.story.send(scene.story.stream(0));
+    scene.story.world.run(60_000);
+    scene.assertOthersAreServed();
+    assertThat(refused.acknowledged()).isFalse();
+
+    scene.story.faults.heal();
+    scene.story.until(() -> scene.write.visible() && refused.visible());
+    assertThat(scene.incarnations()).isEqualTo(incarnations);
+    scene.story.end();
+  }
+
+  @Stories
+  void itsHeirsStayThoughTheirRescuesFail(long seed) {
+    Scene scene = Scene.withFailingPuts(seed, _ -> true);
+    scene.story.faults.crash(scene.owner, 0);
+    scene.story.until(() -> scene.story.rig.running().stream().filter(Host::started).count() == 3);
+    List<String> incarnations = scene.incarnations();
+
+    scene.story.world.run(70_000);
+
+    scene.assertOthersAreServed();
+    assertThat(scene.incarnations()).isEqualTo(incarnations);
+    scene.repairAndEnd();
+  }
+
+  @Stories
+  void anOwnerThatAloneCannotWriteItsFilesGivesWay(long seed) {
+    Host[] owner = new Host[1];
+    Scene scene = Scene.withFailingPuts(seed, request -> request.from() == owner[0]);
+    owner[0] = scene.owner;
+
+    scene.writeToOthersFor(40_000);
+
+    assertThat(scene.write.visible()).isTrue();
+    scene.story.end();
+  }
+
+  @Stories
+  void othersKeepTheirUpkeepWhileItsTakeoverWaits(long seed) {
+    Scene scene = Scene.withCorruptHead(seed);
+    Story story = scene.story;
+    story.faults.crash(scene.owner, 0);
+    story.world.run(20_000);
+    // Consecutive names fall to consecutive members of the roster.
+    for (int table = 0; table < 4; table++) {
+      Stream stream = story.another("healthy" + table);
+      story.until(story.write(stream)::visible);
+      String prefix = Keys.table(story.load(Admin.name("healthy" + table)).ref().uuid());
+      List<String> early = story.rig.store().keysUnder(prefix);
+      story.writeFor(stream, 8_000);
+
+      story.until(() -> !story.rig.store().keysUnder(prefix).containsAll(early));
+    }
     scene.repairAndEnd();
   }
 

@@ -107,6 +107,24 @@ public final class Storage {
     return putIf(key, null, body).run().thenAccept(_ -> {});
   }
 
+  /**
+   * Whether the store takes an empty object under a new key, at one try. The object is then
+   * deleted. {@link StuckPuts} does not hear of it.
+   */
+  public CompletableFuture<Boolean> takes(String key) {
+    return store
+        .putIf(key, null, Unpooled.EMPTY_BUFFER)
+        .handleAsync(
+            (result, _) -> {
+              boolean won = result instanceof PutResult.Won;
+              if (won) {
+                Futures.logFailure(delete(List.of(key)), "Deleting " + key);
+              }
+              return won;
+            },
+            loop);
+  }
+
   /** Writes a marker, again if it exists, for the sake of its modification time. */
   public CompletableFuture<Void> touch(String key, byte[] bytes) {
     ByteBuf body = Unpooled.wrappedBuffer(bytes);

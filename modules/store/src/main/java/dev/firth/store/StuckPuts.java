@@ -37,6 +37,9 @@ public final class StuckPuts {
   /** For each kind, when the latest put that has landed was sent. */
   private final Map<String, Long> landedSentMs = new HashMap<>();
 
+  /** For some prefixes, a time before which the puts that were sent are left out. */
+  private final Map<String, Long> excusedBeforeMs = new HashMap<>();
+
   StuckPuts(Loop loop) {
     this.loop = loop;
   }
@@ -44,6 +47,25 @@ public final class StuckPuts {
   /** Forgets the puts that have failed, and have not been tried again for so long. */
   public void forgetFailedAfter(long ms) {
     troubled.values().removeIf(put -> put.failed() && loop.nowMs() - put.notedMs() > ms);
+  }
+
+  /** Leaves out the puts under a prefix, as no node's would land. */
+  public void excuse(String prefix) {
+    excusedBeforeMs.put(prefix, Long.MAX_VALUE);
+    troubled.keySet().removeIf(key -> key.startsWith(prefix));
+  }
+
+  /** The puts that are sent from now on count again. */
+  public void stopExcusing(String prefix) {
+    excusedBeforeMs.put(prefix, loop.nowMs());
+  }
+
+  /** The keys under a prefix whose puts have been overdue or failing for so long. */
+  public List<String> overdueFor(long ms, String prefix) {
+    return troubled.values().stream()
+        .filter(put -> loop.nowMs() - put.sinceMs() >= ms && put.key().startsWith(prefix))
+        .map(Put::key)
+        .toList();
   }
 
   /** For how long the oldest put has been overdue, whatever became of others like it. */
@@ -100,6 +122,10 @@ public final class StuckPuts {
   }
 
   private void note(String key, long sentMs, boolean failed) {
+    if (excusedBeforeMs.entrySet().stream()
+        .anyMatch(excuse -> sentMs < excuse.getValue() && key.startsWith(excuse.getKey()))) {
+      return;
+    }
     long nowMs = loop.nowMs();
     long sinceMs = troubled.get(key) instanceof Put known ? known.sinceMs() : failingSinceMs(key);
     troubled.put(key, new Put(key, sentMs, sinceMs, nowMs, failed));

@@ -117,6 +117,7 @@ public final class Backlog {
   private final CommitBacklog commits;
   private final Set<TableFlusher> active = new LinkedHashSet<>();
   private final SharedFlushes shared;
+  private final UnwritableTables unwritable;
   private long totalDebt;
   private long reserved;
   private long bytes;
@@ -134,12 +135,17 @@ public final class Backlog {
     this.fileBacklog = new FileBacklog(context.loop());
     this.commits = new CommitBacklog(context.loop());
     this.flushes = new FlushQueue(context.loop(), () -> Math.max(totalDebt, window.burst()) / 2);
+    this.unwritable = new UnwritableTables(context);
     this.shared = new SharedFlushes(context, this);
     this.lastCommitMs = context.loop().nowMs();
   }
 
   public SharedFlushes sharedFlushes() {
     return shared;
+  }
+
+  public UnwritableTables unwritable() {
+    return unwritable;
   }
 
   Account openAccount() {
@@ -196,6 +202,7 @@ public final class Backlog {
     flushes.startNext();
     fileBacklog.review();
     commits.review();
+    unwritable.review();
     List.copyOf(active).forEach(TableFlusher::review);
   }
 

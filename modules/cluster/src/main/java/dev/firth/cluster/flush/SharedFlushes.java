@@ -10,6 +10,7 @@ import dev.firth.cluster.log.DeadLog;
 import dev.firth.cluster.log.Section;
 import dev.firth.cluster.membership.Health;
 import dev.firth.runtime.Futures;
+import dev.firth.runtime.Gate;
 import dev.firth.runtime.Json;
 import dev.firth.tables.Flush;
 import dev.firth.tables.StreamTable;
@@ -49,6 +50,7 @@ public final class SharedFlushes {
   private final Backlog backlog;
   private final Backlog.Account account;
   private final ArrayDeque<Member> helpers = new ArrayDeque<>();
+  private final Gate rewriting;
   private @Nullable Health health;
   private boolean shortOfRoom;
 
@@ -56,6 +58,7 @@ public final class SharedFlushes {
     this.context = context;
     this.backlog = backlog;
     this.account = backlog.openAccount();
+    this.rewriting = new Gate(context.bufferBytes() / 8);
   }
 
   /** Starts to answer other nodes, and to ask them. */
@@ -118,6 +121,24 @@ public final class SharedFlushes {
             });
   }
 
+  /** Fails if no node can write the table's files. */
+  public void requireWritable(TableRef table) {
+    if (backlog.unwritable().contains(table)) {
+      throw UnwritableTables.refusal(table);
+    }
+  }
+
+  /** Writes one of this node's own flushes again, after its upload has failed. */
+  CompletableFuture<Flush> rewrite(Request request) {
+    return rewriting.run(
+        request.bytes(),
+        () -> {
+          requireWritable(request.table());
+          account.hold(request.bytes());
+          return flush(request).whenComplete((_, _) -> account.hold(-request.bytes()));
+        });
+  }
+
   /** A helper that is late must show that it is well, or a pause would cost the whole timeout. */
   private void watch(Health judge, Member helper, CompletableFuture<byte[]> reply) {
     var _ =
@@ -141,6 +162,7 @@ public final class SharedFlushes {
     if (shortOfRoom || context.life().over() || backlog.room() < request.bytes()) {
       throw new FirthException(ErrorCode.OVERLOADED, context.self().name() + " has no room");
     }
+    requireWritable(request.table());
     account.hold(request.bytes());
     account.owe(request.bytes());
     return account

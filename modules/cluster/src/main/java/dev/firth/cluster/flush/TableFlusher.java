@@ -53,6 +53,10 @@ public final class TableFlusher {
     final List<Section> sections = new ArrayList<>();
     final List<Long> slots = new ArrayList<>();
     final CompletableFuture<Void> committed = new CompletableFuture<>();
+
+    /** Completes when the table is found stuck. The node then no longer counts on the job's end. */
+    final CompletableFuture<Void> setAside = new CompletableFuture<>();
+
     final FileAccount.Debt files;
     final long sinceMs;
     final long oldestAckWallMs;
@@ -101,6 +105,10 @@ public final class TableFlusher {
   private long askedWallMs = Long.MIN_VALUE;
 
   private Loop.Timer timer = () -> {};
+
+  /** Failed flushes are written again one at a time, in order. */
+  private CompletableFuture<Void> rewrites = Futures.done();
+
   private long stuckMs;
   private boolean closed;
 
@@ -234,7 +242,8 @@ public final class TableFlusher {
 
   /** Whether the table is in a trouble with which no other node would do better. */
   public boolean stuck() {
-    return context.storage().damage().stops(table.ref().name());
+    return context.storage().damage().stops(table.ref().name())
+        || backlog.unwritable().contains(table.ref());
   }
 
   /** As {@link #oldestInvisibleMs}, but only since the table was last stuck. */
@@ -247,6 +256,7 @@ public final class TableFlusher {
     account.setLate(oldestInvisibleMs() > FlowLimits.LATE_MS);
     if (stuck()) {
       stuckMs = context.loop().nowMs();
+      List.copyOf(jobs).forEach(job -> job.setAside.complete(null));
     }
   }
 
@@ -295,7 +305,7 @@ public final class TableFlusher {
     if (jobs.peekLast() instanceof Job last && !last.due) {
       last.throughMs = throughMs;
       account.setFlushOpen(false);
-      backlog.oweCommit(last.committed);
+      backlog.oweCommit(last.committed.acceptEither(last.setAside, _ -> {}));
     }
     jobs.forEach(job -> job.due = true);
     maybeOffer();
@@ -314,25 +324,60 @@ public final class TableFlusher {
 
   private void write(Job job) {
     Futures.on(
-        account.pay(job.cost, job.sinceMs, () -> store(job)).thenCompose(Uploading::flush),
+        account
+            .pay(job.cost, job.sinceMs, () -> takeTurn(job))
+            .thenCompose(
+                uploading -> {
+                  job.cost = 0;
+                  return uploading.flush();
+                }),
         flush -> {
-          account.hold(-job.bytes);
-          job.files.close();
-          compaction.after(flush);
-          job.uploaded = flush;
-          job.uploadedMs = context.loop().nowMs();
-          maybeOffer();
+          discard(job);
+          stored(job, flush);
         },
         error -> {
           if (job.sections.isEmpty()) {
             discard(job);
-            // The rows are now only in the log, which an heir will read.
-            context.life().end("a flush of " + table + " failed: " + error.getMessage());
+            rewrites = rewrites.thenCompose(_ -> rewrite(job, error));
           } else {
             LOG.error("Could not encode rows of {}; they stay in the log", table, error);
             context.loop().schedule(RETRY_MS, closed ? () -> discard(job) : () -> write(job));
           }
         });
+  }
+
+  /** A stuck table's flush gives up its turn and its debts, or other tables would wait for it. */
+  private CompletableFuture<Uploading> takeTurn(Job job) {
+    CompletableFuture<Uploading> turn = store(job);
+    return turn.applyToEither(
+        job.setAside.thenApply(
+            _ -> {
+              job.files.close();
+              return new Uploading(turn.thenCompose(Uploading::flush));
+            }),
+        uploading -> uploading);
+  }
+
+  private void stored(Job job, Flush flush) {
+    compaction.after(flush);
+    job.uploaded = flush;
+    job.uploadedMs = context.loop().nowMs();
+    maybeOffer();
+  }
+
+  /** After a failed upload the rows are only in the log. */
+  private CompletableFuture<Void> rewrite(Job job, Throwable failure) {
+    SharedFlushes.Request rows =
+        new SharedFlushes.Request(
+            table.ref(),
+            context.self().id(),
+            job.slots,
+            job.bytes,
+            job.oldestAckWallMs,
+            job.throughMs);
+    return new Rewrite(context, backlog, table.current().dataPrefix(), rows, () -> closed)
+        .after(failure)
+        .thenAccept(flush -> stored(job, flush));
   }
 
   /** A flush of many files is not left to a helper, which could not answer in time. */

@@ -5,6 +5,7 @@ import dev.firth.cluster.Member;
 import dev.firth.cluster.membership.Probes.Outcome;
 import dev.firth.runtime.Futures;
 import dev.firth.store.Stored;
+import dev.firth.wire.Timeouts;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -128,7 +129,17 @@ public final class Health {
 
   /** Whether a node that this one watches is being replaced, or may be soon. */
   public boolean recovering() {
-    return watcher.watches().stream().anyMatch(watch -> suspect(watch.member()));
+    return watcher.watches().stream().anyMatch(this::beingReplaced);
+  }
+
+  /**
+   * Whether a node has been frozen for longer than any handoff takes. What is left of its takeover
+   * then waits for a stuck table, perhaps for hours, and nothing else may wait for that.
+   */
+  public boolean lingers(Member member) {
+    return watcher.find(member) instanceof Watch watch
+        && watch.state() == NodeRecord.State.FROZEN
+        && context.loop().nowMs() - watch.aliveMs() > Timeouts.HANDOFF_MS;
   }
 
   /** The members that may be given buckets, by name. */
@@ -194,7 +205,7 @@ public final class Health {
   }
 
   /** A few healthy nodes, drawn at random, that are neither this one nor the one in question. */
-  List<Member> witnesses(Member about, int most) {
+  public List<Member> witnesses(Member about, int most) {
     List<Member> others = new ArrayList<>(healthy());
     others.removeIf(other -> context.isSelf(other) || other.url().equals(about.url()));
     Collections.shuffle(others, context.loop().random());
@@ -206,10 +217,15 @@ public final class Health {
    * eighth, or two, have lately been lost, and half would be left.
    */
   boolean canSpareOne() {
-    long suspects = watcher.watches().stream().filter(watch -> suspect(watch.member())).count();
+    long suspects = watcher.watches().stream().filter(this::beingReplaced).count();
+    long lingering = watcher.watches().stream().filter(watch -> lingers(watch.member())).count();
     long lost = roster.lately() + suspects;
-    long size = (long) roster.members().size() + roster.lately();
+    long size = (long) roster.members().size() - lingering + roster.lately();
     return lost <= Math.max(2, size / 8) && 2 * (lost + 1) <= size;
+  }
+
+  private boolean beingReplaced(Watch watch) {
+    return suspect(watch.member()) && !lingers(watch.member());
   }
 
   private boolean selfIsWell() {

@@ -10,6 +10,7 @@ import dev.firth.cluster.membership.Health;
 import dev.firth.cluster.ownership.Capacity.Report;
 import dev.firth.cluster.ownership.Shedding.Need;
 import dev.firth.runtime.Futures;
+import dev.firth.wire.Timeouts;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.List;
@@ -182,11 +183,14 @@ public final class Balancer {
   private void survey(List<Member> members, Step then) {
     surveying = true;
     surveyedMs = context.loop().nowMs();
-    Futures.logFailure(
+    CompletableFuture<Void> step =
         offers
             .survey(members)
             .thenApply(all -> Stream.concat(Stream.of(demand.report()), all.stream()).toList())
-            .thenCompose(all -> all.size() == 1 ? Futures.done() : then.take(Capacity.of(all)))
+            .thenCompose(all -> all.size() == 1 ? Futures.done() : then.take(Capacity.of(all)));
+    // A table that gets stuck while it is moved ends its move only when it has been repaired.
+    Futures.logFailure(
+        Futures.within(context.loop(), Timeouts.HANDOFF_MS, "A move", step)
             .whenComplete((_, _) -> surveying = false),
         "Balancing");
   }
@@ -268,6 +272,7 @@ public final class Balancer {
     long nowMs = context.loop().nowMs();
     return ingest.buckets().stream()
         .filter(bucket -> bucket.accepting() && nowMs - bucket.adoptedMs() >= SETTLE_MS)
+        .filter(bucket -> !bucket.table().flusher().stuck())
         .map(this::describe)
         .toList();
   }

@@ -89,6 +89,14 @@ final class Rescue {
     return running.during(begun.thenCompose(start -> commit(log, parts, start)));
   }
 
+  /** Fails if a rescue of the table would fail whatever its log holds. */
+  CompletableFuture<Void> requirePossible(TableRef table) {
+    return context
+        .streams()
+        .load(table)
+        .thenAccept(head -> head.ifPresent(_ -> shared.requireWritable(table)));
+  }
+
   /**
    * Whether rescues here are slow now, or were a moment ago. It is asked several times a second.
    */
@@ -220,7 +228,9 @@ final class Rescue {
     return memory.run(
         piece.stream().mapToLong(Part::length).sum(),
         () ->
-            Futures.map(piece, log::rows)
+            Futures.done()
+                .thenRun(() -> shared.requireWritable(head.ref()))
+                .thenCompose(_ -> Futures.map(piece, log::rows))
                 .thenCompose(read -> writer.encode(head.layout(), () -> uncommitted(head, read)))
                 .thenCompose(
                     encoded -> {

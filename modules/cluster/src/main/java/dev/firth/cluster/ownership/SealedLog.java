@@ -122,7 +122,7 @@ final class SealedLog {
 
   /**
    * Tables that failed are tried again with nothing cached, in case the log has been repaired. That
-   * is of no use until one of their heads can be read.
+   * is of no use while they are all stuck.
    */
   private void maybeReadAgain() {
     if (!phases.containsValue(Phase.FAILED) || context.loop().nowMs() < rereadMs) {
@@ -131,7 +131,7 @@ final class SealedLog {
     rereadMs = Long.MAX_VALUE;
     ReadAhead fresh = new ReadAhead(tools, others, dead);
     Futures.on(
-        anyFailedHeadLoads()
+        anyFailedIsPossible()
             .thenCompose(_ -> fresh.seal(contents.progress()))
             .whenComplete((_, _) -> rereadMs = context.loop().nowMs() + Takeover.RETRY_MS),
         again -> {
@@ -149,13 +149,14 @@ final class SealedLog {
         _ -> {});
   }
 
-  private CompletableFuture<Void> anyFailedHeadLoads() {
+  private CompletableFuture<Void> anyFailedIsPossible() {
     CompletableFuture<Void> one = new CompletableFuture<>();
     List<TableRef> failed =
         phases.keySet().stream().filter(table -> phases.get(table) == Phase.FAILED).toList();
     Futures.pipe(
         Futures.each(
-            failed, table -> context.streams().load(table).thenRun(() -> one.complete(null))),
+            failed,
+            table -> tools.rescue().requirePossible(table).thenRun(() -> one.complete(null))),
         one);
     return one;
   }

@@ -1,0 +1,21 @@
+# One valid write ran every node out of memory, at each restart
+
+**Found by** the test of the guards, on 0.2.0. A write of 11 million rows of 3 bytes alternated between two partitions. Its owner logged it and exited with `OutOfMemoryError`, and so did each heir.
+
+## Cause
+
+The encoder indexed each run of rows in 24 bytes, in arrays that grew by half. It then made an object for each run of the file in hand. Here a run is one row, so 33 MB of rows needed several hundred.
+
+## Fix
+
+`PartitionIndex` keeps each run as varints of its distance from the one before, which is 3 bytes for the smallest rows. The encoder reads 32 runs at a time.
+
+| Option | Verdict |
+|---|---|
+| Refuse writes with too many runs | They are valid, and logs that hold one would stay unreadable |
+| Scan all rows once for each partition | No memory, but 10,000 scans |
+| Join runs that lie near each other, and filter as the file is written | Helps with two partitions, and not with thousands in turn |
+
+**Cost:** about 100 bytes for each partition of a flush, where there were none. A run's partition is still found twice. The owner also still finds every row's partition on its main loop, which takes about a second for such a write.
+
+**Test:** `InterleavedPartitionsTest` encodes 4 million rows in turn over 2 and 5,000 partitions, in a heap of 100 MB. Both failed before the fix.

@@ -1,0 +1,212 @@
+package dev.firth.cluster.flush;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.firth.cluster.Context;
+import dev.firth.cluster.Member;
+import dev.firth.cluster.membership.Health;
+import dev.firth.cluster.membership.Timing;
+import dev.firth.runtime.Futures;
+import dev.firth.runtime.Json;
+import dev.firth.store.StuckPuts;
+import dev.firth.tables.DataKey;
+import dev.firth.tables.head.Keys;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import dev.firth.wire.TableRef;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The tables of which the store takes no files from any node, as under a wrong policy or a
+ * throttled prefix. Such a table takes no writes, nothing waits for it, and its puts say nothing
+ * about this node's health.
+ *
+ * <p>When a table's put is overdue or has failed, this node puts an empty file beside it. If that
+ * fails too, it asks a witness to do the same.
+ */
+public final class UnwritableTables {
+  private static final Logger LOG = LoggerFactory.getLogger(UnwritableTables.class);
+  private static final String TRIAL = "trial-put";
+  private static final String TABLES = "tables/";
+
+  /** A put that is merely unlucky has been repeated or hedged by then. */
+  private static final long OVERDUE_MS = 2 * Timing.ROUND_MS;
+
+  /** Both trials end before the node would give way, or other tables would wait for room. */
+  private static final long TRIAL_MS = 3 * Timing.ROUND_MS;
+
+  /** A store that fails many requests of all kinds lets one of these through. */
+  private static final int TRIES = 4;
+
+  private static final long RETRY_MS = 1_000;
+
+  /** A table about which nobody has asked for so long is no longer this node's concern. */
+  private static final long FORGET_MS = 30_000;
+
+  /** When the whole store is slow, every table has an overdue put. */
+  private static final int MOST_INQUIRIES = 8;
+
+  private static final class Unwritable {
+    final String folder;
+    long askedMs;
+
+    Unwritable(String folder, long askedMs) {
+      this.folder = folder;
+      this.askedMs = askedMs;
+    }
+  }
+
+  private final Context context;
+  private final StuckPuts puts;
+
+  /** Both are by the table's prefix. */
+  private final Map<String, Unwritable> unwritable = new LinkedHashMap<>();
+
+  private final Map<String, CompletableFuture<Boolean>> inquiries = new HashMap<>();
+  private @Nullable Health health;
+
+  UnwritableTables(Context context) {
+    this.context = context;
+    this.puts = context.storage().stuckPuts();
+    context.life().onEnd(_ -> unwritable.keySet().forEach(puts::stopExcusing));
+  }
+
+  /** Starts to ask witnesses, and to stand as one. */
+  public void start(Health judge) {
+    health = judge;
+    context.peers().serve(TRIAL, body -> tryPut(new String(body, UTF_8)).thenApply(Json::write));
+  }
+
+  public boolean contains(TableRef table) {
+    if (!unwritable.isEmpty()
+        && unwritable.get(Keys.table(table.uuid())) instanceof Unwritable it) {
+      it.askedMs = context.loop().nowMs();
+      return true;
+    }
+    return false;
+  }
+
+  /** What to tell whoever wants a file of such a table written. */
+  public static FirthException refusal(TableRef table) {
+    return new FirthException(
+        ErrorCode.UNAVAILABLE,
+        "The store takes no files of %s, under %s".formatted(table, Keys.table(table.uuid())));
+  }
+
+  /** Looks into a table's folder. Answers whether another node can write there and this cannot. */
+  CompletableFuture<Boolean> othersDoBetter(String folder) {
+    String prefix = prefixOf(folder);
+    if (unwritable.containsKey(prefix)) {
+      return completedFuture(false);
+    }
+    CompletableFuture<Boolean> answer = inquiries.get(prefix);
+    if (answer == null) {
+      answer = inquire(folder);
+      inquiries.put(prefix, answer);
+      var _ = answer.thenRun(() -> context.life().after(RETRY_MS, () -> inquiries.remove(prefix)));
+    }
+    return answer;
+  }
+
+  /** Looks into the puts that are overdue. */
+  void review() {
+    for (String key : puts.overdueFor(OVERDUE_MS, TABLES)) {
+      if (inquiries.size() < MOST_INQUIRIES) {
+        var _ = othersDoBetter(key.substring(0, key.lastIndexOf('/') + 1));
+      }
+    }
+  }
+
+  /**
+   * A witness that does not answer proves nothing, and nor does a store that takes no heartbeat.
+   */
+  private CompletableFuture<Boolean> inquire(String folder) {
+    return tryPut(folder)
+        .thenCompose(
+            here -> {
+              if (here || !(health instanceof Health judge) || !judge.inTouch()) {
+                return completedFuture(false);
+              }
+              return askWitness(judge, folder)
+                  .thenApply(
+                      there -> {
+                        if (!there && judge.inTouch()) {
+                          add(folder);
+                        }
+                        return there;
+                      });
+            })
+        .exceptionally(_ -> false);
+  }
+
+  private CompletableFuture<Boolean> askWitness(Health judge, String folder) {
+    List<Member> witnesses = judge.witnesses(context.self(), 1);
+    return witnesses.isEmpty()
+        ? completedFuture(false)
+        : context
+            .peers()
+            .call(witnesses.getFirst().url(), TRIAL, folder.getBytes(UTF_8), 2 * TRIAL_MS)
+            .thenApply(answer -> Json.read(answer, Boolean.class));
+  }
+
+  private void add(String folder) {
+    String prefix = prefixOf(folder);
+    Unwritable table = new Unwritable(folder, context.loop().nowMs());
+    LOG.error("The store takes no files under {}, so that table takes no writes", folder);
+    unwritable.put(prefix, table);
+    puts.excuse(prefix);
+    recheck(prefix, table);
+  }
+
+  /** A trial that hangs does not hold up the next, and counts whenever it lands. */
+  private void recheck(String prefix, Unwritable table) {
+    if (context.loop().nowMs() - table.askedMs > FORGET_MS) {
+      remove(prefix, table);
+    } else if (unwritable.get(prefix) == table) {
+      var _ =
+          put(table.folder, 1)
+              .thenAccept(
+                  landed -> {
+                    if (landed && remove(prefix, table)) {
+                      LOG.warn("The store takes files under {} again", table.folder);
+                    }
+                  });
+      context.life().after(RETRY_MS, () -> recheck(prefix, table));
+    }
+  }
+
+  private boolean remove(String prefix, Unwritable table) {
+    boolean removed = unwritable.remove(prefix, table);
+    if (removed) {
+      puts.stopExcusing(prefix);
+    }
+    return removed;
+  }
+
+  private CompletableFuture<Boolean> tryPut(String folder) {
+    return Futures.within(context.loop(), TRIAL_MS, "A trial put", put(folder, TRIES))
+        .exceptionally(_ -> false);
+  }
+
+  /** The file is named as a flush's is, so one that is left behind is collected as an orphan. */
+  private CompletableFuture<Boolean> put(String folder, int tries) {
+    String key = DataKey.fresh(folder, context.loop(), context.self().id(), false);
+    return context
+        .storage()
+        .takes(key)
+        .thenCompose(
+            landed -> landed || tries == 1 ? completedFuture(landed) : put(folder, tries - 1));
+  }
+
+  private static String prefixOf(String folder) {
+    return folder.substring(0, folder.indexOf('/', TABLES.length()) + 1);
+  }
+}
