@@ -50,6 +50,11 @@ public final class Fixtures {
     return new KnownTable(new StreamTable(ref, layout, "", List.of(0L, 0L)), () -> 0, _ -> {});
   }
 
+  /** A table of one bucket. */
+  public static KnownTable table(TableRef ref, StreamLayout layout) {
+    return new KnownTable(new StreamTable(ref, layout, "", List.of(0L)), () -> 0, _ -> {});
+  }
+
   /** A store that counts requests, and can delay them or hold those for one key. */
   public static final class HoldingStore implements Store {
     private final Loop loop;

@@ -81,9 +81,17 @@ final class ImportsApi implements ApiHandler {
         .plan(id(request))
         .thenCompose(
             plan -> {
-              request.access().require(Scope.IMPORT, plan.request().tableName());
+              requireScope(request, plan);
               return action.apply(plan);
             });
+  }
+
+  /** The refusal does not name the table, of which the caller may know nothing. */
+  private static void requireScope(ApiRequest request, Plan plan) {
+    if (!request.access().allows(Scope.IMPORT, plan.request().tableName())) {
+      throw new FirthException(
+          ErrorCode.FORBIDDEN, "The token lacks the scope 'import' on this import's table");
+    }
   }
 
   private CompletableFuture<ObjectNode> open(ApiRequest request) {
@@ -129,7 +137,7 @@ final class ImportsApi implements ApiHandler {
         .thenCompose(
             plan -> {
               if (!plan.visibleTo(request.access())) {
-                request.access().require(Scope.IMPORT, plan.request().tableName());
+                requireScope(request, plan);
               }
               return lifecycle.standing(plan);
             })

@@ -288,7 +288,7 @@ class ImportsTest {
             "POST night/abort",
             "POST night/parts/0/attempts",
             "GET night/inputs")) {
-      refused(() -> b.ask(call), ErrorCode.FORBIDDEN, "import");
+      refused(() -> b.ask(call), ErrorCode.FORBIDDEN, "'import' on this import's table");
     }
 
     b.access = (scope, _) -> scope == Scope.WRITE;

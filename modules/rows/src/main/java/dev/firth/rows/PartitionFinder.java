@@ -10,6 +10,7 @@ import java.util.Set;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.StructLike;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the partitions of checked rows in any of a layout's schemas. For one thread. */
 public final class PartitionFinder {
@@ -27,11 +28,16 @@ public final class PartitionFinder {
     this.sources = sources;
   }
 
-  /** The partitions that a share has rows in. Equal partitions are equal objects. */
-  public Set<StructLike> partitions(LoggedRows share) {
+  /**
+   * The partitions that a share has rows in, or null if its rows change partition more than so many
+   * times. Equal partitions are equal objects.
+   */
+  public @Nullable Set<StructLike> partitions(LoggedRows share, int mostChanges) {
     Set<StructLike> found = HashSet.newHashSet(1);
-    partitioner(share).forEachRun(share, (partition, _, _, _) -> found.add(partition));
-    return found;
+    boolean all =
+        partitioner(share)
+            .forFirstRuns(share, mostChanges + 1, (partition, _, _, _) -> found.add(partition));
+    return all ? found : null;
   }
 
   Partitioner partitioner(LoggedRows share) {

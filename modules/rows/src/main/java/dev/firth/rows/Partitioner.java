@@ -70,6 +70,12 @@ final class Partitioner {
   }
 
   void forEachRun(LoggedRows share, RunAction action) {
+    forFirstRuns(share, Integer.MAX_VALUE, action);
+  }
+
+  /** Returns whether the share has no more than so many runs, so that the action got them all. */
+  boolean forFirstRuns(LoggedRows share, int most, RunAction action) {
+    int left = most;
     ByteBuffer rows = RowBytes.littleEndian(share.bytes());
     int at = rows.position();
     int start = at;
@@ -79,12 +85,16 @@ final class Partitioner {
       at = RowBytes.skip(row, rows, at);
       if (moveTo(share, rows, at, i)) {
         action.accept(current, start, firstRow, i - firstRow);
+        if (--left == 0) {
+          return false;
+        }
         current = last;
         start = at;
         firstRow = i;
       }
     }
     action.accept(current, start, firstRow, share.rowCount() - firstRow);
+    return true;
   }
 
   /** The partition of the share's row that starts at the given index, with its number in there. */

@@ -231,6 +231,17 @@ class HttpTest {
   }
 
   @Test
+  void refusesAWriteThatDoesNotSayWhereItsBodyEnds() throws Exception {
+    for (String version : List.of("HTTP/1.0", "HTTP/1.1")) {
+      String head = head("unsized:1", 0).replace("Content-Length: 0\r\n", "");
+
+      assertThat(exchange(head.replace("HTTP/1.1", version) + row("r", 1)))
+          .startsWith("HTTP/1.1 400")
+          .contains("needs the header Content-Length");
+    }
+  }
+
+  @Test
   void answersPipelinedRequestsInOrder() throws Exception {
     String body = row("r", 1);
     String slow = head("é:1", body.length()) + body;

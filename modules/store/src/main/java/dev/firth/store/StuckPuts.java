@@ -31,6 +31,11 @@ public final class StuckPuts {
 
   private record Put(String key, long sentMs, long sinceMs, long notedMs, boolean failed) {}
 
+  /**
+   * Longer than any put is tried. A name with a dot in it is a kind of its own, so there are many.
+   */
+  private static final long LANDED_KEPT_MS = 120_000;
+
   private final Loop loop;
   private final Map<String, Put> troubled = new LinkedHashMap<>();
 
@@ -47,6 +52,7 @@ public final class StuckPuts {
   /** Forgets the puts that have failed, and have not been tried again for so long. */
   public void forgetFailedAfter(long ms) {
     troubled.values().removeIf(put -> put.failed() && loop.nowMs() - put.notedMs() > ms);
+    landedSentMs.values().removeIf(sentMs -> loop.nowMs() - sentMs > LANDED_KEPT_MS);
   }
 
   /** Leaves out the puts under a prefix, as no node's would land. */

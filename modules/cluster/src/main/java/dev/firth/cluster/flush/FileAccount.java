@@ -5,6 +5,7 @@ import static dev.firth.cluster.FlowLimits.FILE_COST;
 
 import dev.firth.rows.LoggedRows;
 import dev.firth.rows.PartitionFinder;
+import dev.firth.rows.PartitionLimits;
 import dev.firth.rows.StreamLayout;
 import dev.firth.runtime.Loop;
 import dev.firth.wire.Share;
@@ -22,6 +23,12 @@ import org.jspecify.annotations.Nullable;
 public final class FileAccount {
   /** What {@link #charge} returns for a share that must be sent again later. */
   public static final long NO_ROOM = -1;
+
+  /**
+   * A share is looked through on the loop. One whose rows change partition more often than this
+   * would hold that up, and is charged for the most partitions that a write may have.
+   */
+  private static final int MOST_CHANGES = 250_000;
 
   /** The files of one flush that have yet to be stored. */
   final class Debt {
@@ -78,14 +85,16 @@ public final class FileAccount {
     if (!current.schemas().containsKey(share.schemaId()) || current.spec().fields().isEmpty()) {
       return 0;
     }
-    Set<StructLike> added =
+    Set<StructLike> found =
         finder(current)
             .partitions(
-                new LoggedRows(
-                    share.bucket(), 0, share.rowCount(), share.schemaId(), share.rows()));
+                new LoggedRows(share.bucket(), 0, share.rowCount(), share.schemaId(), share.rows()),
+                MOST_CHANGES);
+    Set<StructLike> added = found != null ? found : new HashSet<>();
     added.removeIf(open::contains);
     int free = Math.max(0, FlushWriter.FIRST_FILES - open.size());
-    long cost = Math.max(0, added.size() - free) * fileCost;
+    long cost =
+        (found != null ? Math.max(0, added.size() - free) : PartitionLimits.PARTITIONS) * fileCost;
     if (cost > 0 && !node.hasRoomFor(cost)) {
       refused = true;
       node.drain();

@@ -8,6 +8,7 @@ import dev.firth.cluster.flush.Backlog;
 import dev.firth.cluster.flush.FileAccount;
 import dev.firth.cluster.flush.TableFlusher;
 import dev.firth.cluster.log.LogWriter;
+import dev.firth.rows.NestedValues;
 import dev.firth.runtime.Futures;
 import dev.firth.wire.Basis;
 import dev.firth.wire.Share;
@@ -30,6 +31,7 @@ public final class OwnedTable {
   private final LogWriter log;
   private final Admission admission;
   private final TableFlusher flusher;
+  private final NestedValues nested = new NestedValues();
   private @Nullable OwnedBucket[] buckets;
 
   /** For each bucket, the last epoch adopted. An epoch is adopted once, whatever a read says. */
@@ -128,7 +130,9 @@ public final class OwnedTable {
   /** Logs a share, and returns its digest. */
   int append(Share share, long epoch, long offset, long filesCost) {
     int length = share.rows().remaining();
-    long cells = (long) share.rowCount() * known.columns();
+    long cells =
+        (long) share.rowCount() * known.columns()
+            + nested.count(known.current().layout(), share.schemaId(), share.rows());
     long cost = Math.max(length, cells / FlowLimits.CELLS_PER_BYTE) + FlowLimits.SHARE_COST;
     LogWriter.Appended appended = log.append(known.ref(), share, epoch, offset, cost);
     account().hold(appended.memoryBytes());

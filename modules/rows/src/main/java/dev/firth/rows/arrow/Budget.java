@@ -1,5 +1,6 @@
 package dev.firth.rows.arrow;
 
+import dev.firth.rows.format.Swelling;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.Limits;
@@ -16,5 +17,6 @@ public final class Budget {
           ErrorCode.TOO_LARGE, "The Arrow data expands to more than " + BYTES + " bytes");
     }
     left -= bytes;
+    Swelling.growingTo(BYTES - left);
   }
 }

@@ -210,6 +210,7 @@ public final class Bytes {
       throw new FirthException(
           ErrorCode.TOO_LARGE, "Once encoded, the rows are over the limit of " + limit + " bytes");
     }
+    Swelling.growingTo(needed);
     array = Arrays.copyOf(array, (int) Math.min(limit, Math.max(needed, 2L * size)) + SLACK);
   }
 }

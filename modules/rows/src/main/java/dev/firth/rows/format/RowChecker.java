@@ -94,6 +94,9 @@ public final class RowChecker {
     int at = start;
     for (Field item : field.children) {
       at = items(item, at, count);
+      if (field.kind == Kind.MAP && item == field.children[0] && count > 1) {
+        MapKeys.requireDistinct(field, bytes, start, count);
+      }
     }
     return at;
   }

@@ -78,12 +78,17 @@ public record Caller(
   /** Requires the right to use a write ID in a table. The rows' keys are checked apart. */
   public void requireWrite(TableName table, String id) {
     require(Scope.WRITE, table);
-    if (key != null && !key.equals(keyNamedBy(id))) {
+    if (!mayUse(id)) {
       throw new FirthException(
           ErrorCode.FORBIDDEN,
           "The token is bound to the key '%1$s', so its write IDs must be '%1$s:N' or '%1$s/RUN:N'"
               .formatted(key));
     }
+  }
+
+  /** Whether a write ID is one of the token's own, if it is bound to a key. */
+  public boolean mayUse(String id) {
+    return key == null || key.equals(keyNamedBy(id));
   }
 
   /** Requires that encoded rows all have the token's key, if it is bound to one. */

@@ -20,6 +20,7 @@ final class Inbox {
   private Connections.@Nullable Seat seat;
   private long waitingBytes;
   private long keptBytes;
+  private long convertedBytes;
   private boolean arrivals;
   private boolean awaitsRoom;
 
@@ -67,14 +68,17 @@ final class Inbox {
     claim.awaitClient(false);
   }
 
-  /** Notes that the message that was begun must wait for a grant. */
-  void awaitRoom() {
+  /** Notes that the message that was begun must wait for a grant, with its rows of this size. */
+  void awaitRoom(long rowBytes) {
     awaitsRoom = true;
+    convertedBytes = rowBytes;
+    charge();
   }
 
   void finished(int messageBytes) {
     waitingBytes -= PREFIX_BYTES + messageBytes;
     awaitsRoom = false;
+    convertedBytes = 0;
     charge();
     claim.awaitClient(true);
   }
@@ -103,7 +107,7 @@ final class Inbox {
   private void charge() {
     if (results != null && !results.isClosed()) {
       try {
-        claim.resize(waitingBytes + keptBytes);
+        claim.resize(Math.max(waitingBytes, convertedBytes) + keptBytes);
       } catch (FirthException full) {
         results.abort(full);
       }

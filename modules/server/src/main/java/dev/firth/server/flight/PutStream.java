@@ -202,7 +202,7 @@ final class PutStream extends ServerCall.Listener<byte[]> {
       submit(write, converted.ifNew(), own, cost);
       return;
     }
-    inbox.awaitRoom();
+    inbox.awaitRoom(write.bytes());
     long bytes = inbox.waitingBytes();
     int writes = Math.clamp(bytes / messageBytes, 1, Integer.MAX_VALUE);
     then(

@@ -139,6 +139,14 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
     long length =
         HttpUtil.isTransferEncodingChunked(head) ? -1 : HttpUtil.getContentLength(head, 0L);
+    if (length == 0
+        && route.endpoint() instanceof Router.Upload
+        && !HttpUtil.isContentLengthSet(head)) {
+      // Its rows may follow all the same, and would be read as another request.
+      HttpUtil.setKeepAlive(head, false);
+      throw new FirthException(
+          ErrorCode.INVALID, "A write needs the header Content-Length, or a chunked body");
+    }
     if (length != 0 && !route.needsToken()) {
       throw new FirthException(ErrorCode.INVALID, "This request takes no body");
     }

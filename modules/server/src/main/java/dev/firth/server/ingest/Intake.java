@@ -1,12 +1,14 @@
 package dev.firth.server.ingest;
 
 import dev.firth.cluster.Writes;
+import dev.firth.rows.format.Swelling;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Loop;
 import dev.firth.server.net.BodyBudget;
 import dev.firth.server.net.Refusals;
 import dev.firth.wire.Answer;
 import dev.firth.wire.Ask;
+import dev.firth.wire.Limits;
 import dev.firth.wire.Request;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,22 +31,27 @@ public final class Intake {
 
   private static final int LIGHT_TURN_BYTES = 256 << 10;
 
+  /** What one I/O thread has submitted, and the memory that its rows take until they are logged. */
+  private record Turn(List<Submission> submissions, BodyBudget.Claim memory) {}
+
   private final Loop loop;
   private final Writes writes;
   private final Executor parsers;
   private final BodyBudget budget;
+  private final Swelling swelling;
   private final Targets targets;
   private final Crowds crowds = new Crowds();
 
   /** What each I/O thread has submitted since it last waited for the network. */
   @SuppressWarnings("ThreadLocalUsage") // The threads end with the node that this belongs to.
-  private final ThreadLocal<List<Submission>> turn = ThreadLocal.withInitial(ArrayList::new);
+  private final ThreadLocal<Turn> turn = ThreadLocal.withInitial(this::newTurn);
 
   public Intake(Loop loop, Writes writes, Executor parsers, BodyBudget budget) {
     this.budget = budget;
     this.loop = loop;
     this.writes = writes;
     this.parsers = parsers;
+    swelling = new Swelling(Math.clamp(budget.limit() / (2L * Limits.WRITE_BYTES), 1, 1024));
     targets = new Targets(loop, writes);
   }
 
@@ -52,11 +59,30 @@ public final class Intake {
     return targets;
   }
 
-  /** Converts a small body at once, and a large one on a pool. */
+  /**
+   * Converts a small body at once, and a large one on a pool. It fails with OVERLOADED if the rows
+   * are much larger than the body, and the node has no memory for them. The caller submits them at
+   * once, or else counts them itself.
+   */
   public CompletableFuture<Write> convert(int bodyBytes, Callable<Write> conversion, Executor io) {
+    BodyBudget.Claim excess = budget.open();
+    Callable<Write> counted =
+        () ->
+            swelling.convert(
+                () -> {
+                  Write write = conversion.call();
+                  if (write.bytes() > bodyBytes + INLINE_BYTES) {
+                    excess.grow(write.bytes() - bodyBytes);
+                  }
+                  return write;
+                });
     return bodyBytes <= INLINE_BYTES
-        ? Futures.callOn(Runnable::run, conversion)
-        : Futures.callOn(this::parse, conversion).whenCompleteAsync((_, _) -> {}, io);
+        ? Futures.callOn(Runnable::run, counted).whenComplete((_, _) -> excess.release())
+        : Futures.callOn(this::parse, counted).whenCompleteAsync((_, _) -> excess.release(), io);
+  }
+
+  private Turn newTurn() {
+    return new Turn(new ArrayList<>(), budget.open());
   }
 
   private void parse(Runnable conversion) {
@@ -119,7 +145,9 @@ public final class Intake {
     if (shares.isEmpty()) {
       return CompletableFuture.completedFuture(List.of());
     }
-    List<Submission> batch = turn.get();
+    Turn current = turn.get();
+    current.memory().force(bytesOf(shares));
+    List<Submission> batch = current.submissions();
     if (batch.isEmpty()) {
       long startMs = loop.nowMs();
       io.execute(() -> endTurn(startMs));
@@ -130,16 +158,10 @@ public final class Intake {
 
   /** Runs once the thread has read every connection that was ready. */
   private void endTurn(long startMs) {
-    List<Submission> batch = turn.get();
-    turn.set(new ArrayList<>());
-    long bytes = 0;
-    for (Submission submission : batch) {
-      for (Request share : submission.shares) {
-        bytes += share.rows().remaining();
-      }
-    }
-    BodyBudget.Claim waiting = budget.open();
-    waiting.force(bytes);
+    List<Submission> batch = turn.get().submissions();
+    BodyBudget.Claim waiting = turn.get().memory();
+    turn.set(newTurn());
+    long bytes = batch.stream().mapToLong(submission -> bytesOf(submission.shares)).sum();
     batch.forEach(submission -> loop.admit(submission::handIn));
     long lateMs = loop.nowMs() - startMs;
     loop.admit(
@@ -150,6 +172,14 @@ public final class Intake {
     if (bytes < LIGHT_TURN_BYTES) {
       LockSupport.parkNanos(NAP_NS);
     }
+  }
+
+  private static long bytesOf(List<? extends Request> shares) {
+    long bytes = 0;
+    for (Request share : shares) {
+      bytes += share.rows().remaining();
+    }
+    return bytes;
   }
 
   private final class Submission {

@@ -2,7 +2,7 @@ package dev.firth.server.net;
 
 import static dev.firth.wire.Limits.BLOCK_BYTES;
 import static dev.firth.wire.Limits.LEAST_BLOCK_BYTES;
-import static java.util.Comparator.comparingInt;
+import static java.util.Comparator.comparingLong;
 
 import dev.firth.wire.Limits;
 import io.netty.buffer.AbstractByteBufAllocator;
@@ -137,7 +137,8 @@ public final class BlockPool extends AbstractByteBufAllocator {
 
   /** So that a size which is no longer asked for cannot keep the others out. */
   private int sizeThatHoldsMost() {
-    return Collections.max(idle.keySet(), comparingInt(size -> size * blocksOf(size).size()));
+    return Collections.max(
+        idle.keySet(), comparingLong(size -> (long) size * blocksOf(size).size()));
   }
 
   static BufferPoolMXBean directMemory() {

@@ -49,6 +49,14 @@ final class Admission {
    */
   void admit(Share share, int tag) {
     caller.requireWrite(share.table().name(), share.id());
+    if (caller.key() != null
+        && share.place().after() instanceof String after
+        && !caller.mayUse(after)) {
+      // The owner's answer would tell whether another robot has written that ID.
+      throw new FirthException(
+          ErrorCode.OUT_OF_ORDER,
+          "'%s' follows '%s', which this token cannot write".formatted(share.id(), after));
+    }
     Target target = latest(share.table());
     if (target == null
         || !CheckedShare.canCheck(share, target)
