@@ -114,7 +114,7 @@ public final class Collector {
           Swept last = swept.get(name);
           if (last == null) {
             // An earlier release may have left gaps in its history.
-            return thinner.thin(name).thenCompose(_ -> sweep.get());
+            return thin(name).thenCompose(_ -> sweep.get());
           }
           if (last.counter() != head.counter()) {
             return sweep.get();
@@ -125,8 +125,14 @@ public final class Collector {
           if (retained.snapshots().size() < metadata.snapshots().size()) {
             return commits.submit(name, new Change.Expire(table.uuid())).thenAccept(_ -> {});
           }
-          return thinner.thin(name).thenCompose(_ -> finish(name, table, last.left(), sweep));
+          return thin(name).thenCompose(_ -> finish(name, table, last.left(), sweep));
         });
+  }
+
+  /** A busy table with a short history always has another gap, and must not hold up the pass. */
+  private CompletableFuture<Void> thin(TableName name) {
+    return Futures.within(context.loop(), periodMs, "Thinning", thinner.thin(name).copy())
+        .exceptionally(_ -> null);
   }
 
   /** Goes on with what the last pass over an idle table left. */

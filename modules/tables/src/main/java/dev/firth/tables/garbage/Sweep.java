@@ -26,6 +26,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One pass over one table: it puts what has become unreachable in the trash, and deletes the trash
@@ -85,14 +86,14 @@ final class Sweep {
   }
 
   private CompletableFuture<Left> run(List<Listed> objects) {
-    List<Listed> trashed = new ArrayList<>();
+    Map<String, Listed> trashed = new TreeMap<>();
     List<String> notes = new ArrayList<>();
     List<String> unreached = new ArrayList<>();
     boolean unfenced = false;
     for (Listed object : objects) {
       String key = object.key();
       if (key.endsWith(Keys.TRASH)) {
-        trashed.add(object);
+        trashed.put(key, object);
       } else if (!reach.reaches(storage.uri(key))) {
         if (Keys.deadline(key) > counter) {
           unfenced = true;
@@ -108,11 +109,14 @@ final class Sweep {
       metadata.addAll(unreached);
     }
     boolean fenceNeeded = unfenced;
-    return Waves.each(trashed, Waves.FILES, object -> readTrash(object.key()))
+    return Waves.each(trashed.keySet(), Waves.FILES, this::readTrash)
         .thenCompose(_ -> Waves.each(taken, 1, this::readNote))
         .thenCompose(_ -> writeTrash(metadata))
         .thenCompose(_ -> storage.delete(taken))
-        .thenCompose(_ -> Waves.each(trashed, 1, this::emptyIfDue))
+        .thenCompose(
+            _ ->
+                Waves.each(
+                    List.copyOf(trash.keySet()), 1, key -> emptyIfDue(key, trashed.get(key))))
         .thenApply(_ -> new Left(!trash.isEmpty() || taken.size() < notes.size(), fenceNeeded));
   }
 
@@ -188,15 +192,17 @@ final class Sweep {
             });
   }
 
-  private CompletableFuture<Void> emptyIfDue(Listed object) {
+  /** Trash that this pass has written was not listed, and is due only if there is no grace. */
+  private CompletableFuture<Void> emptyIfDue(String key, @Nullable Listed listed) {
     // Trash from a later head than this pass's is for a later pass to judge.
-    if (Keys.deadline(object.key()) > counter) {
+    if (Keys.deadline(key) > counter) {
       return Futures.done();
     }
-    return context
-        .clock()
-        .hasAged(object, graceMs)
-        .thenCompose(due -> due ? empty(object.key()) : Futures.done());
+    CompletableFuture<Boolean> due =
+        graceMs == 0 || listed == null
+            ? completedFuture(graceMs == 0)
+            : context.clock().hasAged(listed, graceMs);
+    return due.thenCompose(now -> now ? empty(key) : Futures.done());
   }
 
   private CompletableFuture<Void> empty(String key) {
