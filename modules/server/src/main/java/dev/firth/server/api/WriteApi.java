@@ -35,6 +35,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -135,6 +136,8 @@ public final class WriteApi implements Router.Upload {
     private final BiFunction<RowSchema, byte[], List<BucketRows>> parser;
     private final Executor io;
     private final boolean granted;
+    private final @Nullable String uuid;
+    private final BooleanSupplier abandoned;
 
     Attempt(ApiRequest request, String id, Caller caller, Executor io, boolean granted) {
       this.granted = granted;
@@ -142,19 +145,41 @@ public final class WriteApi implements Router.Upload {
       this.caller = caller;
       this.io = io;
       table = TableName.parse(request.path().getFirst());
+      uuid = request.query().get("tableUuid");
+      abandoned = request.abandoned();
       body = request.body();
       parser = parserFor(request);
     }
 
     CompletableFuture<Receipt> run() {
       caller.requireWrite(table, id);
-      CompletableFuture<Target> recent = intake.targets().recent(table);
+      CompletableFuture<Target> recent =
+          intake
+              .targets()
+              .recent(table)
+              .thenCompose(
+                  known ->
+                      isMeant(known)
+                          ? CompletableFuture.completedFuture(known)
+                          : intake.targets().fresh(table));
       return recent.state() == CompletableFuture.State.SUCCESS
           ? send(recent.resultNow())
           : recent.thenComposeAsync(this::send, io);
     }
 
+    private boolean isMeant(Target target) {
+      return uuid == null || uuid.equalsIgnoreCase(target.table().ref().uuid().toString());
+    }
+
     private CompletableFuture<Receipt> send(Target target) {
+      if (!isMeant(target)) {
+        throw new FirthException(
+            ErrorCode.NOT_FOUND, "%s is not the table with the UUID %s".formatted(table, uuid));
+      }
+      // The write may have waited for so long that another table has the name.
+      if (abandoned.getAsBoolean()) {
+        throw new FirthException(ErrorCode.UNAVAILABLE, "The client has hung up");
+      }
       return submit(() -> convert(target), null)
           .thenCompose(
               receipt ->
