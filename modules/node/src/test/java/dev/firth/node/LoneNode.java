@@ -15,7 +15,7 @@ import dev.firth.runtime.api.Access;
 import dev.firth.runtime.api.ApiHandler;
 import dev.firth.runtime.api.ApiRequest;
 import dev.firth.runtime.api.ApiResponse;
-import dev.firth.store.MemoryStore;
+import dev.firth.store.Store;
 import dev.firth.tables.StreamTable;
 import dev.firth.wire.Answer;
 import dev.firth.wire.Place;
@@ -50,11 +50,11 @@ final class LoneNode {
   static final long GRACE_MS = 60_000;
 
   private final ManualLoop loop;
-  private final MemoryStore store;
+  private final Store store;
   private final ByteBufAllocator allocator = new UnpooledByteBufAllocator(false);
   private final Node node;
 
-  LoneNode(String name, ManualLoop loop, MemoryStore store) {
+  LoneNode(String name, ManualLoop loop, Store store) {
     this.loop = loop;
     this.store = store;
     node =

@@ -77,7 +77,9 @@ final class StrayCopyTest {
   private void deliverWhatWasHeld() {
     cluster.loop.advance(60_000);
     assertThat(cluster.held).isNotEmpty();
-    List.copyOf(cluster.held).forEach(Supplier::get);
+    for (Supplier<?> call : List.copyOf(cluster.held)) {
+      var _ = call.get();
+    }
     cluster.loop.advance(10_000);
   }
 
