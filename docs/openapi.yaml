@@ -69,6 +69,10 @@ paths:
           required: true
           description: The write ID. The form writer:number is the cheapest.
           schema: { type: string, maxLength: 256, examples: ["robot-17:42"] }
+        - name: tableUuid
+          in: query
+          description: If the table of this name has another UUID, the answer is 404.
+          schema: { type: string, format: uuid }
       requestBody:
         required: true
         content:

@@ -41,7 +41,7 @@ class LateRequestTest {
     assertThat(
             write("fleet.reused/writes?tableUuid=" + uuid("reused"))
                 .json()
-                .path("duplicate")
+                .at("/parts/0/duplicate")
                 .asBoolean(true))
         .isFalse();
   }
@@ -56,7 +56,8 @@ class LateRequestTest {
         "Idempotency-Key: w:1\r\nContent-Type: application/json\r\n",
         row);
 
-    assertThat(write("fleet.written/writes").json().path("duplicate").asBoolean(true)).isFalse();
+    assertThat(write("fleet.written/writes").json().at("/parts/0/duplicate").asBoolean(true))
+        .isFalse();
   }
 
   @Test
