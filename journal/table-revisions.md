@@ -38,6 +38,7 @@ None of these was built, so there are no numbers.
 ## Limits
 
 - A Java client up to 0.2.0 names no revision. Its values for a lost column are refused, but it still rounds for a widened column until it looks the table up, within a minute. A Python client up to 0.2.0 rounds until it looks.
+- `firth write` keeps no text. A pipe's rows are moved to the new schema by name (`ByName`), and the pipe ends with an error where only the text could tell: after a float was widened, or a former name was given away. Files go by the names at the command's start, and are judged as encoded rows.
 - `Rows.encoded` is judged share by share, so a write of several can be refused in part. The refusal says so.
 - The Java client asks the owners about each write of several shares that no longer fits, one write after another. A backlog of hundreds that all use a dropped column holds the good writes behind it for as many round trips.
 

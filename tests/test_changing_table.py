@@ -1,6 +1,7 @@
 """Every way in writes while a table's columns and partition spec are changed at random."""
 
 import itertools
+import json
 import random
 import threading
 from collections import Counter, defaultdict
@@ -11,9 +12,11 @@ from typing import Any
 
 import pyarrow as pa
 import pytest
+from pyiceberg.types import DoubleType
 
 from changing_table import ChangingTable, Definition, single
 from dev_cluster import DevCluster, eventually
+from test_write_command import piping
 from ways_in import Outcome, Way, ways_in
 
 SCHEMA = pa.schema(
@@ -177,3 +180,28 @@ def check_repeat(first: Write, repeat: Write, model: ChangingTable) -> None:
     must &= first.way.startswith("arrow") or not any(d.rounds(n) for d in since for n in doubles)
     allowed = ["duplicate"] if must else ["duplicate", "refused"]
     assert repeat.outcome[0] in allowed, (first, repeat, model.steps)
+
+
+def test_a_pipe_follows_names_and_ends_rather_than_round(cluster: DevCluster, table: str) -> None:
+    live = cluster.catalog().create_table(table, SCHEMA, properties={"firth.bucket-key": "key"})
+    with piping(cluster, table) as command:
+        assert command.stderr
+
+        def send(seq: int) -> None:
+            rows = [{"key": f"k{n}", "seq": seq, "na": 1, "nb": 2, "fa": 0.1} for n in range(9)]
+            assert command.stdin
+            command.stdin.write("".join(json.dumps(row) + "\n" for row in rows).encode())
+
+        send(0)
+        cluster.read(table, 9)
+        live.update_schema().rename_column("na", "nb").rename_column("nb", "na").commit()
+        send(1)
+        cluster.read(table, 18)
+        live.update_schema().update_column("fa", DoubleType()).commit()
+        send(2)
+
+        assert command.wait(60) != 0
+        assert "is now a double" in command.stderr.read().decode()
+
+    stored = Counter((r["seq"], r["na"], r["nb"]) for r in cluster.read(table, 18).to_pylist())
+    assert stored == {(0, 2, 1): 9, (1, 1, 2): 9}

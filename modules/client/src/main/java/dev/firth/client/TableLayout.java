@@ -37,12 +37,14 @@ public final class TableLayout {
   private final Partitions partitions;
   private final int keyPlace;
   private final String keyType;
+  private final JsonNode description;
   private final Supplier<TableLayout> lookUp;
 
   /** Takes the answer to {@code GET /api/tables/{name}}. */
   TableLayout(TableName name, JsonNode description) {
     table = new TableRef(UUID.fromString(description.path("uuid").asText()), name);
     schemaId = description.path("schema").path("schema-id").asInt();
+    this.description = description;
     revision = description.path("revision").asInt();
     buckets = description.path("buckets").asInt();
     fields = new ArrayList<>();
@@ -60,6 +62,7 @@ public final class TableLayout {
   /** The same layout, for builders that may ask for the table's latest. */
   TableLayout(TableLayout same, Supplier<TableLayout> lookUp) {
     table = same.table;
+    description = same.description;
     schemaId = same.schemaId;
     revision = same.revision;
     buckets = same.buckets;
@@ -83,6 +86,11 @@ public final class TableLayout {
   /** Rises with each change of the table's schema or partition spec. */
   public int revision() {
     return revision;
+  }
+
+  /** The answer to {@code GET /api/tables/{name}} that this was made from. */
+  public JsonNode description() {
+    return description.deepCopy();
   }
 
   public int buckets() {

@@ -2,7 +2,6 @@ package dev.firth.importer;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.firth.client.Api;
 import dev.firth.client.FirthClient;
 import dev.firth.client.Rows;
 import dev.firth.client.TableLayout;
@@ -15,6 +14,7 @@ import dev.firth.importer.input.RowFeed;
 import dev.firth.importer.text.ReadOptions;
 import dev.firth.importer.text.TextPipe;
 import dev.firth.rows.BucketRows;
+import dev.firth.rows.ByName;
 import dev.firth.rows.RowSchema;
 import dev.firth.rows.StreamLayout;
 import dev.firth.rows.TextRows;
@@ -76,7 +76,7 @@ public final class FileWrites {
     this.client = client;
     this.table = client.table(name);
     this.writer = writer;
-    this.layout = table.layout();
+    this.layout = table.reloadLayout();
     this.schema = compile(layout);
   }
 
@@ -152,15 +152,20 @@ public final class FileWrites {
 
   private void send(TextRows rows) {
     count();
-    List<BucketRows> taken = rows.take();
-    RowOrder order = taken.isEmpty() ? null : taken.getFirst().order();
-    List<Rows.Part> parts =
-        taken.stream().map(r -> new Rows.Part(r.bucket(), r.rowCount(), r.bytes())).toList();
+    Rows write = rowsOf(layout, rows.take(), null);
     String id = earlier == null ? table.nextId() : earlier.id(writes);
     if (earlier != null) {
-      requireSameSoFar(id, new Rows(layout, parts, order), earlier.bucketsOf(writes++));
+      requireSameSoFar(id, write, earlier.bucketsOf(writes++));
     }
-    uncounted.add(table.write(id, new Rows(layout, parts, order)));
+    uncounted.add(table.write(id, write));
+  }
+
+  private static Rows rowsOf(
+      TableLayout layout, List<BucketRows> shares, Rows.@Nullable Source source) {
+    RowOrder order = shares.isEmpty() ? null : shares.getFirst().order();
+    List<Rows.Part> parts =
+        shares.stream().map(r -> new Rows.Part(r.bucket(), r.rowCount(), r.bytes())).toList();
+    return new Rows(layout, parts, order, source);
   }
 
   /**
@@ -222,13 +227,9 @@ public final class FileWrites {
     client.flush();
   }
 
-  private RowSchema compile(TableLayout wanted) {
-    String name = wanted.table().name().toString();
-    JsonNode description = client.api().get("/api/tables/" + Api.segment(name));
+  private static RowSchema compile(TableLayout wanted) {
+    JsonNode description = wanted.description();
     Schema columns = SchemaParser.fromJson(description.path("schema"));
-    if (columns.schemaId() != wanted.schemaId()) {
-      throw new IllegalArgumentException("The schema of " + name + " has just changed. Try again");
-    }
     Map<Integer, Schema> schemas = underFormerNames(description.path("schema"));
     schemas.put(columns.schemaId(), columns);
     return RowSchema.of(
@@ -274,10 +275,26 @@ public final class FileWrites {
     }
   }
 
+  /** A pipe outlives changes to its table, and each of its rows goes by the names of its time. */
+  private record AsRead(RowSchema schema, List<BucketRows> shares) implements Rows.Source {
+    @Override
+    public Rows encode(TableLayout later) {
+      return rowsOf(later, ByName.convert(schema, compile(later), shares), this);
+    }
+
+    /** The write has the same buffers, until the table changes. */
+    @Override
+    public long bytes() {
+      return 0;
+    }
+  }
+
   private final class PipeDrain implements RowFeed.Drain {
     @Override
     public void accept(TextRows rows) {
-      send(rows);
+      count();
+      List<BucketRows> shares = rows.take();
+      uncounted.add(table.write(rowsOf(layout, shares, new AsRead(schema, shares))));
     }
 
     @Override
@@ -288,7 +305,7 @@ public final class FileWrites {
     @Override
     public Optional<RowSchema> newerSchema() {
       TableLayout now = table.reloadLayout();
-      if (now.schemaId() == layout.schemaId()) {
+      if (now.revision() == layout.revision()) {
         return Optional.empty();
       }
       schema = compile(now);

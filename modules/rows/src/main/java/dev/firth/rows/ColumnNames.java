@@ -18,8 +18,8 @@ final class ColumnNames {
   private final Map<Integer, Set<String>> byField = new HashMap<>();
   private final Map<Name, Integer> firstBearers = new HashMap<>();
 
-  ColumnNames(StreamLayout layout) {
-    for (Schema schema : new TreeMap<>(layout.schemas()).values()) {
+  ColumnNames(Map<Integer, Schema> schemas) {
+    for (Schema schema : new TreeMap<>(schemas).values()) {
       add(Field.ROW_ID, schema.columns());
     }
   }

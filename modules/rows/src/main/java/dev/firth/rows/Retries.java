@@ -8,10 +8,12 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.iceberg.Schema;
 import org.apache.iceberg.types.TypeUtil;
 import org.jspecify.annotations.Nullable;
 
@@ -53,12 +55,13 @@ public final class Retries {
   private final Pair row;
 
   public Retries(StreamLayout layout, int retrySchemaId, int firstSchemaId) {
-    names = new ColumnNames(layout);
-    row =
-        pair(
-            RowSchema.of(layout, retrySchemaId).row(),
-            RowSchema.of(layout, firstSchemaId).row(),
-            0);
+    this(
+        RowSchema.of(layout, retrySchemaId), RowSchema.of(layout, firstSchemaId), layout.schemas());
+  }
+
+  Retries(RowSchema from, RowSchema to, Map<Integer, Schema> history) {
+    names = new ColumnNames(history);
+    row = pair(from.row(), to.row(), 0);
   }
 
   /** The ways in which the rows may have been encoded at first. Each is made when it is reached. */
