@@ -9,6 +9,7 @@ import dev.firth.runtime.Loop;
 import dev.firth.store.Listed;
 import dev.firth.store.Storage;
 import dev.firth.store.Store;
+import dev.firth.store.StoreClock;
 import dev.firth.tables.ImportTables.State;
 import dev.firth.tables.Owners;
 import java.util.HashMap;
@@ -35,6 +36,7 @@ final class Collector {
 
   private final Loop loop;
   private final Storage storage;
+  private final StoreClock clock;
   private final Records records;
   private final Lifecycle lifecycle;
   private final Owners owners;
@@ -57,6 +59,7 @@ final class Collector {
       long graceMs) {
     this.loop = loop;
     this.storage = storage;
+    this.clock = new StoreClock(loop, storage);
     this.records = records;
     this.lifecycle = lifecycle;
     this.owners = owners;
@@ -95,7 +98,7 @@ final class Collector {
   }
 
   private CompletableFuture<Void> visit(Pending pending) {
-    if (!running || loop.wallMs() < lastLookMs.getOrDefault(pending, 0L)) {
+    if (!running || loop.nowMs() < lastLookMs.getOrDefault(pending, Long.MIN_VALUE)) {
       return Futures.done();
     }
     return records
@@ -109,19 +112,29 @@ final class Collector {
                     .orElseGet(Futures::done));
   }
 
+  /** The store's clock decides, since a node's may be wrong or step. */
   private CompletableFuture<Void> collectIfDue(Pending pending, Standing closed) {
     return lifecycle
         .settle(closed)
+        .thenCompose(_ -> records.listedOutcome(closed.plan()))
+        .thenApply(
+            outcome -> outcome.modifiedMs() > pending.touchedMs() ? outcome : pending.marker())
         .thenCompose(
-            outcome -> {
-              long dueMs = Math.max(outcome.closedMs(), pending.touchedMs()) + graceMs;
-              if (loop.wallMs() < dueMs) {
-                return Futures.done();
-              }
-              return loop.wallMs() < dueMs + LAST_LOOK_MS
-                  ? collect(closed).thenRun(() -> lastLookMs.put(pending, dueMs + LAST_LOOK_MS))
-                  : collect(closed).thenCompose(_ -> records.clearPending(closed.plan()));
-            });
+            latest ->
+                clock
+                    .hasAged(latest, graceMs)
+                    .thenCompose(due -> due ? look(pending, closed, latest) : Futures.done()));
+  }
+
+  private CompletableFuture<Void> look(Pending pending, Standing closed, Listed latest) {
+    return clock
+        .hasAged(latest, graceMs + LAST_LOOK_MS)
+        .thenCompose(
+            last ->
+                last
+                    ? collect(closed).thenCompose(_ -> records.clearPending(closed.plan()))
+                    : collect(closed)
+                        .thenRun(() -> lastLookMs.put(pending, loop.nowMs() + LAST_LOOK_MS)));
   }
 
   private CompletableFuture<Void> collect(Standing closed) {

@@ -37,8 +37,12 @@ final class Records {
   private static final long INPUT_BYTES_AT_ONCE = 32 << 20;
   private static final int PART_READS = 256;
 
-  /** An import that the collector has not finished with, and when it was last written to. */
-  record Pending(String id, long touchedMs) {}
+  /** An import that the collector has not finished with, and the object that says so. */
+  record Pending(String id, Listed marker) {
+    long touchedMs() {
+      return marker.modifiedMs();
+    }
+  }
 
   private record Remembered(Versioned record, long bytes) {}
 
@@ -131,6 +135,19 @@ final class Records {
     return read(OUTCOMES + plan.id(), Outcome.class, storage::find);
   }
 
+  /** The outcome of a settled import as the store lists it, with the time of its put. */
+  CompletableFuture<Listed> listedOutcome(Plan plan) {
+    String key = OUTCOMES + plan.id();
+    return storage
+        .listPage(key, "")
+        .thenApply(
+            page ->
+                page.stream()
+                    .filter(o -> o.key().equals(key))
+                    .findFirst()
+                    .orElseThrow(() -> missingOutcome(plan)));
+  }
+
   static DamagedException missingOutcome(Plan plan) {
     return DamagedException.missing(OUTCOMES + plan.id());
   }
@@ -164,8 +181,7 @@ final class Records {
   CompletableFuture<List<Pending>> pending() {
     return storage
         .list(PENDING)
-        .thenApply(
-            all -> all.stream().map(o -> new Pending(name(o, PENDING), o.modifiedMs())).toList());
+        .thenApply(all -> all.stream().map(o -> new Pending(name(o, PENDING), o)).toList());
   }
 
   CompletableFuture<Void> clearPending(Plan plan) {
