@@ -177,3 +177,21 @@ firth.Client("{cluster.url}").writer("{table}").write(pa.table({{"robot": ["r"],
     assert (done.returncode, done.stdout) == (1, "an earlier handler ran\n")
     assert "A write failed" in done.stderr
     assert (tmp_path / "log").read_text() == "kept"
+
+
+def test_a_learned_address_is_used_only_if_its_node_knows_the_clusters_tag(
+    cluster: DevCluster, client: firth.Client, table: str
+) -> None:
+    client.writer(table)
+    inner = client._cluster
+    learned = next(node.http for node in cluster.nodes if node.http != cluster.url)
+    assert inner.nodes.answers(learned, 30)
+    assert inner.nodes._cluster_tag
+    place, incarnation = inner.nodes._cluster_tag.split("/")
+
+    # The first is what a copy of the store would give, and the second another store of its name.
+    for tag in f"elsewhere/{incarnation}", f"{place}/{'0' * 16}":
+        inner.nodes._cluster_tag = tag
+        url, connection, _ = inner.upgrade(learned, "firth-arrow/1")
+        connection.close()
+        assert url == cluster.url

@@ -193,3 +193,21 @@ def test_a_dictionary_counts_toward_a_writes_size(client: firth.Client, table: s
 
     with pytest.raises(firth.FirthError, match="A write may hold"):
         client.writer(table).write(pa.table({"robot": words}))
+
+
+def test_a_category_that_does_not_fit_refuses_only_a_row_that_has_it(
+    client: firth.Client, table: str
+) -> None:
+    client.create_table(table, all_types.SCHEMA, key="robot")
+    writer = client.writer(table)
+
+    def write(code: int) -> Any:
+        small = pd.Categorical.from_codes([code], [2**40, 1])
+        return writer.write(pd.DataFrame({"robot": ["r"], "small": small}))
+
+    misfit, fit = write(0), write(1)
+
+    assert "Row 1, column 'small'" in str(misfit.exception())
+    assert fit.result().parts[0].offset == 0
+    with pytest.raises(firth.FirthError, match="A write failed"):
+        writer.close()

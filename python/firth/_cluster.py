@@ -48,6 +48,7 @@ class Cluster:
         """
         headers = {"connection": "Upgrade", "upgrade": protocol, **self.authorization()}
         with self._connection(wanted) as dial:
+            headers |= self.nodes.proof(dial.url)
             sent_at = time.monotonic()
             dial.connection.request("GET", urlsplit(dial.url).path + "/api/stream", None, headers)
             response = self._response(dial, SILENT_S, Counter())
@@ -88,11 +89,13 @@ class Cluster:
         headers = {"content-type": "application/json", **self.authorization()}
         text = None if body is None else json.dumps(body)
         with self._connection(None) as dial:
+            headers |= self.nodes.proof(dial.url)
             dial.connection.request(method, urlsplit(dial.url).path + path, text, headers)
             response = self._response(dial, timeout_s, silences)
             answer = response.read()
         if response.status // 100 != 2:
             raise _failure(response.status, answer)
+        self.nodes.heard(response)
         return json.loads(answer) if answer else None
 
     @contextlib.contextmanager

@@ -16,6 +16,7 @@ from firth._timeouts import HANDOFF_S, OVERDUE_S, SILENT_S
 
 NETWORK_ERRORS = (OSError, http.client.HTTPException)
 
+_CLUSTER_HEADER = "Firth-Cluster"
 _SHUN_S = 4 * SILENT_S
 # Far more than a dial takes on a good link, and a small part of a handoff.
 _HEAD_START_S = OVERDUE_S / 2
@@ -56,6 +57,16 @@ class Nodes:
         self._reaches_members = False
         self._probed_in_vain = False
         self._probe_at = 0.0
+        self._cluster_tag: str | None = None
+
+    def heard(self, response: http.client.HTTPResponse) -> None:
+        """Takes the cluster's tag from the answer to a request that had `proof`'s headers."""
+        self._cluster_tag = response.getheader(_CLUSTER_HEADER, self._cluster_tag)
+
+    def proof(self, url: str) -> dict[str, str]:
+        """Headers that another cluster's node refuses, if it has taken a member's address."""
+        tag = self._cluster_tag
+        return {_CLUSTER_HEADER: tag} if tag and url not in self._seeds else {}
 
     def learn(self, members: Sequence[str]) -> None:
         self._members = [url for url in members if url.startswith("https:") == self._tls]
@@ -154,8 +165,10 @@ class Nodes:
         )
         self._unanswered.add(dial)
         try:
-            dial.connection.request("GET", node.path + "/health")
+            dial.connection.request("GET", node.path + "/health", headers=self.proof(url))
             response = dial.connection.getresponse()
+            if self.proof(url) and not response.getheader(_CLUSTER_HEADER):
+                raise ConnectionError("it is not a node of this cluster")
             if self._is_within_reach(url):
                 response.read()
             elif b'"alive"' in response.read(1024):

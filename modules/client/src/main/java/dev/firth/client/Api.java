@@ -12,6 +12,7 @@ import dev.firth.client.route.Node;
 import dev.firth.client.route.Nodes;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
+import dev.firth.wire.Frames;
 import dev.firth.wire.Timeouts;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
@@ -134,6 +135,7 @@ public final class Api {
             send(node, request(node, method, path, body, timeout), pulseTimeout);
         nodes.reached(node);
         if (response.statusCode() / 100 == 2) {
+          response.headers().firstValue(Frames.CLUSTER_HEADER).ifPresent(nodes::tagged);
           return parse(response.body());
         }
         failure = Http.failure(response.statusCode(), response.body());
@@ -186,6 +188,10 @@ public final class Api {
     String authorization = Http.authorization(token.get());
     if (authorization != null) {
       request.header("Authorization", authorization);
+    }
+    String tag = node.clusterTag();
+    if (tag != null) {
+      request.header(Frames.CLUSTER_HEADER, tag);
     }
     return request.build();
   }

@@ -151,7 +151,7 @@ public final class TableWriter {
   }
 
   private CompletableFuture<WriteResult> submit(String id, Rows rows) {
-    Frames.checkId(id);
+    Frames.checkIdOfWrite(id);
     if (!rows.layout().table().equals(table.route(0).table())) {
       throw new IllegalArgumentException("The rows were encoded for another table");
     } else if (rows.parts().isEmpty()) {

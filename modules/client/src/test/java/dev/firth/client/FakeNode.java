@@ -27,6 +27,7 @@ final class FakeNode {
   final String url;
   final Set<Socket> streams = ConcurrentHashMap.newKeySet();
   final List<String> upgradeRequests = new CopyOnWriteArrayList<>();
+  final List<String> requests = new CopyOnWriteArrayList<>();
   final AtomicInteger shares = new AtomicInteger();
   final AtomicInteger asks = new AtomicInteger();
 
@@ -93,7 +94,10 @@ final class FakeNode {
         out.write(("HTTP/1.1 " + upgradeStatus + "\r\n\r\n").getBytes(UTF_8));
         stream(in, out);
       } else {
-        String response = "HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n" + cluster.answer(path);
+        requests.add(head.toString());
+        String response =
+            "HTTP/1.1 200 OK\r\nFirth-Cluster: fake\r\nConnection: close\r\n\r\n"
+                + cluster.answer(path);
         out.write(response.getBytes(UTF_8));
       }
     } finally {

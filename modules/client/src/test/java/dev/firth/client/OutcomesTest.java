@@ -142,6 +142,24 @@ class OutcomesTest {
     }
   }
 
+  @Test
+  void everyRequestToALearnedAddressNamesItsCluster() throws IOException {
+    try (FakeCluster two = new FakeCluster(2);
+        FirthClient client = FirthClient.connect(two.settings())) {
+      TableWriter table = client.table(TABLE);
+      FakeNode seed = two.nodes.get(0);
+      FakeNode learned = two.nodes.get(1);
+      while (learned.upgradeRequests.isEmpty() || learned.requests.isEmpty()) {
+        table.write(oneRowIn(table, 1)).join();
+        table.reloadLayout();
+      }
+
+      assertThat(learned.upgradeRequests).allMatch(head -> head.contains("Firth-Cluster: fake"));
+      assertThat(learned.requests).allMatch(head -> head.contains("Firth-Cluster: fake"));
+      assertThat(seed.requests).noneMatch(head -> head.contains("Firth-Cluster"));
+    }
+  }
+
   static Stream<Arguments> edgesOfPartitions() {
     Instant lastHour = Instant.ofEpochSecond(3600L * Integer.MAX_VALUE);
     return Stream.of(

@@ -4,6 +4,7 @@ import dev.firth.rows.format.Bytes;
 import dev.firth.rows.format.Field;
 import dev.firth.rows.format.Kind;
 import dev.firth.rows.format.RowBytes;
+import dev.firth.rows.text.FloatTies;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -76,8 +77,13 @@ public final class Retries {
         IntStream.range(0, others.size())
             .boxed()
             .flatMap(i -> others.stream().limit(i).map(other -> Set.of(other, others.get(i))));
+    // Text goes to the nearest float, which need not be the one that its double is rounded to.
+    Stream<Encoded> fromText =
+        Stream.of(rows)
+            .filter(_ -> byName.metTie)
+            .map(same -> new Copy(same, Set.of()).roundingAsText().encode(rowCount));
     return Stream.concat(
-        Stream.of(likeliest),
+        Stream.concat(Stream.of(likeliest), fromText),
         Stream.concat(Stream.of(byId), Stream.concat(ones, twos))
             .filter(chosen -> !chosen.isEmpty())
             .limit(Math.clamp(MOST_BYTES / Math.max(1, rows.remaining()), 1, MOST_TRIES))
@@ -115,10 +121,27 @@ public final class Retries {
     private final Bytes out = new Bytes(256);
     private boolean widened;
     private boolean misfit;
+    private boolean asText;
+
+    /** Whether a double that became a float lay halfway between two. */
+    boolean metTie;
 
     Copy(ByteBuffer rows, Set<Pair> chosen) {
       this.in = RowBytes.littleEndian(rows);
       this.chosen = chosen;
+    }
+
+    Copy roundingAsText() {
+      asText = true;
+      return this;
+    }
+
+    private float narrow(double wide) {
+      if (!FloatTies.isTie(wide)) {
+        return (float) wide;
+      }
+      metTie = true;
+      return asText ? Float.parseFloat(Double.toString(wide)) : (float) wide;
     }
 
     Encoded encode(int rowCount) {
@@ -153,7 +176,7 @@ public final class Retries {
         misfit |= wide != (int) wide;
         out.putInt((int) wide);
       } else if (from.kind == Kind.DOUBLE) {
-        out.putInt(Float.floatToRawIntBits((float) in.getDouble(at)));
+        out.putInt(Float.floatToRawIntBits(narrow(in.getDouble(at))));
       } else {
         out.putLong(Double.doubleToRawLongBits(in.getFloat(at)));
         widened = true;

@@ -11,6 +11,7 @@ import dev.firth.server.api.Notice;
 import dev.firth.server.api.Routes;
 import dev.firth.server.auth.Gate;
 import dev.firth.server.flight.FlightServer;
+import dev.firth.server.http.ClusterTag;
 import dev.firth.server.http.HttpServer;
 import dev.firth.server.http.Upgrades;
 import dev.firth.server.ingest.Intake;
@@ -134,7 +135,10 @@ public final class NodeServer implements AutoCloseable {
                     loop, served, peers, intake, metrics, notice, threads::trouble, this::drain));
     FlightServer puts = new FlightServer(threads, intake, gate, bodies, connections);
     Upgrades upgrades = onLoop(() -> upgrades(served, intake, bodies, puts));
-    new HttpServer(routes.router(), upgrades, gate, bodies, notice::given, settings.tls())
+    String endpoint = settings.node().readerConfig().getOrDefault("s3.endpoint", "");
+    ClusterTag tag = new ClusterTag(endpoint + " " + environment.store().root(), introductions);
+    Futures.logFailure(introductions.own().thenAccept(tag::joined), "Naming the cluster");
+    new HttpServer(routes.router(), upgrades, tag, gate, bodies, notice::given, settings.tls())
         .listen(settings.http(), threads.io(), connections);
     flight = puts.listen(settings.flight(), settings.tls());
   }

@@ -13,6 +13,7 @@ import dev.firth.runtime.api.ApiResponse;
 import dev.firth.server.api.WriteApi;
 import dev.firth.server.auth.Gate;
 import dev.firth.server.flight.FlightServer;
+import dev.firth.server.http.ClusterTag;
 import dev.firth.server.http.HttpServer;
 import dev.firth.server.http.Router;
 import dev.firth.server.http.Upgrades;
@@ -84,6 +85,7 @@ class BackpressureTest {
     new HttpServer(
             router,
             new Upgrades(Map.of(), Map.of(), Introductions.by(threads.protocol(), () -> null)),
+            new ClusterTag("", Introductions.by(threads.protocol(), () -> null)),
             gate,
             budget,
             () -> false,

@@ -36,6 +36,11 @@ public sealed interface Answer {
       return crowded || goDirect || lingerMs > 0;
     }
 
+    /** For a sender to whom it is no duplicate. */
+    public Ack asNew() {
+      return new Ack(bucket, epoch, offset, rows, false, owner, crowded, goDirect, lingerMs);
+    }
+
     public Ack withAdvice(boolean isCrowded, boolean direct, int newLingerMs) {
       return new Ack(bucket, epoch, offset, rows, duplicate, owner, isCrowded, direct, newLingerMs);
     }

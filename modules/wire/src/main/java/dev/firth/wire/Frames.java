@@ -29,6 +29,11 @@ public final class Frames {
   /** The incarnation of the node that opens, or accepts, a connection between nodes. */
   public static final String NODE_HEADER = "Firth-Node";
 
+  /**
+   * Names the cluster in its answers, and in a client's requests to addresses that it has learned.
+   */
+  public static final String CLUSTER_HEADER = "Firth-Cluster";
+
   public static final byte SHARE = 1;
   public static final byte ACK = 2;
   public static final byte REFUSAL = 3;
@@ -93,6 +98,14 @@ public final class Frames {
     int bytes = RowWriter.utf8(id).length;
     if (bytes == 0 || bytes > Limits.WRITE_ID_BYTES) {
       throw invalid("A write ID takes 1 to " + Limits.WRITE_ID_BYTES + " bytes, not " + bytes);
+    }
+  }
+
+  /** As {@link #checkId}, for a write. HTTP trims its headers, which would make one ID of two. */
+  public static void checkIdOfWrite(String id) {
+    checkId(id);
+    if (!id.equals(id.trim())) {
+      throw invalid("A write ID cannot begin or end with a space or a control character");
     }
   }
 

@@ -48,12 +48,13 @@ public final class RowWriter {
     room(Long.BYTES).putLong(value);
   }
 
+  /** Every NaN becomes the standard one, so that a repeat has the same bytes. */
   public void putFloat(float value) {
-    room(Float.BYTES).putFloat(value);
+    putInt(Float.floatToIntBits(value));
   }
 
   public void putDouble(double value) {
-    room(Double.BYTES).putDouble(value);
+    putLong(Double.doubleToLongBits(value));
   }
 
   /** Writes a decimal's unscaled value, which must fit in 128 bits. */

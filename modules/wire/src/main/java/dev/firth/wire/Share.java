@@ -78,6 +78,12 @@ public record Share(
     return new Share(table, bucket, id, place, schemaId, rowCount, rows, granted, wholeFrom, other);
   }
 
+  /** The same rows, in other bytes. */
+  public Share with(ByteBuffer other) {
+    return new Share(
+        table, bucket, id, place, schemaId, rowCount, other, granted, wholeFrom, basis);
+  }
+
   public Share asGranted() {
     return new Share(table, bucket, id, place, schemaId, rowCount, rows, true, wholeFrom, basis);
   }
@@ -93,16 +99,6 @@ public record Share(
     }
     byte[] copy = new byte[rows.remaining()];
     rows.get(rows.position(), copy);
-    return new Share(
-        table,
-        bucket,
-        id,
-        place,
-        schemaId,
-        rowCount,
-        ByteBuffer.wrap(copy),
-        granted,
-        wholeFrom,
-        basis);
+    return with(ByteBuffer.wrap(copy));
   }
 }

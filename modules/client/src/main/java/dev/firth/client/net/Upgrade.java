@@ -22,10 +22,12 @@ final class Upgrade {
 
   static ByteBuffer request(Node node, @Nullable String token) {
     String authorization = Http.authorization(token);
+    String tag = node.clusterTag();
     return ISO_8859_1.encode(
         ("GET " + node.uri().getRawPath() + Frames.PATH + " HTTP/1.1\r\n")
             + ("Host: " + node.uri().getRawAuthority() + "\r\n")
             + (authorization == null ? "" : "Authorization: " + authorization + "\r\n")
+            + (tag == null ? "" : Frames.CLUSTER_HEADER + ": " + tag + "\r\n")
             + ("Connection: Upgrade\r\nUpgrade: " + Frames.PROTOCOL + END_OF_HEAD));
   }
 

@@ -2,6 +2,8 @@ package dev.firth.client.route;
 
 import dev.firth.wire.Timeouts;
 import java.net.URI;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A node's address, and what the group's clients have lately seen of it. Safe for any thread. */
 public final class Node {
@@ -11,8 +13,10 @@ public final class Node {
   private volatile boolean reached;
   private volatile boolean lost;
   private long shunMs;
+  private final Supplier<@Nullable String> clusterTag;
 
-  Node(String url) {
+  Node(String url, Supplier<@Nullable String> clusterTag) {
+    this.clusterTag = clusterTag;
     this.url = url;
     uri = URI.create(url);
     if (uri.getHost() == null || !(isTls() || "http".equals(uri.getScheme()))) {
@@ -22,6 +26,11 @@ public final class Node {
 
   public String url() {
     return url;
+  }
+
+  /** What its requests show, so that a node of another cluster refuses them. A seed's show none. */
+  public @Nullable String clusterTag() {
+    return clusterTag.get();
   }
 
   public URI uri() {

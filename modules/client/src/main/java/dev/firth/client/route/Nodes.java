@@ -21,11 +21,15 @@ public final class Nodes {
   private final boolean tls;
   private volatile List<Node> candidates;
   private volatile boolean reachesMembers;
+  private volatile @Nullable String clusterTag;
 
   public Nodes(List<String> urls) {
     seeds =
         urls.stream()
-            .map(url -> byUrl.computeIfAbsent(url.replaceAll("/+$", ""), Node::new))
+            .map(
+                url ->
+                    byUrl.computeIfAbsent(
+                        url.replaceAll("/+$", ""), seed -> new Node(seed, () -> null)))
             .toList();
     tls = seeds.stream().anyMatch(Node::isTls);
     candidates = seeds;
@@ -35,9 +39,14 @@ public final class Nodes {
   public @Nullable Node named(String url) {
     Node node = byUrl.get(url);
     if (node == null && url.startsWith(tls ? "https://" : "http://")) {
-      node = byUrl.computeIfAbsent(url, Node::new);
+      node = byUrl.computeIfAbsent(url, learned -> new Node(learned, () -> clusterTag));
     }
     return node;
+  }
+
+  /** Takes the tag of an answer. Only a seed can change which cluster that is. */
+  public void tagged(String tag) {
+    clusterTag = tag;
   }
 
   public void learn(List<String> memberUrls) {

@@ -97,6 +97,15 @@ public final class OwnedBucket {
 
   /** Takes a share that has been given room. */
   void take(Share share, Consumer<Answer> callback) {
+    if (table.maps.maySortAside(share, table.known().current().layout())) {
+      Share kept = share.detached();
+      decideOrHold(kept, callback.andThen(_ -> table.maps.forget(kept)));
+    } else {
+      decideOrHold(share, callback);
+    }
+  }
+
+  private void decideOrHold(Share share, Consumer<Answer> callback) {
     CompletableFuture<Void> ahead = held.isEmpty() || !accepting ? null : heldAhead(share);
     if (ahead != null) {
       // Its lookup starts now, or a stream of cold IDs would move at one write for each trip.
@@ -164,10 +173,16 @@ public final class OwnedBucket {
     }
     if (previous instanceof Sighting.Never) {
       callback.accept(outOfOrder(share));
+      return null;
+    }
+    CompletableFuture<Share> sorted =
+        table.maps.sorted(share, table.known().current().layout(), table.context().loop());
+    if (sorted.state() != CompletableFuture.State.SUCCESS) {
+      return sorted.thenAccept(_ -> {});
     } else if (seen instanceof Sighting.Never) {
-      append(share, callback);
+      append(sorted.resultNow(), callback);
     } else {
-      answerRepeat(share, seen, callback);
+      answerRepeat(share, sorted.resultNow(), seen, callback);
     }
     return null;
   }
@@ -180,9 +195,9 @@ public final class OwnedBucket {
     return place.after() == null ? Sighting.LONG_AGO : ids.find(place.after());
   }
 
-  private void answerRepeat(Share share, Sighting seen, Consumer<Answer> callback) {
+  private void answerRepeat(Share share, Share sorted, Sighting seen, Consumer<Answer> callback) {
     taken.add(share.place().ticket());
-    table.log().answer(repeat(share, seen), callback);
+    table.log().answer(repeat(share, sorted, seen), callback);
   }
 
   private Answer outOfOrder(Share share) {
@@ -217,8 +232,9 @@ public final class OwnedBucket {
     table.log().answer(ack(offset, rowCount, false), callback);
   }
 
-  private Answer repeat(Share share, Sighting first) {
-    Repeats.Verdict verdict = table.repeats.compare(table.known().current().layout(), share, first);
+  private Answer repeat(Share share, Share sorted, Sighting first) {
+    Repeats.Verdict verdict =
+        table.repeats.compare(table.known().current().layout(), share, sorted, first);
     if (verdict != Repeats.Verdict.RETRY) {
       return Repeats.refusal(verdict, share.id(), this);
     }

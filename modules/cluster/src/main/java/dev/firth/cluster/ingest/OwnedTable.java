@@ -39,6 +39,7 @@ public final class OwnedTable {
 
   final Grants grants;
   final Repeats repeats = new Repeats();
+  final MapOrder maps = new MapOrder();
 
   private CompletableFuture<Void> reloading = Futures.done();
   private boolean closed;

@@ -5,6 +5,7 @@ import dev.firth.ids.Digest;
 import dev.firth.ids.Sighting;
 import dev.firth.rows.Retries;
 import dev.firth.rows.RowSchema;
+import dev.firth.rows.Spellings;
 import dev.firth.rows.StreamLayout;
 import dev.firth.wire.Answer;
 import dev.firth.wire.ErrorCode;
@@ -16,6 +17,9 @@ import java.util.List;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.TypeUtil;
 
 /**
  * Tells a retry from other rows under the same ID. Equal rows in one schema have equal bytes,
@@ -66,6 +70,40 @@ final class Repeats {
                     n != 0
                         && RowSchema.of(layout.withBuckets(n), share.schemaId())
                             .allIn(share.rows(), share.rowCount(), share.bucket() % n));
+  }
+
+  /**
+   * Tries the share with its maps sorted, as they are logged now, and as it came, as they once
+   * were. It then tries both with the NaNs that other senders would have given.
+   */
+  Verdict compare(StreamLayout layout, Share share, Share sorted, Sighting first) {
+    Verdict verdict = compare(layout, sorted, first);
+    if (verdict == Verdict.RETRY || verdict == Verdict.PARTED) {
+      return verdict;
+    }
+    boolean retry =
+        Stream.of(sorted, share)
+            .distinct()
+            .flatMap(one -> Stream.concat(Stream.of(one), withOtherNans(layout, one)))
+            .skip(1)
+            .anyMatch(other -> compare(layout, other, first) == Verdict.RETRY);
+    return retry ? Verdict.RETRY : verdict;
+  }
+
+  private static Stream<Share> withOtherNans(StreamLayout layout, Share share) {
+    Schema schema = layout.schemas().get(share.schemaId());
+    if (schema == null || TypeUtil.find(schema, Repeats::isFloating) == null) {
+      return Stream.empty();
+    }
+    Spellings spellings = new Spellings(RowSchema.of(layout, share.schemaId()));
+    return Stream.of(false, true)
+        .map(negative -> spellings.withPlainNans(share.rows(), negative))
+        .filter(rows -> !rows.equals(share.rows()))
+        .map(share::with);
+  }
+
+  private static boolean isFloating(Type type) {
+    return type.typeId() == Type.TypeID.FLOAT || type.typeId() == Type.TypeID.DOUBLE;
   }
 
   Verdict compare(StreamLayout layout, Share share, Sighting first) {

@@ -12,6 +12,7 @@ import dev.firth.wire.Answer;
 import dev.firth.wire.Ask;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
+import dev.firth.wire.Place;
 import dev.firth.wire.Request;
 import dev.firth.wire.Share;
 import dev.firth.wire.TableRef;
@@ -54,6 +55,10 @@ final class Route {
     final boolean mayForward;
     final long arrivedMs;
     int attempt;
+
+    /** Its attempts that may have been logged. */
+    int unrefused;
+
     boolean sent;
     boolean sentHere;
 
@@ -144,6 +149,7 @@ final class Route {
   private void send(Pending pending) {
     int attempt = ++pending.attempt;
     pending.sent = true;
+    pending.unrefused++;
     Request request =
         switch (pending.request) {
           case Share share -> router.vouchedFor(share);
@@ -169,6 +175,9 @@ final class Route {
   }
 
   private void answered(Pending pending, int attempt, Answer answer) {
+    if (answer instanceof Answer.Refusal refusal && !mayHaveLogged(refusal.code())) {
+      pending.unrefused--;
+    }
     if (attempt != pending.attempt || !unanswered.contains(pending)) {
       return;
     }
@@ -188,10 +197,30 @@ final class Route {
       }
       return;
     }
-    finish(pending, answer);
+    finish(pending, asForOneTry(pending, answer));
     if (!settled) {
       settle();
     }
+  }
+
+  private static boolean mayHaveLogged(ErrorCode code) {
+    return code == ErrorCode.UNAVAILABLE || code == ErrorCode.INTERNAL;
+  }
+
+  /**
+   * A share that this node has sent twice may be a duplicate of itself, and nothing tells that from
+   * a duplicate of its sender's earlier try. A sender that tries once must not be told the latter.
+   * Those that pipeline send shares again themselves, and so expect it.
+   */
+  private static Answer asForOneTry(Pending pending, Answer answer) {
+    return pending.unrefused > 1
+            && answer instanceof Answer.Ack ack
+            && ack.duplicate()
+            && pending.request instanceof Share share
+            && share.place().equals(Place.ALONE)
+        ? new Answer.Refusal(
+            ErrorCode.UNAVAILABLE, "The bucket changed hands meanwhile. Send the write again")
+        : answer;
   }
 
   private boolean worthWaiting(Pending pending, ErrorCode code) {

@@ -4,6 +4,8 @@ import dev.firth.rows.format.BadValue;
 import dev.firth.rows.format.Bytes;
 import dev.firth.rows.format.Field;
 import dev.firth.wire.Limits;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
 /** A dictionary-encoded field's values, kept encoded, since they outlive their message. */
 final class Dictionary {
@@ -18,6 +20,10 @@ final class Dictionary {
   /** Where each entry ends. A null is an entry of no bytes. */
   private Bytes ends = new Bytes(0, Limits.WRITE_BYTES);
 
+  /** The entries that do not fit the column. Only a row that uses one is refused. */
+  private final BitSet misfits = new BitSet();
+
+  private @Nullable BadValue firstMisfit;
   private boolean lost;
 
   Dictionary(long id, Field column, Vector values, int indexBytes, boolean signedIndexes) {
@@ -34,6 +40,8 @@ final class Dictionary {
 
   void clear() {
     lost = false;
+    misfits.clear();
+    firstMisfit = null;
     encoded = new Bytes(0, Limits.WRITE_BYTES);
     ends = new Bytes(0, Limits.WRITE_BYTES);
   }
@@ -50,7 +58,14 @@ final class Dictionary {
     }
     for (int i = 0; i < entries.length(); i++) {
       if (values.isPresent(entries, i)) {
-        values.copier().copy(entries, i, encoded);
+        int start = encoded.size();
+        try {
+          values.copier().copy(entries, i, encoded);
+        } catch (BadValue misfit) {
+          encoded.truncate(start);
+          misfits.set(ends.size() / Integer.BYTES);
+          firstMisfit = firstMisfit == null ? misfit : firstMisfit;
+        }
       }
       ends.putInt(encoded.size());
     }
@@ -74,6 +89,11 @@ final class Dictionary {
     long entry = indexes.integer(0, index, indexBytes, signedIndexes);
     if (entry < 0 || entry >= ends.size() / Integer.BYTES) {
       throw new BadValue(column, "its dictionary has no entry " + entry);
+    }
+    if (misfits.get((int) entry)) {
+      throw firstMisfit != null && entry == misfits.nextSetBit(0)
+          ? firstMisfit
+          : new BadValue(column, "entry " + entry + " of its dictionary does not fit the column");
     }
     return (int) entry;
   }

@@ -7,6 +7,7 @@ import dev.firth.rows.ArrowRows;
 import dev.firth.rows.BucketRows;
 import dev.firth.rows.JsonRows;
 import dev.firth.rows.RowSchema;
+import dev.firth.rows.text.FloatTies;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.api.ApiRequest;
 import dev.firth.runtime.api.ApiResponse;
@@ -22,6 +23,7 @@ import dev.firth.server.ingest.Target;
 import dev.firth.server.ingest.Write;
 import dev.firth.server.net.Refusals;
 import dev.firth.wire.Answer;
+import dev.firth.wire.Basis;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.Place;
@@ -29,6 +31,7 @@ import dev.firth.wire.Share;
 import dev.firth.wire.TableName;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
@@ -138,6 +141,12 @@ public final class WriteApi implements Router.Upload {
     private final boolean granted;
     private final @Nullable String uuid;
     private final BooleanSupplier abandoned;
+    private final boolean isJson;
+
+    /** Buckets that this request has added its rows to, each with how many the table then had. */
+    private final List<Added> added = new ArrayList<>(0);
+
+    private record Added(int bucket, int buckets) {}
 
     Attempt(ApiRequest request, String id, Caller caller, Executor io, boolean granted) {
       this.granted = granted;
@@ -149,6 +158,12 @@ public final class WriteApi implements Router.Upload {
       abandoned = request.abandoned();
       body = request.body();
       parser = parserFor(request);
+      isJson =
+          request
+              .headers()
+              .getOrDefault("content-type", "")
+              .toLowerCase(Locale.ROOT)
+              .contains("json");
     }
 
     CompletableFuture<Receipt> run() {
@@ -163,8 +178,27 @@ public final class WriteApi implements Router.Upload {
                           ? CompletableFuture.completedFuture(known)
                           : intake.targets().fresh(table));
       return recent.state() == CompletableFuture.State.SUCCESS
-          ? send(recent.resultNow())
-          : recent.thenComposeAsync(this::send, io);
+          ? sendOrCompare(recent.resultNow())
+          : recent.thenComposeAsync(this::sendOrCompare, io);
+    }
+
+    /** The first try may have come as doubles, which round some floats the other way. */
+    private CompletableFuture<Receipt> sendOrCompare(Target target) {
+      return send(target)
+          .thenCompose(
+              receipt ->
+                  isJson && receipt.isRefused(ErrorCode.ID_REUSED)
+                      ? submit(() -> convertAsDoubles(target), receipt)
+                          .thenApply(second -> second.error() == null ? second : receipt)
+                      : CompletableFuture.completedFuture(receipt));
+    }
+
+    private Write convertAsDoubles(Target target) {
+      byte[] exact =
+          FloatTies.spelledInFull(body)
+              .orElseThrow(() -> new FirthException(ErrorCode.ID_REUSED, "No float is in doubt"));
+      return Write.checked(target, id, parser.apply(target.schema(), exact), caller)
+          .as(Basis.Claim.REPEAT);
     }
 
     private boolean isMeant(Target target) {
@@ -216,13 +250,14 @@ public final class WriteApi implements Router.Upload {
           .thenCompose(
               write -> {
                 Spread spread = Spread.of(write, body.length);
+                int buckets = write.target().table().layout().buckets();
                 return PartedShares.submit(intake, write, sharesOf(write), io)
                     .thenCompose(answers -> AcrossChanges.finish(intake, answers, again, io))
                     .thenApply(
                         answers ->
                             ifNew != null && AcrossChanges.allTurnedBack(answers)
                                 ? ifNew
-                                : receipt(spread, answers));
+                                : receipt(spread, asOneTry(answers, buckets)));
               })
           .exceptionally(error -> Receipt.refused(id, Refusals.of(error)));
     }
@@ -232,6 +267,29 @@ public final class WriteApi implements Router.Upload {
           .map(part -> write.share(part, Place.ALONE))
           .map(share -> granted ? share.asGranted() : share)
           .toList();
+    }
+
+    /** Rows that this request added before it was split anew are no duplicates to its sender. */
+    private List<Answer> asOneTry(List<Answer> answers, int buckets) {
+      List<Answer> told = new ArrayList<>(answers.size());
+      for (Answer answer : answers) {
+        if (!(answer instanceof Answer.Ack ack && ack.duplicate() && isOwn(ack))) {
+          told.add(answer);
+        } else if (!told.contains(ack.asNew())) {
+          // Shares that were joined to be compared have one answer between them.
+          told.add(ack.asNew());
+        }
+      }
+      for (Answer answer : answers) {
+        if (answer instanceof Answer.Ack ack && !ack.duplicate()) {
+          added.add(new Added(ack.bucket(), buckets));
+        }
+      }
+      return told;
+    }
+
+    private boolean isOwn(Answer.Ack ack) {
+      return added.stream().anyMatch(own -> ack.bucket() % own.buckets() == own.bucket());
     }
 
     private Receipt receipt(Spread spread, List<Answer> answers) {

@@ -44,6 +44,7 @@ public final class HttpServer extends ChannelInitializer<SocketChannel> {
 
   private final Router router;
   private final Upgrades upgrades;
+  private final ClusterTag tag;
   private final Gate gate;
   private final BodyBudget budget;
   private final BooleanSupplier leaving;
@@ -53,12 +54,14 @@ public final class HttpServer extends ChannelInitializer<SocketChannel> {
   public HttpServer(
       Router router,
       Upgrades upgrades,
+      ClusterTag tag,
       Gate gate,
       BodyBudget budget,
       BooleanSupplier leaving,
       @Nullable Tls tls) {
     this.router = router;
     this.upgrades = upgrades;
+    this.tag = tag;
     this.gate = gate;
     this.budget = budget;
     this.leaving = leaving;
@@ -107,6 +110,7 @@ public final class HttpServer extends ChannelInitializer<SocketChannel> {
             new IdleStateHandler(0, 0, IDLE_S),
             new HttpResponseEncoder(),
             decoder,
+            new ClusterCheck(tag),
             new HttpConnection(
                 router,
                 upgrades,

@@ -100,6 +100,7 @@ public record Upgrades(
   private static void move(Channel channel, Upgrade upgrade, Runnable then) {
     ChannelPipeline pipeline = channel.pipeline();
     pipeline.replace(HttpConnection.class, BETWEEN, Refusals.hangUpOnFailure());
+    pipeline.remove(ClusterCheck.class);
     pipeline.remove(RequestDecoder.class);
     pipeline.remove(IdleStateHandler.class);
     ChannelFutureListener whenMoved =

@@ -48,7 +48,7 @@ public record Write(
   public static String parseId(ByteBuffer bytes) {
     try {
       String id = StandardCharsets.UTF_8.newDecoder().decode(bytes.duplicate()).toString();
-      Frames.checkId(id);
+      Frames.checkIdOfWrite(id);
       return id;
     } catch (CharacterCodingException _) {
       throw new FirthException(ErrorCode.INVALID, "A write ID must be UTF-8 text");

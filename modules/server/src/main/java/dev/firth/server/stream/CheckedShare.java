@@ -8,6 +8,7 @@ import dev.firth.tables.StreamTable;
 import dev.firth.wire.Basis;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
+import dev.firth.wire.Frames;
 import dev.firth.wire.Share;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,7 @@ record CheckedShare(Share share, RowSchema schema, @Nullable FirthException ifNe
 
   /** Throws if the table has never taken such rows. */
   static CheckedShare fromClient(Share share, Target target) {
+    Frames.checkIdOfWrite(share.id());
     try {
       return under(target.schema().specId(), share, target, null);
     } catch (FirthException misfit) {

@@ -1,0 +1,80 @@
+package dev.firth.cluster.ingest;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.firth.rows.RowSchema;
+import dev.firth.rows.Spellings;
+import dev.firth.rows.StreamLayout;
+import dev.firth.runtime.Loop;
+import dev.firth.wire.Share;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.TypeUtil;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Puts the maps in one table's shares in order before they are logged, so that a checksum does not
+ * depend on the order in which they came. The owner does it and not the first node, because it also
+ * needs a repeat as it came: releases up to 0.2.0 stored the checksums of unsorted rows.
+ */
+final class MapOrder {
+  /** A share up to this size takes a few milliseconds at worst, and is sorted on the loop. */
+  private static final int SMALL_BYTES = 32 << 10;
+
+  private final Map<Integer, Optional<Spellings>> bySchema = new HashMap<>();
+  private final IdentityHashMap<ByteBuffer, CompletableFuture<ByteBuffer>> aside =
+      new IdentityHashMap<>();
+  private int revision;
+
+  /**
+   * Whether the share may be sorted off the loop. It must then be on the heap, and be forgotten.
+   */
+  boolean maySortAside(Share share, StreamLayout layout) {
+    return share.rows().remaining() > SMALL_BYTES
+        && (!layout.schemas().containsKey(share.schemaId())
+            || spellingsFor(layout, share.schemaId()) != null);
+  }
+
+  /** The share with its maps sorted. A large one that has any is sorted once, off the loop. */
+  CompletableFuture<Share> sorted(Share share, StreamLayout layout, Loop loop) {
+    Spellings spellings = spellingsFor(layout, share.schemaId());
+    ByteBuffer rows = share.rows();
+    if (spellings == null) {
+      return completedFuture(share);
+    } else if (rows.remaining() <= SMALL_BYTES) {
+      return completedFuture(share.with(spellings.withSortedMaps(rows)));
+    }
+    return aside
+        .computeIfAbsent(rows, _ -> loop.serve(() -> spellings.withSortedMaps(rows)))
+        .thenApply(share::with);
+  }
+
+  /** The share has its answer. */
+  void forget(Share share) {
+    aside.remove(share.rows());
+  }
+
+  private @Nullable Spellings spellingsFor(StreamLayout layout, int schemaId) {
+    if (revision != layout.revision()) {
+      revision = layout.revision();
+      bySchema.clear();
+    }
+    Schema schema = layout.schemas().get(schemaId);
+    if (schema == null) {
+      return null;
+    }
+    return bySchema
+        .computeIfAbsent(
+            schemaId,
+            _ ->
+                Optional.ofNullable(TypeUtil.find(schema, Type::isMapType))
+                    .map(_ -> new Spellings(RowSchema.of(layout, schemaId))))
+        .orElse(null);
+  }
+}

@@ -1,0 +1,92 @@
+package dev.firth.server.http;
+
+import dev.firth.runtime.Futures;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import dev.firth.wire.Frames;
+import io.netty.channel.ChannelDuplexHandler;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPromise;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.util.ReferenceCountUtil;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Gives a connection's answers the cluster's {@link ClusterTag}, and refuses a request that has
+ * another cluster's. It comes before the token, whose refusal a client would take as final.
+ */
+final class ClusterCheck extends ChannelDuplexHandler {
+  private final ClusterTag tag;
+
+  /** What has arrived since the request that is being checked, with that. */
+  private final Queue<Object> held = new ArrayDeque<>(0);
+
+  private boolean refused;
+
+  ClusterCheck(ClusterTag tag) {
+    this.tag = tag;
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    if (refused) {
+      ReferenceCountUtil.release(message);
+    } else if (!held.isEmpty()) {
+      held.add(message);
+    } else if (message instanceof HttpRequest request
+        && request.headers().get(Frames.CLUSTER_HEADER) instanceof String given
+        && !tag.isKnown(given)) {
+      held.add(request);
+      await(context, request, tag.check(given));
+    } else {
+      context.fireChannelRead(message);
+    }
+  }
+
+  private void await(
+      ChannelHandlerContext context, HttpRequest request, CompletableFuture<Void> checked) {
+    boolean wasReading = context.channel().config().isAutoRead();
+    context.channel().config().setAutoRead(false);
+    Futures.logFailure(
+        checked.handleAsync(
+            (_, error) -> {
+              if (wasReading) {
+                context.channel().config().setAutoRead(true);
+              }
+              refused = error != null || !context.channel().isActive();
+              Queue<Object> arrived = new ArrayDeque<>(held);
+              held.clear();
+              arrived.forEach(message -> channelRead(context, message));
+              if (refused) {
+                refuse(context, request);
+              }
+              return null;
+            },
+            context.executor()),
+        "Checking a request's cluster");
+  }
+
+  private static void refuse(ChannelHandlerContext context, HttpRequest request) {
+    String reason = "The node at this address is not known to be of the client's cluster";
+    FullHttpResponse refusal =
+        Responses.error(request, new FirthException(ErrorCode.UNAVAILABLE, reason));
+    HttpUtil.setKeepAlive(refusal, false);
+    context.writeAndFlush(refusal).addListener(ChannelFutureListener.CLOSE);
+  }
+
+  @Override
+  public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
+    if (message instanceof HttpResponse response
+        && response.status().equals(HttpResponseStatus.OK)) {
+      response.headers().set(Frames.CLUSTER_HEADER, tag.own());
+    }
+    var _ = context.write(message, promise);
+  }
+}

@@ -1,0 +1,133 @@
+package dev.firth.server;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.firth.client.FirthClient;
+import dev.firth.client.Rows;
+import dev.firth.client.TableWriter;
+import dev.firth.wire.RowWriter;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The same rows under the same ID are a duplicate, however their sender has spelled them. */
+@Timeout(120)
+class TrueRetriesTest {
+  /** Halfway between two floats. Its text is nearer to the odd one. */
+  private static final double TIE = 1 + 0x1p-24;
+
+  private static TestCluster cluster;
+  private static FirthClient client;
+
+  @BeforeAll
+  static void start() throws Exception {
+    cluster = new TestCluster(1, null);
+    client = cluster.client(0, null);
+  }
+
+  @AfterAll
+  static void stop() {
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 20_000})
+  void mapsInAnyOrder(int entries) throws Exception {
+    String name = "t.maps" + entries;
+    create(name, "v list<map<string, map<int, double>>>");
+    List<String> pairs =
+        IntStream.range(0, entries)
+            .mapToObj(
+                n -> "\"k" + n + "\": " + (n == 1 ? null : "{\"2\": null, \"-1\": " + n + "}"))
+            .toList();
+    String first = pairs.stream().collect(joining(",", "[{", "}]"));
+    String reversed = pairs.reversed().stream().collect(joining(",", "[{", "}]"));
+
+    assertThat(post(name, first)).isEqualTo("new");
+    assertThat(post(name, reversed.replace("\"2\": null, \"-1\": 0", "\"-1\": 0, \"2\": null")))
+        .isEqualTo("duplicate");
+    assertThat(post(name, reversed.replace("\"-1\": 0}", "\"-1\": 7}"))).isEqualTo("id_reused");
+  }
+
+  @Test
+  void nansOfEitherSign() throws Exception {
+    TableWriter table = create("t.nans", "v double");
+    RowWriter raw = new RowWriter(32);
+    int bitmap = raw.putBitmap(2);
+    raw.setPresent(bitmap, 0);
+    raw.setPresent(bitmap, 1);
+    raw.putString("r");
+    raw.putLong(0xFFF8L << 48);
+    table.write("w:1", Rows.encoded(table.layout(), 0, 1, raw.bytes())).join();
+    table.write("w:2", row(Double.longBitsToDouble(0x7FF8_0000_0000_0001L))).join();
+
+    assertThat(post("t.nans", "\"NaN\"")).isEqualTo("duplicate");
+    assertThat(table.write("w:2", row(Double.NaN)).join().duplicateRows()).isOne();
+  }
+
+  @Test
+  void jsonAfterADoubleThatLayBetweenTwoFloats() throws Exception {
+    create("t.ties", "v float").write("w:1", row(TIE)).join();
+
+    assertThat(post("t.ties", Double.toString(TIE))).isEqualTo("duplicate");
+    assertThat(post("t.ties", "1.0000001")).isEqualTo("id_reused");
+  }
+
+  @Test
+  void theSameJsonAfterItsFloatWasWidened() throws Exception {
+    create("t.widened", "v float");
+    assertThat(post("t.widened", Double.toString(TIE))).isEqualTo("new");
+    cluster.changeSchema(
+        "t", "widened", schema -> ((ObjectNode) schema.at("/fields/1")).put("type", "double"));
+
+    assertThat(post("t.widened", Double.toString(TIE))).isEqualTo("duplicate");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A client sends only the float, so nothing shows that its double lay between two",
+      withExceptions = AssertionError.class)
+  void aDoubleThatLiesBetweenTwoFloatsAfterItsJson() throws Exception {
+    TableWriter table = create("t.mixed", "v float");
+    post("t.mixed", Double.toString(TIE));
+
+    assertThat(table.write("w:1", row(TIE)).handle((_, failure) -> failure).join()).isNull();
+  }
+
+  @Test
+  void anIdThatHttpWouldTrimIsRefused() {
+    TableWriter table = create("t.blanks", "v int");
+
+    for (String id : List.of("w:1 ", "\tw:1")) {
+      assertThatThrownBy(() -> table.write(id, row(1))).hasMessageContaining("begin or end");
+    }
+  }
+
+  private static TableWriter create(String name, String column) {
+    client.catalog().createTable(name, "robot string not null, " + column, "robot", 1);
+    return client.table(name);
+  }
+
+  private static List<Object> row(Object value) {
+    return List.of(Map.of("robot", "r", "v", value));
+  }
+
+  private static String post(String table, String value) throws Exception {
+    TestCluster.Reply reply =
+        cluster.write(0, table, "w:1", "{\"robot\": \"r\", \"v\": " + value + "}");
+    if (reply.status() != 200) {
+      return reply.code();
+    }
+    return reply.json().at("/parts/0/duplicate").asBoolean() ? "duplicate" : "new";
+  }
+}

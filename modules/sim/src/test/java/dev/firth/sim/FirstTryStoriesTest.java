@@ -1,0 +1,40 @@
+package dev.firth.sim;
+
+import static dev.firth.sim.Story.FOREVER;
+import static dev.firth.sim.Story.at;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.firth.sim.faults.Mishap;
+import dev.firth.sim.faults.Step;
+import dev.firth.sim.load.Stream;
+import dev.firth.sim.world.Host;
+import dev.firth.sim.world.Network;
+import dev.firth.wire.Answer;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** What a sender is told of a write that it sends once, and that a node sends on twice. */
+class FirstTryStoriesTest {
+  @Test
+  void itIsNoDuplicateThoughItsOwnerDiesAfterLoggingIt() {
+    List<Answer> answers = new ArrayList<>();
+    for (long seed = 0; seed < 8; seed++) {
+      Story story = new Story(seed, 1);
+      story.write(story.stream(0));
+      Host owner = story.owner(0);
+      // The stream's own tries reach no node, so the one that is sent alone is the first.
+      Stream stream = story.stream(0).via(owner.name());
+      story.faults.cut(Network.CLIENTS, owner.name(), FOREVER);
+      story.faults.trap(at(owner, Step.SEGMENT), Mishap.CRASH_AFTER, FOREVER);
+      int before = answers.size();
+
+      stream.repeat(story.send(stream), answers::add);
+      story.until(() -> answers.size() > before);
+    }
+
+    assertThat(answers)
+        .noneMatch(answer -> answer instanceof Answer.Ack ack && ack.duplicate())
+        .anyMatch(answer -> answer.toString().contains("changed hands"));
+  }
+}
