@@ -1,0 +1,16 @@
+# True retries were refused as other rows
+
+The test of the clients found three ways in which equal rows have other bytes, and so another checksum.
+
+**Maps.** `Map.of` changes its order with each JVM. The owner now sorts maps before it logs a share, and compares a repeat both sorted and as it came, so stored checksums of unsorted rows still match.
+Sorting in the encoders would be cheaper, but loses the order that those need. Shares over 32 KiB are sorted off the loop. Tables with maps pay a copy and a walk of each share, which was not measured, and readers get entries sorted.
+A first try that 0.2.0 stored is still known only in its own order.
+
+**NaN.** Java sent raw bits, and x86 gives 0.0 / 0.0 a sign. `RowWriter` now writes the standard NaN, and a repeat that differs is tried with all NaNs of either sign. That costs new writes nothing.
+A first try of an older Java client with NaNs of mixed signs, or with payloads, is not recognised from this one.
+
+**Floats.** A double halfway between two floats goes to the even one, and its shortest text may go to the other. One rounding for all would break the stored checksums of the other, so values stay as they are.
+After a widening the owner tries both roundings. JSON that gets `id_reused` is compared once more, as its doubles would have been.
+Open: JSON first and then a client, which sends only the float. It is refused and adds nothing (`aDoubleThatLiesBetweenTwoFloatsAfterItsJson`).
+
+Test: `TrueRetriesTest`.
