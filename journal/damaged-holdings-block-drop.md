@@ -9,3 +9,4 @@
 **Test:** `DropStoriesTest.aTableIsDroppedAndMadeAnewThoughItsDeadOwnersHoldingsAreDamaged`.
 
 **Not fixed:** if the owner's own record is damaged, or its log so badly that no heir can seal it, nothing proves that it has stopped. The drop then waits for the repair.
+Sealing the log without the record would mean guessing where it begins, in the core of the fencing. `DropStoriesTest.aTableIsDroppedThoughItsDeadOwnersRecordIsDamaged` shows it, and is expected to fail.

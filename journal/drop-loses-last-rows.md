@@ -18,6 +18,7 @@ If a real doubling is under way, the drop only sets the flag. A purge still swap
 | Give up on the rows after some seconds | A slow takeover would lose them |
 
 Only damage is a reason to drop without the rows. The dropping node asks the committer, the owners and their heirs for it every 2 s.
+Rows that no node can flush for another reason would hold the name for ever, so a purge may overtake such a drop.
 
 At first writes by name got 404 from the first swap. The stories showed that as a wrong refusal. Now they are held as in a doubling, and so help to finish a drop whose node has died.
 My first metadata file lacked the tail, which the story caught by counting its rows.

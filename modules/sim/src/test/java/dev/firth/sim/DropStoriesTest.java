@@ -23,6 +23,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class DropStoriesTest {
   private static final String PATH = "namespaces/fleet/tables/frames";
@@ -103,6 +105,38 @@ final class DropStoriesTest {
       story.write(new Stream(story.rig.clients(), story.load(TABLE), 0, true));
       story.end();
     }
+  }
+
+  @Stories
+  void aDropWaitsForRowsThatCannotBeFlushedUntilAPurgeOvertakesIt(long seed) {
+    Story story = new Story(seed, 1);
+    story.faults.cutFromStore(request -> Step.of(request) == Step.DATA, false, FOREVER);
+    story.write(story.stream(0));
+    List<Api.Reply> replies = new ArrayList<>();
+    story.rig.clients().api().catalog("DELETE", PATH, "", replies::add);
+    story.world.run(40_000);
+    assertThat(replies).isEmpty();
+    assertThat(story.head().table()).isNotNull();
+
+    drop(story, true);
+
+    assertThat(story.head().table()).isNull();
+    story.end();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Without its record, nothing can prove that the owner has stopped",
+      withExceptions = AssertionError.class)
+  void aTableIsDroppedThoughItsDeadOwnersRecordIsDamaged() {
+    Story story = new Story(1, 1);
+    story.write(story.stream(0));
+    String record = "nodes/" + story.incarnation(0);
+    story.faults.crash(story.owner(0), FOREVER);
+    story.rig.store().lose(record);
+    story.world.run(5_000);
+
+    drop(story, true);
   }
 
   @Stories

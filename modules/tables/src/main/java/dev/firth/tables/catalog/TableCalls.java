@@ -84,7 +84,8 @@ final class TableCalls {
     return context
         .heads()
         .read(name)
-        .thenApply(stored -> visible(name, stored.head()).uuid())
+        .thenApply(
+            stored -> stored.head().visible().orElseThrow(() -> Refusals.noSuchTable(name)).uuid())
         .thenApply(uuid -> ApiResponse.json(200, Map.of("metadata", Map.of("table-uuid", uuid))));
   }
 

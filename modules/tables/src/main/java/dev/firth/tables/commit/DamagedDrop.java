@@ -51,7 +51,7 @@ final class DamagedDrop {
 
   /** Files stay if it cannot be known whether {@code gc.enabled} protects them. */
   private CompletableFuture<Boolean> mayPurge(Head.Table table) {
-    if (!purgeAsked || table.progress().dropping()) {
+    if (!purgeAsked) {
       return completedFuture(false);
     }
     return context

@@ -88,8 +88,9 @@ final class Draft {
           case Change.Flushes _ -> false;
           case Change.Create create -> create(create, false);
           case Change.Drop drop ->
-              listed(drop.table()).isPresent()
-                  && once(drop.once(), () -> dropListed(require(drop.table()), drop.purge()));
+              (drop.purge() ? find(drop.table()) : listed(drop.table()))
+                  .map(found -> once(drop.once(), () -> beginDrop(found, drop.purge())))
+                  .orElse(false);
           case Change.Withdraw withdraw -> withdraw(withdraw.once());
           case Change.Purged purged -> purges.remove(purged.id()) != null;
           case Change.Outside outside -> once(outside.once(), () -> commitOutside(outside));
@@ -218,7 +219,7 @@ final class Draft {
   }
 
   /** Files that stay must hold every acknowledged row, and a doubling commits those. */
-  private void dropListed(TableDraft found, boolean purge) {
+  private void beginDrop(TableDraft found, boolean purge) {
     if (purge) {
       requirePurgeable(found.definition());
       drop(true);

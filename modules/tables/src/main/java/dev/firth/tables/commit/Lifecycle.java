@@ -18,6 +18,7 @@ import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
 import dev.firth.wire.Timeouts;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -115,7 +116,7 @@ public final class Lifecycle {
         .thenCompose(
             stored -> {
               Head head = stored.head();
-              Head.Table table = head.listed().orElse(null);
+              Head.Table table = droppable(head, purge).orElse(null);
               if (table == null) {
                 // The retry of a drop that failed halfway finishes it.
                 return finishDrop(name, head)
@@ -148,13 +149,20 @@ public final class Lifecycle {
         .thenCompose(
             stored -> {
               Head head = stored.head();
-              if (head.listed().filter(found -> found.uuid().equals(table.uuid())).isPresent()) {
+              if (droppable(head, purge)
+                  .filter(found -> found.uuid().equals(table.uuid()))
+                  .isPresent()) {
                 return drop(name, head, table.uuid(), purge);
               }
               return Drops.onceHeld(table, head)
                   ? finishDrop(name, head).thenAccept(_ -> {})
                   : failedFuture(Refusals.noSuchTable(name));
             });
+  }
+
+  /** A purge may overtake a drop that waits for its last rows, as those may never get through. */
+  private static Optional<Head.Table> droppable(Head head, boolean purge) {
+    return purge ? head.visible() : head.listed();
   }
 
   private CompletableFuture<Void> drop(TableName name, Head head, UUID table, boolean purge) {
@@ -189,7 +197,7 @@ public final class Lifecycle {
       return failedFuture(
           new FirthException(
               ErrorCode.UNAVAILABLE,
-              "The last rows of the dropped table %s are being committed. Try again shortly"
+              "The last rows of the dropped table %s are being committed. Try again shortly, or purge it"
                   .formatted(name)));
     }
     Owners owners = context.owners();
