@@ -23,7 +23,8 @@ The clients had no way to be safe either. A report now takes `expected_rows`, an
 Nothing can make a node see that a program's own input was short, so a program that copied the old example must copy the new one.
 
 **Tests.** `test_import_spark_faults.py` ends a task's batches early, which a real kill does only in a race. Also `CommitChecksTest.aPartThatIsCutShortIsLeftToALaterAttempt` and `test_a_spark_task_must_show_that_its_input_was_whole`.
-CAMPAIGN
+The example was also struck 16 times at random points of 32 parts, locally and on two executors: the job was killed 6 times, a Python worker 5 times and an executor 5 times.
+Each run left no table or all 8,000,000 rows once, and each of the three imports finished.
 
 **A failure.** The first campaign had parts so small that most were done before the kill arrived, and struck only seven times.
 
