@@ -25,6 +25,7 @@ import dev.firth.tables.Peer;
 import dev.firth.tables.StreamTable;
 import dev.firth.tables.StreamTables;
 import dev.firth.tables.Tables;
+import dev.firth.tables.head.Evidence;
 import dev.firth.wire.Answer;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
@@ -50,6 +51,9 @@ public final class Cluster implements Writes, Owners {
   /** A new process runs slowly until its code is compiled, and has yet to be given its load. */
   private static final long WARM_UP_MS = 30_000;
 
+  /** A table that cannot commit would hold a drain up for ever. */
+  private static final long DRAIN_MS = 25_000;
+
   /** What the cluster needs of the world. See the node's environment for each part. */
   public record World(
       Loop loop,
@@ -70,6 +74,7 @@ public final class Cluster implements Writes, Owners {
   private final Tables tables;
   private final KnownTables known;
   private final LastHeartbeat lastHeartbeat;
+  private final PastLives pastLives;
   private final Counters counters = new Counters();
   private final CompletableFuture<Void> started = new CompletableFuture<>();
   private final Map<String, Function<byte[], CompletableFuture<byte[]>>> letterHandlers =
@@ -91,6 +96,7 @@ public final class Cluster implements Writes, Owners {
     this.streams = tables.streams();
     this.known = new KnownTables(streams, world.loop()::nowMs, this::dropped);
     this.lastHeartbeat = new LastHeartbeat(world.loop(), world.storage());
+    this.pastLives = new PastLives(world.loop(), world.storage());
     this.stalls = new StallMeter(world.loop());
     this.comeback = new Comeback(world.loop(), stalls);
     this.address = new OwnAddress(world.loop(), world.peers(), settings.url());
@@ -112,9 +118,7 @@ public final class Cluster implements Writes, Owners {
       Incarnation last = current;
       drained = new CompletableFuture<>();
       Futures.pipe(
-          (last.serving() ? last.drain() : Futures.done())
-              .whenComplete((_, _) -> last.context.life().end("it was stopped")),
-          drained);
+          drain(last).whenComplete((_, _) -> last.context.life().end("it was stopped")), drained);
     }
     return drained;
   }
@@ -303,6 +307,11 @@ public final class Cluster implements Writes, Owners {
   }
 
   @Override
+  public CompletableFuture<List<Evidence>> evidence(TableRef table, int buckets) {
+    return current.directory.evidence(table, buckets);
+  }
+
+  @Override
   public boolean tends(String name) {
     return current.serving() && tender(name).filter(self()::equals).isPresent();
   }
@@ -335,6 +344,19 @@ public final class Cluster implements Writes, Owners {
     return current.reachesStore()
         ? Answer.PONG
         : new Answer.Refusal(ErrorCode.UNAVAILABLE, settings.name() + " cannot reach the store");
+  }
+
+  /** A lone node is the only heir of its earlier incarnations, so it waits for those first. */
+  private CompletableFuture<Void> drain(Incarnation last) {
+    return pastLives
+        .awaitRetired()
+        .thenCompose(
+            _ ->
+                last.serving()
+                    ? Futures.within(world.loop(), DRAIN_MS, "The drain", last.drain())
+                        .thenCompose(_ -> pastLives.awaitRetired())
+                    : Futures.done())
+        .thenRun(pastLives::requireNone);
   }
 
   private void route(Request request, boolean mayForward, Consumer<Answer> callback) {
@@ -408,6 +430,9 @@ public final class Cluster implements Writes, Owners {
   }
 
   private void rejoin(String reason) {
+    if (current.ingest.log().position() > 0) {
+      pastLives.ended(current.context.self());
+    }
     if (drained != null) {
       return;
     }

@@ -64,12 +64,17 @@ final class Incarnation {
     this.pulse = pulse;
     StoredWriteIds ids =
         new StoredWriteIds(
-            context.loop(), context.storage(), context.self().id(), settings.idBytes());
+            context.loop(),
+            context.storage(),
+            context.self().id(),
+            settings.idBytes(),
+            () -> owners.frozen(context.self().id()).thenApply(frozen -> !frozen));
     roster = new Roster(context);
     storedRoster = new StoredRoster(context, roster);
     health = new Health(context, roster, pulse, stalls);
     ingest = new Ingest(context, ids, pulse::landing);
     directory = new Directory(context, tables, ingest, roster, health);
+    directory.onUnlisted(storedRoster::enroll);
     checkpointer = new Checkpointer(context, ingest, pulse);
     heir =
         new Heir(context, storedRoster, health, directory, ids, ingest.backlog().sharedFlushes());

@@ -16,6 +16,9 @@ public interface BucketIds {
    */
   Runnable keep(String id);
 
+  /** Stops the table if a lookup of this ID has failed on a pack that is damaged. */
+  void lookupFailed(String id, Throwable error);
+
   /** Adds an ID that {@link #find} has never seen. Calls come in offset order, with no gap. */
   void add(String id, Sighting.Recent write);
 

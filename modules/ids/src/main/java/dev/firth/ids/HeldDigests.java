@@ -8,11 +8,13 @@ import java.util.concurrent.CompletableFuture;
 /** The runs that hold one bucket's digests. Only their names are in memory. */
 final class HeldDigests implements Runs {
   private final DigestReader reader;
+  private final PackDamage damage;
   private List<IdSnapshot.Digests> names;
   private boolean closed;
 
-  HeldDigests(DigestReader reader, List<IdSnapshot.Digests> names) {
+  HeldDigests(DigestReader reader, PackDamage damage, List<IdSnapshot.Digests> names) {
     this.reader = reader;
+    this.damage = damage;
     this.names = names;
   }
 
@@ -49,6 +51,11 @@ final class HeldDigests implements Runs {
         .filter(run -> run.buckets() == 0)
         .map(run -> SortedRun.unread(run.directory(), run.bytes()))
         .toList();
+  }
+
+  @Override
+  public PackDamage damage() {
+    return damage;
   }
 
   @Override

@@ -113,6 +113,17 @@ final class HeldIds implements BucketIds, Runs {
     return await(recalled, key, digests.find(key).thenApply(Sighting.Old::new));
   }
 
+  @Override
+  public void lookupFailed(String id, Throwable error) {
+    damage().suspect(error, () -> !closed, () -> lookUp(id));
+  }
+
+  private CompletableFuture<Void> lookUp(String id) {
+    return recall(id) instanceof Sighting.Pending pending
+        ? pending.ready().thenCompose(_ -> lookUp(id))
+        : Futures.done();
+  }
+
   private Sighting withDetails(IdKey key) {
     Sighting.Pending pending = inherited.pending();
     return pending != null
@@ -151,6 +162,11 @@ final class HeldIds implements BucketIds, Runs {
 
   HeldDigests digests() {
     return digests;
+  }
+
+  @Override
+  public PackDamage damage() {
+    return digests.damage();
   }
 
   @Override

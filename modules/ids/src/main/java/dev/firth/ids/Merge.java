@@ -93,7 +93,12 @@ final class Merge {
         bytes += slice.bytes();
       }
     }
-    return Futures.map(taken, slice -> Futures.map(slice.job().inputs(), run -> read(run, slice)))
+    return Futures.map(
+            taken,
+            slice ->
+                Futures.map(
+                    slice.job().inputs(),
+                    run -> slice.job().bucket().checked(run, () -> read(run, slice))))
         .thenCompose(read -> loop.background(() -> unite(number, taken, read)))
         .thenCompose(
             output -> {

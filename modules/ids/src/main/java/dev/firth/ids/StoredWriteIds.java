@@ -14,6 +14,7 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** Write IDs as sorted runs on the store, with their filters in memory. One for an incarnation. */
 public final class StoredWriteIds implements WriteIds, AutoCloseable {
@@ -32,6 +33,7 @@ public final class StoredWriteIds implements WriteIds, AutoCloseable {
   private final Loop loop;
   private final Storage storage;
   private final String incarnation;
+  private final Supplier<CompletableFuture<Boolean>> live;
   private final Memory memory;
   private final PackReader reader;
   private final DigestReader digestReader;
@@ -42,7 +44,21 @@ public final class StoredWriteIds implements WriteIds, AutoCloseable {
   private long packs;
   private boolean closed;
 
+  /** For an incarnation that nothing can replace. */
   public StoredWriteIds(Loop loop, Storage storage, String incarnation, long budgetBytes) {
+    this(loop, storage, incarnation, budgetBytes, () -> completedFuture(true));
+  }
+
+  /**
+   * {@code live} tells, by a read that begins then, whether the incarnation has yet to be frozen.
+   */
+  public StoredWriteIds(
+      Loop loop,
+      Storage storage,
+      String incarnation,
+      long budgetBytes,
+      Supplier<CompletableFuture<Boolean>> live) {
+    this.live = live;
     this.loop = loop;
     this.storage = storage;
     this.incarnation = incarnation;
@@ -58,7 +74,8 @@ public final class StoredWriteIds implements WriteIds, AutoCloseable {
     return Futures.map(snapshot.runs(), this::readDirectory)
         .thenCompose(
             runs -> {
-              HeldDigests digests = new HeldDigests(digestReader, snapshot.digests());
+              PackDamage damage = new PackDamage(storage.damage(), table.name(), live);
+              HeldDigests digests = new HeldDigests(digestReader, damage, snapshot.digests());
               HeldIds ids = new HeldIds(loop, reader, memory, snapshot, runs, digests);
               return Futures.each(runs, run -> Futures.each(run.blocks(), b -> readFilter(run, b)))
                   .whenComplete(
@@ -272,7 +289,8 @@ public final class StoredWriteIds implements WriteIds, AutoCloseable {
 
   private CompletableFuture<Merge.Job> withDirectories(Merge.Job job) {
     return job.ofDigests()
-        ? Futures.map(job.inputs(), run -> readDirectory(run.name()))
+        ? Futures.map(
+                job.inputs(), run -> job.bucket().checked(run, () -> readDirectory(run.name())))
             .thenApply(inputs -> new Merge.Job(job.bucket(), inputs, job.output()))
         : completedFuture(job);
   }

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 
 /** Some buckets on one node, whose writes are one row each. */
 final class Rig {
@@ -16,6 +17,8 @@ final class Rig {
 
   final ManualLoop loop;
   final SlowStore store;
+  Storage storage;
+  boolean live = true;
   StoredWriteIds ids;
   List<BucketIds> buckets;
   private final long[] offsets;
@@ -30,7 +33,9 @@ final class Rig {
   }
 
   StoredWriteIds newNode() {
-    return new StoredWriteIds(loop, new Storage(loop, store), loop.nonce(), budget);
+    storage = new Storage(loop, store);
+    return new StoredWriteIds(
+        loop, storage, loop.nonce(), budget, () -> CompletableFuture.completedFuture(live));
   }
 
   void takeOver(List<IdSnapshot> snapshots) {

@@ -9,6 +9,7 @@ import dev.firth.runtime.Futures;
 import dev.firth.runtime.Gate;
 import dev.firth.runtime.Json;
 import dev.firth.runtime.api.Access;
+import dev.firth.store.DamagedException;
 import dev.firth.tables.ImportTables.State;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -70,7 +71,13 @@ final class Listing {
   private CompletableFuture<Optional<ObjectNode>> entry(Plan plan) {
     return lifecycle
         .find(plan)
-        .thenCompose(found -> found.map(this::describe).orElseGet(Listing::none));
+        .thenCompose(found -> found.map(this::describe).orElseGet(Listing::none))
+        // Its state cannot be known. Calls on the import name the object, and so does the status.
+        .exceptionallyCompose(
+            error ->
+                Futures.cause(error) instanceof DamagedException
+                    ? none()
+                    : CompletableFuture.failedFuture(error));
   }
 
   private CompletableFuture<Optional<ObjectNode>> describe(Standing now) {

@@ -177,6 +177,16 @@ class CommitChecksTest {
   }
 
   @Test
+  void aDamagedHeadHidesNoOtherTablesImports() {
+    node.ask("PUT night", PLAN);
+    node.catalog("POST", "/fleet/tables", Map.of("name", "other", "schema", schema(COLUMNS)));
+    node.ask("PUT day", Map.of("table", "fleet.other", "parts", 1));
+    store.delete(List.of("catalog/tables/fleet/history")).join();
+
+    assertThat(node.ask("GET").path("imports").toString()).contains("day").doesNotContain("night");
+  }
+
+  @Test
   void anOutcomeThatARestoredHeadHasUndoneDeletesNothing() {
     node.ask("PUT night", PLAN);
     String file = work("night", 1);

@@ -3,6 +3,7 @@ package dev.firth.sim;
 import static dev.firth.sim.Story.DAY_MS;
 import static dev.firth.sim.Story.FOREVER;
 import static dev.firth.sim.Story.at;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -256,7 +257,10 @@ class HandoffStoriesTest {
     Host owner = story.owner(0);
     story.faults.hold(at(owner, Step.HEAD), FOREVER);
     story.faults.crash(owner, FOREVER);
-    story.faults.corrupt(story.rig.store().keysUnder("logs/").getFirst(), FOREVER);
+    // Any byte up to the end of the index is read. The trailer is not, while the index is sound.
+    String segment = story.rig.store().keysUnder("logs/").getFirst();
+    int idAt = new String(story.rig.store().peek(segment), ISO_8859_1).indexOf(write.id());
+    story.faults.corrupt(segment, idAt, FOREVER);
     Write later = story.send(story.stream(0));
     story.world.run(20_000);
     assertThat(story.count("a node reports corruption")).isPositive();

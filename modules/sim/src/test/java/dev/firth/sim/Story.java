@@ -66,6 +66,10 @@ final class Story {
     readers.add(new Reader(rig.clients(), name));
   }
 
+  void stopReaders() {
+    readers.forEach(Reader::stop);
+  }
+
   Stream stream(int bucket) {
     return new Stream(rig.clients(), table, bucket, false);
   }
@@ -162,7 +166,7 @@ final class Story {
     faults.heal();
     rig.ledger().deadlines().enforceAfter(0);
     world.run(3_000);
-    readers.forEach(Reader::stop);
+    stopReaders();
     rig.healAndSettle(0);
   }
 }

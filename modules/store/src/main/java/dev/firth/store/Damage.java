@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -20,9 +21,10 @@ import org.slf4j.LoggerFactory;
  * The damage that one process knows of on the store. Used on the loop.
  *
  * <p>Code that meets damage throws a {@link DamagedException}, which by itself keeps that code from
- * writing or deleting. This register adds the rest. {@link #guard} stops a table's writes, and
- * repeats a check until it passes. {@link #report} only tells the operator, for work that holds up
- * what it must by failing, and that tries again by itself.
+ * writing or deleting. This register adds the rest. {@link #guard} stops a table's writes, has
+ * {@link Storage} refuse to swap the object, and repeats a check until it passes. {@link #report}
+ * only tells the operator, for work that holds up what it must by failing, and that tries again by
+ * itself.
  */
 public final class Damage {
   private static final Logger LOG = LoggerFactory.getLogger(Damage.class);
@@ -115,11 +117,34 @@ public final class Damage {
     return null;
   }
 
-  /** Fails while this object is known to stop this table. */
-  public void requireSound(TableName table, String key) {
-    if (guarded.get(new Subject(key, table)) instanceof DamagedException damage) {
-      throw damage;
+  /** Damage that work for this table keeps failing on, though it does not stop its writes. */
+  public Optional<DamagedException> holdingUp(TableName table) {
+    forgetOldReports();
+    return reported.entrySet().stream()
+        .filter(entry -> table.equals(entry.getKey().table()) && entry.getValue().credible())
+        .map(entry -> entry.getValue().damage())
+        .findFirst();
+  }
+
+  /** Fails while this object is known to stop a table. */
+  public void requireSound(String key) {
+    guarded.forEach(
+        (subject, damage) -> {
+          if (subject.key().equals(key)) {
+            throw damage;
+          }
+        });
+  }
+
+  /** Makes a change to an object, unless that or the whole store is known to be damaged. */
+  <T> CompletableFuture<T> unlessDamaged(String key, Supplier<CompletableFuture<T>> change) {
+    try {
+      requireStoreSound();
+      requireSound(key);
+    } catch (FirthException e) {
+      return CompletableFuture.failedFuture(e);
     }
+    return change.get();
   }
 
   /** Fails while the store as a whole is in doubt, as nothing that it says then proves anything. */

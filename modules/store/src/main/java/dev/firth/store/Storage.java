@@ -77,8 +77,18 @@ public final class Storage {
    * so an absence is believed only if a list agrees.
    */
   public CompletableFuture<Optional<Blob>> find(String key) {
+    return find(key, Futures::done);
+  }
+
+  /** As {@link #find(String)}, with other work that an absence calls for, done beside the list. */
+  public CompletableFuture<Optional<Blob>> find(
+      String key, Supplier<CompletableFuture<?>> ifAbsent) {
     return get(key)
-        .thenCompose(found -> found.isPresent() ? completedFuture(found) : confirmAbsent(key));
+        .thenCompose(
+            found ->
+                found.isPresent()
+                    ? completedFuture(found)
+                    : confirmAbsent(key).thenCombine(ifAbsent.get(), (sure, _) -> sure));
   }
 
   /** See {@link Store#getRange}. */
@@ -174,8 +184,8 @@ public final class Storage {
   }
 
   private CompletableFuture<Swap> swap(String key, byte[] bytes, Attempts<PutResult> attempts) {
-    return attempts
-        .run()
+    return damage
+        .unlessDamaged(key, attempts::run)
         .thenCompose(
             result ->
                 result instanceof PutResult.Won(String newEtag)
@@ -198,8 +208,10 @@ public final class Storage {
     return Futures.each(
         keys.stream().gather(Gatherers.windowFixed(Store.PAGE)).toList(),
         page ->
-            attempts("delete " + page.getFirst(), 8 * RECORD_BYTES, () -> store.delete(page))
-                .run());
+            damage.unlessDamaged(
+                page.getFirst(),
+                attempts("delete " + page.getFirst(), 8 * RECORD_BYTES, () -> store.delete(page))
+                    ::run));
   }
 
   public String uri(String key) {
@@ -276,7 +288,8 @@ public final class Storage {
     return listPage(prefix, after)
         .thenCompose(
             page -> {
-              all.addAll(page);
+              // Copying tools that keep folders write an empty object for each.
+              page.stream().filter(object -> !object.key().endsWith("/")).forEach(all::add);
               return page.size() < Store.PAGE
                   ? completedFuture(all)
                   : listFrom(prefix, page.getLast().key(), all);

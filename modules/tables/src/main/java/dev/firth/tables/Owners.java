@@ -1,5 +1,6 @@
 package dev.firth.tables;
 
+import dev.firth.tables.head.Evidence;
 import dev.firth.wire.TableRef;
 import java.util.List;
 import java.util.Optional;
@@ -74,6 +75,11 @@ public interface Owners {
   /** For how long this process has run since it was last paused. */
   default long awakeMs() {
     return Long.MAX_VALUE;
+  }
+
+  /** The offsets at which the records of a table's buckets say that those last changed hands. */
+  default CompletableFuture<List<Evidence>> evidence(TableRef table, int buckets) {
+    return CompletableFuture.completedFuture(List.of());
   }
 
   /** Whether it falls to this node to look after something. Two nodes may briefly both think so. */

@@ -1,5 +1,6 @@
 package dev.firth.tables;
 
+import dev.firth.tables.head.Evidence;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
@@ -26,6 +27,12 @@ public interface StreamTables {
    * As {@link #load(TableRef)}, for a table that a client named and that may never have existed.
    */
   CompletableFuture<Optional<StreamTable>> find(TableRef table);
+
+  /**
+   * Fails unless the head fits this evidence. Nothing then reads or swaps the head, on any node
+   * that hears of it, until it does.
+   */
+  CompletableFuture<Void> require(TableName name, List<Evidence> evidence);
 
   /**
    * Offers flushes, in order, and answers with a head that is on the store and in which all of them

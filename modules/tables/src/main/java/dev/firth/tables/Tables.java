@@ -10,13 +10,12 @@ import dev.firth.tables.catalog.RestCatalog;
 import dev.firth.tables.commit.Commits;
 import dev.firth.tables.commit.Context;
 import dev.firth.tables.commit.Counters;
-import dev.firth.tables.commit.DamagedManifests;
+import dev.firth.tables.commit.DamageNews;
 import dev.firth.tables.commit.Rewrites;
 import dev.firth.tables.commit.Streams;
 import dev.firth.tables.garbage.Collector;
 import dev.firth.tables.head.Heads;
 import dev.firth.tables.head.Keys;
-import dev.firth.tables.head.NameList;
 import dev.firth.tables.history.Thinner;
 import dev.firth.wire.TableName;
 import java.util.List;
@@ -35,8 +34,7 @@ public final class Tables {
   private final ImportTables imports;
   private final TableFiles files;
   private final CompactionPauses pauses;
-  private final NameList names;
-  private final DamagedManifests damagedManifests;
+  private final DamageNews damageNews;
   private final Thinner thinner;
   private final Collector collector;
   private Loop.Timer forgetting = () -> {};
@@ -74,9 +72,8 @@ public final class Tables {
     streams = new Streams(context, commits, pauses);
     imports = new ImportHeads(context, commits);
     files = new Rewrites(context, commits);
-    damagedManifests = new DamagedManifests(context, peers);
-    names = new NameList(loop, storage, context.heads(), owners);
-    collector = new Collector(context, commits, thinner, names, graceMs);
+    damageNews = new DamageNews(context, peers);
+    collector = new Collector(context, commits, thinner, graceMs);
   }
 
   public StreamTables streams() {
@@ -107,7 +104,7 @@ public final class Tables {
 
   /** Every name that a table has or once had. The newest may be missing. */
   public CompletableFuture<List<TableName>> names() {
-    return names.read();
+    return context.heads().names(context.owners());
   }
 
   /** Who commits for a table whose head has just been read. */
@@ -123,13 +120,13 @@ public final class Tables {
   public void start() {
     context.clock().refresh();
     collector.start();
-    damagedManifests.start();
+    damageNews.start();
     forgetIdle();
   }
 
   public void stop() {
     collector.stop();
-    damagedManifests.stop();
+    damageNews.stop();
     forgetting.cancel();
   }
 

@@ -27,6 +27,7 @@ import java.util.function.Function;
 /** One node's tables. Node 0 tends everything. */
 final class TestNode implements Peers, Owners {
   final Tables tables;
+  final Storage storage;
   boolean paused;
   Room room = Room.ROOMY;
 
@@ -42,7 +43,7 @@ final class TestNode implements Peers, Owners {
   TestNode(TestCluster cluster, int index) {
     this.cluster = cluster;
     this.index = index;
-    Storage storage = new Storage(cluster.loop, cluster.store);
+    storage = new Storage(cluster.loop, cluster.store);
     tables =
         new Tables(
             cluster.loop,

@@ -20,6 +20,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +47,7 @@ public final class OwnedBucket {
   final Line shares = new Line(this);
   final Line asks = new Line(this);
 
+  private @Nullable FirstWrite firstWrite;
   private long nextOffset;
   private long takenCost;
   private int heldCount;
@@ -70,6 +72,11 @@ public final class OwnedBucket {
     this.nextOffset = nextOffset;
 
     this.adoptedMs = table.context().loop().nowMs();
+  }
+
+  /** Sets what shows that the bucket's record still names this node. See {@link FirstWrite}. */
+  public void confirmBy(Supplier<CompletableFuture<Void>> confirm) {
+    firstWrite = new FirstWrite(table.context().loop(), confirm);
   }
 
   /** Logs a share unless its ID is known. Every acknowledgement waits its turn in the log. */
@@ -123,9 +130,11 @@ public final class OwnedBucket {
       return CompletableFuture.failedFuture(new FirthException(ErrorCode.NOT_OWNER, moved()));
     }
     Sighting seen = ids.find(id);
-    return seen instanceof Sighting.Pending pending
-        ? pending.ready().thenCompose(_ -> knows(id))
-        : completedFuture(!(seen instanceof Sighting.Never));
+    if (seen instanceof Sighting.Pending pending) {
+      Futures.on(pending.ready(), _ -> {}, error -> ids.lookupFailed(id, error));
+      return pending.ready().thenCompose(_ -> knows(id));
+    }
+    return completedFuture(!(seen instanceof Sighting.Never));
   }
 
   /** Answers the share, or returns what to wait for before asking again. */
@@ -137,6 +146,9 @@ public final class OwnedBucket {
     if (damage().stopping(share.table().name()) instanceof DamagedException found) {
       callback.accept(new Answer.Refusal(found.code(), found.getMessage()));
       return null;
+    }
+    if (firstWrite != null && firstWrite.check() instanceof CompletableFuture<Void> checking) {
+      return checking;
     }
     Sighting seen = ids.recall(share.id());
     if (seen instanceof Sighting.Pending pending) {
@@ -225,6 +237,7 @@ public final class OwnedBucket {
     }
     taken.add(share.place().ticket());
     nextOffset += rowCount;
+    firstWrite = null;
     bytes.add(length);
     long cost = length + FlowLimits.SHARE_COST + filesCost;
     load.add(cost);
@@ -298,7 +311,7 @@ public final class OwnedBucket {
         decideAfter(wait, share, callback),
         _ -> release.run(),
         error -> {
-          damage().found(share.table().name(), error, () -> knows(share.id()));
+          ids.lookupFailed(share.id(), error);
           callback.accept(
               new Answer.Refusal(ErrorCode.UNAVAILABLE, String.valueOf(error.getMessage())));
           release.run();

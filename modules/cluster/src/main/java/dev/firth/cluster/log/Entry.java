@@ -24,6 +24,8 @@ public record Entry(
     int length,
     int digest,
     String id) {
+  /** The offset of a share in a segment that cannot be read. No head covers it. */
+  public static final long UNKNOWN_OFFSET = Long.MAX_VALUE;
 
   static final int MAX_BYTES = 36 + Limits.WRITE_ID_BYTES;
 

@@ -4,6 +4,7 @@ import dev.firth.runtime.Crc;
 import dev.firth.runtime.SummedBody;
 import dev.firth.store.Blob;
 import dev.firth.store.DamagedException;
+import dev.firth.store.Listed;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
@@ -45,6 +46,11 @@ public record Segment(boolean seal, List<Part> parts) {
 
   static String key(String incarnation, long slot) {
     return prefix(incarnation) + HexFormat.of().toHexDigits(slot);
+  }
+
+  /** The incarnation whose segment this is. Its holdings' keys name it in the same place. */
+  public static String writer(Listed object) {
+    return object.key().split("/", 3)[1];
   }
 
   static ByteBuf encodeSeal(long slot) {

@@ -108,7 +108,8 @@ final class SegmentTrailer {
       List<Entry> unknown =
           BitSet.valueOf(buckets).stream()
               .mapToObj(
-                  bucket -> new Entry(bucket, 1, Long.MAX_VALUE, 0, 0, Basis.NO_SPEC, 0, 0, ""))
+                  bucket ->
+                      new Entry(bucket, 1, Entry.UNKNOWN_OFFSET, 0, 0, Basis.NO_SPEC, 0, 0, ""))
               .toList();
       parts.add(new Part(table, slot, 0, 0, 0, unknown));
     }

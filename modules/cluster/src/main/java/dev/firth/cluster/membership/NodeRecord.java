@@ -38,7 +38,7 @@ public record NodeRecord(
     requireNonNull(progress);
   }
 
-  static String key(String incarnation) {
+  public static String key(String incarnation) {
     return "nodes/" + incarnation;
   }
 

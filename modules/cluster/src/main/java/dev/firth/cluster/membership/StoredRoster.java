@@ -6,6 +6,8 @@ import static java.util.stream.Collectors.toSet;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.firth.cluster.Context;
 import dev.firth.cluster.Member;
+import dev.firth.cluster.log.DeadLog;
+import dev.firth.cluster.log.Segment;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
 import dev.firth.store.Blob;
@@ -15,6 +17,7 @@ import dev.firth.store.Storage;
 import dev.firth.store.Stored;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -66,6 +69,7 @@ public final class StoredRoster {
   private final Context context;
   private final Storage storage;
   private final Roster roster;
+  private final Set<Member> enrolling = new HashSet<>();
   private Optional<Blob> blob = Optional.empty();
   private Body body = new Body(FORMAT, 0, "", List.of(), false);
 
@@ -89,8 +93,34 @@ public final class StoredRoster {
   /** Adds this incarnation, whose record must exist, and follows the roster from then on. */
   public CompletableFuture<Void> join() {
     return swap(List.of(context.self()), Set.of())
+        .thenRun(
+            () -> {
+              if (founded()) {
+                Futures.logFailure(enrollWriters(), "Looking for owners that a lost roster named");
+              }
+            })
         .thenCompose(_ -> joined() ? Futures.done() : joinInCrowd())
         .thenRun(this::follow);
+  }
+
+  /**
+   * Puts an owner of buckets back on the list if it stays off it, as when the roster has gone back.
+   * Only members have heirs.
+   */
+  public void enroll(Member owner) {
+    if (enrolling.add(owner)) {
+      Futures.logFailure(
+          context
+              .loop()
+              .sleep(Timing.SILENT_MS)
+              .thenCompose(
+                  _ ->
+                      roster.contains(owner) || context.life().over()
+                          ? Futures.done()
+                          : addUnlessRetired(List.of(owner.id())))
+              .whenComplete((_, _) -> enrolling.remove(owner)),
+          "Putting an owner back on the roster");
+    }
   }
 
   /** Tries once to take retired incarnations off the list, with any that others have marked. */
@@ -105,6 +135,36 @@ public final class StoredRoster {
                 removed.getAsBoolean()
                     ? storage.delete(retired.stream().map(m -> LEAVING + m.id()).toList())
                     : Futures.both(storage.list(LEAVING), refresh(), (all, _) -> swapOut(all)));
+  }
+
+  /** A member leaves the roster only once it is retired, so the records are read last. */
+  private CompletableFuture<Void> addUnlessRetired(List<String> ids) {
+    return refresh()
+        .thenCompose(_ -> Futures.map(ids, id -> NodeRecord.read(storage, id)))
+        .thenCompose(
+            records -> {
+              List<Member> missing =
+                  records.stream()
+                      .map(Stored::value)
+                      .filter(record -> record.state() != NodeRecord.State.RETIRED)
+                      .map(NodeRecord::member)
+                      .filter(member -> !body.members().contains(member))
+                      .toList();
+              return missing.isEmpty() || context.life().over()
+                  ? Futures.done()
+                  : swap(missing, Set.of()).thenCompose(_ -> addUnlessRetired(ids));
+            });
+  }
+
+  private boolean founded() {
+    return body.counter() == 1 && joined();
+  }
+
+  /** A store that had no roster is new, unless it has logs. Their writers then need heirs. */
+  private CompletableFuture<Void> enrollWriters() {
+    return DeadLog.segments(storage)
+        .thenApply(all -> all.stream().map(Segment::writer).distinct().toList())
+        .thenCompose(ids -> ids.isEmpty() ? Futures.done() : addUnlessRetired(ids));
   }
 
   /** Takes the next step of an {@link Upgrade}. Its swap is lost if a node has joined meanwhile. */

@@ -8,11 +8,13 @@ import dev.firth.cluster.Context;
 import dev.firth.cluster.KnownTable;
 import dev.firth.cluster.KnownTables;
 import dev.firth.cluster.ingest.Ingest;
+import dev.firth.cluster.ingest.OwnedBucket;
 import dev.firth.cluster.ownership.BucketRecords.Read;
 import dev.firth.runtime.Futures;
 import dev.firth.store.DamagedException;
 import dev.firth.tables.StreamTable;
-import dev.firth.tables.head.Keys;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -37,6 +39,19 @@ final class Adoption {
   }
 
   /**
+   * For a record that is about to be replaced though its owner has written nothing. If it has gone
+   * back, its successor would hide that, and the write IDs of the true one would be collected.
+   */
+  CompletableFuture<Void> verify(KnownTable table, Read read) {
+    return read.etag() == null
+        ? Futures.done()
+        : context
+            .storage()
+            .damage()
+            .guard(read.table().name(), () -> unlessOvertaken(read, compare(table, read)));
+  }
+
+  /**
    * A record that seems never to have been written is missing, if the bucket has rows or has been
    * split.
    */
@@ -50,47 +65,73 @@ final class Adoption {
   private CompletableFuture<Void> attempt(KnownTable table, Read read) {
     BucketRecord record = read.record();
     String etag = requireNonNull(read.etag());
-    return ingest
-        .adopt(
-            table,
-            read.bucket(),
-            record.epoch(),
-            record.buckets(),
-            record.ids(),
-            etag,
-            () -> compare(table, read))
-        .exceptionallyCompose(
-            error ->
-                Futures.cause(error) instanceof DamagedException
-                    ? failUnlessOvertaken(read, error)
-                    : failedFuture(error));
+    boolean adopted = ingest.adopted(read.table(), read.bucket(), record.epoch());
+    return unlessOvertaken(
+            read,
+            ingest.adopt(
+                table,
+                read.bucket(),
+                record.epoch(),
+                record.buckets(),
+                record.ids(),
+                etag,
+                () -> compare(table, read)))
+        .thenRun(
+            () -> {
+              if (!adopted
+                  && ingest.accepting(read.table(), read.bucket()) instanceof OwnedBucket bucket) {
+                bucket.confirmBy(() -> requireStillOwned(bucket, read));
+              }
+            });
+  }
+
+  /** The bucket has taken nothing, so the node can leave it to whoever its record names now. */
+  private CompletableFuture<Void> requireStillOwned(OwnedBucket bucket, Read adopted) {
+    return records
+        .read(adopted.table(), adopted.bucket())
+        .thenAccept(
+            now -> {
+              if (now.record().closed()) {
+                bucket.table().known().learn(Optional.empty());
+              } else if (bucket.accepting() && !now.record().equals(adopted.record())) {
+                context.life().end("the record of " + bucket + " is no longer the one it adopted");
+              }
+            });
   }
 
   private CompletableFuture<Void> compare(KnownTable table, Read read) {
     return context
         .streams()
         .load(read.table())
-        .thenAccept(
+        .thenCompose(
             head -> {
               table.learn(head);
               long committed =
                   head.orElseThrow(() -> KnownTables.gone(read.table())).committed(read.bucket());
               long start = read.record().ids().through();
-              if (committed != start) {
+              if (committed > start) {
                 throw new DamagedException(
-                    committed < start
-                        ? Keys.head(read.table().name())
-                        : BucketRecords.key(read.table(), read.bucket()),
+                    BucketRecords.key(read.table(), read.bucket()),
                     "has gone back: bucket %d is at offset %d by the head and at %d by its record"
                         .formatted(read.bucket(), committed, start));
               }
+              return committed == start
+                  ? Futures.done()
+                  : context
+                      .streams()
+                      .require(read.table().name(), List.of(read.evidence()))
+                      .thenCompose(_ -> compare(table, read));
             });
   }
 
   /** Once a record has been replaced, the head moves on and the IDs that it named are collected. */
-  private CompletableFuture<Void> failUnlessOvertaken(Read read, Throwable damage) {
-    return records
-        .read(read.table(), read.bucket())
-        .thenCompose(now -> now.equals(read) ? failedFuture(damage) : Futures.done());
+  private CompletableFuture<Void> unlessOvertaken(Read read, CompletableFuture<Void> check) {
+    return check.exceptionallyCompose(
+        error ->
+            Futures.cause(error) instanceof DamagedException
+                ? records
+                    .read(read.table(), read.bucket())
+                    .thenCompose(now -> now.equals(read) ? failedFuture(error) : Futures.done())
+                : failedFuture(error));
   }
 }

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.firth.cluster.Member;
 import dev.firth.cluster.Records;
 import dev.firth.ids.IdSnapshot;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,14 @@ public record BucketRecord(
   public BucketRecord {
     Records.checkFormat(format);
     requireNonNull(ids);
+  }
+
+  /** Whether both give a bucket to the same owner, to start from the same place. */
+  boolean sameAs(BucketRecord other) {
+    return Objects.equals(owner, other.owner)
+        && closed == other.closed
+        && ids.equals(other.ids)
+        && buckets == other.buckets;
   }
 
   boolean ownedBy(Member member) {

@@ -9,6 +9,7 @@ import dev.firth.runtime.Json;
 import dev.firth.store.Blob;
 import dev.firth.store.DamagedException;
 import dev.firth.store.Stored;
+import dev.firth.tables.head.Evidence;
 import dev.firth.wire.TableRef;
 import java.util.HashMap;
 import java.util.Map;
@@ -23,7 +24,12 @@ public final class BucketRecords {
    *
    * @param etag null for a bucket that has never had an owner
    */
-  public record Read(TableRef table, int bucket, BucketRecord record, @Nullable String etag) {}
+  public record Read(TableRef table, int bucket, BucketRecord record, @Nullable String etag) {
+    /** A bucket changes hands only with all its rows committed. */
+    Evidence evidence() {
+      return new Evidence(table, bucket, record.ids().through());
+    }
+  }
 
   static final String PREFIX = "buckets/";
 
@@ -77,6 +83,11 @@ public final class BucketRecords {
     return split(unborn, lower.record().ids(), buckets);
   }
 
+  /** Puts a copy of the lower half's record in the place of what the upper half has. */
+  CompletableFuture<Read> replaceUpperHalf(Read lower, Read upper) {
+    return swap(upper, null, false, lower.record().ids(), lower.record().buckets());
+  }
+
   CompletableFuture<Read> close(Read from) {
     return swap(from, null, true, IdSnapshot.EMPTY, 0);
   }
@@ -115,6 +126,15 @@ public final class BucketRecords {
         .swap(key(from.table(), from.bucket()), from.etag(), Json.write(next))
         .thenApply(
             swap -> parse(from.table(), from.bucket(), swap.current(), Math.max(1, epoch - 1)))
+        .whenComplete(
+            (_, error) ->
+                context
+                    .storage()
+                    .damage()
+                    .found(
+                        from.table().name(),
+                        error,
+                        () -> read(from.table(), from.bucket(), Math.max(1, epoch - 1))))
         // A record that has been restored may be the same under a new ETag.
         .thenCompose(
             now ->

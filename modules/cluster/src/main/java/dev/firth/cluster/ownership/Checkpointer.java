@@ -126,7 +126,7 @@ public final class Checkpointer {
         && toKeep().equals(kept())) {
       return Futures.done();
     }
-    String key = Holdings.prefix(context.self().id()) + context.loop().nonce();
+    String key = Holdings.key(context.self().id(), slot, context.loop().nonce());
     return snapshots(ingest, buckets)
         .thenCompose(
             ids -> {
@@ -196,11 +196,11 @@ public final class Checkpointer {
             .flatMap(holdings -> holdings.kept().values().stream())
             .flatMap(List::stream)
             .collect(toSet());
-    return ingest
-        .log()
-        .trim(recorded.replayStart(), kept)
-        .thenCompose(
-            _ -> context.storage().delete(superseded.stream().map(Published::key).toList()))
-        .thenRun(() -> published.removeAll(superseded));
+    // The holdings go first, so that a record which has gone back to them leads no heir astray.
+    return context
+        .storage()
+        .delete(superseded.stream().map(Published::key).toList())
+        .thenRun(() -> published.removeAll(superseded))
+        .thenCompose(_ -> ingest.log().trim(recorded.replayStart(), kept));
   }
 }

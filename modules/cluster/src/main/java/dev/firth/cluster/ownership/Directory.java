@@ -14,6 +14,8 @@ import dev.firth.cluster.ownership.BucketRecords.Read;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.SharedReads;
 import dev.firth.tables.BucketClosed;
+import dev.firth.tables.Owners;
+import dev.firth.tables.head.Evidence;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.TableRef;
@@ -50,6 +52,7 @@ public final class Directory {
 
   private final SharedReads<String, NodeRecord.State> states;
   private Consumer<TableRef> onClosed = _ -> {};
+  private Consumer<Member> unlisted = _ -> {};
 
   public Directory(
       Context context, KnownTables tables, Ingest ingest, Roster roster, Health health) {
@@ -106,6 +109,19 @@ public final class Directory {
     return records.find(table, bucket);
   }
 
+  /** See {@link Owners#evidence}. */
+  public CompletableFuture<List<Evidence>> evidence(TableRef table, int buckets) {
+    return Futures.map(
+        // An adoption has compared its bucket's record with the head.
+        IntStream.range(0, buckets).filter(bucket -> !ingest.holds(table, bucket)).boxed().toList(),
+        bucket -> peek(table, bucket).thenApply(Read::evidence));
+  }
+
+  /** Fails if a record that nobody has written under has gone back. */
+  CompletableFuture<Void> verify(KnownTable table, Read read) {
+    return adoption.verify(table, read);
+  }
+
   /** As {@link #peek}, but fails if a record that must exist is missing. */
   CompletableFuture<Read> peek(KnownTable table, int bucket) {
     return peek(table.ref(), bucket).thenCompose(read -> adoption.confirm(table, read));
@@ -158,6 +174,11 @@ public final class Directory {
     onClosed = listener;
   }
 
+  /** The listener hears of each owner that is not retired, and not on the roster as known here. */
+  public void onUnlisted(Consumer<Member> listener) {
+    unlisted = listener;
+  }
+
   Offers offers() {
     return offers;
   }
@@ -192,7 +213,15 @@ public final class Directory {
     if (roster.contains(owner) && !health.retired(owner)) {
       return completedFuture(read);
     }
-    return retired(owner).thenCompose(is -> is ? assign(table, read) : completedFuture(read));
+    return retired(owner)
+        .thenCompose(
+            is -> {
+              if (is) {
+                return assign(table, read);
+              }
+              unlisted.accept(owner);
+              return completedFuture(read);
+            });
   }
 
   /** Only the head can tell whether the doubling that split this bucket is over. */
@@ -220,11 +249,15 @@ public final class Directory {
         && left.stream().noneMatch(table -> table.has(read.table(), read.bucket()));
   }
 
+  private CompletableFuture<Read> assign(KnownTable table, Read read) {
+    return verify(table, read).thenCompose(_ -> handOver(table, read));
+  }
+
   /**
    * A node off the roster may choose itself, and has no heirs, so its death would strand the
    * bucket.
    */
-  private CompletableFuture<Read> assign(KnownTable table, Read read) {
+  private CompletableFuture<Read> handOver(KnownTable table, Read read) {
     if (context.life().over() || !roster.contains(context.self())) {
       throw new FirthException(ErrorCode.UNAVAILABLE, "The node is rejoining");
     }
@@ -253,7 +286,7 @@ public final class Directory {
     return ingest.draining()
             && !ingest.adopted(read.table(), read.bucket(), read.record().epoch())
             && !context.isSelf(place(read, table.buckets()))
-        ? assign(table, read).thenAccept(_ -> {})
+        ? handOver(table, read).thenAccept(_ -> {})
         : Futures.done();
   }
 

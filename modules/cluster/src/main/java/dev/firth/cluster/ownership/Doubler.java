@@ -12,6 +12,7 @@ import dev.firth.cluster.ownership.BucketRecords.Read;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
 import dev.firth.tables.Owners;
+import dev.firth.tables.StreamTable;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.TableRef;
@@ -141,10 +142,11 @@ public final class Doubler {
     if (record.closed() || record.buckets() > close.buckets()) {
       return Futures.done();
     } else if (record.buckets() == close.buckets()) {
-      return records.addUpperHalf(read).thenAccept(_ -> {});
+      return records.addUpperHalf(read).thenCompose(upper -> requireCopy(read, upper));
     } else if (record.owner() == null) {
-      return records
-          .split(read, record.ids(), close.buckets())
+      return directory
+          .verify(table, read)
+          .thenCompose(_ -> records.split(read, record.ids(), close.buckets()))
           .thenCompose(next -> split(table, next, close));
     }
     return directory
@@ -154,6 +156,31 @@ public final class Doubler {
         .exceptionally(_ -> null)
         .thenCompose(_ -> context.loop().sleep(Timing.ROUND_MS))
         .thenCompose(_ -> split(table, read.bucket(), close));
+  }
+
+  /**
+   * Nothing changes an upper half while the head is still being doubled. So one that differs then
+   * is left from a doubling that the restore of a backup has undone.
+   */
+  private CompletableFuture<Void> requireCopy(Read lower, Read upper) {
+    BucketRecord wanted = lower.record();
+    if (wanted.owner() != null || upper.record().sameAs(wanted)) {
+      return Futures.done();
+    }
+    return context
+        .streams()
+        .load(lower.table())
+        .thenCompose(
+            head ->
+                head.filter(StreamTable::doubling)
+                        .filter(now -> 2 * now.layout().buckets() == wanted.buckets())
+                        .filter(now -> now.committed(lower.bucket()) == wanted.ids().through())
+                        .isEmpty()
+                    ? Futures.done()
+                    : directory
+                        .records()
+                        .replaceUpperHalf(lower, upper)
+                        .thenCompose(next -> requireCopy(lower, next)));
   }
 
   private void ask(Call call) {

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Holdings(int format, List<Table> tables, long settledPacks) {
   static final String PREFIX = "holdings/";
+  private static final String SLOT_MARK = "-at-";
   static final Holdings NONE = new Holdings(Records.FORMAT, List.of(), 0);
 
   /**
@@ -70,6 +71,30 @@ public record Holdings(int format, List<Table> tables, long settledPacks) {
 
   static String prefix(String incarnation) {
     return PREFIX + incarnation + "/";
+  }
+
+  /** The key tells the slot below which the log was durable when the holdings were written. */
+  static String key(String incarnation, long slot, String nonce) {
+    return prefix(incarnation) + nonce + SLOT_MARK + slot;
+  }
+
+  /**
+   * How far a log has surely reached, if any of it has been trimmed. Holdings are deleted before
+   * the segments that later ones supersede, so those that a record names tell that if they exist.
+   */
+  static CompletableFuture<Long> durableBelow(
+      Storage storage, String incarnation, @Nullable String named) {
+    return named != null
+        ? completedFuture(slotOf(named))
+        : storage
+            .list(prefix(incarnation))
+            .thenApply(all -> all.stream().mapToLong(o -> slotOf(o.key())).max().orElse(0));
+  }
+
+  /** The keys of earlier releases have no slot. */
+  private static long slotOf(String key) {
+    int mark = key.lastIndexOf(SLOT_MARK);
+    return mark < 0 ? 0 : Long.parseLong(key.substring(mark + SLOT_MARK.length()));
   }
 
   static CompletableFuture<Holdings> read(Storage storage, @Nullable String key) {

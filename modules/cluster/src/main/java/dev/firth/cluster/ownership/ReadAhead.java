@@ -8,8 +8,11 @@ import dev.firth.cluster.Context;
 import dev.firth.cluster.Member;
 import dev.firth.cluster.log.DeadLog;
 import dev.firth.cluster.log.Part;
+import dev.firth.cluster.membership.NodeRecord;
 import dev.firth.cluster.membership.Progress;
 import dev.firth.runtime.Futures;
+import dev.firth.store.DamagedException;
+import dev.firth.tables.head.Evidence;
 import dev.firth.wire.TableRef;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -94,6 +97,9 @@ final class ReadAhead {
         .exceptionally(_ -> List.of())
         .thenCompose(_ -> log.seal(progress.replayStart(), progress.position()))
         .thenCombine(
+            Holdings.durableBelow(context.storage(), suspect.id(), progress.holdings()),
+            this::requireWhole)
+        .thenCombine(
             from.held().exceptionallyCompose(_ -> held(progress, holdings(progress))),
             (found, held) -> {
               sealed = true;
@@ -111,7 +117,37 @@ final class ReadAhead {
   /** The rescue that was begun of a table, or a new one. */
   CompletableFuture<Rescue.Begun> takeRescue(TableRecovery table) {
     CompletableFuture<Rescue.Begun> early = begun.remove(table.ref());
-    return early != null ? early : beginRescue(table.ref(), table.parts());
+    return (early != null ? early : beginRescue(table.ref(), table.parts()))
+        .thenCompose(rescue -> requireCovered(table, rescue).thenApply(_ -> rescue));
+  }
+
+  /** A head that ends before the log begins has gone back, or was read before the log was. */
+  private CompletableFuture<Void> requireCovered(TableRecovery table, Rescue.Begun rescue) {
+    List<Evidence> unmet =
+        rescue.head().stream()
+            .flatMap(
+                head ->
+                    table.evidence().stream().filter(e -> head.committed(e.bucket()) < e.offset()))
+            .toList();
+    return unmet.isEmpty() || incomplete.containsKey(table.ref())
+        ? Futures.done()
+        : context.streams().require(table.ref().name(), unmet);
+  }
+
+  /**
+   * A record that has gone back leads to a slot that was trimmed, which looks like the log's end.
+   */
+  private DeadLog.Sealed requireWhole(DeadLog.Sealed found, long durableBelow) {
+    if (found.end() < durableBelow) {
+      DamagedException damage =
+          new DamagedException(
+              NodeRecord.key(suspect.id()),
+              "has gone back: by it the log ends at slot %d, but it has reached %d"
+                  .formatted(found.end(), durableBelow));
+      context.storage().damage().report(null, damage);
+      throw damage;
+    }
+    return found;
   }
 
   private Reads reads(Progress progress) {

@@ -1,6 +1,7 @@
 package dev.firth.cluster.ownership;
 
 import dev.firth.cluster.log.DeadLog;
+import dev.firth.cluster.log.Segment;
 import dev.firth.cluster.membership.NodeRecord;
 import dev.firth.runtime.Futures;
 import dev.firth.store.Listed;
@@ -29,7 +30,7 @@ final class Remains {
         (segments, holdings) -> {
           List<String> writers =
               Stream.concat(segments.stream(), holdings.stream())
-                  .map(Remains::writer)
+                  .map(Segment::writer)
                   .distinct()
                   .toList();
           return Waves.each(writers, Waves.RECORDS, id -> eraseIfRetired(storage, id));
@@ -43,9 +44,5 @@ final class Remains {
                 found.value().state() == NodeRecord.State.RETIRED
                     ? erase(storage, found.value())
                     : Futures.done());
-  }
-
-  private static String writer(Listed object) {
-    return object.key().split("/", 3)[1];
   }
 }

@@ -9,6 +9,7 @@ import dev.firth.cluster.log.Part;
 import dev.firth.ids.IdSnapshot;
 import dev.firth.ids.Sighting;
 import dev.firth.ids.WriteIds;
+import dev.firth.tables.head.Evidence;
 import dev.firth.wire.TableRef;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -82,6 +83,22 @@ record TableRecovery(
             requireNonNull(entries.get(bucket)).stream().mapToLong(Entry::epoch))
         .max()
         .orElseThrow();
+  }
+
+  /** What the head must cover, as the owner lets go of a row only once that is committed. */
+  List<Evidence> evidence() {
+    List<Evidence> all = new ArrayList<>();
+    entries.forEach(
+        (bucket, logged) -> {
+          if (logged.isEmpty()) {
+            held.stream()
+                .filter(b -> b.bucket() == bucket)
+                .forEach(b -> all.add(new Evidence(ref, bucket, b.ids().through())));
+          } else if (logged.getFirst().offset() != Entry.UNKNOWN_OFFSET) {
+            all.add(new Evidence(ref, bucket, logged.getFirst().offset()));
+          }
+        });
+    return all;
   }
 
   int anyBucket() {

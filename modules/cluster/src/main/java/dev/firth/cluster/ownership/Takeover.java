@@ -69,6 +69,7 @@ final class Takeover {
    */
   private @Nullable Stored<NodeRecord> swapping;
 
+  private @Nullable Progress sealedBy;
   private long notBeforeMs = Long.MIN_VALUE;
   private long startMs;
   private String cause = "it gave up or was frozen by another heir";
@@ -85,6 +86,9 @@ final class Takeover {
   void advance() {
     if (watch.state() == NodeRecord.State.RETIRED) {
       state = new Retired();
+    } else if (!(state instanceof Suspected) && !record().value().progress().equals(sealedBy)) {
+      // The frozen record had gone back, and the true one has been restored.
+      state = new Suspected(readAfresh());
     }
     if (context.life().over() || context.loop().nowMs() < notBeforeMs) {
       return;
@@ -142,6 +146,7 @@ final class Takeover {
 
   private void seal(ReadAhead log) {
     state = new Frozen(log);
+    sealedBy = record().value().progress();
     Futures.on(
         log.seal(record().value().progress()),
         contents -> {

@@ -8,6 +8,7 @@ import dev.firth.cluster.ingest.OwnedBucket;
 import dev.firth.cluster.ownership.BucketRecord;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Loop;
+import dev.firth.store.DamagedException;
 import dev.firth.wire.Answer;
 import dev.firth.wire.Ask;
 import dev.firth.wire.ErrorCode;
@@ -378,6 +379,10 @@ final class Route {
   }
 
   private Answer.Refusal unavailable() {
+    Optional<DamagedException> damage = context.storage().damage().holdingUp(table.name());
+    if (damage.isPresent()) {
+      return new Answer.Refusal(damage.get().code(), damage.get().getMessage());
+    }
     return new Answer.Refusal(
         ErrorCode.UNAVAILABLE,
         "Bucket %d of %s has no owner that answers: %s".formatted(bucket, table, problem));

@@ -49,6 +49,11 @@ public final class Checks {
     return ledger;
   }
 
+  /** A story has replaced a node's or a bucket's record, whose next move starts from this one. */
+  public void replaced(String key) {
+    records.replaced(key);
+  }
+
   /** A cut in time may now be off by as much. */
   public void wallClocksAreWrong(long byMs) {
     tables.allowClockError(byMs);

@@ -1,5 +1,8 @@
 package dev.firth.sim.check;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.firth.cluster.membership.NodeRecord;
 import dev.firth.cluster.ownership.BucketRecord;
@@ -33,6 +36,8 @@ final class RecordChecker {
 
   /** Those that its present owner has published since. */
   private final Map<History, IdSnapshot> checkpointed = new LinkedHashMap<>();
+
+  private final Map<History, Long> plantedEpochs = new LinkedHashMap<>();
 
   RecordChecker(World world, SimStore store, Ledger ledger, LogChecker logs) {
     this.world = world;
@@ -74,6 +79,17 @@ final class RecordChecker {
     }
   }
 
+  void replaced(String key) {
+    String[] path = key.split("/", -1);
+    byte[] bytes = requireNonNull(store.peek(key));
+    if (path[0].equals("nodes")) {
+      nodes.put(path[1], Json.read(bytes, NodeRecord.class));
+    } else {
+      History history = ledger.history(UUID.fromString(path[1]), Integer.parseInt(path[2]));
+      plantedEpochs.put(history, Json.read(bytes, BucketRecord.class).epoch());
+    }
+  }
+
   void rosterChanged(byte[] bytes) {
     joined.addAll(Json.read(bytes, JsonNode.class).path("members").findValuesAsText("id"));
   }
@@ -94,7 +110,8 @@ final class RecordChecker {
         && !(nodes.containsKey(next.owner().id()) && joined.contains(next.owner().id()))) {
       world.fail(
           "every owner has heirs", history + " went to " + next.owner() + ", which has not joined");
-    } else if (next.epoch() != history.epoch + 1) {
+    } else if (next.epoch()
+        != requireNonNullElse(plantedEpochs.remove(history), history.epoch) + 1) {
       world.fail("P6 one owner", history + " went from epoch " + history.epoch + " to " + next);
     } else if (next.closed() && !ledger.dropped(table)) {
       world.fail("P2 not lost", history + " was closed, though its table lives");

@@ -153,9 +153,15 @@ public final class Faults {
 
   /** Flips a bit of an object, which is later restored from a backup. */
   public void corrupt(String key, long ms) {
+    corrupt(key, Integer.MAX_VALUE, ms);
+  }
+
+  /** As {@link #corrupt(String, long)}, within the object's first so many bytes. */
+  public void corrupt(String key, int within, long ms) {
     if (store.peek(key) instanceof byte[] good) {
       byte[] bad = good.clone();
-      bad[world.random().nextInt(bad.length)] ^= (byte) (1 << world.random().nextInt(8));
+      bad[world.random().nextInt(Math.min(within, bad.length))] ^=
+          (byte) (1 << world.random().nextInt(8));
       world.trace(() -> "corrupting " + key);
       store.tamper(key, bad);
       repairAfter(ms, () -> store.tamper(key, good));

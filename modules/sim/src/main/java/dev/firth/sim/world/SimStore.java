@@ -83,6 +83,12 @@ public final class SimStore {
     items.computeIfPresent(key, (_, item) -> new Item(blobOf(bytes), item.modifiedMs()));
   }
 
+  /** Adds an object behind everyone's back. */
+  public void plant(String key, byte[] bytes) {
+    items.put(key, new Item(blobOf(bytes), world.wallMs()));
+    keys.add(key);
+  }
+
   /** Has reads find nothing under these keys, until the returned action is run. */
   public Runnable hide(Predicate<String> which) {
     hidden.add(which);

@@ -7,6 +7,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import dev.firth.runtime.Futures;
 import dev.firth.tables.ImportTables;
 import dev.firth.tables.Owners;
+import dev.firth.tables.head.Evidence;
 import dev.firth.tables.head.Head;
 import dev.firth.tables.head.Keys;
 import dev.firth.tables.head.Metadata;
@@ -154,7 +155,7 @@ public final class Lifecycle {
                   .isPresent()) {
                 return drop(name, head, table.uuid(), purge);
               }
-              return Drops.onceHeld(table, head)
+              return Evidence.of(table).fits(head)
                   ? finishDrop(name, head).thenAccept(_ -> {})
                   : failedFuture(Refusals.noSuchTable(name));
             });

@@ -3,14 +3,14 @@ package dev.firth.tables.commit;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.runtime.Futures;
-import dev.firth.store.Damage;
-import dev.firth.store.DamagedException;
 import dev.firth.tables.CompactionPauses;
 import dev.firth.tables.Definition;
 import dev.firth.tables.Flush;
 import dev.firth.tables.Owners;
 import dev.firth.tables.StreamTable;
 import dev.firth.tables.StreamTables;
+import dev.firth.tables.head.Evidence;
+import dev.firth.tables.head.Floor;
 import dev.firth.tables.head.Head;
 import dev.firth.tables.head.HeadUpgrade;
 import dev.firth.tables.head.Heads;
@@ -36,7 +36,6 @@ public final class Streams implements StreamTables {
   private final Owners owners;
   private final Commits commits;
   private final CompactionPauses pauses;
-  private final Damage damage;
   private final HeadUpgrade upgrade;
   private final Set<UUID> met = new HashSet<>();
 
@@ -48,7 +47,6 @@ public final class Streams implements StreamTables {
     this.heads = context.heads();
     this.owners = context.owners();
     this.commits = commits;
-    this.damage = context.storage().damage();
     this.upgrade = new HeadUpgrade(context.loop(), context.storage(), heads);
   }
 
@@ -75,9 +73,14 @@ public final class Streams implements StreamTables {
     return read(table.name())
         .thenCompose(
             stored ->
-                Drops.onceHeld(table, stored.head())
+                Evidence.of(table).fits(stored.head())
                     ? view(table, stored.head())
                     : completedFuture(Optional.empty()));
+  }
+
+  @Override
+  public CompletableFuture<Void> require(TableName name, List<Evidence> evidence) {
+    return heads.read(name, Floor.of(evidence)).thenAccept(_ -> {});
   }
 
   @Override
@@ -194,11 +197,10 @@ public final class Streams implements StreamTables {
   /** Fails, and stops the table, if a head that should know the table does not. */
   private void check(TableRef table, Head head) {
     heads.check(table.name(), head);
-    try {
-      Drops.requireOnceHeld(table, head);
-    } catch (DamagedException e) {
-      damage.found(table.name(), e, () -> load(table));
-      throw e;
+    Evidence existed = Evidence.of(table);
+    if (!existed.fits(head)) {
+      var _ = require(table.name(), List.of(existed));
+      throw existed.against(head);
     }
   }
 

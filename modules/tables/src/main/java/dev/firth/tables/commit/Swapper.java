@@ -168,6 +168,7 @@ final class Swapper {
         StoredHead stored, Drafted drafted, Draft.Next next) {
       Storage storage = context.storage();
       return Futures.each(next.uploads().entrySet(), o -> storage.put(o.getKey(), o.getValue()))
+          .thenCombine(context.heads().vouch(name, stored.head(), context.owners()), (_, _) -> null)
           .thenCompose(_ -> onceInTouch(loop.nowMs() + Timing.CALL_MS))
           .thenCompose(_ -> storage.swapSparingly(Keys.head(name), stored.etag(), next.bytes()))
           .thenCompose(
@@ -177,6 +178,12 @@ final class Swapper {
                   return completedFuture(drafted.outcomes(next.head()));
                 }
                 return lost(swap.current());
+              })
+          .whenComplete(
+              (_, error) -> {
+                if (error != null) {
+                  context.heads().swapFailed(name, error);
+                }
               });
     }
 

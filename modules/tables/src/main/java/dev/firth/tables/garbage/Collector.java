@@ -7,7 +7,6 @@ import dev.firth.tables.commit.Commits;
 import dev.firth.tables.commit.Context;
 import dev.firth.tables.head.Head;
 import dev.firth.tables.head.Metadata;
-import dev.firth.tables.head.NameList;
 import dev.firth.tables.head.Waves;
 import dev.firth.tables.history.Thinner;
 import dev.firth.tables.rules.Expiry;
@@ -28,7 +27,6 @@ public final class Collector {
   private final Context context;
   private final Commits commits;
   private final Thinner thinner;
-  private final NameList nameList;
   private final Purger purger;
   private final long graceMs;
   private final long periodMs;
@@ -39,12 +37,10 @@ public final class Collector {
   /** The counter of the head at a table's last pass, and what the pass left. */
   private record Swept(long counter, Sweep.Left left) {}
 
-  public Collector(
-      Context context, Commits commits, Thinner thinner, NameList nameList, long graceMs) {
+  public Collector(Context context, Commits commits, Thinner thinner, long graceMs) {
     this.thinner = thinner;
     this.context = context;
     this.commits = commits;
-    this.nameList = nameList;
     this.purger = new Purger(context, commits, graceMs);
     this.graceMs = graceMs;
     this.periodMs = Math.max(MIN_PERIOD_MS, graceMs / PASSES_PER_GRACE);
@@ -69,8 +65,9 @@ public final class Collector {
 
   private void pass() {
     Futures.logFailure(
-        nameList
-            .read()
+        context
+            .heads()
+            .names(context.owners())
             .thenCompose(
                 names -> {
                   List<TableName> tended =

@@ -5,8 +5,12 @@ import dev.firth.store.DamagedException;
 import dev.firth.store.Stored;
 import dev.firth.wire.TableName;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -19,9 +23,36 @@ final class HeadChecks {
   private final Map<TableName, Long> counters = new HashMap<>();
   private final Map<TableName, UUID> tables = new HashMap<>();
 
+  /** Evidence that no head has been seen to fit yet. Once one has, its counter stands for it. */
+  private final Map<TableName, Set<Evidence>> unmet = new HashMap<>();
+
+  /** The names whose heads are known to cover their bucket records. */
+  private final Set<TableName> vouched = new HashSet<>();
+
   /** The least counter that a read which begins now may find. It is 0 for a name never met. */
   long floor(TableName name) {
     return counters.getOrDefault(name, 0L);
+  }
+
+  Floor before(TableName name) {
+    return new Floor(floor(name), List.copyOf(unmet.getOrDefault(name, Set.of())));
+  }
+
+  void raise(TableName name, Floor floor) {
+    if (floor.counter() > floor(name)) {
+      counters.put(name, floor.counter());
+    }
+    if (!floor.evidence().isEmpty()) {
+      unmet.computeIfAbsent(name, _ -> new LinkedHashSet<>()).addAll(floor.evidence());
+    }
+  }
+
+  boolean vouched(TableName name) {
+    return vouched.contains(name);
+  }
+
+  void vouch(TableName name) {
+    vouched.add(name);
   }
 
   void exists(TableName name) {
@@ -31,6 +62,10 @@ final class HeadChecks {
   /** Takes note of a head that was on the store. */
   void saw(TableName name, Head head) {
     if (head.counter() >= Math.max(1, floor(name))) {
+      // Whoever has swapped the head since has compared it with the records.
+      if (head.counter() > floor(name) && tables.containsKey(name)) {
+        vouch(name);
+      }
       counters.put(name, head.counter());
       if (head.table() instanceof Head.Table table) {
         tables.put(name, table.uuid());
@@ -57,11 +92,19 @@ final class HeadChecks {
         : new StoredHead(Stored.require(Keys.head(name), found, Head.class).value(), found.get());
   }
 
-  static void requireAtLeast(TableName name, Head head, long floor) {
-    if (head.counter() < floor) {
+  /** Fails unless a head that has been read is all that was known before the read began. */
+  void require(TableName name, Head head, Floor floor) {
+    if (head.counter() < floor.counter()) {
       throw head.counter() == 0
           ? DamagedException.missing(Keys.head(name))
-          : DamagedException.wentBack(Keys.head(name), floor, head.counter());
+          : DamagedException.wentBack(Keys.head(name), floor.counter(), head.counter());
     }
+    for (Evidence evidence : floor.evidence()) {
+      if (!evidence.fits(head)) {
+        throw evidence.against(head);
+      }
+    }
+    unmet.computeIfPresent(
+        name, (_, left) -> left.removeAll(floor.evidence()) && left.isEmpty() ? null : left);
   }
 }

@@ -8,6 +8,7 @@ import dev.firth.store.Blob;
 import dev.firth.store.DamagedException;
 import dev.firth.store.Storage;
 import dev.firth.tables.Definition;
+import dev.firth.tables.Owners;
 import dev.firth.tables.manifest.Manifest;
 import dev.firth.tables.manifest.ManifestList;
 import dev.firth.wire.ErrorCode;
@@ -47,6 +48,7 @@ public final class Heads {
 
   private final ReachedFiles files;
   private final HeadChecks checks = new HeadChecks();
+  private final NameList nameList;
 
   private static final class Known {
     StoredHead stored = StoredHead.ABSENT;
@@ -70,13 +72,14 @@ public final class Heads {
     this.loop = loop;
     this.storage = storage;
     files = new ReachedFiles(storage, this);
+    nameList = new NameList(loop, storage, checks::exists);
     known = new Recent<>(loop, memoryBytes / 4 * 3, IDLE_MS, Known::new);
     checkpoints = new Recent<>(loop, memoryBytes / 4, CHECKPOINT_IDLE_MS, Latest::new);
   }
 
   /**
    * A head that was on the store at some moment after this call. If it is older than one seen
-   * before, or missing, this fails and the table stops.
+   * before, or than evidence allows, or missing, this fails and the table stops.
    */
   public CompletableFuture<StoredHead> read(TableName name) {
     if (!Keys.isTable(name)) {
@@ -120,9 +123,50 @@ public final class Heads {
     checks.saw(name, head);
   }
 
+  /** Reads a head, and holds that read and all later ones to what is known from elsewhere. */
+  public CompletableFuture<StoredHead> read(TableName name, Floor floor) {
+    checks.raise(name, floor);
+    return read(name);
+  }
+
+  public Floor floor(TableName name) {
+    return checks.before(name);
+  }
+
+  /**
+   * Fails if a head that is to be swapped is behind one of its bucket records. A process that has
+   * never seen the head move has no other way to tell that it has gone back.
+   */
+  public CompletableFuture<Void> vouch(TableName name, Head head, Owners owners) {
+    Head.Table table = head.visible().orElse(null);
+    if (table == null || checks.vouched(name)) {
+      return Futures.done();
+    }
+    return owners
+        .evidence(new TableRef(table.uuid(), name), table.progress().buckets())
+        .thenApply(all -> all.stream().filter(evidence -> !evidence.fits(head)).toList())
+        .thenCompose(
+            unmet ->
+                unmet.isEmpty() ? Futures.done() : read(name, Floor.of(unmet)).thenAccept(_ -> {}))
+        .thenRun(() -> checks.vouch(name));
+  }
+
+  /** Stops the table if this error is damage that a swap of its head has met. */
+  public void swapFailed(TableName name, Throwable error) {
+    if (Futures.cause(error) instanceof DamagedException damage
+        && damage.key().equals(Keys.head(name))) {
+      storage.damage().found(name, damage, () -> fetch(name));
+    }
+  }
+
+  /** Every name that has had a head, for background work. The newest may be missing. */
+  public CompletableFuture<List<TableName>> names(Owners owners) {
+    return nameList.tend(owners);
+  }
+
   /** Fails while the head is known to be damaged. */
   public void requireSound(TableName name) {
-    storage.damage().requireSound(name, Keys.head(name));
+    storage.damage().requireSound(Keys.head(name));
   }
 
   /**
@@ -226,7 +270,7 @@ public final class Heads {
         .thenApply(_ -> all);
   }
 
-  /** The names under a prefix whose heads pass a test. */
+  /** The names under a prefix whose heads pass a test, or are damaged and so might. */
   public CompletableFuture<List<TableName>> names(String prefix, Predicate<Head> test) {
     return names(prefix)
         .thenCompose(
@@ -236,7 +280,13 @@ public final class Heads {
                     Waves.RECORDS,
                     name ->
                         read(name)
-                            .thenApply(s -> test.test(s.head()) ? List.of(name) : List.of())));
+                            .thenApply(stored -> test.test(stored.head()))
+                            .exceptionallyCompose(
+                                error ->
+                                    Futures.cause(error) instanceof DamagedException
+                                        ? completedFuture(true)
+                                        : CompletableFuture.failedFuture(error))
+                            .thenApply(passes -> passes ? List.of(name) : List.of())));
   }
 
   /** The bytes of a file that a retained version reaches. */
@@ -297,23 +347,22 @@ public final class Heads {
     storage.damage().requireStoreSound();
     Blob blob = cached(name).blob();
     String key = Keys.head(name);
-    long floor = checks.floor(name);
-    return (blob == null ? storage.find(key) : storage.refresh(key, blob))
-        .thenApply(
+    Floor floor = checks.before(name);
+    return (blob == null ? storage.find(key, nameList::refresh) : storage.refresh(key, blob))
+        .thenCompose(
             found -> {
               StoredHead stored = HeadChecks.parse(name, found, cached(name));
-              HeadChecks.requireAtLeast(name, stored.head(), floor);
-              if (found.isEmpty() && cached(name).blob() == null) {
-                known.forget(name);
-                return stored;
+              checks.require(name, stored.head(), floor);
+              if (found.isPresent()) {
+                return completedFuture(keep(name, stored));
               }
-              return keep(name, stored);
+              // The name has turned out to have a head, which may have been made since the read.
+              if (checks.floor(name) > 0) {
+                return fetch(name);
+              }
+              known.forget(name);
+              return completedFuture(stored);
             });
-  }
-
-  /** Takes note of names that are known to have a head. */
-  void exist(List<TableName> names) {
-    names.forEach(checks::exists);
   }
 
   private StoredHead keep(TableName name, StoredHead stored) {

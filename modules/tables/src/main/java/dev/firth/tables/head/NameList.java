@@ -3,21 +3,31 @@ package dev.firth.tables.head;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
 import dev.firth.runtime.Loop;
+import dev.firth.runtime.SharedReads;
 import dev.firth.store.Blob;
+import dev.firth.store.DamagedException;
+import dev.firth.store.Listed;
 import dev.firth.store.Storage;
 import dev.firth.store.Stored;
 import dev.firth.tables.Owners;
 import dev.firth.wire.TableName;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * The names that have a head, for background work. One node lists the heads and stores the result,
- * so each of the others pays one conditional read however many tables there are. It is a hint: a
- * new name is missing until that node next looks.
+ * The names that have had a head. One node lists the heads and stores the result, so each of the
+ * others pays one conditional read however many tables there are. A new name is missing until that
+ * node next looks. No name ever leaves, so the list tells a lost head from an unused name.
  */
-public final class NameList {
+final class NameList {
+  private static final Logger LOG = LoggerFactory.getLogger(NameList.class);
   private static final String KEY = "catalog/names";
   private static final int FORMAT = 1;
 
@@ -31,45 +41,91 @@ public final class NameList {
 
   private final Loop loop;
   private final Storage storage;
-  private final Heads heads;
-  private final Owners owners;
+  private final Consumer<TableName> exists;
+  private final SharedReads<String, Boolean> reads = new SharedReads<>(_ -> fetch());
   private Optional<Blob> blob = Optional.empty();
   private Body body = new Body(FORMAT, 0, "", List.of());
 
-  public NameList(Loop loop, Storage storage, Heads heads, Owners owners) {
+  NameList(Loop loop, Storage storage, Consumer<TableName> exists) {
     this.loop = loop;
     this.storage = storage;
-    this.heads = heads;
-    this.owners = owners;
+    this.exists = exists;
   }
 
-  public CompletableFuture<List<TableName>> read() {
-    return blob.map(known -> storage.refresh(KEY, known))
-        .orElseGet(() -> storage.get(KEY))
-        .thenAccept(this::learn)
+  /** Takes in the stored list, and tells whether that could be read. */
+  CompletableFuture<Boolean> refresh() {
+    return reads.read(KEY);
+  }
+
+  /** The names, which this node also brings up to date if that falls to it. */
+  CompletableFuture<List<TableName>> tend(Owners owners) {
+    return refresh()
         .thenCompose(
-            _ ->
-                owners.tends(KEY)
-                    ? heads.names(Keys.HEADS).thenCompose(this::store)
-                    : Futures.done())
+            sound -> {
+              if (!owners.tends(KEY)) {
+                return Futures.done();
+              }
+              return storage
+                  .list(Keys.HEADS)
+                  .thenApply(this::namesWith)
+                  .thenCompose(names -> sound ? update(names) : rebuild(names));
+            })
         .thenApply(_ -> body.names());
   }
 
-  private CompletableFuture<Void> store(List<TableName> names) {
-    if (names.equals(body.names())) {
-      return Futures.done();
-    }
-    Body next = new Body(FORMAT, body.counter() + 1, loop.nonce(), names);
+  private CompletableFuture<Boolean> fetch() {
+    return blob.map(known -> storage.refresh(KEY, known))
+        .orElseGet(() -> storage.get(KEY))
+        .thenAccept(this::learn)
+        .thenApply(_ -> true)
+        .exceptionallyCompose(
+            error -> {
+              storage.damage().report(null, error);
+              return Futures.cause(error) instanceof DamagedException
+                  ? CompletableFuture.completedFuture(false)
+                  : CompletableFuture.failedFuture(error);
+            });
+  }
+
+  private List<TableName> namesWith(List<Listed> heads) {
+    return Stream.concat(body.names().stream(), heads.stream().map(h -> Keys.tableOf(h.key())))
+        .distinct()
+        .sorted(Comparator.comparing(Keys::head))
+        .toList();
+  }
+
+  private CompletableFuture<Void> update(List<TableName> names) {
+    return names.equals(body.names()) && (blob.isPresent() || names.isEmpty())
+        ? Futures.done()
+        : store(names, blob.map(Blob::etag).orElse(null));
+  }
+
+  /** The list can be worked out again, so a corrupt one is replaced. */
+  private CompletableFuture<Void> rebuild(List<TableName> names) {
+    LOG.warn("{} is corrupt, and is written anew", KEY);
     return storage
-        .swap(KEY, blob.map(Blob::etag).orElse(null), Json.write(next))
-        .thenAccept(swap -> learn(swap.current()));
+        .listPage(KEY, "")
+        .thenCompose(
+            listed ->
+                store(
+                    names,
+                    listed.stream()
+                        .filter(object -> object.key().equals(KEY))
+                        .map(Listed::etag)
+                        .findAny()
+                        .orElse(null)));
+  }
+
+  private CompletableFuture<Void> store(List<TableName> names, @Nullable String etag) {
+    Body next = new Body(FORMAT, body.counter() + 1, loop.nonce(), names);
+    return storage.swap(KEY, etag, Json.write(next)).thenAccept(swap -> learn(swap.current()));
   }
 
   private void learn(Optional<Blob> found) {
     if (found.isPresent() && !found.map(Blob::etag).equals(blob.map(Blob::etag))) {
       body = Stored.require(KEY, found, Body.class).value();
-      heads.exist(body.names());
-      blob = found;
+      body.names().forEach(exists);
     }
+    blob = found;
   }
 }

@@ -1,5 +1,6 @@
 package dev.firth.tables.commit;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.runtime.Futures;
@@ -8,23 +9,28 @@ import dev.firth.runtime.Loop;
 import dev.firth.runtime.Peers;
 import dev.firth.store.Damage.Finding;
 import dev.firth.tables.Peer;
+import dev.firth.tables.head.Floor;
+import dev.firth.tables.head.Heads;
 import dev.firth.tables.head.Keys;
 import dev.firth.tables.manifest.EntryFormat;
+import dev.firth.wire.TableName;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Tells the other nodes of a damaged manifest. A table's owners meet every other kind of damage in
- * their own work, but only merges and upkeep read manifests, and those run on one node. The news is
- * only a hint: whoever uses the table reads the manifest, and goes by what it finds.
+ * Tells the other nodes of a damaged head or manifest. Only merges and upkeep read manifests, and
+ * only one node may hold the evidence against a head, while any other might swap it. Whoever is
+ * told reads the object, and goes by what it finds.
  */
-public final class DamagedManifests {
-  private static final String CHECK = "tables.check-manifest";
+public final class DamageNews {
+  private static final String CHECK = "tables.check-damage";
 
   /** A fraction of the time for which a table's rows may be invisible. */
   private static final long TELL_EVERY_MS = 2_000;
+
+  record News(Finding finding, Floor floor) {}
 
   private record Told(Finding finding, Peer peer) {}
 
@@ -34,16 +40,16 @@ public final class DamagedManifests {
   private final Set<String> heard = new HashSet<>();
   private Loop.Timer timer = () -> {};
 
-  public DamagedManifests(Context context, Peers peers) {
+  public DamageNews(Context context, Peers peers) {
     this.context = context;
     this.peers = peers;
-    peers.serve(CHECK, request -> check(Json.read(request, Finding.class)).thenApply(Json::write));
+    peers.serve(CHECK, request -> check(Json.read(request, News.class)).thenApply(Json::write));
   }
 
   public void start() {
     timer = context.loop().schedule(TELL_EVERY_MS, this::start);
     List<Finding> found =
-        context.storage().damage().findings().stream().filter(DamagedManifests::matters).toList();
+        context.storage().damage().findings().stream().filter(DamageNews::matters).toList();
     told.removeIf(past -> !found.contains(past.finding()));
     heard.retainAll(found.stream().map(Finding::key).toList());
     for (Finding finding : found) {
@@ -58,17 +64,24 @@ public final class DamagedManifests {
   }
 
   private static boolean matters(Finding finding) {
-    return finding.table() != null
-        && finding.key().endsWith(".avro")
-        && !finding.key().endsWith(Keys.MANIFEST_LIST);
+    return isHead(finding)
+        || (finding.table() != null
+            && finding.key().endsWith(".avro")
+            && !finding.key().endsWith(Keys.MANIFEST_LIST));
+  }
+
+  private static boolean isHead(Finding finding) {
+    return finding.table() != null && finding.key().equals(Keys.head(finding.table()));
   }
 
   /** A node that does not use the table yet is asked again, as it may be given a bucket. */
   private void tell(Told news) {
     if (!news.peer().equals(context.owners().self()) && told.add(news)) {
+      TableName table = requireNonNull(news.finding().table());
+      News body = new News(news.finding(), context.heads().floor(table));
       Futures.on(
           peers
-              .call(news.peer().url(), CHECK, Json.write(news.finding()), TELL_EVERY_MS)
+              .call(news.peer().url(), CHECK, Json.write(body), TELL_EVERY_MS)
               .thenApply(answer -> Json.read(answer, Boolean.class)),
           checked -> {
             if (!checked) {
@@ -79,19 +92,23 @@ public final class DamagedManifests {
     }
   }
 
-  private CompletableFuture<Boolean> check(Finding finding) {
-    if (finding.table() == null || context.heads().cached(finding.table()).blob() == null) {
+  private CompletableFuture<Boolean> check(News news) {
+    Finding finding = news.finding();
+    TableName table = requireNonNull(finding.table());
+    Heads heads = context.heads();
+    if (!isHead(finding) && heads.cached(table).blob() == null) {
       return completedFuture(false);
     }
-    return context
-        .heads()
-        .parse(
-            context.storage().uri(finding.key()),
-            bytes -> context.loop().background(() -> EntryFormat.liveUris(bytes)))
-        .handle(
-            (_, _) -> {
-              heard.add(finding.key());
-              return true;
-            });
+    CompletableFuture<?> read =
+        isHead(finding)
+            ? heads.read(table, news.floor())
+            : heads.parse(
+                context.storage().uri(finding.key()),
+                bytes -> context.loop().background(() -> EntryFormat.liveUris(bytes)));
+    return read.handle(
+        (_, _) -> {
+          heard.add(finding.key());
+          return true;
+        });
   }
 }

@@ -1,0 +1,73 @@
+package dev.firth.cluster;
+
+import dev.firth.cluster.membership.NodeRecord;
+import dev.firth.cluster.membership.Timing;
+import dev.firth.runtime.Futures;
+import dev.firth.runtime.Loop;
+import dev.firth.store.Storage;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import dev.firth.wire.Timeouts;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * This process's incarnations that have logged rows and ended. Until one is retired, rows that it
+ * acknowledged may be in no version, so the process has not been drained.
+ */
+final class PastLives {
+  private final Loop loop;
+  private final Storage storage;
+  private final Set<String> unretired = new LinkedHashSet<>();
+
+  PastLives(Loop loop, Storage storage) {
+    this.loop = loop;
+    this.storage = storage;
+  }
+
+  void ended(Member incarnation) {
+    // Those that are retired by now are forgotten, so that the set stays small.
+    var _ = review();
+    unretired.add(incarnation.id());
+  }
+
+  /** Completes when all of them are retired, or when a handoff's time is up. */
+  CompletableFuture<Void> awaitRetired() {
+    return unretired.isEmpty()
+        ? Futures.done()
+        : Futures.within(
+                loop, Timeouts.HANDOFF_MS, "A takeover", await(loop.nowMs() + Timeouts.HANDOFF_MS))
+            .exceptionally(_ -> null);
+  }
+
+  void requireNone() {
+    if (!unretired.isEmpty()) {
+      throw new FirthException(
+          ErrorCode.UNAVAILABLE,
+          "The node was out of service, and its buckets have not been taken over. The rows that it"
+              + " acknowledged stay in its log until another node does that.");
+    }
+  }
+
+  private CompletableFuture<Void> await(long untilMs) {
+    return review()
+        .thenCompose(
+            _ ->
+                unretired.isEmpty() || loop.nowMs() >= untilMs
+                    ? Futures.done()
+                    : loop.sleep(Timing.ROUND_MS).thenCompose(_ -> await(untilMs)));
+  }
+
+  private CompletableFuture<Void> review() {
+    return Futures.each(
+        List.copyOf(unretired),
+        id ->
+            NodeRecord.read(storage, id)
+                .thenApply(
+                    found ->
+                        found.value().state() == NodeRecord.State.RETIRED && unretired.remove(id))
+                .exceptionally(_ -> false));
+  }
+}

@@ -1,0 +1,167 @@
+package dev.firth.tables;
+
+import static dev.firth.tables.TestCluster.EVENTS;
+import static dev.firth.tables.TestCluster.GRACE_MS;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.firth.runtime.api.ApiResponse;
+import dev.firth.tables.head.Keys;
+import dev.firth.wire.TableName;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+final class DamagedHeadTest {
+  private static final String HEAD = Keys.head(EVENTS);
+  private static final String NAMES = "catalog/names";
+  private static final String TABLES = "v1/namespaces/fleet/tables";
+
+  private final TestCluster cluster = new TestCluster(1, 1);
+
+  @Test
+  void aNameThatHasHadAHeadIsNotFreeWhenThatIsLost() {
+    cluster.create(1);
+    names();
+    cluster.store.memory.delete(List.of(HEAD)).join();
+    // The list keeps the name, though the head is no longer listed.
+    create("other");
+    names();
+    restart();
+
+    assertNamesTheHead(cluster.node(0).load(Map.of()));
+    assertNamesTheHead(create("events"));
+    assertThat(create("unused").status()).isEqualTo(200);
+  }
+
+  @Test
+  void aTableThatWasMadeOverALostHeadDoesNotProveTheOldOneDropped() {
+    StreamTable old = cluster.create(1);
+    cluster.store.memory.delete(List.of(HEAD)).join();
+    restart();
+    cluster.create(1);
+
+    assertThatThrownBy(() -> cluster.loop.await(cluster.node(0).tables.streams().load(old.ref())))
+        .hasMessageContaining(HEAD);
+  }
+
+  @Test
+  void aCorruptHeadHidesNoTableAndKeepsItsNamespace() {
+    cluster.create(1);
+    create("other");
+    corrupt(HEAD);
+
+    assertThat(cluster.loop.await(cluster.node(0).tables.list()))
+        .extracting(TableName::name)
+        .containsExactly("events", "other");
+    assertThat(new String(cluster.node(0).call("GET", TABLES, Map.of()).body(), UTF_8))
+        .contains("events", "other");
+    cluster.node(0).call("DELETE", TABLES + "/other", Map.of());
+    assertThat(cluster.node(0).call("DELETE", "v1/namespaces/fleet", Map.of()).status())
+        .isEqualTo(409);
+  }
+
+  @Test
+  void theMarkersOfFoldersAreNoTables() {
+    cluster.create(1);
+    List.of(Keys.HEADS, Keys.heads("fleet"), Keys.NAMESPACES)
+        .forEach(folder -> cluster.store.putNow(folder, new byte[0]));
+
+    assertThat(cluster.loop.await(cluster.node(0).tables.list())).containsExactly(EVENTS);
+    assertThat(names()).containsExactly(EVENTS);
+    assertThat(cluster.node(0).call("GET", "v1/namespaces", Map.of()).status()).isEqualTo(200);
+  }
+
+  @Test
+  void aSwapThatLosesToACorruptHeadStopsTheTable() {
+    StreamTable table = cluster.create(1);
+    cluster.commit(0, table, cluster.flush(table, 0, 0, 1));
+    cluster.loop.advance(2_000);
+    corrupt(HEAD);
+
+    assertThatThrownBy(() -> cluster.commit(0, table, cluster.flush(table, 0, 1, 2)))
+        .hasMessageContaining(HEAD);
+    assertThat(cluster.node(0).storage.damage().stops(EVENTS)).isTrue();
+  }
+
+  @Test
+  void aCorruptListOfNamesIsWrittenAnew() {
+    cluster.create(1);
+    names();
+    corrupt(NAMES);
+    restart();
+
+    assertThat(names()).containsExactly(EVENTS);
+    restart();
+    cluster.loop.advance(GRACE_MS);
+    assertThat(names()).containsExactly(EVENTS);
+    assertThat(cluster.node(0).storage.damage().findings()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only a bucket record or a log shows a new process that a head is old",
+      withExceptions = AssertionError.class)
+  void aHeadThatHasLostOnlyAnEnginesCommitIsNotServed() {
+    cluster.create(1);
+    byte[] old = bytes(HEAD);
+    Map<String, Object> update = Map.of("action", "set-properties", "updates", Map.of("a", "b"));
+    cluster
+        .node(0)
+        .call(
+            "POST",
+            TABLES + "/events",
+            Map.of("requirements", List.of(), "updates", List.of(update)));
+    cluster.store.putNow(HEAD, old);
+    restart();
+
+    assertNamesTheHead(cluster.node(0).load(Map.of()));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Files of engines and of release 0.1.0 have no checksum",
+      withExceptions = AssertionError.class)
+  void aChangeToAFileWithoutAChecksumIsNoticed() {
+    cluster.create(1, "depot", "north");
+    String file =
+        cluster.store.keys("tables/").stream()
+            .filter(key -> key.endsWith(Keys.METADATA))
+            .findAny()
+            .orElseThrow();
+    String plain = new String(bytes(file), UTF_8).replaceFirst(",\"crc32c\":[^}]*", "");
+    cluster.store.putNow(file, plain.replace("north", "south").getBytes(UTF_8));
+    restart();
+
+    assertThat(new String(cluster.node(0).load(Map.of()).body(), UTF_8)).doesNotContain("south");
+  }
+
+  private static void assertNamesTheHead(ApiResponse response) {
+    assertThat(response.status()).isGreaterThanOrEqualTo(500);
+    assertThat(new String(response.body(), UTF_8)).contains(HEAD);
+  }
+
+  private ApiResponse create(String name) {
+    return cluster.node(0).call("POST", TABLES, TestCluster.creation(name, Map.of()));
+  }
+
+  private List<TableName> names() {
+    return cluster.loop.await(cluster.node(0).tables.names());
+  }
+
+  private void restart() {
+    cluster.nodes.set(0, new TestNode(cluster, 0));
+  }
+
+  private byte[] bytes(String key) {
+    return cluster.store.memory.get(key).join().orElseThrow().bytes();
+  }
+
+  private void corrupt(String key) {
+    byte[] bytes = bytes(key).clone();
+    bytes[30] ^= 1;
+    cluster.store.putNow(key, bytes);
+  }
+}
