@@ -47,3 +47,4 @@ None of these was built, so there are no numbers.
 `test_values_stay_with_their_names` changes a live table at random under ten open writers, and checks each row, refusal and repeat against a model. `ChangedTableTest`, `RevisionStoriesTest` and `DefinitionRulesTest` take the cases one by one.
 The random test's first run found a fault in this design: see [repeat-under-moved-names.md](repeat-under-moved-names.md).
 `pipelinedWritesKeepTheirOrderThroughChanges` found another, in one run of four. The Java client claimed `BEGUN` only for a write that had been turned back, so when one bucket was far ahead of another, each write of the backlog cost a round trip, and it gave up after 20 s. It now claims so from the first acknowledgement.
+Three of eight further seeds of the random test found a third. A repeat was refused once two of its names meant one column, as the current schema was taken to cover the earlier one.

@@ -68,9 +68,14 @@ public final class OtherSchema {
     if (!widens(other, field)) {
       return false;
     }
+    // The names of two columns may have become the name and the former name of one.
+    Map<Integer, Integer> sources = new HashMap<>();
     for (String name : other.childNames()) {
       int place = field.indexOf(name);
-      if (place < 0 || !covers(field.children[place], other.children[other.indexOf(name)])) {
+      int source = other.indexOf(name);
+      if (place < 0
+          || sources.computeIfAbsent(place, _ -> source) != source
+          || !covers(field.children[place], other.children[source])) {
         return false;
       }
     }

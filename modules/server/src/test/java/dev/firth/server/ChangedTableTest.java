@@ -178,6 +178,30 @@ final class ChangedTableTest {
   }
 
   @Test
+  void aRepeatIsADuplicateThoughTwoOfItsNamesNowMeanOneColumn() throws Exception {
+    cluster.changeSchema(
+        "changed",
+        name,
+        schema ->
+            schema
+                .withArrayProperty("fields")
+                .addObject()
+                .put("id", 100)
+                .put("name", "other")
+                .put("type", "long")
+                .put("required", false));
+    String json = "{\"robot\": \"a\", \"value\": 1, \"other\": 2}";
+    assertThat(cluster.write(1, table, "w:1", json).status()).isEqualTo(200);
+    dropValue();
+    cluster.changeSchema(
+        "changed", name, schema -> ((ObjectNode) schema.at("/fields/3")).put("name", "value"));
+
+    assertThat(cluster.write(1, table, "w:1", json).json().at("/parts/0/duplicate").asBoolean())
+        .isTrue();
+    assertThat(cluster.write(1, table, "w:2", json).text()).contains("given twice");
+  }
+
+  @Test
   void aFormerNameWorksAfterItsRenameWasUndone() throws Exception {
     assertThat(cluster.write(1, table, "w:1", TestCluster.row("a", 1)).status()).isEqualTo(200);
     int first = writer.layout().schemaId();
