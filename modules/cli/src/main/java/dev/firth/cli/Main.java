@@ -22,7 +22,7 @@ import picocli.CommandLine.ScopeType;
 /** The {@code firth} command. */
 @Command(
     name = "firth",
-    version = "firth 0.1.0",
+    version = "firth 0.3.0",
     description = "Streams and bulk imports into Apache Iceberg tables on an object store.",
     mixinStandardHelpOptions = true,
     sortOptions = false,
