@@ -24,6 +24,6 @@ The review now runs with the backlog's, and the test passes again. That a thrott
 
 **Cost:** a put and a delete for a table whose put is 0.4 s overdue, at most eight at a time. If the store is so slow that both trials take over 0.6 s, the table gets 503 until one lands.
 
-**Left open:** the uploads that were under way keep their slots until they fail, within 30 s. If they are hundreds of files, other flushes of over eight files wait for that.
+A flush of many files also gives its upload slots back, and is written again as a whole.
 
-**Tests:** three stories in `StuckTableStoriesTest`.
+**Tests:** `StuckTableStoriesTest.noNodeLeavesWhenTheStoreTakesItsFilesFromNone` and `UploadSlotsTest` fail without the fix. Two more stories guard against overdoing it.

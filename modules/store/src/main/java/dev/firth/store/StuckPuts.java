@@ -61,6 +61,11 @@ public final class StuckPuts {
     troubled.keySet().removeIf(key -> key.startsWith(prefix));
   }
 
+  /** Whether a put under this key would now be left out. */
+  public boolean excuses(String key) {
+    return excused(key, loop.nowMs());
+  }
+
   /** The puts that are sent from now on count again. */
   public void stopExcusing(String prefix) {
     excusedBeforeMs.put(prefix, loop.nowMs());
@@ -127,9 +132,13 @@ public final class StuckPuts {
     return () -> note(key, sentMs, put.isDone());
   }
 
+  private boolean excused(String key, long sentMs) {
+    return excusedBeforeMs.entrySet().stream()
+        .anyMatch(excuse -> sentMs < excuse.getValue() && key.startsWith(excuse.getKey()));
+  }
+
   private void note(String key, long sentMs, boolean failed) {
-    if (excusedBeforeMs.entrySet().stream()
-        .anyMatch(excuse -> sentMs < excuse.getValue() && key.startsWith(excuse.getKey()))) {
+    if (excused(key, sentMs)) {
       return;
     }
     long nowMs = loop.nowMs();

@@ -34,6 +34,8 @@ final class FlushUpload {
   /** One flush stores about so many files in the time of one put. */
   private static final int LEADING_BATCHES = 8;
 
+  private static final long WATCH_MS = 500;
+
   private final Runnable afterEachFile;
   private final CompletableFuture<Void> leadingFilesStored;
   private final Context context;
@@ -77,7 +79,7 @@ final class FlushUpload {
   }
 
   private void start(ParquetEncoder encoder, int from, CompletableFuture<Void> started) {
-    if (from < encoder.files() && context.life().over()) {
+    if (from < encoder.files() && (context.life().over() || unwritable())) {
       track(
           CompletableFuture.failedFuture(
               new FirthException(ErrorCode.UNAVAILABLE, "Flushing has stopped")));
@@ -111,11 +113,28 @@ final class FlushUpload {
             afterEachFile.run();
           }
         };
-    return context
-        .loop()
-        .bulk(() -> encoder.encode(from, to, allocator))
-        .thenCompose(files -> upload(files, releaseOne))
-        .whenComplete((_, _) -> IntStream.range(0, held[0]).forEach(_ -> releaseOne.run()));
+    Runnable releaseAll = () -> IntStream.range(0, held[0]).forEach(_ -> releaseOne.run());
+    CompletableFuture<Entries> batch =
+        context
+            .loop()
+            .bulk(() -> encoder.encode(from, to, allocator))
+            .thenCompose(files -> upload(files, releaseOne))
+            .whenComplete((_, _) -> releaseAll.run());
+    watch(batch, releaseAll);
+    return batch;
+  }
+
+  /** The puts of an unwritable table fail only after 30 s, and other tables need the slots. */
+  private void watch(CompletableFuture<?> batch, Runnable release) {
+    if (!batch.isDone() && unwritable()) {
+      release.run();
+    } else if (!batch.isDone()) {
+      context.life().after(WATCH_MS, () -> watch(batch, release));
+    }
+  }
+
+  private boolean unwritable() {
+    return context.storage().stuckPuts().excuses(table.dataPrefix());
   }
 
   private void track(CompletableFuture<Entries> batch) {
