@@ -58,6 +58,8 @@ and the upgrade rewrites them all. It can still make namespaces, and tables unde
 
 ## Not done
 
+Most of the first has [been done since](evidence-of-damage.md).
+
 - A process that has never seen the newer head serves an old one to readers, and its collector may act on it, unless the table takes streams and a bucket changes hands.
 - Nothing reads objects just to look for damage.
 - A segment that is lost from the very end of a log, after the last heartbeat, looks like the log's end.
