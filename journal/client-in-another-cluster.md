@@ -16,4 +16,4 @@ Nodes of one cluster that spell the endpoint differently refuse each other's tag
 
 The same test dropped and created a table while a Python writer opened its stream, which named the table only by name. The stream now names its UUID.
 
-Tests: `OutcomesTest.everyRequestToALearnedAddressNamesItsCluster`; `test_python_endings.py`: `test_a_learned_address_is_used_only_if_its_node_knows_the_clusters_tag`, `test_a_stream_does_not_open_on_a_new_table_of_the_name`.
+Tests: `ClusterTagTest`, which also shows the copy that passes; `OutcomesTest.everyRequestToALearnedAddressNamesItsCluster`; `test_python_endings.py`: `test_a_learned_address_is_used_only_if_its_node_knows_the_clusters_tag`, `test_a_stream_does_not_open_on_a_new_table_of_the_name`.

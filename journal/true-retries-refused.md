@@ -13,4 +13,4 @@ A first try of an older Java client with NaNs of mixed signs, or with payloads, 
 After a widening the owner tries both roundings. JSON that gets `id_reused` is compared once more, as its doubles would have been.
 Open: JSON first and then a client, which sends only the float. It is refused and adds nothing (`aDoubleThatLiesBetweenTwoFloatsAfterItsJson`).
 
-Test: `TrueRetriesTest`.
+Tests: `TrueRetriesTest`, `MapOrderTest`. My first test of the widening passed without the fix, as the node still parsed by its old schema.

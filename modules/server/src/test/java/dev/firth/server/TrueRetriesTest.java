@@ -89,6 +89,7 @@ class TrueRetriesTest {
     assertThat(post("t.widened", Double.toString(TIE))).isEqualTo("new");
     cluster.changeSchema(
         "t", "widened", schema -> ((ObjectNode) schema.at("/fields/1")).put("type", "double"));
+    assertThat(cluster.send(0, "GET", "/api/tables/t.widened", "").text()).contains("double");
 
     assertThat(post("t.widened", Double.toString(TIE))).isEqualTo("duplicate");
   }
