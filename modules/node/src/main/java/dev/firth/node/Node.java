@@ -8,10 +8,10 @@ import dev.firth.cluster.membership.Kin;
 import dev.firth.cluster.membership.NodeRecord;
 import dev.firth.imports.Imports;
 import dev.firth.runtime.Futures;
-import dev.firth.runtime.Loop;
 import dev.firth.runtime.api.ApiHandler;
 import dev.firth.store.DamagedException;
 import dev.firth.store.Storage;
+import dev.firth.store.StoreTimeLoop;
 import dev.firth.tables.Tables;
 import dev.firth.upkeep.Upkeep;
 import dev.firth.upkeep.Upkeep.Standing;
@@ -24,13 +24,14 @@ import java.util.concurrent.CompletableFuture;
  * call it only on its loop.
  */
 public final class Node {
+  private final StoreTimeLoop loop;
   private final Cluster cluster;
   private final Tables tables;
   private final Imports imports;
   private final Upkeep upkeep;
 
   public Node(Environment environment, NodeSettings settings) {
-    Loop loop = environment.loop();
+    loop = new StoreTimeLoop(environment.loop(), environment.store());
     Storage storage = new Storage(loop, environment.store());
     cluster =
         new Cluster(
@@ -72,8 +73,8 @@ public final class Node {
 
   /** Joins the cluster. Completes when the node takes writes. */
   public CompletableFuture<Void> start() {
-    return cluster
-        .start()
+    return loop.start()
+        .thenCompose(_ -> cluster.start())
         .thenRun(
             () -> {
               tables.start();
@@ -84,6 +85,7 @@ public final class Node {
 
   /** Hands every bucket over and leaves the cluster. */
   public CompletableFuture<Void> drain() {
+    loop.stop();
     imports.stop();
     upkeep.stop();
     return cluster.drain().whenComplete((_, _) -> tables.stop());

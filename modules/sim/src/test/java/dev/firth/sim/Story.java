@@ -106,6 +106,13 @@ final class Story {
     }
   }
 
+  /** Keeps streams busy for a while, each as far as it has room. */
+  void writeFor(List<Stream> streams, long ms) {
+    for (long endMs = world.nowMs() + ms; world.nowMs() < endMs; world.run(100)) {
+      streams.stream().filter(stream -> !stream.full()).forEach(this::send);
+    }
+  }
+
   Host owner(int bucket) {
     byte[] record = rig.store().peek("buckets/" + table.ref().uuid() + "/" + bucket);
     return host(Json.read(record, BucketRecord.class).owner().name());

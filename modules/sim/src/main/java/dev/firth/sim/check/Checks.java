@@ -54,7 +54,7 @@ public final class Checks {
     records.replaced(key);
   }
 
-  /** A cut in time may now be off by as much. */
+  /** A cut in time may now be off by as much, up to the error of reading the store's clock. */
   public void wallClocksAreWrong(long byMs) {
     tables.allowClockError(byMs);
   }

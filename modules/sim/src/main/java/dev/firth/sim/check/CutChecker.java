@@ -15,6 +15,9 @@ final class CutChecker {
   /** The mark of a version that says {@code firth.cut=false}. */
   private static final String UNCUT = "a version is no cut in time";
 
+  /** A node reads the store's clock to within the time that a put takes. */
+  private static final long READING_MS = 200;
+
   private static final class Table {
     /** For each bucket, the rows that have been looked at. */
     final Map<Integer, Long> seen = new HashMap<>();
@@ -32,9 +35,9 @@ final class CutChecker {
     this.ledger = ledger;
   }
 
-  /** From now on, some node's clock may have been off by this much. */
+  /** From now on, some machine's clock may have been off by this much. */
   void allowClockError(long ms) {
-    clockErrorMs = Math.max(clockErrorMs, ms);
+    clockErrorMs = Math.max(clockErrorMs, Math.min(ms, READING_MS));
   }
 
   /** Checks a new version, whose rows the buckets' histories already count as committed. */
