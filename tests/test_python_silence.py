@@ -62,6 +62,7 @@ class Handler(BaseHTTPRequestHandler):
         cluster = self.server.cluster
         table = {
             "uuid": "u",
+            "revision": 1,
             "schema": {"type": "struct", "fields": [ROBOT]},
             "nodes": [{"url": node.url} for node in cluster],
             "buckets": [{"bucket": 0, "url": cluster[0].url}],

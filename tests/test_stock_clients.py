@@ -68,7 +68,12 @@ def as_arrow_stream(rows: pa.Table) -> bytes:
 def import_part(cluster: DevCluster, path: str, part: int, rows: pa.Table) -> bool:
     _, attempt = cluster.request("POST", f"{path}/parts/{part}/attempts")
     file = f"{attempt['location']}/rows.parquet"
-    pq.write_table(rows, file.removeprefix("s3://"), filesystem=cluster.filesystem())
+    pq.write_table(
+        rows,
+        file.removeprefix("s3://"),
+        filesystem=cluster.filesystem(),
+        write_statistics=all_types.BOUNDED,
+    )
     status, answer = cluster.request(
         "PUT", f"{path}/parts/{part}", {"attempt": attempt["attempt"], "files": [file]}
     )

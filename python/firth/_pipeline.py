@@ -157,6 +157,11 @@ class Pipeline:
             refused = (self._sent or self._waiting).popleft()
             self._rewind()
             refused.fail(error)
+        elif error.code == "forbidden":
+            # A node says so before it takes anything from a stream, which leaves no doubt.
+            self._waiting.extendleft(reversed(self._sent))
+            self._sent.clear()
+            self._fail_all(error)
         else:
             if not self._has_answered:
                 self._shun()
