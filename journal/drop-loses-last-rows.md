@@ -24,6 +24,6 @@ At first writes by name got 404 from the first swap. The stories showed that as 
 My first metadata file lacked the tail, which the story caught by counting its rows.
 
 **Cost:** such a drop takes as long as a doubling, and after 15 s is answered with 503 and goes on. It leaves twice as many closed bucket records. Heads have format 3.
-If its node dies and the table is idle, the table keeps its namespace from being dropped until its name is next created, dropped or written to.
+If its node dies and the table is idle, the collector's next pass finishes it. Until then its namespace cannot be dropped.
 
-**Tests:** the first three of `DropStoriesTest`. The simulation's reader now accepts a 404 from the first swap on. Every check of rows still holds until the tombstone.
+**Tests:** `DropStoriesTest`. The simulation's reader now accepts a 404 from the first swap on. Every check of rows still holds until the tombstone.

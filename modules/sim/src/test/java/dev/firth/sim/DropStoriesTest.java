@@ -140,6 +140,26 @@ final class DropStoriesTest {
   }
 
   @Stories
+  void theDropOfAnIdleTableIsFinishedThoughItsNodeDiesAndNobodyAsksAgain(long seed) {
+    Story story = new Story(seed, 1);
+    Host host = story.rig.running().getFirst();
+    ApiRequest request =
+        new ApiRequest(
+            "DELETE",
+            List.of(("v1/" + PATH).split("/")),
+            Map.of(),
+            Map.of(),
+            new byte[0],
+            Access.OPEN);
+    var _ = Futures.enter(host.loop(), () -> host.node().catalog().handle(request));
+    story.until(() -> story.head().table().progress().dropping());
+    story.faults.crash(host, FOREVER);
+
+    story.until(() -> story.head().table() == null);
+    story.end();
+  }
+
+  @Stories
   void aDropThatHasWaitedInAPausedNodeSparesTheNextTable(long seed) {
     Story story = new Story(seed, 1);
     Host paused = story.rig.running().getFirst();

@@ -11,6 +11,7 @@ import dev.firth.tables.head.Waves;
 import dev.firth.tables.history.Thinner;
 import dev.firth.tables.rules.Expiry;
 import dev.firth.wire.TableName;
+import dev.firth.wire.TableRef;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -96,6 +97,11 @@ public final class Collector {
   private CompletableFuture<Void> tend(TableName name, Head head) {
     Head.Table table = head.visible().orElse(null);
     if (table == null) {
+      return Futures.done();
+    }
+    if (table.progress().dropping()) {
+      // The node that began the drop may have died, and an idle table's owners never hear of it.
+      var _ = context.owners().finishDoubling(new TableRef(table.uuid(), name));
       return Futures.done();
     }
     return Futures.both(
