@@ -1,7 +1,6 @@
 package dev.firth.cli;
 
 import dev.firth.importer.Job;
-import dev.firth.rows.StreamLayout;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -79,13 +78,7 @@ final class JobArguments {
     if (inputs.isEmpty()) {
       throw new IllegalArgumentException("Give a table and at least one input. See --help");
     }
-    Map<String, String> all = new TreeMap<>(properties);
-    if (key != null) {
-      all.put(StreamLayout.KEY_PROPERTY, key);
-    }
-    if (buckets != null) {
-      all.put(StreamLayout.BUCKETS_PROPERTY, buckets.toString());
-    }
+    Map<String, String> all = StreamProperties.ofNewTable(properties, key, buckets);
     String columns =
         schema != null && schema.startsWith("@")
             ? Files.readString(Path.of(schema.substring(1)))

@@ -9,6 +9,7 @@ import java.nio.file.NoSuchFileException;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.bridge.SLF4JBridgeHandler;
 import picocli.CommandLine;
@@ -51,7 +52,11 @@ public final class Main {
   public static void main(String[] args) {
     FirthProcess.dieWithParent();
     joinLogs();
-    System.exit(commandLine(args).execute(args));
+    StandardOutput output = StandardOutput.install();
+    int status = commandLine(args).execute(args);
+    Optional<String> loss = output.loss();
+    loss.ifPresent(reason -> System.err.println("firth: cannot write the output: " + reason));
+    System.exit(status == 0 && loss.isPresent() ? CommandLine.ExitCode.SOFTWARE : status);
   }
 
   /** One line for each event. gRPC would print a stack trace for every abrupt disconnection. */
@@ -70,6 +75,7 @@ public final class Main {
     return firth
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
+        .setInterpolateVariables(false)
         .setDefaultValueProvider(argument -> fromEnvironment(argument, args))
         .setParameterExceptionHandler(Main::explainUsage)
         .setExecutionExceptionHandler(Main::explainFailure);
@@ -109,6 +115,8 @@ public final class Main {
               .println("firth: " + (cause.getMessage() == null ? cause : cause.getMessage()));
       default -> cause.printStackTrace(command.getErr());
     }
-    return CommandLine.ExitCode.SOFTWARE;
+    return cause instanceof IllegalArgumentException
+        ? CommandLine.ExitCode.USAGE
+        : CommandLine.ExitCode.SOFTWARE;
   }
 }

@@ -6,7 +6,10 @@ import dev.firth.cli.table.Conditions;
 import dev.firth.cli.table.JsonValues;
 import dev.firth.cli.table.TableRows;
 import dev.firth.client.FirthClient;
+import dev.firth.rows.StreamLayout;
 import dev.firth.runtime.Json;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.net.URI;
@@ -16,7 +19,6 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.iceberg.Snapshot;
-import org.apache.iceberg.SnapshotSummary;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableScan;
 import org.apache.iceberg.io.FileIO;
@@ -80,6 +82,9 @@ final class ScanCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    if (limit != null && limit < 0) {
+      throw new IllegalArgumentException("--limit cannot be negative");
+    }
     Map<String, String> store =
         endpoint == null ? Map.of() : Map.of("s3.endpoint", endpoint.toString());
     try (FirthClient client = FirthClient.connect(node.settings())) {
@@ -103,7 +108,8 @@ final class ScanCommand implements Callable<Integer> {
         return table.newScan().useSnapshot(snapshot.snapshotId());
       }
     }
-    throw new IllegalArgumentException("Version " + version + " has expired, or never was");
+    throw new FirthException(
+        ErrorCode.NOT_FOUND, "Version " + version + " has expired, or never was");
   }
 
   private void print(TableScan whole) {
@@ -113,28 +119,24 @@ final class ScanCommand implements Callable<Integer> {
         throw new IllegalArgumentException("There is no column '" + column + "' among " + all);
       }
     }
-    List<String> columns = selected.isEmpty() ? all : selected;
-    TableScan scan = whole.filter(Conditions.parse(whole.schema(), conditions));
+    List<String> columns = selected.isEmpty() ? usualColumns(whole) : selected;
+    Conditions where = new Conditions(whole.schema(), conditions);
     if (count) {
-      long rows = count(scan.select(all.getFirst()));
+      long rows = new TableRows(whole.select(all.getFirst()), where).count();
       output.print(Map.of("rows", rows), () -> String.valueOf(rows));
     } else if (output.json) {
-      printLines(new TableRows(scan.select(columns)), columns);
+      printLines(new TableRows(whole.select(columns), where), columns);
     } else {
-      printColumns(new TableRows(scan.select(columns)), columns);
+      printColumns(new TableRows(whole.select(columns), where), columns);
     }
   }
 
-  private long count(TableScan scan) {
-    Map<String, String> summary = scan.snapshot() == null ? Map.of() : scan.snapshot().summary();
-    String total = summary.get(SnapshotSummary.TOTAL_RECORDS_PROP);
-    boolean noDeletes = "0".equals(summary.get(SnapshotSummary.TOTAL_DELETE_FILES_PROP));
-    if (conditions.isEmpty() && total != null && noDeletes) {
-      return Long.parseLong(total);
-    }
-    AtomicLong rows = new AtomicLong();
-    new TableRows(scan).read(_ -> rows.incrementAndGet() > 0);
-    return rows.get();
+  /** JSON is in the form that writes take, and they refuse a row's position. */
+  private List<String> usualColumns(TableScan scan) {
+    return scan.schema().columns().stream()
+        .filter(column -> !output.json || !StreamLayout.isPosition(column))
+        .map(Types.NestedField::name)
+        .toList();
   }
 
   private void printLines(TableRows rows, List<String> columns) {
@@ -153,7 +155,7 @@ final class ScanCommand implements Callable<Integer> {
   }
 
   private void printColumns(TableRows rows, List<String> columns) {
-    long most = limit == null ? SCREEN_ROWS : Math.max(0, limit);
+    long most = limit == null ? SCREEN_ROWS : limit;
     List<List<?>> found = new ArrayList<>();
     rows.read(
         row -> {

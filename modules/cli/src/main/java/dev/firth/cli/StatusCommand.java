@@ -35,6 +35,9 @@ final class StatusCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    if (from < 0) {
+      throw new IllegalArgumentException("--from cannot be negative");
+    }
     try (FirthClient client = FirthClient.connect(node.settings())) {
       var answer = client.api().get("/api/cluster?from=" + from + "&filter=" + Api.segment(filter));
       ClusterStatus status = Json.MAPPER.treeToValue(answer, ClusterStatus.class);

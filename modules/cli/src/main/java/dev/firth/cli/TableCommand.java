@@ -5,7 +5,6 @@ import dev.firth.cli.table.TableSummary;
 import dev.firth.client.Catalog;
 import dev.firth.client.FirthClient;
 import dev.firth.importer.schema.Partitioning;
-import dev.firth.rows.StreamLayout;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import java.io.IOException;
@@ -124,14 +123,13 @@ final class TableCommand {
 
     @Override
     void run(FirthClient client) {
+      Map<String, String> all = StreamProperties.ofNewTable(properties, key, buckets);
       if (key != null) {
-        properties.putAll(Catalog.streamProperties(key, buckets == null ? 4 : buckets));
-      } else if (buckets != null) {
-        throw new IllegalArgumentException("--buckets needs --key");
+        Catalog.streamProperties(key, 4).forEach(all::putIfAbsent);
       }
       String spec = PartitionSpecParser.toJson(Partitioning.parse(schemaOf(columns), partitioning));
       try {
-        client.catalog().createTable(name, columns, spec, properties);
+        client.catalog().createTable(name, columns, spec, all);
       } catch (FirthException e) {
         if (!ifNotExists || e.code() != ErrorCode.CONFLICT) {
           throw e;
@@ -202,6 +200,7 @@ final class TableCommand {
 
     @Override
     void run(FirthClient client) {
+      Map<String, String> all = StreamProperties.join(set, null, buckets);
       var changes = CatalogTable.load(client.api(), name, Map.of()).newTransaction();
       UpdateSchema schema = changes.updateSchema();
       fields(added).forEach(field -> add(schema, field));
@@ -211,11 +210,9 @@ final class TableCommand {
       dropped.forEach(schema::deleteColumn);
       schema.commit();
       UpdateProperties properties = changes.updateProperties();
-      set.forEach(properties::set);
+      all.forEach(properties::set);
       unset.forEach(properties::remove);
-      if (buckets != null) {
-        properties.set(StreamLayout.BUCKETS_PROPERTY, buckets.toString());
-      }
+
       properties.commit();
       changes.commitTransaction();
       show(client);

@@ -2,10 +2,16 @@ package dev.firth.cli.table;
 
 import java.math.BigDecimal;
 import java.time.DateTimeException;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.UUID;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.StructLike;
+import org.apache.iceberg.expressions.Evaluator;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.expressions.Literal;
@@ -17,13 +23,49 @@ public final class Conditions {
   private static final Pattern COMPARISON =
       Pattern.compile("\\s*(.+?)\\s*(!=|<=|>=|=|<|>)\\s*('?)(.*?)\\3\\s*", Pattern.DOTALL);
 
-  private Conditions() {}
+  private static final Pattern OPERATOR_START = Pattern.compile("[=<>!]");
 
-  /** True of a row of which every condition is. */
-  public static Expression parse(Schema schema, List<String> conditions) {
-    return conditions.stream()
-        .map(condition -> parse(schema, condition))
-        .reduce(Expressions.alwaysTrue(), Expressions::and);
+  /** Iceberg's Java library puts UUIDs in the order of signed numbers, and not of their bytes. */
+  private static final Comparator<Object> UUID_ORDER = Comparator.comparing(Object::toString);
+
+  /** As in Spark and Polars, -0.0 equals 0, and NaN equals itself and is above all else. */
+  private static final Comparator<Object> FLOAT_ORDER =
+      Comparator.comparingDouble(value -> ((Number) value).doubleValue() + 0.0);
+
+  /** One that Iceberg would get wrong, for a row or for a file's bounds, which leave NaN out. */
+  private record Comparison(int fieldId, Expression.Operation operation, Object value) {
+    boolean holds(Object found) {
+      int order = (value instanceof UUID ? UUID_ORDER : FLOAT_ORDER).compare(found, value);
+      return switch (operation) {
+        case EQ -> order == 0;
+        case NOT_EQ -> order != 0;
+        case LT -> order < 0;
+        case LT_EQ -> order <= 0;
+        case GT -> order > 0;
+        default -> order >= 0;
+      };
+    }
+  }
+
+  private final List<Comparison> comparisons = new ArrayList<>();
+  private Expression filter = Expressions.alwaysTrue();
+
+  public Conditions(Schema schema, List<String> conditions) {
+    conditions.forEach(condition -> add(schema, condition));
+  }
+
+  /** True of at least the rows that match. It names all the columns that are compared. */
+  Expression filter() {
+    return filter;
+  }
+
+  /** True of a row of this schema of which every condition is. */
+  Predicate<StructLike> matcher(Schema schema) {
+    Evaluator rough = new Evaluator(schema.asStruct(), filter);
+    return row ->
+        rough.eval(row)
+            && comparisons.stream()
+                .allMatch(one -> one.holds(schema.accessorForField(one.fieldId()).get(row)));
   }
 
   /** The column, or a failure that lists those that there are. */
@@ -37,10 +79,15 @@ public final class Conditions {
     return field;
   }
 
-  private static Expression parse(Schema schema, String condition) {
+  private void add(Schema schema, String condition) {
     Matcher parts = COMPARISON.matcher(condition);
     if (!parts.matches()) {
       throw new IllegalArgumentException("A condition is like speed>=1.5, not '" + condition + "'");
+    }
+    if (parts.group(3).isEmpty() && OPERATOR_START.matcher(parts.group(4)).lookingAt()) {
+      throw new IllegalArgumentException(
+          "The operator in %s is not one of = != < <= > >=. Put a value that starts like one in single quotes"
+              .formatted(condition));
     }
     String name = parts.group(1);
     Expression.Operation operation =
@@ -52,12 +99,18 @@ public final class Conditions {
           case ">" -> Expression.Operation.GT;
           default -> Expression.Operation.GT_EQ;
         };
-    Type type = column(schema, name).type();
+    Types.NestedField column = column(schema, name);
+    Type type = column.type();
+    // As in SQL, no comparison is true of a null.
+    filter = Expressions.and(filter, Expressions.notNull(name));
     try {
-      // As in SQL, no comparison is true of a null.
-      return Expressions.and(
-          Expressions.notNull(name),
-          Expressions.predicate(operation, name, literal(type, parts.group(4))));
+      Literal<?> literal = literal(type, parts.group(4));
+      switch (type.typeId()) {
+        case FLOAT, DOUBLE, UUID ->
+            comparisons.add(new Comparison(column.fieldId(), operation, literal.value()));
+        default ->
+            filter = Expressions.and(filter, Expressions.predicate(operation, name, literal));
+      }
     } catch (IllegalArgumentException | ArithmeticException | DateTimeException e) {
       throw new IllegalArgumentException(
           "Cannot compare '%s', of type %s, with '%s'".formatted(name, type, parts.group(4)), e);
@@ -73,10 +126,18 @@ public final class Conditions {
         yield Literal.of(text.equals("true"));
       }
       case INTEGER, LONG -> Literal.of(Long.parseLong(text));
-      case FLOAT, DOUBLE -> Literal.of(Double.parseDouble(text));
+      case FLOAT, DOUBLE -> {
+        double value =
+            type.typeId() == Type.TypeID.FLOAT ? Float.parseFloat(text) : Double.parseDouble(text);
+        if (Double.isInfinite(value) && !text.endsWith("Infinity")) {
+          throw new IllegalArgumentException(text);
+        }
+        yield Literal.of(value);
+      }
+      case UUID -> Literal.of(UUID.fromString(text));
       case DECIMAL -> Literal.of(new BigDecimal(text).setScale(((Types.DecimalType) type).scale()));
       case STRING -> Literal.of(text);
-      case DATE, TIME, TIMESTAMP, UUID -> {
+      case DATE, TIME, TIMESTAMP -> {
         Object value = Literal.of(text).to(type).value();
         yield value instanceof Number number ? Literal.of(number.longValue()) : Literal.of(text);
       }

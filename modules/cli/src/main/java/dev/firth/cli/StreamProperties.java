@@ -1,0 +1,39 @@
+package dev.firth.cli;
+
+import dev.firth.rows.StreamLayout;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The table properties that have an option of their own, and can also be given with --set. */
+final class StreamProperties {
+  private StreamProperties() {}
+
+  /** Those of --set, with the key and the number of buckets where they are given. */
+  static Map<String, String> join(
+      Map<String, String> set, @Nullable String key, @Nullable Integer buckets) {
+    Map<String, String> all = new TreeMap<>(set);
+    add(all, "--key", StreamLayout.KEY_PROPERTY, key);
+    add(all, "--buckets", StreamLayout.BUCKETS_PROPERTY, buckets);
+    return all;
+  }
+
+  /** As {@link #join}, for a table that has no key but the one given here. */
+  static Map<String, String> ofNewTable(
+      Map<String, String> set, @Nullable String key, @Nullable Integer buckets) {
+    Map<String, String> all = join(set, key, buckets);
+    if (buckets != null && !all.containsKey(StreamLayout.KEY_PROPERTY)) {
+      throw new IllegalArgumentException("--buckets needs --key");
+    }
+    return all;
+  }
+
+  private static void add(
+      Map<String, String> all, String option, String name, @Nullable Object value) {
+    String other = value == null ? null : all.put(name, value.toString());
+    if (other != null && !other.equals(String.valueOf(value))) {
+      throw new IllegalArgumentException(
+          "%s %s contradicts --set %s=%s".formatted(option, value, name, other));
+    }
+  }
+}
