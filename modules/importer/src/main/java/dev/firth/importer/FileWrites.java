@@ -87,7 +87,7 @@ public final class FileWrites {
     Inputs inputs = new Inputs(stores).checkingEachRead();
     List<InputFile> files = inputs.find(places);
     Readers quiet = new Readers(inputs, options, _ -> {});
-    quiet.requireNoFolderColumns(places, files);
+    FolderColumns.requireInFiles(places, files, quiet);
     Trial trial = new Trial();
     read(new Readers(inputs, options, notes), files, new RowFeed(schema, new WriteCuts(), trial));
     Predicate<TextRows> cuts = new WriteCuts();

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param bytes the size of all the inputs
  * @param columns the field IDs that the cells of a row without a header stand for. Null if files
  *     have headers, or the table is new and so cannot change.
+ * @param units null in the plans of earlier releases
  */
 record JobOptions(
     int importerFormat,
@@ -29,7 +30,8 @@ record JobOptions(
     boolean split,
     String settings,
     long bytes,
-    @Nullable List<Integer> columns) {
+    @Nullable List<Integer> columns,
+    @Nullable Units units) {
   static final int FORMAT = 1;
 
   static JobOptions of(ImportStatus status) {

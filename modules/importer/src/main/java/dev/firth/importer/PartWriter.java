@@ -24,6 +24,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.SingleValueParser;
 import org.apache.iceberg.types.Types.NestedField;
+import org.jspecify.annotations.Nullable;
 
 /** Writes the files of one attempt. Its pieces may be written from many threads at once. */
 final class PartWriter implements AutoCloseable {
@@ -39,6 +40,7 @@ final class PartWriter implements AutoCloseable {
   private final Attempt attempt;
   private final PartitionSpec spec;
   private final Readers readers;
+  private final @Nullable Units units;
   private final ObjectStores stores;
   private final MemoryBudget memory;
   private final int batchBytes;
@@ -50,12 +52,14 @@ final class PartWriter implements AutoCloseable {
       Attempt attempt,
       PartitionSpec spec,
       Readers readers,
+      @Nullable Units units,
       ObjectStores stores,
       MemoryBudget memory,
       MemoryBudget forOpenFiles) {
     this.attempt = attempt;
     this.spec = spec;
     this.readers = readers;
+    this.units = units;
     this.stores = stores;
     this.memory = memory;
     this.batchBytes = (int) Math.min(Parts.PIECE_BYTES, memory.bytes() / CONVERSION_COPIES);
@@ -89,6 +93,9 @@ final class PartWriter implements AutoCloseable {
   }
 
   private void write(ParquetSlice slice) throws IOException {
+    if (units != null) {
+      units.require(slice);
+    }
     StandardFile file = new StandardFile(slice, Field.row(spec.schema().columns(), spec));
     if (!file.fits(spec)) {
       convert(slice.bytes(), 2 * slice.bytes(), feed -> readers.readParquet(slice, feed));

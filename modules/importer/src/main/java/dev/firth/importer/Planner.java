@@ -14,6 +14,7 @@ import dev.firth.importer.input.ObjectStores;
 import dev.firth.importer.input.Range;
 import dev.firth.importer.schema.Partitioning;
 import dev.firth.importer.schema.TypeText;
+import dev.firth.importer.text.Lossless;
 import dev.firth.importer.text.ReadOptions;
 import dev.firth.rows.StreamLayout;
 import dev.firth.runtime.Json;
@@ -86,8 +87,8 @@ public final class Planner {
     long bytes = files.stream().mapToLong(InputFile::size).sum();
     Optional<Schema> existing =
         unlessMissing(() -> SchemaParser.fromJson(client.catalog().schema(job.table())));
-    ImportPlan target = target(job, existing, files, count);
-    boolean inferred = job.schema() == null && existing.isEmpty();
+    Target target = target(job, existing, files, count);
+    boolean inferred = existing.isEmpty() ? job.schema() == null : wasInferred(job.table());
     ReadOptions read = inferred ? job.read().forInferredColumns() : job.read();
     JobOptions options =
         new JobOptions(
@@ -96,21 +97,24 @@ public final class Planner {
             job.split(),
             settings(job),
             bytes,
-            JobOptions.columnsToPin(read, existing));
+            JobOptions.columnsToPin(read, existing),
+            target.units());
     List<JsonNode> parts =
         Parts.split(files, count, job.split()).stream()
             .map(Json.MAPPER::<JsonNode>valueToTree)
             .toList();
-    ImportPlan plan = target.withInputs(parts).withOptions(Json.MAPPER.valueToTree(options));
+    ImportPlan plan = target.plan().withInputs(parts).withOptions(Json.MAPPER.valueToTree(options));
     return client
         .bulkImport(id)
         .plan(job.expectedRows() == null ? plan : plan.withExpectedRows(job.expectedRows()));
   }
 
-  private ImportPlan target(Job job, Optional<Schema> existing, List<InputFile> files, int parts)
+  private record Target(ImportPlan plan, Units units) {}
+
+  private Target target(Job job, Optional<Schema> existing, List<InputFile> files, int parts)
       throws IOException {
     Readers readers = new Readers(inputs, job.read(), _ -> {});
-    readers.requireNoFolderColumns(job.places(), files);
+    FolderColumns.requireInFiles(job.places(), files, readers);
     if (existing.isPresent()) {
       if (job.schema() != null || !job.partitionBy().isEmpty() || !job.properties().isEmpty()) {
         throw new FirthException(
@@ -123,7 +127,9 @@ public final class Planner {
       }
       readers.tryOut(files, existing.get());
       ImportPlan into = ImportPlan.into(job.table(), parts);
-      return job.append() ? into : into.withoutAppend();
+      return new Target(
+          job.append() ? into : into.withoutAppend(),
+          Units.of(existing.get(), readers.sampleOfParquet(files)));
     }
     Schema schema =
         job.schema() == null
@@ -131,12 +137,28 @@ public final class Planner {
             : SchemaParser.fromJson(Catalog.schemaOf(job.schema()));
     PartitionSpec spec = Partitioning.parse(schema, job.partitionBy());
     readers.tryOut(files, schema);
+    Units units = Units.of(schema, readers.sampleOfParquet(files));
+    Map<String, String> properties = new TreeMap<>(job.properties());
     if (job.schema() == null) {
+      properties.putIfAbsent(Lossless.INFERRED_PROPERTY, "true");
       notes.accept("Columns: " + TypeText.fields(schema.asStruct()));
     }
-    return ImportPlan.creating(job.table(), parts, SchemaParser.toJson(schema))
-        .withPartitionSpec(PartitionSpecParser.toJson(spec))
-        .withProperties(job.properties());
+    return new Target(
+        ImportPlan.creating(job.table(), parts, SchemaParser.toJson(units.notedIn(schema)))
+            .withPartitionSpec(PartitionSpecParser.toJson(spec))
+            .withProperties(properties),
+        units);
+  }
+
+  private boolean wasInferred(String table) {
+    return metadata(table).path("properties").path(Lossless.INFERRED_PROPERTY).asBoolean();
+  }
+
+  private JsonNode metadata(String table) {
+    return client
+        .api()
+        .get(Catalog.pathOf(TableName.parse(table)) + "?snapshots=refs")
+        .path("metadata");
   }
 
   /**
@@ -145,8 +167,7 @@ public final class Planner {
    * This saves the work of an import that its commit would refuse.
    */
   private void requireNoEarlierImport(String table) {
-    String path = Catalog.pathOf(TableName.parse(table)) + "?snapshots=refs";
-    JsonNode metadata = client.api().get(path).path("metadata");
+    JsonNode metadata = metadata(table);
     JsonNode properties = metadata.path("properties");
     JsonNode creator = properties.path(ImportTables.CREATED_BY_PROPERTY);
     if (creator.isTextual()

@@ -16,12 +16,11 @@ import dev.firth.rows.StreamLayout;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.function.Consumer;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
@@ -32,7 +31,6 @@ import org.apache.iceberg.types.Types;
 record Readers(Inputs inputs, ReadOptions options, Consumer<String> notes) {
   private static final int SAMPLED_FILES = 16;
   private static final int TRIED_BYTES = 256 << 10;
-  private static final Pattern COLUMN_FOLDER = Pattern.compile("/([^/=]+)=[^/]*(?=/)");
 
   /** The range's row groups, or nothing if the file is text. */
   Optional<ParquetSlice> parquet(Range range) throws IOException {
@@ -127,19 +125,19 @@ record Readers(Inputs inputs, ReadOptions options, Consumer<String> notes) {
     }
   }
 
-  /** Spark and Hive move a partition column out of the files and into the folders' names. */
-  void requireNoFolderColumns(List<String> places, List<InputFile> files) throws IOException {
-    InputFile first = files.getFirst();
-    String below = first.uri().substring(Inputs.absolute(places.getFirst()).length());
-    for (Matcher folder = COLUMN_FOLDER.matcher(below); folder.find(); ) {
-      if (infer(List.of(first)).caseInsensitiveFindField(folder.group(1)) == null) {
-        throw new FirthException(
-            ErrorCode.INVALID,
-            ("Column '%s' of %s is only in a folder's name, and would be lost. Write it into the"
-                    + " files, or name those folders as the inputs to do without it")
-                .formatted(folder.group(1), first.uri()));
-      }
+  List<String> columnNames(InputFile file) throws IOException {
+    return parquet(file.whole()).isEmpty()
+        ? new TextFile(inputs, file, options).columnNames()
+        : Widening.names(ParquetSchema.rowType(inputs, file));
+  }
+
+  /** The Parquet files with rows in a sample of the files. */
+  List<ParquetSlice> sampleOfParquet(List<InputFile> files) throws IOException {
+    List<ParquetSlice> slices = new ArrayList<>();
+    for (InputFile file : sample(files)) {
+      parquet(file.whole()).filter(slice -> !slice.isEmpty()).ifPresent(slices::add);
     }
+    return slices;
   }
 
   /** A few files from across the list. */

@@ -66,19 +66,20 @@ public final class Worker {
             new Scheduler.Settings(partsAtOnce, STRAGGLER_PATIENCE, progress, notes),
             parts,
             options.bytes() * parts.size() / status.parts(),
-            (part, bytesDone) -> attempt(part, spec, readers, options.split(), bytesDone))
+            (part, bytesDone) -> attempt(part, spec, readers, options, bytesDone))
         .run();
   }
 
   private void attempt(
-      int part, PartitionSpec spec, Readers readers, boolean split, LongConsumer bytesDone)
+      int part, PartitionSpec spec, Readers readers, JobOptions options, LongConsumer bytesDone)
       throws IOException {
     try {
       Attempt attempt = bulk.attempt(part);
       Map<String, Map<String, JsonNode>> files;
-      try (var writer = new PartWriter(attempt, spec, readers, stores, memory, forOpenFiles)) {
+      try (var writer =
+          new PartWriter(attempt, spec, readers, options.units(), stores, memory, forOpenFiles)) {
         Parallel.each(
-            pieces(attempt.input(), split),
+            pieces(attempt.input(), options.split()),
             PIECES_AT_ONCE,
             piece -> {
               writer.write(piece);

@@ -7,9 +7,11 @@ import dev.firth.importer.input.Inputs;
 import dev.firth.importer.input.Range;
 import dev.firth.imports.footer.Footers;
 import dev.firth.imports.footer.Misfit;
+import dev.firth.imports.footer.StoredArrowSchema;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.FileMetaData;
@@ -58,19 +60,27 @@ public final class ParquetSlice {
     try {
       byte[] tail = tail(inputs, file, Footers.FIRST_READ_BYTES);
       int needed = Footers.tailBytes(tail, file.size());
-      return Footers.parse(needed > tail.length ? tail(inputs, file, needed) : tail, file.size());
+      FileMetaData footer =
+          Footers.parse(needed > tail.length ? tail(inputs, file, needed) : tail, file.size());
+      PandasIndex.requireInColumns(footer);
+      return footer;
     } catch (Misfit e) {
       throw e.of(file.uri());
     }
   }
 
-  InputFile file() {
+  public InputFile file() {
     return range.file();
   }
 
   /** How many of the file's rows come before these. */
   long rowsBefore() {
     return rowsBefore;
+  }
+
+  /** For each column that has them, the units that only Arrow's schema gives its numbers. */
+  public Map<String, String> units() {
+    return StoredArrowSchema.units(footer);
   }
 
   public boolean isEmpty() {

@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ParquetValues {
   private static final int UUID_BYTES = 16;
+  private static final double EXACT_INTEGERS = 0x1p53;
 
   private ParquetValues() {}
 
@@ -40,7 +41,17 @@ final class ParquetValues {
     if (value instanceof Number number && rounds(target.kind, number)) {
       throw new BadValue(target, "'%s' would be changed as a %s".formatted(number, target.type));
     }
-    return value;
+    return value instanceof Double number ? printable(target.kind, number) : value;
+  }
+
+  /** The column gets a number's text, and a large double's shortest text is another integer. */
+  private static Number printable(Kind column, double number) {
+    if (column == Kind.FLOAT) {
+      return (float) number;
+    } else if (column == Kind.DOUBLE || Math.abs(number) < EXACT_INTEGERS) {
+      return number;
+    }
+    return new BigDecimal(number);
   }
 
   /** A decimal fraction survives if it is how the nearest float is printed. */

@@ -38,6 +38,13 @@ public final class Widening {
     return NestedField.optional(0, name, type);
   }
 
+  /** The names of a row's columns. A file with no rows may show none. */
+  public static List<String> names(Type row) {
+    return row.isStructType()
+        ? row.asStructType().fields().stream().map(NestedField::name).toList()
+        : List.of();
+  }
+
   /** The type that an integer suggests. */
   public static Type integer(long value) {
     return value != Long.MAX_VALUE && (long) (double) value == value

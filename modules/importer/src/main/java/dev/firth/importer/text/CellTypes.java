@@ -16,9 +16,14 @@ final class CellTypes {
   private static final Pattern NOT_FINITE =
       Pattern.compile("nan|[-+]?inf(inity)?", Pattern.CASE_INSENSITIVE);
 
-  /** Postal codes, serial and telephone numbers and IP addresses, which are not quantities. */
+  /**
+   * Postal codes, serial and telephone numbers, IP addresses and the likes of 12E3, which are not
+   * quantities. A program that prints an exponent gives it a sign, or writes 1.2E4 or 1e16.
+   */
   private static final Pattern CODE =
-      Pattern.compile("0\\d.*|\\+\\d{7,}|[\\d ]+ \\d+|\\d{1,3}(\\.(1\\d\\d|2[0-4]\\d|25[0-5])){3}");
+      Pattern.compile(
+          "[-+]?0\\d.*|\\d+E\\d+|\\d\\d+e\\d+|"
+              + "\\+\\d{7,}|[\\d ]+ \\d+|\\d{1,3}(\\.(1\\d\\d|2[0-4]\\d|25[0-5])){3}");
 
   private static final Pattern INTEGER = Pattern.compile("-?\\d+");
 

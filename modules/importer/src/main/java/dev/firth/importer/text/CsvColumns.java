@@ -68,13 +68,13 @@ final class CsvColumns {
     }
   }
 
-  /** Whether every record has the header's number of cells, and is plainly not blank. */
+  /** Whether every record has the header's number of cells, and is plainly a row. */
   private boolean isRegular() {
     byte[] text = batch.text().array();
     for (int record = 0; record < batch.records(); record++) {
       int cell = batch.firstCell(record);
       int end = batch.firstCell(record + 1);
-      if (end - cell != columns.length) {
+      if (end - cell != columns.length || mayBeHeader(end - 1)) {
         return false;
       }
       while (batch.length(cell) == 0 || (text[batch.start(cell)] & 0xFF) <= ' ') {
@@ -84,6 +84,14 @@ final class CsvColumns {
       }
     }
     return true;
+  }
+
+  private boolean mayBeHeader(int lastCell) {
+    int length = batch.length(lastCell);
+    return rows.header().mayEndWithCellOf(length)
+        && rows.header().hasCell(columns.length - 1, batch.chars(lastCell), 0, length)
+        && rows.header()
+            .hasCell(columns.length - 2, batch.chars(lastCell - 1), 0, batch.length(lastCell - 1));
   }
 
   private boolean encode() {

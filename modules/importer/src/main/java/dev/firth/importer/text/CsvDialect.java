@@ -43,47 +43,41 @@ final class CsvDialect implements Dialect {
     this.options = options;
     this.syntax = CsvSyntax.detect(head, options);
     List<CsvRecord> records =
-        syntax
-            .records(head.sample(), head.whole())
-            .limit(PROBE_RECORDS + 1L + options.skipRows())
-            .toList();
-    this.header =
-        options.noHeader() || records.isEmpty()
-            ? null
-            : CsvHeader.among(records.subList(0, Math.min(records.size(), PROBE_RECORDS)));
-    this.width = firstRow() < records.size() ? records.get(firstRow()).getFieldCount() : 0;
-    if (header != null && firstRow() > records.size()) {
-      throw new BadLine(
-          header.line(), "the header is not followed by as many rows as --skip-rows leaves out");
-    }
-    this.lastHeaderLine = header == null ? 0 : records.get(firstRow() - 1).getStartingLineNumber();
+        syntax.records(head.sample(), head.whole()).limit(PROBE_RECORDS).toList();
+    this.header = options.noHeader() || records.isEmpty() ? null : CsvHeader.among(records);
+    this.lastHeaderLine =
+        header == null
+            ? 0
+            : HeaderRows.lastLine(
+                header, syntax.allRecords(head.sample(), head.whole()), options.skipRows());
+    this.width = sampledRows().findFirst().map(CsvRecord::getFieldCount).orElse(0);
     if (header != null && head.undecodableLine() <= header.line()) {
       throw new BadLine(head.undecodableLine(), BadLine.notIn(head.charset()));
     }
   }
 
-  private int firstRow() {
-    return header == null ? 0 : header.titles().size() + 1 + options.skipRows();
-  }
-
   private Stream<CsvRecord> sampledRows() {
     return syntax
         .records(head.sample(), head.whole())
-        .limit((long) SAMPLE_RECORDS + options.skipRows())
-        .skip(firstRow());
+        .filter(record -> record.getStartingLineNumber() > lastHeaderLine)
+        .limit(SAMPLE_RECORDS);
+  }
+
+  @Override
+  public List<String> columnNames() {
+    return header == null
+        ? IntStream.range(0, width).mapToObj(CsvHeader::numbered).toList()
+        : header.names();
   }
 
   @Override
   public Type rowType() {
     List<CsvRecord> rows = sampledRows().toList();
     if (header != null) {
-      header.requireFitToInferFrom(rows);
+      header.requireFitToInferFrom(rows, column -> roughType(rows, column));
       HeaderRows.requireNone(header.names(), rows, this::roughType, options.skipRows());
     }
-    List<String> names =
-        header == null
-            ? IntStream.range(0, width).mapToObj(CsvHeader::numbered).toList()
-            : header.names();
+    List<String> names = columnNames();
     List<Type> rough = IntStream.range(0, names.size()).mapToObj(i -> roughType(rows, i)).toList();
     Spelling spelling = spelling(rough);
     List<Types.NestedField> fields = new ArrayList<>();
@@ -117,6 +111,9 @@ final class CsvDialect implements Dialect {
     CellText text = CellText.of(head.charset(), syntax.delimiter());
     CsvRows cells =
         new CsvRows(feed.row(), columns, spelling(types), text, options, syntax.padded());
+    if (header != null) {
+      cells.refuseRepeatsOf(header.record().getFields());
+    }
     long headerLine = body.isFirst() ? lastHeaderLine : 0;
     // The parser of padded cells gives copies, whose places in the text are not known.
     if (feed.takesColumns()
@@ -183,14 +180,22 @@ final class CsvDialect implements Dialect {
                   header.titles().size(),
                   BadValue.shorten(header.titles().getFirst().getField(0))));
     }
-    String text = head.whole() ? head.sample().stripTrailing() : "";
+    if (head.whole()) {
+      notes.addAll(notesOnEnd(head.sample()));
+    }
+    return notes;
+  }
+
+  @Override
+  public List<String> notesOnEnd(String tail) {
+    String text = tail.stripTrailing();
     String lastLine = text.substring(text.lastIndexOf('\n') + 1);
     if (TOTALS.matcher(lastLine).lookingAt() && lastLine.length() < text.length()) {
-      notes.add(
+      return List.of(
           "%s: the last line looks like totals, and is taken as a row: %s"
               .formatted(head.name(), BadValue.shorten(lastLine)));
     }
-    return notes;
+    return List.of();
   }
 
   private @Nullable Field[] columns(Field row) {
@@ -209,7 +214,7 @@ final class CsvDialect implements Dialect {
                         IntStream.range(0, Math.min(types.size(), row.getFieldCount()))
                             .filter(i -> wanted.test(types.get(i)))
                             .mapToObj(row::getField));
-    return new Spelling(options, sample, syntax.delimiter() == ';');
+    return new Spelling(options, sample, syntax.delimiter());
   }
 
   private Type roughType(List<CsvRecord> rows, int column) {

@@ -2,16 +2,22 @@ package dev.firth.importer.text;
 
 import de.siegmar.fastcsv.reader.CsvRecord;
 import dev.firth.importer.schema.ColumnNames;
+import dev.firth.importer.schema.Widening;
 import dev.firth.rows.format.BadValue;
 import dev.firth.rows.format.Field;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
 import org.jspecify.annotations.Nullable;
 
 /** The record that names a CSV text's columns, and the records that stand above it. */
 record CsvHeader(List<CsvRecord> titles, CsvRecord record) {
+  static final String REPEATED =
+      "this repeats the header. Import files that were joined as they were before";
+
   /** A title fills a cell or two. The header is the first record to fill most of what rows do. */
   static CsvHeader among(List<CsvRecord> first) {
     long[] filled =
@@ -63,20 +69,29 @@ record CsvHeader(List<CsvRecord> titles, CsvRecord record) {
   }
 
   /** Taking a row for the header loses it, and taking a header for a row makes all columns text. */
-  void requireFitToInferFrom(List<CsvRecord> rows) {
+  void requireFitToInferFrom(List<CsvRecord> rows, IntFunction<Type> typeBelow) {
     List<String> names = names();
     long odd = names.stream().filter(CsvHeader::looksLikeData).count();
-    if (odd > 0 && (2 * odd >= names.size() || !titles.isEmpty())) {
+    boolean likeItsColumn =
+        IntStream.range(0, names.size()).anyMatch(i -> isValueOf(names.get(i), typeBelow.apply(i)));
+    if (odd > 0 && (2 * odd >= names.size() || !titles.isEmpty() || likeItsColumn)) {
       throw new BadLine(
           line(),
           "this looks like data, not like column names. Give --no-header or a --schema, or make"
               + " the first line a name for each cell");
     }
+    CsvRecord above = titles.isEmpty() ? null : titles.getLast();
+    if (above != null
+        && above.getFieldCount() == names.size()
+        && above.getField(0).isBlank()
+        && rows.stream().noneMatch(CsvHeader::hasData)) {
+      throw new BadLine(
+          above.getStartingLineNumber(),
+          "this could be a title, or a header with nameless columns. Remove a title, or give a --schema for the names under it. In a header, name every column");
+    }
     for (CsvRecord row : rows) {
       if (names.size() > 1 && row.getFields().equals(record.getFields())) {
-        throw new BadLine(
-            row.getStartingLineNumber(),
-            "this repeats the header. Import files that were joined as they were before");
+        throw new BadLine(row.getStartingLineNumber(), REPEATED);
       }
     }
   }
@@ -100,13 +115,21 @@ record CsvHeader(List<CsvRecord> titles, CsvRecord record) {
     return at + 1 < first.size() && !hasData(first.get(at)) && hasData(first.get(at + 1));
   }
 
-  private static boolean hasData(CsvRecord record) {
+  static boolean hasData(CsvRecord record) {
     return record.getFields().stream()
         .anyMatch(cell -> !Spelling.isNull(cell) && looksLikeData(cell));
   }
 
   private static boolean looksLikeData(String cell) {
     return !cell.isBlank() && !CellTypes.of(cell).equals(Types.StringType.get());
+  }
+
+  /** Whether a cell is a number above numbers, a date above dates, or the like. */
+  private static boolean isValueOf(String cell, Type column) {
+    Type string = Types.StringType.get();
+    return !Spelling.isNull(cell)
+        && !column.equals(Widening.NOTHING)
+        && !Widening.merge(CellTypes.of(cell), column, "", true).equals(string);
   }
 
   private BadLine twice(String name) {

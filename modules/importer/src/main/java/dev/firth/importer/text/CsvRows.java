@@ -13,6 +13,7 @@ import dev.firth.rows.text.PlainValues;
 import dev.firth.rows.text.RowParser;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -61,6 +62,9 @@ final class CsvRows extends CsvCallbackHandler<CsvRows> implements TextRows.Enco
   private int cells;
   private int strayCell;
   private boolean blank;
+  private boolean hasEmptyString;
+  private RepeatedHeader header = RepeatedHeader.NEVER;
+  private boolean likeHeader;
   private boolean plain;
   private long line = 1;
 
@@ -124,6 +128,14 @@ final class CsvRows extends CsvCallbackHandler<CsvRows> implements TextRows.Enco
     headerLine = line;
   }
 
+  void refuseRepeatsOf(List<String> names) {
+    header = RepeatedHeader.of(names, cellText);
+  }
+
+  RepeatedHeader header() {
+    return header;
+  }
+
   char mark() {
     return mark;
   }
@@ -157,13 +169,15 @@ final class CsvRows extends CsvCallbackHandler<CsvRows> implements TextRows.Enco
   }
 
   boolean isRow() {
-    return line > headerLine && !blank;
+    return line > headerLine && (!blank || (hasEmptyString && cells >= width));
   }
 
   @Override
   public void encode(RowParser unused, Bytes out) {
     if (cells < width) {
       throw new BadValue(row, "it has %d cell(s), and %d are expected".formatted(cells, width));
+    } else if (likeHeader) {
+      throw new BadValue(row, CsvHeader.REPEATED);
     } else if (strayCell >= 0) {
       throw new BadValue(row, "cell %d has a value, but no column name".formatted(strayCell + 1));
     } else if (problem != null) {
@@ -192,6 +206,8 @@ final class CsvRows extends CsvCallbackHandler<CsvRows> implements TextRows.Enco
     cells = 0;
     strayCell = -1;
     blank = true;
+    hasEmptyString = false;
+    likeHeader = true;
     plain = !lacksRequiredColumn;
     problem = null;
     values.truncate(0);
@@ -202,6 +218,7 @@ final class CsvRows extends CsvCallbackHandler<CsvRows> implements TextRows.Enco
   @Override
   protected void addField(char[] buffer, int offset, int length, boolean inQuotes) {
     int cell = cells++;
+    likeHeader = likeHeader && header.hasCell(cell, buffer, offset, offset + length);
     Field field = cell < wantedCells ? columns[cell] : null;
     if (field != null && literal && length > 0 && buffer[offset] > ' ') {
       blank = false;
@@ -224,6 +241,7 @@ final class CsvRows extends CsvCallbackHandler<CsvRows> implements TextRows.Enco
     if (field == null) {
       return;
     }
+    hasEmptyString |= quoted && field.kind == Kind.STRING;
     int start = padded && !quoted && cell > 0 && from < to && text[from] == ' ' ? from + 1 : from;
     // An empty cell is a null, unless it is a string in quotes.
     if ((start == to && !(quoted && field.kind == Kind.STRING))
@@ -246,7 +264,7 @@ final class CsvRows extends CsvCallbackHandler<CsvRows> implements TextRows.Enco
       } else if (!PlainValues.write(field, text, from, to - from, mark, values)) {
         addOtherForm(cell, field, text, from, to);
       } else if (inferred) {
-        Lossless.checkPlain(field, text, from, to);
+        Lossless.checkPlain(field, text, from, to, true);
       }
     } catch (BadValue bad) {
       // It counts only if the record turns out to be a row, and to have the right shape.

@@ -31,7 +31,7 @@ record CsvSyntax(char delimiter, boolean padded) {
   private static final Comparator<Fit> BETTER =
       Comparator.comparingLong(Fit::records).thenComparingInt(Fit::width);
 
-  /** The delimiter that cuts the most records into the same number of cells. */
+  /** The one delimiter that cuts the most records into the same number of cells. */
   static CsvSyntax detect(TextHead head, ReadOptions options) {
     String candidates = options.delimiter() == null ? DELIMITERS : options.delimiter().toString();
     int searched = Math.min(head.sample().length(), SEARCHED_CHARS);
@@ -43,7 +43,7 @@ record CsvSyntax(char delimiter, boolean padded) {
             .sorted(BETTER.reversed())
             .toList();
     Fit best = fits.getFirst();
-    if (best.records() > 0 && fits.size() > 1 && BETTER.compare(best, fits.get(1)) == 0) {
+    if (best.records() > 0 && fits.size() > 1 && best.records() == fits.get(1).records()) {
       throw new BadLine(
           1,
           "cells could be separated by '%s' or by '%s'. Say which with --delimiter"
@@ -63,12 +63,20 @@ record CsvSyntax(char delimiter, boolean padded) {
 
   /** A text's records that are not blank, read on demand, up to any malformed one. */
   Stream<CsvRecord> records(String text, boolean whole) {
+    return allRecords(text, whole).filter(record -> filled(record) > 0);
+  }
+
+  /** As {@link #records}, with blank rows and empty lines. */
+  Stream<CsvRecord> allRecords(String text, boolean whole) {
     Iterator<CsvRecord> reader =
-        reader().allowUnclosedQuote(true).ofCsvRecord(new StringReader(text)).iterator();
+        reader()
+            .skipEmptyLines(false)
+            .allowUnclosedQuote(true)
+            .ofCsvRecord(new StringReader(text))
+            .iterator();
     return Stream.generate(() -> next(reader, whole))
         .takeWhile(Optional::isPresent)
-        .map(Optional::orElseThrow)
-        .filter(record -> filled(record) > 0);
+        .map(Optional::orElseThrow);
   }
 
   /** Unless the text is whole, its last record is left out. */

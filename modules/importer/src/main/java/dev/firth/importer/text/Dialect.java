@@ -1,6 +1,7 @@
 package dev.firth.importer.text;
 
 import dev.firth.importer.input.RowFeed;
+import dev.firth.importer.schema.Widening;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
@@ -25,6 +26,11 @@ interface Dialect {
   /** The struct that the head's rows suggest. */
   Type rowType() throws IOException;
 
+  /** The names of the columns that the head shows. */
+  default List<String> columnNames() throws IOException {
+    return Widening.names(rowType());
+  }
+
   /** Whether line ends are likely to be ends of records. */
   boolean splitsAtLines();
 
@@ -36,4 +42,9 @@ interface Dialect {
 
   /** What the user should be told was left out, or was taken though it may not be meant. */
   List<String> notes();
+
+  /** As {@link #notes}, for the text's last lines. */
+  default List<String> notesOnEnd(String tail) {
+    return List.of();
+  }
 }

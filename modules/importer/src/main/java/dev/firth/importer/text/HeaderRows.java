@@ -4,8 +4,10 @@ import de.siegmar.fastcsv.reader.CsvRecord;
 import dev.firth.importer.schema.Widening;
 import dev.firth.rows.format.BadValue;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.stream.Stream;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
 
@@ -15,6 +17,35 @@ final class HeaderRows {
   private static final int MOST_ROWS = 3;
 
   private HeaderRows() {}
+
+  /**
+   * Where the last of the rows that the user leaves out starts, or else the header. A row of empty
+   * cells counts, as when no unit was filled in. An empty line may be such a row, or none.
+   */
+  static long lastLine(CsvHeader header, Stream<CsvRecord> records, int skipped) {
+    Iterator<CsvRecord> below =
+        records.filter(record -> record.getStartingLineNumber() > header.line()).iterator();
+    CsvRecord last = header.record();
+    boolean emptyLine = false;
+    for (int left = skipped; left > 0; ) {
+      if (!below.hasNext()) {
+        throw new BadLine(
+            header.line(), "the header is not followed by as many rows as --skip-rows leaves out");
+      }
+      last = below.next();
+      if (last.getFieldCount() == 1 && last.getField(0).isBlank()) {
+        emptyLine = true;
+      } else {
+        left--;
+      }
+    }
+    if (emptyLine && CsvHeader.hasData(last)) {
+      throw new BadLine(
+          last.getStartingLineNumber(),
+          "this looks like data, and --skip-rows would leave it out, as it does not count empty lines. Import this file with a smaller --skip-rows");
+    }
+    return last.getStartingLineNumber();
+  }
 
   /**
    * Refuses first rows that alone would turn columns of numbers, dates or booleans into text. A row

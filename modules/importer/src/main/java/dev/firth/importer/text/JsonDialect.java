@@ -25,8 +25,9 @@ import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
 
 /**
- * JSON objects, one after another or in an array. They are first read as they stand, which is fast.
- * From the first that is refused onward they are respelled, and only then is a refusal final.
+ * JSON objects, one after another or in an array. Unless numbers may have a decimal comma, they are
+ * first read as they stand, which is fast. From the first that is refused onward they are
+ * respelled, and only then is a refusal final.
  */
 final class JsonDialect implements Dialect {
   /** Python writes NaN and Infinity bare. */
@@ -70,7 +71,9 @@ final class JsonDialect implements Dialect {
   @Override
   public void read(Body body, RowFeed feed) throws IOException {
     long before = feed.count();
-    if (body.canReopen()) {
+    Spelling spelling = spelling(feed.row());
+    // As it stands, the string "12.000" is twelve.
+    if (body.canReopen() && spelling.mark() == ReadOptions.DecimalMark.POINT) {
       try {
         eachRow(open(body), json -> feed.add((parser, _) -> parser.object(json)));
         return;
@@ -78,7 +81,7 @@ final class JsonDialect implements Dialect {
         // The pass below either mends the row or refuses it again.
       }
     }
-    JsonRespeller respeller = respeller(feed.row());
+    JsonRespeller respeller = respeller(spelling);
     AtomicLong toSkip = new AtomicLong(feed.count() - before);
     eachRow(
         open(body),
@@ -117,7 +120,7 @@ final class JsonDialect implements Dialect {
     return Widening.NOTHING;
   }
 
-  private JsonRespeller respeller(Field row) throws IOException {
+  private Spelling spelling(Field row) throws IOException {
     List<Map.Entry<Type, String>> seen = new ArrayList<>();
     JsonRespeller collector =
         new JsonRespeller(
@@ -128,7 +131,10 @@ final class JsonDialect implements Dialect {
     eachSampled(json -> collector.respell(row, json));
     Spelling.Sample sample =
         types -> seen.stream().filter(one -> types.test(one.getKey())).map(Map.Entry::getValue);
-    Spelling spelling = new Spelling(options, sample, false);
+    return new Spelling(options, sample, null);
+  }
+
+  private JsonRespeller respeller(Spelling spelling) {
     return new JsonRespeller(
         (field, text) -> {
           String standard = spelling.standard(field.type, field.path, text);

@@ -16,6 +16,9 @@ import org.apache.iceberg.types.Types;
  * columns, whose types the user never chose, and which were fitted only to a sample.
  */
 public final class Lossless {
+  /** A table has this property, as "true", if an import inferred its columns. */
+  public static final String INFERRED_PROPERTY = "firth.inferred-columns";
+
   private static final int DATE_CHARS = "2027-01-05".length();
 
   private Lossless() {}
@@ -28,7 +31,12 @@ public final class Lossless {
       throw changed(column, json.getText());
     }
     int from = json.getTextOffset();
-    checkPlain(column, json.getTextCharacters(), from, from + json.getTextLength());
+    checkPlain(
+        column,
+        json.getTextCharacters(),
+        from,
+        from + json.getTextLength(),
+        !json.currentToken().isNumeric());
   }
 
   /** Checks text in any spelling, given also its standard form. */
@@ -51,13 +59,13 @@ public final class Lossless {
   }
 
   /** Checks a number or an ISO 8601 time that has no spaces or grouping, mostly at a glance. */
-  static void checkPlain(Field column, char[] text, int from, int to) {
+  static void checkPlain(Field column, char[] text, int from, int to, boolean mayBeCode) {
     boolean doubtful;
     if (column.typeId == TypeID.TIMESTAMP) {
       doubtful = mayHaveOffset(text, from, to) && !isZoned(column);
     } else {
       doubtful =
-          (to - from > 1 && text[from] == '0' && text[from + 1] >= '0')
+          (mayBeCode && looksLikeCode(text, from, to))
               || (column.kind == Kind.DOUBLE && !Rounding.surelyKeeps(text, from, to))
               || column.kind == Kind.FLOAT;
     }
@@ -65,6 +73,16 @@ public final class Lossless {
       String cell = new String(text, from, to - from);
       check(column, cell, cell);
     }
+  }
+
+  /** It has a leading zero, or an exponent without a sign. */
+  private static boolean looksLikeCode(char[] text, int from, int to) {
+    int first = from < to && isSign(text[from]) ? from + 1 : from;
+    boolean code = to - first > 1 && text[first] == '0' && text[first + 1] >= '0';
+    for (int at = first + 1; at < to - 1 && text[at - 1] != '.' && !code; at++) {
+      code = (text[at] | 0x20) == 'e' && !isSign(text[at + 1]);
+    }
+    return code;
   }
 
   private static boolean isZoned(Field column) {

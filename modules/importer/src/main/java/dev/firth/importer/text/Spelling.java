@@ -42,8 +42,13 @@ final class Spelling {
   private final Supplier<Optional<DecimalMark>> settledMark;
   private final Supplier<Optional<DecimalMark>> mark;
 
-  /** Semicolons between cells come with decimal commas. */
-  Spelling(ReadOptions options, Sample sample, boolean semicolons) {
+  /** Between commas, a quoted "1,2" may be a list, which says nothing about a bare 1.500. */
+  private final boolean doubtsCommas;
+
+  /** Semicolons between cells come with decimal commas. JSON has no delimiter. */
+  Spelling(ReadOptions options, Sample sample, @Nullable Character delimiter) {
+    boolean semicolons = Objects.equals(delimiter, ';');
+    doubtsCommas = Objects.equals(delimiter, ',') && options.decimalMark() == null;
     order = once(() -> Optional.ofNullable(options.dateOrder()).or(() -> orderIn(sample)));
     settledMark = once(() -> Optional.ofNullable(options.decimalMark()).or(() -> markIn(sample)));
     mark = once(() -> settledMark.get().or(() -> assumedMark(sample, semicolons)));
@@ -135,6 +140,9 @@ final class Spelling {
         point != null && comma != null && text.contains(",")
             ? settledMark.get().orElse(null)
             : mark();
+    if (doubtsCommas && known == COMMA && point != null && comma != null && text.contains(".")) {
+      known = null;
+    }
     String meant = choose(known, POINT, point, comma);
     if (meant == null && (point != null || comma != null)) {
       throw unclear(column, text, known, point, comma, "--decimal-mark point or comma");

@@ -14,6 +14,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.zip.ZipException;
 import org.apache.iceberg.types.Type;
@@ -63,6 +64,14 @@ public final class TextFile {
     }
   }
 
+  public List<String> columnNames() throws IOException {
+    try {
+      return dialect.columnNames();
+    } catch (BadLine bad) {
+      throw bad.in(file.uri(), 0);
+    }
+  }
+
   /** Reads the records that belong to a range. Over all of a file's ranges, each is read once. */
   public void read(Range range, RowFeed feed, Consumer<String> notes) throws IOException {
     long from = boundary(range.start());
@@ -77,9 +86,12 @@ public final class TextFile {
     }
     try (Records records = new Records(new Range(file, from, to))) {
       dialect.read(records, feed);
+      if (to == file.size() && !head.whole()) {
+        dialect.notesOnEnd(records.content.tail(head.charset())).forEach(notes);
+      }
     } catch (BadLine bad) {
       FirthException refusal = bad.in(file.uri(), linesBefore(from));
-      throw new FirthException(ErrorCode.INVALID, refusal.getMessage() + advice(refusal, to));
+      throw new FirthException(ErrorCode.INVALID, refusal.getMessage() + advice(refusal, from, to));
     } catch (ZipException | EOFException e) {
       throw corrupt(file.uri(), e);
     }
@@ -93,13 +105,18 @@ public final class TextFile {
     return count == most ? sample : Arrays.copyOf(sample, count);
   }
 
-  private String advice(FirthException refusal, long rangeEnd) {
+  private String advice(FirthException refusal, long rangeStart, long rangeEnd) {
     String message = refusal.getMessage();
     if (rangeEnd < file.size() && message.contains("malformed")) {
       return ". If it is not, plan with --no-split";
     }
+    if (rangeStart > 0 && message.contains("cell") && !message.contains(", column '")) {
+      return ". If this line is within a quoted cell, plan with --no-split";
+    }
     return inferred && message.contains(", column '") && !message.contains(" --")
-        ? ". The columns were inferred from the first rows: abort the import, and give a --schema"
+        ? ". The columns were inferred from the first rows, so abort the import. If the table exists, alter it, or unset "
+            + Lossless.INFERRED_PROPERTY
+            + " to accept its types; otherwise give a --schema"
         : "";
   }
 
@@ -161,6 +178,7 @@ public final class TextFile {
   private final class Records implements Dialect.Body, Closeable {
     private final Range range;
     private InputStream stored = InputStream.nullInputStream();
+    private TailStream content = new TailStream(stored);
 
     Records(Range range) {
       this.range = range;
@@ -170,7 +188,7 @@ public final class TextFile {
     public InputStream open() throws IOException {
       stored.close();
       stored = inputs.open(range);
-      InputStream content = content(stored);
+      content = new TailStream(content(stored));
       content.skipNBytes(isFirst() ? head.markBytes() : 0);
       return content;
     }

@@ -14,7 +14,6 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
-import java.util.zip.GZIPInputStream;
 import java.util.zip.ZipException;
 
 /** CSV or JSON from a pipe, which may be slow and may never end. */
@@ -53,7 +52,7 @@ public final class TextPipe {
     PushbackInputStream raw = new PushbackInputStream(pipe, 2);
     byte[] start = raw.readNBytes(2);
     raw.unread(start);
-    return TextFile.isGzip(start) ? new GZIPInputStream(raw) : raw;
+    return TextFile.isGzip(start) ? new GzipMembers(raw) : raw;
   }
 
   /**

@@ -6,12 +6,18 @@ import static java.util.Objects.requireNonNull;
 import java.nio.ByteBuffer;
 import java.util.Base64;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.apache.arrow.flatbuf.Decimal;
+import org.apache.arrow.flatbuf.Duration;
 import org.apache.arrow.flatbuf.Field;
 import org.apache.arrow.flatbuf.Message;
 import org.apache.arrow.flatbuf.Schema;
+import org.apache.arrow.flatbuf.TimeUnit;
 import org.apache.arrow.flatbuf.Timestamp;
 import org.apache.arrow.flatbuf.Type;
 import org.apache.parquet.format.FileMetaData;
@@ -21,7 +27,7 @@ import org.apache.parquet.format.KeyValue;
  * The schema that Arrow's writers leave in a footer. Arrow's readers trust it over Parquet's own,
  * and one file with a type there that PyIceberg lacks makes every scan of the table fail.
  */
-final class StoredArrowSchema {
+public final class StoredArrowSchema {
   private static final String KEY = "ARROW:schema";
   private static final int PREFIX_BYTES = 8;
   private static final int DECIMAL_BITS = 128;
@@ -42,15 +48,63 @@ final class StoredArrowSchema {
    *     dictionary column only while every file has it as one.
    */
   static void check(FileMetaData footer, boolean streaming) {
+    StoredArrowSchema stored = new StoredArrowSchema(streaming, footer.getSchemaSize());
+    eachColumn(footer, column -> stored.check(column, column.name(), 0));
+  }
+
+  /**
+   * By column, the units of the durations and pandas periods in it. Parquet has only their numbers.
+   */
+  public static Map<String, String> units(FileMetaData footer) {
+    StoredArrowSchema stored = new StoredArrowSchema(false, footer.getSchemaSize());
+    Map<String, String> units = new TreeMap<>();
+    try {
+      eachColumn(
+          footer,
+          column ->
+              stored.findUnits(
+                  column, 0, unit -> units.merge(column.name(), unit, (a, b) -> a + ", " + b)));
+    } catch (Misfit _) {
+      // A schema that is corrupt, or is that of another file, says nothing about this one.
+      units.clear();
+    }
+    return units;
+  }
+
+  private void findUnits(Field field, int depth, Consumer<String> found) {
+    count(depth);
+    if (field.typeType() == Type.Duration) {
+      Duration type = new Duration();
+      field.type(type);
+      found.accept("duration in " + TimeUnit.name(type.unit()).toLowerCase(Locale.ROOT) + "s");
+    }
+    if (metadata(field, "ARROW:extension:name").equals("pandas.period")) {
+      found.accept("period " + metadata(field, "ARROW:extension:metadata"));
+    }
+    for (int i = 0; i < field.childrenLength(); i++) {
+      findUnits(field.children(i), depth + 1, found);
+    }
+  }
+
+  private static String metadata(Field field, String key) {
+    for (int i = 0; i < field.customMetadataLength(); i++) {
+      if (key.equals(field.customMetadata(i).key())) {
+        return String.valueOf(field.customMetadata(i).value());
+      }
+    }
+    return "";
+  }
+
+  private static void eachColumn(FileMetaData footer, Consumer<Field> action) {
     for (KeyValue entry :
         Objects.requireNonNullElse(footer.getKey_value_metadata(), List.<KeyValue>of())) {
       if (KEY.equals(entry.getKey()) && entry.isSetValue()) {
-        new StoredArrowSchema(streaming, footer.getSchemaSize()).check(entry.getValue());
+        eachColumn(entry.getValue(), action);
       }
     }
   }
 
-  private void check(String base64) {
+  private static void eachColumn(String base64, Consumer<Field> action) {
     try {
       ByteBuffer bytes = ByteBuffer.wrap(Base64.getDecoder().decode(base64)).order(LITTLE_ENDIAN);
       // Writers before Arrow 0.15 put no marker before the length.
@@ -58,7 +112,7 @@ final class StoredArrowSchema {
       Schema schema = new Schema();
       requireNonNull(Message.getRootAsMessage(bytes).header(schema));
       for (int i = 0; i < schema.fieldsLength(); i++) {
-        check(schema.fields(i), schema.fields(i).name(), 0);
+        action.accept(schema.fields(i));
       }
     } catch (Misfit e) {
       throw e;
@@ -67,10 +121,14 @@ final class StoredArrowSchema {
     }
   }
 
-  private void check(Field field, String column, int depth) {
+  private void count(int depth) {
     if (--fieldsLeft < 0 || depth > Byte.MAX_VALUE) {
       throw new Misfit("the Arrow schema in its footer has more fields than the file");
     }
+  }
+
+  private void check(Field field, String column, int depth) {
+    count(depth);
     String trouble =
         switch (field.typeType()) {
           case Type.Duration, Type.ListView, Type.LargeListView ->
