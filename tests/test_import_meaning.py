@@ -64,6 +64,9 @@ def test_periods_have_one_unit(cluster: DevCluster, table: str, tmp_path: Path) 
         pd.DataFrame({"due": periods}).to_parquet(tmp_path / f"{unit}.parquet")
 
     assert "column 'due' is a period" in refusal(cluster, table, tmp_path)
+    cluster.firth("table", "create", table, "due long", "--key=due")
+    written = cluster.firth("write", table, str(tmp_path), check=False)
+    assert (written.returncode, "column 'due' is a period" in written.stderr) == (1, True)
 
 
 def test_an_index_that_is_only_in_the_footer(

@@ -35,11 +35,6 @@
       <artifactId>parquet-hadoop</artifactId>
       <version>1.17.1</version>
     </dependency>
-    <dependency>
-      <groupId>org.apache.commons</groupId>
-      <artifactId>commons-compress</artifactId>
-      <version>1.28.0</version>
-    </dependency>
     <!-- Parquet's reader loads its codecs through Hadoop's configuration. -->
     <dependency>
       <groupId>org.apache.hadoop</groupId>

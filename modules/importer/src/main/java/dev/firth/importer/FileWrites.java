@@ -88,6 +88,7 @@ public final class FileWrites {
     List<InputFile> files = inputs.find(places);
     Readers quiet = new Readers(inputs, options, _ -> {});
     FolderColumns.requireInFiles(places, files, quiet);
+    Units.requireAlike(SchemaParser.fromJson(layout.description().path("schema")), files, quiet);
     Trial trial = new Trial();
     read(new Readers(inputs, options, notes), files, new RowFeed(schema, new WriteCuts(), trial));
     Predicate<TextRows> cuts = new WriteCuts();

@@ -1,9 +1,11 @@
 package dev.firth.importer;
 
+import dev.firth.importer.input.InputFile;
 import dev.firth.importer.parquet.ParquetSlice;
 import dev.firth.importer.schema.ColumnNames;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -25,12 +27,22 @@ record Units(Map<String, String> byColumn) {
         units.byColumn.put(column.name(), column.doc().substring(COMMENT.length()));
       }
     }
-    for (ParquetSlice file : sample) {
-      file.units()
-          .forEach((column, unit) -> units.byColumn.putIfAbsent(units.nameFor(column), unit));
-      units.require(file);
-    }
+    sample.forEach(units::learn);
     return units;
+  }
+
+  /** For files that are not planned, all of which are looked at. */
+  static void requireAlike(Schema table, List<InputFile> files, Readers readers)
+      throws IOException {
+    Units units = of(table, List.of());
+    for (InputFile file : files) {
+      readers.parquet(file.whole()).filter(slice -> !slice.isEmpty()).ifPresent(units::learn);
+    }
+  }
+
+  private void learn(ParquetSlice file) {
+    file.units().forEach((column, unit) -> byColumn.putIfAbsent(nameFor(column), unit));
+    require(file);
   }
 
   Schema notedIn(Schema table) {

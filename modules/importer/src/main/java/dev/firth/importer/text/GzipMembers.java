@@ -1,11 +1,12 @@
 package dev.firth.importer.text;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.io.BufferedInputStream;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.zip.ZipException;
-import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class GzipMembers extends InputStream {
   private static final int ZIPPED_BYTES = 64 << 10;
 
-  private final InputStream stored;
+  private final BufferedInputStream stored;
   private InputStream member = nullInputStream();
   private @Nullable IOException failedRead;
 
@@ -47,12 +48,14 @@ final class GzipMembers extends InputStream {
     try {
       int count = member.read(target, from, length);
       while (count < 0 && skipPadding()) {
-        member = new GzipCompressorInputStream(stored);
+        member = new GzipMember(stored, ZIPPED_BYTES);
         count = member.read(target, from, length);
       }
       return count;
     } catch (IOException e) {
-      throw failedRead == null ? new ZipException(e.getMessage()) : failedRead;
+      throw failedRead == null
+          ? new ZipException(requireNonNullElse(e.getMessage(), "it ends too soon"))
+          : failedRead;
     }
   }
 

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.SequenceInputStream;
+import java.util.Arrays;
 import java.util.zip.GZIPOutputStream;
 import java.util.zip.ZipException;
 import org.junit.jupiter.api.Test;
@@ -54,6 +55,31 @@ class GzipMembersTest {
     for (int good = 0; good < file.length; good++) {
       InputStream cut = new SequenceInputStream(new ByteArrayInputStream(file, 0, good), down);
       assertThatThrownBy(() -> content(cut)).as("after %d bytes", good).isSameAs(outage);
+    }
+  }
+
+  @Test
+  void whatHasArrivedIsGivenWithoutWaitingForMore() throws IOException {
+    ByteArrayOutputStream arrived = new ByteArrayOutputStream();
+    try (OutputStream out = new GZIPOutputStream(arrived, true)) {
+      out.write("one".getBytes(UTF_8));
+      out.flush();
+
+      InputStream members = new GzipMembers(new ByteArrayInputStream(arrived.toByteArray()));
+      assertThat(members.read(new byte[100])).isEqualTo(3);
+    }
+  }
+
+  @Test
+  void aMemberIsCheckedToItsLastByte() throws IOException {
+    byte[] file = gzip("one");
+    for (int fromEnd = 1; fromEnd <= 10; fromEnd++) {
+      byte[] flipped = file.clone();
+      flipped[file.length - fromEnd] ^= 1;
+      for (byte[] bad : new byte[][] {flipped, Arrays.copyOf(file, file.length - fromEnd)}) {
+        assertThatThrownBy(() -> content(new ByteArrayInputStream(bad)))
+            .isInstanceOf(ZipException.class);
+      }
     }
   }
 
