@@ -153,17 +153,17 @@ def test_alerts_and_the_openapi_file_name_what_a_node_serves(
 
 
 @pytest.mark.parametrize(
-    ("options", "message"),
+    ("options", "status", "message"),
     [
-        (["--host", "0.0.0.0", "--advertise", "127.0.0.1"], "--run-open-to-anyone"),
-        (["--tls-cert", "absent.pem"], "go together"),
-        (["--tls-cert", "absent.pem", "--tls-key", "absent.key"], "absent.pem"),
-        (["--memory", "256m"], "at least"),
-        ([], "Signature"),
+        (["--host", "0.0.0.0", "--advertise", "127.0.0.1"], 2, "--run-open-to-anyone"),
+        (["--tls-cert", "absent.pem"], 2, "go together"),
+        (["--tls-cert", "absent.pem", "--tls-key", "absent.key"], 2, "absent.pem"),
+        (["--memory", "256m"], 2, "at least"),
+        ([], 1, "Signature"),
     ],
 )
 def test_serve_says_why_it_cannot_start(
-    cluster: DevCluster, options: list[str], message: str
+    cluster: DevCluster, options: list[str], status: int, message: str
 ) -> None:
     environment = clean_environment() | cluster.environment() | {"AWS_SECRET_ACCESS_KEY": "wrong"}
     store = ["--store", "s3://firth/other", "--endpoint", cluster.store["endpoint"]]
@@ -175,7 +175,7 @@ def test_serve_says_why_it_cannot_start(
         timeout=60,
     )
 
-    assert done.returncode == 1
+    assert done.returncode == status
     assert re.search(f"^firth: .*{message}", done.stderr, re.MULTILINE)
     assert "\tat " not in done.stderr
 
