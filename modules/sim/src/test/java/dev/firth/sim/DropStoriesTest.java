@@ -17,6 +17,7 @@ import dev.firth.sim.load.Admin;
 import dev.firth.sim.load.Api;
 import dev.firth.sim.load.Stream;
 import dev.firth.sim.world.Host;
+import dev.firth.tables.StreamTable;
 import dev.firth.tables.head.Keys;
 import java.util.ArrayList;
 import java.util.List;
@@ -102,7 +103,11 @@ final class DropStoriesTest {
       drop(story, purge);
       create(story);
 
-      story.write(new Stream(story.rig.clients(), story.load(TABLE), 0, true));
+      // A node's cache may still describe the old table.
+      CompletableFuture<StreamTable> made =
+          story.rig.clients().api().once(node -> node.writes().reload(TABLE));
+      story.until(made::isDone);
+      story.write(new Stream(story.rig.clients(), made.join(), 0, true));
       story.end();
     }
   }
