@@ -3,6 +3,7 @@
 import sys
 import uuid
 from collections.abc import Iterator
+from itertools import islice
 from typing import Any
 from unittest import mock
 
@@ -68,6 +69,52 @@ def test_what_a_failed_write_left_of_an_iterator_is_refused(
 
     assert job.write(0, iter(pieces), cluster.filesystem())
     assert committed(cluster, table, job) == [1, 2]
+
+
+class Cursor:
+    """It can be read once, and is no iterator."""
+
+    def __init__(self, *values: int) -> None:
+        self._left = iter(values)
+
+    def __iter__(self) -> Iterator[pa.Table]:
+        return (rows(value) for value in self._left)
+
+
+@pytest.mark.parametrize("values", [(1, 2, 3, 4), (7, 7, 7)])
+def test_the_rest_of_a_source_is_refused_in_any_wrapping(
+    cluster: DevCluster, table: str, job: Any, values: tuple[int, ...]
+) -> None:
+    store = cluster.filesystem()
+
+    def failing(source: Cursor) -> Iterator[pa.Table]:
+        yield from islice(source, 2)
+        raise TimeoutError
+
+    for wrap in (lambda source: source, lambda source: (piece for piece in source)):
+        cursor = Cursor(*values)
+        with pytest.raises(TimeoutError):
+            job.write(0, failing(cursor), store)
+        with pytest.raises(firth.FirthError, match="partly used up"):
+            job.write(0, wrap(cursor), store)
+
+    assert job.write(0, Cursor(*values), store)
+    assert committed(cluster, table, job) == list(values)
+
+
+@pytest.mark.parametrize("kind", ["cursor", "reader"])
+def test_a_source_that_another_import_used_up_is_refused(
+    cluster: DevCluster, table: str, job: Any, kind: str
+) -> None:
+    source = Cursor(1, 2) if kind == "cursor" else rows(1, 2).to_reader()
+    job.write(0, source, cluster.filesystem())
+    job.abort()
+    with firth.Client(cluster.url) as client:
+        again = client.bulk_import(str(uuid.uuid4()))
+        again.plan(table, 1, SCHEMA)
+
+        with pytest.raises(firth.FirthError, match=r"used up|Give a new one"):
+            again.write(0, source, cluster.filesystem())
 
 
 def test_a_spark_task_must_show_that_its_input_was_whole(

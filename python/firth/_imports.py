@@ -1,6 +1,4 @@
-import sys
 import uuid
-import weakref
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any, Literal
@@ -11,18 +9,16 @@ import pyarrow.parquet as pq
 
 from firth._casts import fit
 from firth._cluster import Cluster, segment
-from firth._errors import FirthError, invalid
-from firth._frames import ArrowStream, as_arrow
+from firth._errors import FirthError
+from firth._frames import ArrowStream
 from firth._schemas import to_arrow, to_iceberg
+from firth._sources import Source
 
 _TIMEOUT_S = 10
 # A report waits its turn behind the other workers' while the node reads their footers.
 _REPORT_TIMEOUT_S = 60
 _ROW_GROUP_BYTES = 64 << 20
 _FILE_BYTES = 512 << 20
-
-# The iterators that a failed write has read from, by identity. What is left of one is not a part.
-_spent: dict[int, object] = {}
 
 
 @dataclass(frozen=True, slots=True)
@@ -99,29 +95,28 @@ class BulkImport:
         filesystem, the store is reached with the standard AWS credential chain. False means that
         the part has been won by another call, and nothing of this one is imported.
         """
-        once = isinstance(data, Iterator | pa.RecordBatchReader)
-        if once:
-            _check_iterator(data, expected_rows is not None)
         attempt = self.attempt(attempt) if isinstance(attempt, int) else attempt
         status = self._call("GET", "")
         if _is_won(attempt.part, status):
             return False
         if status["state"] == "aborted":
             raise FirthError("conflict", f"Import {status['id']} has been aborted")
+        # The folder above an attempt's is its part's, whatever the cluster and the client.
+        source = Source(data, attempt.location.rsplit("/", 1)[0], expected_rows is not None)
         schema = to_arrow(status["schema"], ids=True)
         store = filesystem or self._store()
         try:
-            groups = _row_groups(fit(table, schema) for table in _tables(data))
+            groups = _row_groups(fit(table, schema) for table in source.tables())
             files = _upload(groups, attempt.location, store)
-            return self.report(attempt, files, expected_rows=expected_rows)
+            won = self.report(attempt, files, expected_rows=expected_rows)
         except BaseException as error:
-            if once:
-                _spend(data)
             # An earlier call with this attempt may have won meanwhile.
             conflict = isinstance(error, FirthError) and error.code == "conflict"
             if conflict and _is_won(attempt.part, self._call("GET", "")):
                 return False
             raise
+        source.part_is_won()
+        return won
 
     def report(
         self, attempt: Attempt, files: Sequence[str], *, expected_rows: int | None = None
@@ -155,39 +150,12 @@ class BulkImport:
         )
 
 
-def _check_iterator(data: object, counted: bool) -> None:
-    if id(data) in _spent:
-        raise invalid("A write that failed has taken rows from this iterator. Give a new one")
-    pyspark = sys.modules.get("pyspark")
-    if not counted and pyspark and pyspark.TaskContext.get():
-        raise invalid(
-            "When Spark stops a task, its input ends as if it were complete. Give expected_rows"
-        )
-
-
-def _spend(data: object) -> None:
-    key = id(data)
-    try:
-        _spent[key] = weakref.ref(data, lambda _: _spent.pop(key, None))
-    except TypeError:
-        _spent[key] = data
-
-
 def _is_won(part: int, status: Any) -> bool:
     return status["state"] != "aborted" and part not in status["missing"]
 
 
 def _status(answer: Any) -> ImportStatus:
     return ImportStatus(answer["state"], answer["missing"], answer["rows"], answer.get("version"))
-
-
-def _tables(data: Any) -> Iterator[pa.Table]:
-    whole = None if isinstance(data, pa.RecordBatchReader) else as_arrow(data)
-    for piece in data if whole is None else [whole]:
-        table = as_arrow(piece)
-        if table is None:
-            raise invalid(f"Expected an Arrow table or a frame, not {type(piece).__name__}")
-        yield table
 
 
 def _row_groups(tables: Iterable[pa.Table]) -> Iterator[pa.Table]:

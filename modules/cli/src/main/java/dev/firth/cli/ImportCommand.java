@@ -46,7 +46,7 @@ final class ImportCommand implements Callable<Integer> {
       BulkImport bulk = client.bulkImport(planned.id());
       try {
         work.run(bulk, stores, _ -> true, access::note);
-        print(output, wanted.append() ? bulk.commitAppending() : bulk.commit());
+        print(output, Planner.commit(bulk, wanted.append()));
       } catch (IOException | RuntimeException e) {
         access.note(
             "Import %1$s stopped. Run this again to resume it, or give it up: firth import abort %1$s"
@@ -111,7 +111,7 @@ final class ImportCommand implements Callable<Integer> {
       @Mixin NodeOptions node,
       @Mixin Output out)
       throws IOException {
-    ask(node, id, append ? BulkImport::commitAppending : BulkImport::commit, out);
+    ask(node, id, bulk -> Planner.commit(bulk, append), out);
   }
 
   @Command(description = "Gives an import up. Its files are deleted later.")

@@ -108,6 +108,11 @@ public final class BulkImport {
     return new ImportStatus(call("POST", "/commit?append=true", null));
   }
 
+  /** Commits as if the plan had been made {@link ImportPlan#withoutAppend}. */
+  public ImportStatus commitWithoutAppend() {
+    return new ImportStatus(call("POST", "/commit?append=false", null));
+  }
+
   /** Fails with CONFLICT if the import has committed. */
   public ImportStatus abort() {
     return new ImportStatus(call("POST", "/abort", null));

@@ -43,6 +43,11 @@ record JobOptions(
     return Json.MAPPER.convertValue(status.options(), JobOptions.class);
   }
 
+  /** Whether an earlier release planned the import. Its plans are the same with --append. */
+  static boolean leavesAppendUnsaid(ImportStatus status) {
+    return status.options().has("importer_format") && !status.options().hasNonNull("units");
+  }
+
   static @Nullable List<Integer> columnsToPin(ReadOptions read, Optional<Schema> table) {
     return table
         .filter(_ -> read.noHeader())

@@ -5,11 +5,11 @@ import java.util.Optional;
 import java.util.concurrent.Semaphore;
 
 /** The memory that a worker's pieces share. They wait for it in the order they came. */
-final class MemoryBudget {
+public final class MemoryBudget {
   private static final int UNIT_BYTES = 1 << 20;
 
   /** What is held until it is closed. */
-  interface Reservation extends AutoCloseable {
+  public interface Reservation extends AutoCloseable {
     @Override
     void close();
   }
@@ -17,17 +17,17 @@ final class MemoryBudget {
   private final int units;
   private final Semaphore free;
 
-  MemoryBudget(long bytes) {
+  public MemoryBudget(long bytes) {
     units = unitsOf(bytes);
     free = new Semaphore(units, true);
   }
 
-  long bytes() {
+  public long bytes() {
     return (long) units * UNIT_BYTES;
   }
 
   /** A piece that wants more than there is runs alone. */
-  Reservation reserve(long bytes) throws InterruptedIOException {
+  public Reservation reserve(long bytes) throws InterruptedIOException {
     int wanted = Math.min(unitsOf(bytes), units);
     try {
       free.acquire(wanted);

@@ -43,6 +43,7 @@ final class PartWriter implements AutoCloseable {
   private final @Nullable Units units;
   private final ObjectStores stores;
   private final MemoryBudget memory;
+  private final MemoryBudget forPages;
   private final int batchBytes;
   private final OpenFiles openFiles;
   private final AtomicInteger nextFile = new AtomicInteger();
@@ -55,6 +56,7 @@ final class PartWriter implements AutoCloseable {
       @Nullable Units units,
       ObjectStores stores,
       MemoryBudget memory,
+      MemoryBudget forPages,
       MemoryBudget forOpenFiles) {
     this.attempt = attempt;
     this.spec = spec;
@@ -62,6 +64,7 @@ final class PartWriter implements AutoCloseable {
     this.units = units;
     this.stores = stores;
     this.memory = memory;
+    this.forPages = forPages;
     this.batchBytes = (int) Math.min(Parts.PIECE_BYTES, memory.bytes() / CONVERSION_COPIES);
     this.openFiles =
         new OpenFiles(() -> new FileSeries(rowSchema(), batchBytes, this::upload), forOpenFiles);
@@ -108,7 +111,7 @@ final class PartWriter implements AutoCloseable {
   }
 
   private void upload(StandardFile file) throws IOException {
-    try (CopiedFile copy = file.write()) {
+    try (CopiedFile copy = file.write(forPages)) {
       upload(copy.bytes(), Map.of());
     }
   }

@@ -74,6 +74,16 @@ public final class Planner {
     }
   }
 
+  /** Commits an import, whoever planned it. */
+  public static ImportStatus commit(BulkImport bulk, boolean append) {
+    if (append) {
+      return bulk.commitAppending();
+    }
+    return JobOptions.leavesAppendUnsaid(bulk.status())
+        ? bulk.commitWithoutAppend()
+        : bulk.commit();
+  }
+
   /** Aborted, or committed into a table that has since been dropped. */
   private static boolean isVoid(ImportStatus status) {
     return status.state() == ImportStatus.State.ABORTED || !status.json().has("schema");

@@ -34,6 +34,7 @@ public final class Worker {
   private final ObjectStores stores;
   private final Consumer<String> notes;
   private final MemoryBudget memory;
+  private final MemoryBudget forPages;
   private final MemoryBudget forOpenFiles;
 
   public Worker(BulkImport bulk, ObjectStores stores, Consumer<String> notes) {
@@ -44,6 +45,7 @@ public final class Worker {
     this.memory =
         new MemoryBudget(
             Math.min(machine.maxMemory() / 2, machine.availableProcessors() * MEMORY_PER_CORE));
+    this.forPages = new MemoryBudget(memory.bytes() / 4);
     this.forOpenFiles = new MemoryBudget(memory.bytes() / 4);
   }
 
@@ -77,7 +79,8 @@ public final class Worker {
       Attempt attempt = bulk.attempt(part);
       Map<String, Map<String, JsonNode>> files;
       try (var writer =
-          new PartWriter(attempt, spec, readers, options.units(), stores, memory, forOpenFiles)) {
+          new PartWriter(
+              attempt, spec, readers, options.units(), stores, memory, forPages, forOpenFiles)) {
         Parallel.each(
             pieces(attempt.input(), options.split()),
             PIECES_AT_ONCE,

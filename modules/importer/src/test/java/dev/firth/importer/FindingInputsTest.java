@@ -32,6 +32,7 @@ class FindingInputsTest {
     Path outside = Files.writeString(top.resolve("1.csv"), "n");
     Files.createSymbolicLink(top.resolve("in/latest"), day);
     Files.createSymbolicLink(top.resolve("in/newest.csv"), file);
+    Files.createLink(day.resolve("hard.csv"), file);
     Path linked = Files.createSymbolicLink(top.resolve("in/outside.csv"), outside);
 
     assertThat(inputs.find(List.of(top.resolve("in").toString(), outside.toString())))
@@ -49,6 +50,28 @@ class FindingInputsTest {
     put("in", "n");
     assertThatThrownBy(() -> find("in")).hasMessageContaining("both a file and a folder");
     assertThat(find("in/").uri()).isEqualTo("s3://lake/in/0.csv");
+  }
+
+  @Test
+  void aMarkerIsNoFileAtAnyDepth() throws IOException {
+    put("in/day.parquet", "");
+    put("in/day.parquet/0.parquet", "n");
+    put("in/next.parquet", "");
+    put("in/next.parquet/_temporary/0.parquet", "n");
+
+    assertThat(find("in").uri()).isEqualTo("s3://lake/in/day.parquet/0.parquet");
+    assertThatThrownBy(() -> find("in/next.parquet")).hasMessageContaining("There are no files");
+  }
+
+  @Test
+  void aPutThatLandsLateChangesNothing() throws IOException {
+    ObjectStores stores = new ObjectStores(_ -> store);
+    stores.put("s3://lake/0.csv", Unpooled.copiedBuffer("first", UTF_8));
+    InputFile reported = find("0.csv");
+
+    stores.put("s3://lake/0.csv", Unpooled.copiedBuffer("late", UTF_8));
+
+    assertThat(find("0.csv")).isEqualTo(reported);
   }
 
   @Test

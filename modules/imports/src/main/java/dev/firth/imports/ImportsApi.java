@@ -149,7 +149,7 @@ final class ImportsApi implements ApiHandler {
     return records.progress(now.plan()).thenApply(progress -> Status.full(now, progress));
   }
 
-  private CompletableFuture<ObjectNode> commit(Plan plan, boolean append) {
+  private CompletableFuture<ObjectNode> commit(Plan plan, @Nullable Boolean append) {
     CompletableFuture<Standing> standing = lifecycle.standing(plan);
     return records
         .progress(plan)
@@ -211,12 +211,13 @@ final class ImportsApi implements ApiHandler {
             .thenApply(all -> answer.putRawValue("inputs", raw(all)));
   }
 
-  private static boolean append(ApiRequest request) {
+  private static @Nullable Boolean append(ApiRequest request) {
     String append = request.query().get("append");
-    if (append != null && !append.equals("true")) {
-      throw new FirthException(ErrorCode.INVALID, "A commit takes 'append=true', or nothing");
+    if (append != null && !append.matches("true|false")) {
+      throw new FirthException(
+          ErrorCode.INVALID, "A commit takes 'append=true', 'append=false', or nothing");
     }
-    return append != null;
+    return append == null ? null : Boolean.valueOf(append);
   }
 
   private static int limit(ApiRequest request) {

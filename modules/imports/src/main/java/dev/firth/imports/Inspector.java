@@ -3,6 +3,7 @@ package dev.firth.imports;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import dev.firth.imports.footer.ClaimCheck;
 import dev.firth.imports.footer.FileCheck;
 import dev.firth.imports.footer.Footers;
 import dev.firth.imports.footer.Misfit;
@@ -35,11 +36,10 @@ final class Inspector {
   private static final int SMALL_BYTES = 256 << 10;
   private static final int LARGE_READS = 4;
 
-  private static final long MAX_CHUNK_BYTES = 128 << 20;
   private static final long CHUNK_BYTES_AT_ONCE = 32 << 20;
 
   /** A file that fits. */
-  record Checked(FileCheck.Entry entry, FileVersion version) {
+  record Checked(FileCheck.Entry entry, String etag) {
     DataFile file() {
       return entry.file();
     }
@@ -100,7 +100,7 @@ final class Inspector {
                     Footers.parse(tail.bytes(), tail.objectSize()),
                     spec,
                     report.partition(file)),
-                FileVersion.of(tail));
+                tail.etag());
     return tail(key, Footers.FIRST_READ_BYTES)
         .thenCompose(
             first -> {
@@ -129,37 +129,38 @@ final class Inspector {
   private CompletableFuture<Void> check(Checked file, PartitionClaim claim) {
     ColumnMetaData chunk = claim.chunk();
     long bytes = Math.max(chunk.getTotal_compressed_size(), chunk.getTotal_uncompressed_size());
-    if (bytes > MAX_CHUNK_BYTES) {
-      throw new Misfit(
-          "column '%s' must be read to check its partition, and has %d bytes in one row group. The limit is %d, so write smaller row groups",
-          claim.decoder().name(), bytes, MAX_CHUNK_BYTES);
+    return chunkReads.run(bytes, () -> readOn(file, new ClaimCheck(claim)));
+  }
+
+  private CompletableFuture<Void> readOn(Checked file, ClaimCheck check) {
+    if (check.isDone()) {
+      return Futures.done();
     }
     String key = storage.key(file.file().location()).orElseThrow();
-    return chunkReads.run(
-        bytes,
-        () ->
-            read(key, Footers.start(chunk), (int) chunk.getTotal_compressed_size())
-                .thenCompose(
-                    blob ->
-                        loop.background(
-                            () -> {
-                              claim.check(blob.bytes());
-                              return null;
-                            })));
+    return read(key, check.offset(), check.length())
+        .thenApply(blob -> unchanged(blob, file.etag()))
+        .thenCompose(
+            blob ->
+                loop.background(
+                    () -> {
+                      check.accept(blob.bytes());
+                      return null;
+                    }))
+        .thenCompose(_ -> readOn(file, check));
   }
 
   private CompletableFuture<Blob> reread(String key, int needed, Blob first) {
     if (needed <= first.bytes().length) {
       return completedFuture(first);
     }
-    return tail(key, needed)
-        .thenApply(
-            second -> {
-              if (!second.etag().equals(first.etag())) {
-                throw new Misfit("it changed while it was being checked");
-              }
-              return second;
-            });
+    return tail(key, needed).thenApply(second -> unchanged(second, first.etag()));
+  }
+
+  private static Blob unchanged(Blob read, String etag) {
+    if (!read.etag().equals(etag)) {
+      throw new Misfit("it changed while it was being checked");
+    }
+    return read;
   }
 
   private CompletableFuture<Blob> tail(String key, int length) {

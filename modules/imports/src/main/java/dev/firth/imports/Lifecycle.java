@@ -1,5 +1,6 @@
 package dev.firth.imports;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -85,16 +86,17 @@ final class Lifecycle {
   /**
    * Commits if the import is open. The caller has read the progress after the request came.
    *
-   * @param append allows a table that has been loaded before, even if the plan does not
+   * @param append whether the table may have been loaded before, or null to leave that to the plan
    */
-  CompletableFuture<Standing> commit(Standing now, Progress progress, boolean append) {
+  CompletableFuture<Standing> commit(Standing now, Progress progress, @Nullable Boolean append) {
     if (!now.is(State.OPEN)) {
       return completedFuture(now);
     }
     Plan plan = now.plan();
     TableName name = plan.request().tableName();
     List<ImportTables.Part> manifests = progress.manifests();
-    boolean appends = append || plan.request().appends();
+    boolean appends =
+        plan.newTable() != null || requireNonNullElse(append, plan.request().appends());
     return parts
         .requireWhole(now, progress)
         .thenCompose(_ -> close(plan, tables.commit(name, plan.id(), manifests, appends)))

@@ -1,9 +1,7 @@
 package dev.firth.imports;
 
-import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.stream.Collectors.toMap;
 
-import dev.firth.imports.footer.Footers;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Gate;
 import dev.firth.store.Listed;
@@ -12,7 +10,6 @@ import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 
 /**
  * Checks before a commit that what each part reported is still on the store. Nothing in the table
@@ -24,11 +21,9 @@ final class PartCheck {
   private static final int FILES_AT_ONCE = 100_000;
 
   private static final int PARTS_AT_ONCE = 256;
-  private static final long FOOTER_BYTES_AT_ONCE = 8 << 20;
 
   private final Storage storage;
   private final Gate names = new Gate(FILES_AT_ONCE);
-  private final Gate footers = new Gate(FOOTER_BYTES_AT_ONCE);
 
   PartCheck(Storage storage) {
     this.storage = storage;
@@ -74,34 +69,25 @@ final class PartCheck {
         .get(listKey)
         .thenApply(blob -> blob.orElseThrow(() -> refusal.gone(listKey)))
         .thenApply(blob -> Versioned.parse(blob, PartRecord.FileList.class))
-        .thenCompose(
-            list ->
-                Futures.each(
-                    IntStream.range(0, list.names().size()).boxed().toList(),
-                    i -> {
-                      String key = won + list.names().get(i);
-                      FileVersion version = list.versions() == null ? null : list.versions().get(i);
-                      if (!etags.containsKey(key)) {
-                        return failedFuture(refusal.gone(key));
-                      }
-                      return version == null || version.etag().equals(etags.get(key))
-                          ? Futures.done()
-                          : compare(key, version, refusal);
-                    }));
-  }
-
-  private CompletableFuture<Void> compare(String key, FileVersion version, Refusal refusal) {
-    int length = version.footerBytes();
-    return footers
-        .run(
-            Math.max(length, Footers.FIRST_READ_BYTES),
-            () -> storage.getRange(key, -length, length))
         .thenAccept(
-            tail -> {
-              if (!version.isSameContent(tail.orElseThrow(() -> refusal.gone(key)))) {
-                throw refusal.of(key, "has been written again since it was reported");
+            list -> {
+              for (int i = 0; i < list.names().size(); i++) {
+                String key = won + list.names().get(i);
+                String now = etags.get(key);
+                if (now == null) {
+                  throw refusal.gone(key);
+                }
+                // Nothing short of the ETag tells that the rows are the same, not even the footer.
+                if (list.etags() != null && !bare(list.etags().get(i)).equals(bare(now))) {
+                  throw refusal.of(key, "has been written again since it was reported");
+                }
               }
             });
+  }
+
+  /** Not every store quotes an ETag in a listing as it does in a header. */
+  private static String bare(String etag) {
+    return etag.replace("\"", "");
   }
 
   private record Refusal(String id, int part, Storage storage) {
@@ -112,7 +98,7 @@ final class PartCheck {
     FirthException of(String key, String problem) {
       return new FirthException(
           ErrorCode.CONFLICT,
-          "Import %s cannot commit: %s of part %d %s. Restore it, or abort the import and start again"
+          "Import %s cannot commit: %s of part %d %s. Abort the import and start again, unless the store can restore the object"
               .formatted(id, storage.uri(key), part, problem));
     }
   }

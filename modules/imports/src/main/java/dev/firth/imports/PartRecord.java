@@ -31,9 +31,9 @@ record PartRecord(
   /**
    * The names of a part's files within their attempt's folder.
    *
-   * @param versions one for each name; null in earlier releases
+   * @param etags one for each name; null in earlier releases
    */
-  record FileList(int format, List<String> names, @Nullable List<FileVersion> versions)
+  record FileList(int format, List<String> names, @Nullable List<String> etags)
       implements Versioned {}
 
   /** The ETags are given by the files' URIs. */

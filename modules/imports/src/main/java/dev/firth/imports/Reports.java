@@ -99,9 +99,9 @@ final class Reports {
     long rows = files.stream().mapToLong(DataFile::recordCount).sum();
     report.checkRows(rows);
     boolean byName = reported.stream().anyMatch(one -> one.entry().byName());
-    List<FileVersion> versions = filled.stream().map(Checked::version).toList();
+    List<String> versions = filled.stream().map(Checked::etag).toList();
     Map<String, String> etags =
-        reported.stream().collect(toMap(one -> one.file().location(), one -> one.version().etag()));
+        reported.stream().collect(toMap(one -> one.file().location(), Checked::etag));
     int nameStart = storage.uri(folder + report.attempt() + "/").length();
     List<String> names = files.stream().map(file -> file.location().substring(nameStart)).toList();
     CompletableFuture<Void> list =

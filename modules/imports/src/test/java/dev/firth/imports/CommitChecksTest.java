@@ -123,6 +123,18 @@ class CommitChecksTest {
   }
 
   @Test
+  void aCommitMayForbidAppendingWhereThePlanIsSilent() {
+    for (String id : List.of("one", "two")) {
+      node.ask("PUT " + id, PLAN);
+      work(id, 1);
+    }
+    node.ask("POST one/commit?append=false");
+
+    refused(() -> node.ask("POST two/commit?append=false"), "has been loaded before");
+    assertThat(rows()).isEqualTo(1);
+  }
+
+  @Test
   void aPartThatIsCutShortIsLeftToALaterAttempt() {
     node.ask("PUT night", PLAN);
 
@@ -149,15 +161,15 @@ class CommitChecksTest {
     assertThat(rows()).isEqualTo(1);
   }
 
-  /** A put that is repeated may land late, and some stores give each put an ETag of its own. */
   @Test
-  void aFileWithAnotherEtagButTheSameFooterIsCommitted() {
+  void aFileWithOtherPagesUnderTheSameFooterIsNotCommitted() {
     node.ask("PUT night", PLAN);
     String key = work("night", 1);
+    ByteBuf other = Unpooled.copiedBuffer(parquet(1, "7"));
 
-    store.put(key, Unpooled.copiedBuffer(parquet(1, "7")).setByte(0, 'p')).join();
+    store.put(key, other.setByte(25, other.getByte(25) ^ 1)).join();
 
-    assertThat(node.ask("POST night/commit").path("state").asText()).isEqualTo("committed");
+    refused(() -> node.ask("POST night/commit"), key + " of part 0 has been written again");
   }
 
   @Test

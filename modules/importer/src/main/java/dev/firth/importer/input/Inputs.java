@@ -16,7 +16,9 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.TreeSet;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -51,16 +53,14 @@ public final class Inputs {
 
   /** The files at or under these paths and URIs, each once, in the order given. */
   public List<InputFile> find(List<String> places) throws IOException {
-    Map<String, InputFile> files = new LinkedHashMap<>();
+    Map<Object, InputFile> files = new LinkedHashMap<>();
     for (String place : places) {
       List<InputFile> found = onStore(place) ? findOnStore(place) : findOnDisk(Path.of(place));
       if (found.isEmpty()) {
         throw new FirthException(ErrorCode.NOT_FOUND, "There are no files at " + place);
       }
       for (InputFile file : found) {
-        // Links give one file several paths.
-        String real = onStore(place) ? file.uri() : Path.of(file.uri()).toRealPath().toString();
-        files.putIfAbsent(real, file);
+        files.putIfAbsent(onStore(place) ? file.uri() : identity(file), file);
       }
     }
     return List.copyOf(files.values());
@@ -167,23 +167,46 @@ public final class Inputs {
 
   private List<InputFile> findOnStore(String place) throws IOException {
     String folder = absolute(place) + "/";
+    List<InputFile> listed = stores.list(folder);
+    NavigableSet<String> uris = new TreeSet<>(listed.stream().map(InputFile::uri).toList());
     List<InputFile> below =
-        stores.list(folder).stream()
+        listed.stream()
             .filter(file -> file.uri().length() > folder.length())
             .filter(file -> !NOT_DATA.matcher(file.uri().substring(folder.length())).find())
+            .filter(file -> !isMarker(file, uris))
             .toList();
-    Optional<InputFile> single = place.endsWith("/") ? Optional.empty() : stores.find(place);
+    Optional<InputFile> single =
+        place.endsWith("/")
+            ? Optional.empty()
+            : stores.find(place).filter(file -> !isMarker(file, uris));
     if (below.isEmpty()) {
       return single.stream().toList();
     }
-    // Some tools mark a folder with an empty object of its name.
-    if (single.isPresent() && single.get().size() > 0) {
+    if (single.isPresent()) {
       throw new FirthException(
           ErrorCode.INVALID,
           "%s is both a file and a folder. For the folder, give %s. For the file, copy it elsewhere"
               .formatted(place, folder));
     }
     return below;
+  }
+
+  /** Some tools mark a folder with an empty object of its name. */
+  private static boolean isMarker(InputFile file, NavigableSet<String> uris) {
+    String folder = file.uri() + "/";
+    String next = uris.ceiling(folder);
+    return file.size() == 0 && next != null && next.startsWith(folder);
+  }
+
+  /** Links give one file several paths, but one identity. */
+  private static Object identity(InputFile file) throws IOException {
+    Path path = Path.of(file.uri()).toRealPath();
+    // Some mounted file systems give many files one key, so it counts only with hard links.
+    if (path.getFileSystem().supportedFileAttributeViews().contains("unix")
+        && (int) Files.getAttribute(path, "unix:nlink") > 1) {
+      return Files.readAttributes(path, "unix:dev,ino,size,lastModifiedTime");
+    }
+    return path;
   }
 
   private static List<InputFile> findOnDisk(Path place) throws IOException {

@@ -3,6 +3,7 @@ package dev.firth.importer.input;
 import dev.firth.runtime.Futures;
 import dev.firth.store.Blob;
 import dev.firth.store.Listed;
+import dev.firth.store.PutResult;
 import dev.firth.store.Store;
 import dev.firth.store.StoreException;
 import io.netty.buffer.ByteBuf;
@@ -36,9 +37,22 @@ public final class ObjectStores {
     this.connect = connect;
   }
 
-  /** Writes under a name that is never used twice. The body stays the caller's. */
+  /**
+   * Writes under a name that is never used twice. The body stays the caller's. The put is
+   * conditional, since a try that landed late could change the ETag that a node has noted.
+   */
   public void put(String uri, ByteBuf body) throws IOException {
-    call(uri, (store, key) -> store.put(key, body));
+    call(
+        uri,
+        (store, key) ->
+            store
+                .putIf(key, null, body)
+                .thenAccept(
+                    result -> {
+                      if (result instanceof PutResult.Unknown(String reason)) {
+                        throw new StoreException(reason, true);
+                      }
+                    }));
   }
 
   byte[] read(String uri, long offset, int length) throws IOException {

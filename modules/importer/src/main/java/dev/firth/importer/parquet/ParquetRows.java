@@ -3,6 +3,7 @@ package dev.firth.importer.parquet;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.util.TokenBuffer;
+import dev.firth.importer.MemoryBudget;
 import dev.firth.importer.input.RowFeed;
 import dev.firth.imports.footer.Misfit;
 import dev.firth.rows.format.BadValue;
@@ -30,13 +31,17 @@ import org.apache.parquet.schema.Type;
  * else's.
  */
 public final class ParquetRows {
+  /** Every page is decoded for its rows anyway, so large ones need no check beforehand. */
+  private static final int CHECKED_BYTES = 16 << 20;
+
   private ParquetRows() {}
 
   public static void read(ParquetSlice slice, RowFeed feed) throws IOException {
     ParquetReadOptions options =
         ParquetReadOptions.builder(new PlainParquetConfiguration()).build();
     long number = slice.rowsBefore();
-    try (CopiedFile file = new StandardFile(slice, feed.row()).write();
+    try (CopiedFile file =
+            new StandardFile(slice, feed.row()).write(new MemoryBudget(CHECKED_BYTES));
         ParquetFileReader reader =
             decode(() -> ParquetFileReader.open(new BufferFile(file.bytes()), options))) {
       MessageType schema = reader.getFileMetaData().getSchema();

@@ -3,6 +3,7 @@ package dev.firth.importer.parquet;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import dev.firth.importer.MemoryBudget;
 import dev.firth.importer.parquet.StandardSchema.Column;
 import dev.firth.imports.footer.FileCheck;
 import dev.firth.imports.footer.Footers;
@@ -34,6 +35,9 @@ import org.apache.parquet.format.Util;
  */
 public final class StandardFile {
   private static final byte[] MAGIC = Footers.MAGIC.getBytes(US_ASCII);
+
+  /** Writers aim for 1 MB. A page is held several times over while it is converted. */
+  private static final int MAX_CONVERTED_PAGE_BYTES = 256 << 20;
 
   private final ParquetSlice slice;
   private final FileMetaData source;
@@ -72,8 +76,12 @@ public final class StandardFile {
     }
   }
 
-  /** Page indexes and Bloom filters lie outside the chunks, and are left behind. */
-  public CopiedFile write() throws IOException {
+  /**
+   * Page indexes and Bloom filters lie outside the chunks, and are left behind.
+   *
+   * @param forPages the memory for decompressed pages, whose sizes show only once they are read
+   */
+  public CopiedFile write(MemoryBudget forPages) throws IOException {
     CopiedFile file = slice.read();
     boolean written = false;
     try {
@@ -84,7 +92,7 @@ public final class StandardFile {
       for (RowGroup group : source.getRow_groups()) {
         List<ColumnMetaData> columns = new ArrayList<>();
         for (int leaf = 0; leaf < schema.columns().size(); leaf++) {
-          columns.add(writeChunk(group, leaf, rowsBefore, converter, file));
+          columns.add(writeChunk(group, leaf, rowsBefore, converter, file, forPages));
         }
         groups.add(group(group, columns));
         rowsBefore += group.getNum_rows();
@@ -102,7 +110,13 @@ public final class StandardFile {
   }
 
   private ColumnMetaData writeChunk(
-      RowGroup group, int leaf, long rowsBefore, ChunkConverter converter, CopiedFile file) {
+      RowGroup group,
+      int leaf,
+      long rowsBefore,
+      ChunkConverter converter,
+      CopiedFile file,
+      MemoryBudget forPages)
+      throws IOException {
     Column column = schema.columns().get(leaf);
     ColumnMetaData from = group.getColumns().get(leaf).getMeta_data();
     ByteBuf input = file.input();
@@ -111,15 +125,25 @@ public final class StandardFile {
     long start = file.length();
     long dictionaryBytes;
     if (chunks.mustConvert(group, leaf)) {
-      ChunkWriter converted =
-          converter.convert(
-              column, new ChunkReader(input, from, pages), rowsBefore, group.getNum_rows());
+      ChunkReader reader = new ChunkReader(input, from, pages, MAX_CONVERTED_PAGE_BYTES);
+      ChunkWriter converted;
+      try (var _ = forPages.reserve(pages.bytesToDecode())) {
+        converted = converter.convert(column, reader, rowsBefore, group.getNum_rows());
+      }
       converted.describe(to);
       chunks.dropMisleadingBounds(column, to);
       file.append(converted.bytes());
       dictionaryBytes = converted.dictionaryBytes();
     } else {
-      converter.requireDecodable(column, new ChunkReader(input, from, pages), group.getNum_rows());
+      // A chunk that there is no room to decode is still good to copy, unless its sizes are false.
+      if (pages.bytesToDecode() <= forPages.bytes()) {
+        try (var _ = forPages.reserve(pages.bytesToDecode())) {
+          ChunkReader reader = new ChunkReader(input, from, pages, forPages.bytes());
+          converter.requireDecodable(column, reader, group.getNum_rows());
+        }
+      } else if (pages.largestBytes() > from.getTotal_uncompressed_size()) {
+        throw new Misfit("column '%s' is corrupt: a page is larger than its chunk", column.name());
+      }
       file.append(List.of(input.nioBuffers(pages.start(), pages.length())));
       dictionaryBytes = pages.dictionaryBytes();
     }

@@ -3,6 +3,7 @@ package dev.firth.importer.parquet;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import dev.firth.client.Catalog;
+import dev.firth.importer.MemoryBudget;
 import dev.firth.importer.input.InputFile;
 import dev.firth.importer.input.Inputs;
 import dev.firth.importer.input.ObjectStores;
@@ -100,7 +101,11 @@ final class ParquetSample {
 
   /** The file that is reported. A node must take it, and find the table's field IDs in it. */
   byte[] imported(String columns) throws IOException {
-    try (CopiedFile copy = into(columns).write()) {
+    return imported(columns, new MemoryBudget(64 << 20));
+  }
+
+  byte[] imported(String columns, MemoryBudget forPages) throws IOException {
+    try (CopiedFile copy = into(columns).write(forPages)) {
       byte[] bytes = ByteBufUtil.getBytes(copy.bytes());
       FileMetaData footer = Footers.parse(bytes, bytes.length);
       if (FileCheck.entry("s3://b/f", bytes.length, footer, spec(columns), Map.of()).byName()) {

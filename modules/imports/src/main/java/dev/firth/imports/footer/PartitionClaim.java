@@ -1,11 +1,7 @@
 package dev.firth.imports.footer;
 
 import dev.firth.imports.pages.ChunkDecoder;
-import dev.firth.imports.pages.ChunkReader;
-import dev.firth.imports.pages.Pages;
 import dev.firth.rows.PartitionTransform;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
@@ -14,6 +10,7 @@ import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.util.UUIDUtil;
+import org.apache.parquet.column.page.PageReader;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.io.api.Binary;
 import org.jspecify.annotations.Nullable;
@@ -32,14 +29,13 @@ public record PartitionClaim(
     ColumnMetaData chunk,
     long rows) {
 
-  /** Throws {@link Misfit} unless it is true of the chunk's bytes. */
-  public void check(byte[] stored) {
-    ByteBuf bytes = Unpooled.wrappedBuffer(stored);
-    Pages pages = Pages.at(bytes, 0, chunk.getNum_values(), decoder.name());
+  /** Throws {@link Misfit} unless it is true of these pages of the chunk. */
+  void check(PageReader pages) {
     PartitionTransform transform = new PartitionTransform(field, source);
+    // A partition's column is in no list or map, so each of its values is a row.
     decoder.forEachValue(
-        new ChunkReader(bytes, chunk, pages),
-        rows,
+        pages,
+        pages.getTotalValueCount(),
         value -> {
           if (!Objects.equals(stated, value == null ? null : transform.apply(internal(value)))) {
             throw new Misfit(

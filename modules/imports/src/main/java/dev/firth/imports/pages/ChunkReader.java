@@ -22,10 +22,15 @@ import org.jspecify.annotations.Nullable;
 public final class ChunkReader implements PageReader {
   private final ByteBuf bytes;
   private final ColumnMetaData chunk;
+  private final long values;
+  private final long maxPageBytes;
   private final Pages.Page first;
   private final Iterator<Pages.Page> data;
 
-  public ChunkReader(ByteBuf bytes, ColumnMetaData chunk, Pages pages) {
+  /** Refuses to decompress a page to more than {@code maxPageBytes}. */
+  public ChunkReader(ByteBuf bytes, ColumnMetaData chunk, Pages pages, long maxPageBytes) {
+    this.values = pages.values();
+    this.maxPageBytes = maxPageBytes;
     this.bytes = bytes;
     this.chunk = chunk;
     this.first = pages.all().getFirst();
@@ -34,7 +39,7 @@ public final class ChunkReader implements PageReader {
 
   @Override
   public long getTotalValueCount() {
-    return chunk.getNum_values();
+    return values;
   }
 
   @Override
@@ -91,7 +96,8 @@ public final class ChunkReader implements PageReader {
           Codecs.decompress(
               chunk.getCodec(),
               stored(page.body() + skipped, page.end()),
-              page.header().getUncompressed_page_size() - skipped));
+              page.header().getUncompressed_page_size() - skipped,
+              maxPageBytes));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

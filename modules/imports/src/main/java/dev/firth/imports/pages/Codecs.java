@@ -15,16 +15,14 @@ import org.brotli.dec.BrotliInputStream;
 
 /** Decompresses pages. Parquet's own library needs native Hadoop libraries for several codecs. */
 final class Codecs {
-  /** Writers aim for 1 MB. A page is held several times over while it is decoded. */
-  private static final int MAX_PAGE_BYTES = 256 << 20;
-
   private Codecs() {}
 
-  static byte[] decompress(CompressionCodec codec, byte[] page, int length) throws IOException {
+  static byte[] decompress(CompressionCodec codec, byte[] page, int length, long limit)
+      throws IOException {
     if (codec == CompressionCodec.UNCOMPRESSED) {
       return page;
-    } else if (length > MAX_PAGE_BYTES) {
-      throw new Misfit("it has a page of %d bytes. The limit is %d", length, MAX_PAGE_BYTES);
+    } else if (length > limit) {
+      throw new Misfit("it has a page of %d bytes. The limit is %d", length, limit);
     }
     byte[] plain = new byte[length];
     // Some writers store nothing at all for a page of nulls.

@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBufInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.zip.CRC32;
 import org.apache.parquet.format.PageHeader;
@@ -41,19 +42,8 @@ public record Pages(List<Page> all) {
     ByteBuf rest = bytes.duplicate().readerIndex(start);
     long found = 0;
     do {
-      int at = rest.readerIndex();
-      PageHeader header = header(rest, column);
-      int length = header.getCompressed_page_size();
-      if (length < 0 || length > rest.readableBytes()) {
-        throw new Misfit("column '%s' is corrupt: a page ends outside its row group", column);
-      }
-      Page page = new Page(header, at, rest.readerIndex());
-      if (header.isSetCrc() && header.getCrc() != checksum(bytes.nioBuffers(page.body(), length))) {
-        throw new Misfit("column '%s' is corrupt: a page does not match its checksum", column);
-      }
-      rest.skipBytes(length);
-      pages.add(page);
-      found += page.values();
+      pages.add(next(rest, column));
+      found += pages.getLast().values();
     } while (found < values);
     if (found != values) {
       throw new Misfit(
@@ -61,6 +51,57 @@ public record Pages(List<Page> all) {
           column, found, values);
     }
     return new Pages(pages);
+  }
+
+  /**
+   * The sound pages at the start of bytes that may end anywhere, until they have so many values.
+   * There may be none.
+   */
+  public static Pages leading(ByteBuf bytes, long values) {
+    List<Page> pages = new ArrayList<>();
+    ByteBuf rest = bytes.duplicate();
+    try {
+      for (long found = 0; found < values; found += pages.getLast().values()) {
+        pages.add(next(rest, ""));
+      }
+    } catch (Misfit _) {
+      // Whether this page is damaged or only cut short shows once more has been read.
+    }
+    return new Pages(pages);
+  }
+
+  private static Page next(ByteBuf rest, String column) {
+    int at = rest.readerIndex();
+    PageHeader header = header(rest, column);
+    int length = header.getCompressed_page_size();
+    if (length < 0 || length > rest.readableBytes()) {
+      throw new Misfit("column '%s' is corrupt: a page ends outside its row group", column);
+    }
+    Page page = new Page(header, at, rest.readerIndex());
+    if (header.isSetCrc() && header.getCrc() != checksum(rest.nioBuffers(page.body(), length))) {
+      throw new Misfit("column '%s' is corrupt: a page does not match its checksum", column);
+    }
+    rest.skipBytes(length);
+    return page;
+  }
+
+  public long values() {
+    return all.stream().mapToLong(Page::values).sum();
+  }
+
+  /** The length of the largest page once it is decompressed. */
+  public int largestBytes() {
+    return all.stream().mapToInt(page -> page.header().getUncompressed_page_size()).max().orElse(0);
+  }
+
+  /** A decoder holds the dictionary, a page and the one before it, each as stored and as plain. */
+  public long bytesToDecode() {
+    return all.stream()
+        .map(Page::header)
+        .map(page -> (long) page.getCompressed_page_size() + page.getUncompressed_page_size())
+        .sorted(Comparator.reverseOrder())
+        .limit(3)
+        .reduce(0L, Long::sum);
   }
 
   public int start() {

@@ -1,0 +1,101 @@
+"""Keeps what is left of a source that can be read only once from passing for a whole part."""
+
+import sys
+import weakref
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+from typing import Any
+
+import pyarrow as pa
+
+from firth._errors import invalid
+from firth._frames import as_arrow
+
+
+@dataclass(slots=True)
+class _Reading:
+    """What one call has taken from its source."""
+
+    first_row: int | None = None
+    rows: int = 0
+
+
+# The sources that have been read from, by identity.
+_used: dict[int, object] = {}
+# For each part whose write has not succeeded, the reading that went furthest.
+_unfinished: dict[str, _Reading] = {}
+
+
+class Source:
+    """The data of one write. `counted` says that a node will check the number of its rows."""
+
+    def __init__(self, data: Any, part: str, counted: bool) -> None:
+        self._data = data
+        self._part = part
+        self._in_memory = isinstance(data, Sequence) or hasattr(data, "shape")
+        self._checked = not counted and not self._in_memory
+        self._used = id(data) in _used
+        self._iterator = isinstance(data, Iterator | pa.RecordBatchReader)
+        if self._iterator:
+            if self._used:
+                raise invalid("Another write has taken rows from this iterator. Give a new one")
+            pyspark = sys.modules.get("pyspark")
+            if not counted and pyspark and pyspark.TaskContext.get():
+                raise invalid(
+                    "When Spark stops a task, its input ends as if it were complete."
+                    " Give expected_rows"
+                )
+
+    def tables(self) -> Iterator[pa.Table]:
+        """Fails unless they start as those of a failed write of the part did, and go as far."""
+        if self._in_memory:
+            yield from _tables(self._data)
+            return
+        earlier, reading = _unfinished.get(self._part, _Reading()), _Reading()
+        if self._iterator:
+            _note_use(self._data)
+        for table in _tables(self._data):
+            if len(table) and not reading.rows:
+                _note_use(self._data)
+                reading.first_row = _first_row(table)
+                self._require(earlier.first_row in (None, reading.first_row))
+            reading.rows += len(table)
+            if reading.rows > earlier.rows:
+                _unfinished[self._part] = reading
+            yield table
+        self._require(reading.rows >= max(earlier.rows, 1 if self._used else 0))
+
+    def part_is_won(self) -> None:
+        _unfinished.pop(self._part, None)
+        # What takes no weak reference must not keep its rows alive.
+        if _used.get(id(self._data)) is self._data:
+            del _used[id(self._data)]
+
+    def _require(self, whole: bool) -> None:
+        if self._checked and not whole:
+            raise invalid(
+                "This source does not give the rows that an earlier write read, so it may be"
+                " partly used up. Read it from its start. If it has changed, give expected_rows"
+            )
+
+
+def _tables(data: Any) -> Iterator[pa.Table]:
+    whole = None if isinstance(data, pa.RecordBatchReader) else as_arrow(data)
+    for piece in data if whole is None else [whole]:
+        table = as_arrow(piece)
+        if table is None:
+            raise invalid(f"Expected an Arrow table or a frame, not {type(piece).__name__}")
+        yield table
+
+
+def _first_row(table: pa.Table) -> int:
+    """A hash of its text, in which NaN equals itself, and which every value has."""
+    return hash(tuple(str(column.combine_chunks()) for column in table.slice(0, 1).columns))
+
+
+def _note_use(data: object) -> None:
+    key = id(data)
+    try:
+        _used[key] = weakref.ref(data, lambda _: _used.pop(key, None))
+    except TypeError:
+        _used[key] = data
