@@ -9,6 +9,6 @@ And a `write` that was repeated after a failure, with the same generator, report
 
 **Fix.** Each call has names of its own, and writes nothing if the part is won. It then returns false, as it does for any call whose rows are not the ones taken.
 Returning true would need proof that the rows are the same, and naming files by their content would need a local copy of each.
-The client remembers the iterators that a failed call has read from, and refuses them. A new iterator over a half-read source is beyond it, and is what `expected_rows` is for.
+The client remembers the iterators that a failed call has read from, and refuses them. [A new iterator over a half-read source](import-python-rest-of-source.md) came later.
 
 **Tests.** `test_import_python_faults.py`. **Cost.** None.

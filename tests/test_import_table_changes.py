@@ -4,6 +4,7 @@ from pathlib import Path
 
 import pyarrow as pa
 
+from bulk import Bulk, parquet
 from dev_cluster import DevCluster
 
 
@@ -22,3 +23,20 @@ def test_cells_without_a_header_keep_the_columns_of_their_plan(
     cluster.firth(*job)
 
     assert cluster.read(table, 0).to_pylist() == [{"height": None, "lon": 13, "lat": 52}]
+
+
+def test_a_plan_of_an_earlier_release_appends_only_if_told_to(
+    cluster: DevCluster, table: str
+) -> None:
+    rows = pa.table({"n": [1]})
+    cluster.catalog().create_table(table, rows.schema)
+    old, other = Bulk(cluster, table, 1, options={"importer_format": 1}), Bulk(cluster, table, 1)
+    old.work(0, parquet(rows))
+    other.work(0, parquet(rows))
+    other.commit()
+
+    refused = cluster.firth("import", "commit", old.status["id"], check=False)
+
+    assert "has been loaded before" in refused.stderr
+    cluster.firth("import", "commit", old.status["id"], "--append")
+    assert cluster.read(table, 0).num_rows == 2

@@ -1,0 +1,14 @@
+# Checking pages refused large ones, and ran out of memory
+
+**Found by** the test of the import fixes. Both came with [the check of copied pages](import-undecodable-pages.md); 0.2.0 imported these files.
+
+**How it showed.** pyarrow puts 1,024 values in a page whatever their size. With values of 300 kB the page has 307 MB, and was refused. With 240 kB that compress well, a worker of 2 GB died of `OutOfMemoryError`.
+
+**Cause.** Every page was now decompressed, under a limit meant for conversions, and only compressed bytes were reserved.
+
+**Fix.** Pages have a memory budget of their own, a quarter of the pieces'. It is taken once their headers have been read, since a footer gives only a chunk's total. Conversions take it too.
+A chunk whose pages do not fit in it is copied with only its checksums and sizes checked, as in 0.2.0.
+
+**What stays open.** Damage in such a chunk goes unseen. Decoding it as a stream was not built: the Snappy and LZ4 decoders take whole blocks, and Parquet's reader holds a whole page. Refusing good files was judged worse.
+
+**Tests.** `LargePagesTest`, with the open case expected to fail. **Cost.** Pieces with large pages wait for each other, and a worker may hold an eighth more of its heap.
