@@ -30,7 +30,6 @@ final class DoublingStoriesTest {
     writeFor(story, streams, 9_000);
 
     assertThat(story.head().table().progress().offsets()).hasSize(32);
-    assertThat(story.count("a version is no cut in time")).isZero();
     story.end();
   }
 

@@ -17,11 +17,9 @@ import java.util.stream.IntStream;
 
 /**
  * Versions are cuts in time. The simulation holds every version to what it says of itself, so these
- * stories are about when it may say that it is none, and what the waiting costs.
+ * stories are about what the waiting costs.
  */
 class VersionStoriesTest {
-  private static final String UNCUT = "a version is no cut in time";
-
   @Stories
   void eachTickMakesOneCutThoughMostBucketsAreIdle(long seed) {
     Story story = new Story(seed, 16);
@@ -37,7 +35,6 @@ class VersionStoriesTest {
 
     assertThat(cuts).hasSizeBetween(10, 12).allMatch(ms -> Ticks.from(story.table.ref(), ms) == ms);
     assertThat(story.rig.ledger().deadlines().slowestVisibleMs()).isLessThan(3_200);
-    assertThat(story.count(UNCUT)).isZero();
     story.end();
   }
 
@@ -76,7 +73,6 @@ class VersionStoriesTest {
     story.faults.crash(story.committer(), FOREVER);
     write(story, streams, 10_000);
 
-    assertThat(story.count(UNCUT)).isZero();
     assertThat(story.rig.ledger().deadlines().slowestVisibleMs()).isLessThan(5_500);
     story.end();
   }
@@ -98,29 +94,44 @@ class VersionStoriesTest {
     assertThat(story.world.wallMs()).isLessThan(tickMs + Ticks.TICK_MS + 100);
     write(story, streams, 6_000);
     assertThat(story.owner(0)).isNotSameAs(old);
-    assertThat(story.count(UNCUT)).isZero();
     story.end();
   }
 
   @Stories
-  void theOthersGoOnWithoutAStuckBucketAndTheVersionSaysSo(long seed) {
+  void aVersionWaitsForAStuckBucket(long seed) {
     Story story = new Story(seed, 16);
     List<Stream> streams = streams(story, 0, 1);
     write(story, streams, 6_000);
     // Neither its owner nor any heir can store the bucket's rows.
     String stuck = story.incarnation(1);
     story.faults.hold(r -> Step.of(r) == Step.DATA && r.key().contains(stuck), 9_000);
-    story.write(streams.get(1));
+    Write first = story.write(streams.get(1));
 
-    Write other = story.write(streams.getFirst());
-    story.world.run(5_700);
+    Write second = story.write(streams.getFirst());
+    story.until(second::visible);
 
-    assertThat(other.visible()).isTrue();
-    assertThat(story.count(UNCUT)).isPositive();
-    write(story, streams, 12_000);
-    long uncut = story.count(UNCUT);
+    assertThat(first.visible()).isTrue();
+    story.end();
+  }
+
+  @Stories
+  void twoRescuesOfOneTableCommitTogetherThoughOneIsLate(long seed) {
+    Story story = new Story(seed, 16);
+    List<Stream> streams = streams(story, 0, 1, 2);
     write(story, streams, 6_000);
-    assertThat(story.count(UNCUT)).as("cuts go on once it is back").isEqualTo(uncut);
+    story.keepTime();
+    List<Host> dying = List.of(story.owner(0), story.owner(1));
+    assertThat(dying).doesNotHaveDuplicates();
+    String late = story.incarnation(0);
+    story.faults.hold(r -> Step.of(r) == Step.DATA && r.key().contains(late), 6_000);
+    Write first = story.write(streams.get(0));
+    Write second = story.write(streams.get(1));
+
+    dying.forEach(host -> story.faults.crash(host, FOREVER));
+    story.until(second::visible);
+
+    assertThat(first.visible()).isTrue();
+    write(story, streams, 4_000);
     story.end();
   }
 

@@ -74,6 +74,26 @@ final class WrongClockStoriesTest {
     story.end();
   }
 
+  /** Nodes and store may be on one machine, and then all clocks jump together. */
+  @Stories
+  void cutsGoOnWhenTheStoresClockIsSetBack(long seed) {
+    Story story = new Story(seed, 16);
+    List<Stream> streams = IntStream.range(0, 3).mapToObj(story::stream).toList();
+    story.writeFor(streams, 4_000);
+    story.keepTime();
+    story.rig.checks().storeClockIsWrong(2 * DAY_MS);
+
+    for (long errorMs : List.of(DAY_MS, 4_000L, 0L)) {
+      story.rig.store().setClockError(errorMs);
+      story.rig.running().forEach(host -> host.setWallError(errorMs));
+      story.writeFor(streams, 12_000);
+    }
+
+    assertThat(story.head().table().progress().throughMs())
+        .allMatch(ms -> Math.abs(story.world.wallMs() - ms) < 4_000);
+    story.end();
+  }
+
   private static void assertDatedNow(Story story) {
     long wallMs = story.world.wallMs();
     assertThat(story.head().table().progress().throughMs())

@@ -16,6 +16,8 @@ import java.util.stream.Stream;
  *     earlier
  */
 public record Flush(List<Range> ranges, List<Entries> files, long oldestAckMs, long throughMs) {
+  private static final long UNDATED = -1;
+
   /** The offsets {@code from} up to, but not including, {@code to}. */
   public record Range(int bucket, long from, long to) {
     public boolean idle() {
@@ -26,6 +28,16 @@ public record Flush(List<Range> ranges, List<Entries> files, long oldestAckMs, l
     private long in(List<Long> offsets) {
       return bucket < offsets.size() ? offsets.get(bucket) : -1;
     }
+  }
+
+  /** The same, with nothing known of its shares' times but that none is later than this one. */
+  public Flush undated(long latestMs) {
+    return new Flush(ranges, files, UNDATED, latestMs);
+  }
+
+  /** Whether its times also tell of the shares that are not in it. */
+  public boolean dated() {
+    return oldestAckMs != UNDATED;
   }
 
   /** The ranges that have rows. An idle bucket may move on without making the flush stale. */

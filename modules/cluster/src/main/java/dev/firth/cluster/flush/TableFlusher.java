@@ -189,10 +189,12 @@ public final class TableFlusher {
 
   /** Where this node's buckets end with the flushes on offer, and until when, at the latest. */
   public Owners.Ends ends(long latestWallMs) {
+    // The time of day may have been set back since a row was dated.
+    long leadMs = context.loop().wallMs() - context.loop().nowMs() + 1;
     long throughMs =
         jobs.stream()
             .filter(job -> !job.offered)
-            .mapToLong(job -> job.oldestAckWallMs)
+            .mapToLong(job -> Math.min(job.oldestAckWallMs, job.sinceMs + leadMs))
             .reduce(latestWallMs, Math::min);
     return new Owners.Ends(offers.ends(), throughMs, !jobs.isEmpty());
   }

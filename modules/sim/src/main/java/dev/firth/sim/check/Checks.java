@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 /** Passes every change of the store to the checker of its key, and judges the cluster at rest. */
 public final class Checks {
   private static final long PATIENCE_MS = 90_000;
+
+  /** A node reads the store's clock to within the time that a put takes. */
+  private static final long READING_MS = 200;
   private static final Pattern WRITTEN_ONCE =
       Pattern.compile("(ids|holdings|tables/[^/]+/(meta|rows))/.*");
 
@@ -56,6 +59,11 @@ public final class Checks {
 
   /** A cut in time may now be off by as much, up to the error of reading the store's clock. */
   public void wallClocksAreWrong(long byMs) {
+    tables.allowClockError(Math.min(byMs, READING_MS));
+  }
+
+  /** A cut in time may now be off by as much. */
+  public void storeClockIsWrong(long byMs) {
     tables.allowClockError(byMs);
   }
 

@@ -12,12 +12,6 @@ import org.jspecify.annotations.Nullable;
  * their writes and were answered.
  */
 final class CutChecker {
-  /** The mark of a version that says {@code firth.cut=false}. */
-  private static final String UNCUT = "a version is no cut in time";
-
-  /** A node reads the store's clock to within the time that a put takes. */
-  private static final long READING_MS = 200;
-
   private static final class Table {
     /** For each bucket, the rows that have been looked at. */
     final Map<Integer, Long> seen = new HashMap<>();
@@ -35,9 +29,9 @@ final class CutChecker {
     this.ledger = ledger;
   }
 
-  /** From now on, some machine's clock may have been off by this much. */
+  /** From now on, some node's time may have been off by this much. */
   void allowClockError(long ms) {
-    clockErrorMs = Math.max(clockErrorMs, Math.min(ms, READING_MS));
+    clockErrorMs = Math.max(clockErrorMs, ms);
   }
 
   /** Checks a new version, whose rows the buckets' histories already count as committed. */
@@ -46,7 +40,9 @@ final class CutChecker {
       return;
     }
     long throughMs = Long.parseLong(summary.required("firth.complete-through-ms").asText());
-    boolean cut = !summary.path("firth.cut").asText().equals("false");
+    if (!summary.required("firth.cut").asBoolean()) {
+      fail(throughMs, "is no cut in time");
+    }
     if (throughMs > world.wallMs() + clockErrorMs) {
       world.fail("P5 cut", "a version is complete through " + throughMs + ", which is yet to come");
     }
@@ -65,9 +61,7 @@ final class CutChecker {
       }
       table.seen.put(bucket, history.committed);
     }
-    if (!cut) {
-      world.mark(UNCUT);
-    } else if (table.lastSent instanceof Write last && last.sentWallMs > throughMs + clockErrorMs) {
+    if (table.lastSent instanceof Write last && last.sentWallMs > throughMs + clockErrorMs) {
       fail(throughMs, "holds " + last + ", sent at " + last.sentWallMs);
     }
   }

@@ -38,6 +38,7 @@ public final class SimStore {
   private final List<Predicate<String>> hidden = new ArrayList<>();
   private long leastMs = 50;
   private long mostMs = 200;
+  private long clockErrorMs;
 
   public SimStore(World world) {
     this.world = world;
@@ -46,6 +47,10 @@ public final class SimStore {
   public void setLatency(long leastMs, long mostMs) {
     this.leastMs = leastMs;
     this.mostMs = mostMs;
+  }
+
+  public void setClockError(long ms) {
+    clockErrorMs = ms;
   }
 
   public void observe(Observer observer) {
@@ -146,7 +151,7 @@ public final class SimStore {
   String write(Request request) {
     Blob blob = blobOf(request.body());
     byte[] before = peek(request.key());
-    items.put(request.key(), new Item(blob, world.wallMs()));
+    items.put(request.key(), new Item(blob, world.wallMs() + clockErrorMs));
     keys.add(request.key());
     world.digest(blob.etag().hashCode());
     observers.forEach(o -> o.changed(request, request.key(), before, request.body()));

@@ -42,17 +42,20 @@ final class Cuts {
   private final List<Flush> flushes;
   private final Map<Integer, Mark> marks;
   private final Map<Integer, Owner> records;
-  private final long[] headCompleteMs;
 
-  /** No row in the table is later than this, so no cut can be earlier. */
+  /**
+   * The next cut is no earlier. That is after the head's own, so that each bucket must be heard of
+   * anew, and no version repeats what a wrong clock has once claimed.
+   */
   private final long floorMs;
 
+  /** A time in the head beyond {@code latestMs} is a wrong clock's, and holds up no cut. */
   Cuts(
       Head.Table table,
       List<Change.Flushes> offered,
       Map<Integer, Mark> marks,
       Map<Integer, Owner> records,
-      long wallMs) {
+      long latestMs) {
     this.table = table.uuid();
     this.head = table.progress();
     this.marks = marks;
@@ -69,12 +72,8 @@ final class Cuts {
             .flatMap(offer -> offer.flushes().stream())
             .filter(flush -> !flush.isBelow(head.offsets()))
             .toList();
-    // A time that a wrong clock has left far in the future must not stand in every cut's way.
-    headCompleteMs =
-        head.throughMs().stream()
-            .mapToLong(ms -> ms > wallMs + Timing.HOLD_MS ? UNKNOWN : ms)
-            .toArray();
-    floorMs = Arrays.stream(headCompleteMs).max().orElse(UNKNOWN);
+    floorMs =
+        1 + head.throughMs().stream().filter(ms -> ms <= latestMs).reduce(UNKNOWN, Math::max);
   }
 
   /** For each flush, the earliest time of a cut that could hold it. The latest comes first. */
@@ -100,38 +99,22 @@ final class Cuts {
       Taken taken = take(cutMs);
       if (!taken.flushes().isEmpty()
           && Arrays.stream(taken.completeMs()).allMatch(ms -> ms >= cutMs)) {
-        return Optional.of(cut(taken, Collections.nCopies(head.buckets(), cutMs)));
+        Progress to = new Progress(taken.offsets(), Collections.nCopies(head.buckets(), cutMs));
+        return Optional.of(new Cut(table, head.offsets(), taken.flushes(), to));
       }
     }
     return Optional.empty();
   }
 
-  /** Every flush that continues the head, whether or not that is a cut in time. */
-  Optional<Cut> everything() {
-    Taken taken = take(Long.MAX_VALUE);
-    if (taken.flushes().isEmpty()) {
-      return Optional.empty();
-    }
-    // The head's latest time is the next cut's floor, so it goes no further than the rows do.
-    long lastMs = taken.flushes().stream().mapToLong(this::earliestMs).max().orElseThrow();
-    List<Long> throughMs = new ArrayList<>(head.throughMs());
-    for (int bucket = 0; bucket < head.buckets(); bucket++) {
-      if (taken.completeMs()[bucket] != UNKNOWN) {
-        throughMs.set(bucket, Math.min(lastMs, taken.completeMs()[bucket]));
-      }
-    }
-    return Optional.of(cut(taken, throughMs));
+  /** Where the buckets would end with every flush that continues the head. */
+  List<Long> reach() {
+    return take(Long.MAX_VALUE).offsets();
   }
 
   /** The buckets of which more must be heard before a cut can be made at a time. */
   List<Integer> incomplete(long cutMs) {
     long[] completeMs = take(Long.MAX_VALUE).completeMs();
     return IntStream.range(0, head.buckets()).filter(b -> completeMs[b] < cutMs).boxed().toList();
-  }
-
-  private Cut cut(Taken taken, List<Long> throughMs) {
-    return new Cut(
-        table, head.offsets(), taken.flushes(), new Progress(taken.offsets(), throughMs));
   }
 
   private Taken take(long cutMs) {
@@ -141,8 +124,10 @@ final class Cuts {
     // One flush can make way for another that was offered before it.
     while (left.removeIf(flush -> flush.throughMs() <= cutMs && advance(offsets, flush, taken))) {}
 
-    long[] completeMs = headCompleteMs.clone();
-    for (Flush flush : taken) {
+    long[] completeMs = new long[head.buckets()];
+    Arrays.fill(completeMs, UNKNOWN);
+    left.removeIf(flush -> !flush.dated());
+    for (Flush flush : taken.stream().filter(Flush::dated).toList()) {
       flush
           .ranges()
           .forEach(r -> raise(completeMs, offsets, r.bucket(), r.to(), flush.throughMs()));

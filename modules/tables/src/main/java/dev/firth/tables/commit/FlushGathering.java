@@ -4,6 +4,7 @@ import static dev.firth.tables.Ticks.TICK_MS;
 
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Loop;
+import dev.firth.tables.Flush;
 import dev.firth.tables.Ticks;
 import dev.firth.tables.head.Head;
 import dev.firth.wire.TableName;
@@ -15,8 +16,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The flushes that wait at a committer until they make a cut in time. If a bucket holds the cut up
- * until some rows have waited their limit, all flushes go on without it.
+ * The flushes that wait at a committer until they make a cut in time. A bucket that is stuck holds
+ * them all up, for as long as it takes.
  *
  * <p>A move or a rescue keeps writers waiting. For those, the owners are asked for a cut between
  * two ticks, at most once in a tick.
@@ -42,7 +43,10 @@ final class FlushGathering {
   private @Nullable Stragglers stragglers;
   private long extraCutMs = Long.MIN_VALUE;
   private long nextExtraCutMs = Long.MIN_VALUE;
-  private long nextUncutMs = Long.MIN_VALUE;
+  private long nextLookMs = Long.MIN_VALUE;
+
+  /** See {@link Cuts#reach}. */
+  private List<Long> reach = List.of();
 
   /** {@code heard} is run when {@link #ready} may have a new answer. */
   FlushGathering(Context context, Calls calls, TableName name, Runnable heard) {
@@ -82,27 +86,29 @@ final class FlushGathering {
       return Optional.of(new Ready(List.copyOf(waiting), null));
     }
     Stragglers missing = stragglers(new TableRef(table.uuid(), name));
+    // Times beyond this were taken before the store's clock was set back.
+    long latestMs = loop.wallMs() + TICK_MS;
+    waiting.replaceAll(offer -> undatedIfAfter(offer, latestMs));
+    missing.forgetAfter(latestMs);
     Cuts cuts =
         new Cuts(
             table,
             waiting.stream().map(FlushGathering::flushes).toList(),
             missing.marks(table.progress().buckets()),
             missing.records(),
-            loop.wallMs());
-    List<Waiting> overdue = waiting.stream().filter(this::overdue).toList();
+            latestMs);
+    boolean overdue = waiting.stream().anyMatch(this::overdue);
+    reach = cuts.reach();
     Optional<Cut> cut = cuts.latest();
-    if (cut.isPresent()
-        && overdue.stream().allMatch(offer -> flushes(offer).isBelow(cut.get().to().offsets()))) {
-      boolean waits = held && overdue.isEmpty() && waiting.stream().noneMatch(Waiting::urgent);
-      if (!waits) {
-        return Optional.of(new Ready(List.copyOf(waiting), cut.get()));
-      }
-    } else if (!overdue.isEmpty() && loop.nowMs() >= nextUncutMs) {
-      // When many owners are late, each one's flush must not make a version of its own.
-      nextUncutMs = loop.nowMs() + TICK_MS / 2;
-      return Optional.of(new Ready(List.copyOf(waiting), cuts.everything().orElse(null)));
+    if (cut.isPresent() && (!held || overdue || waiting.stream().anyMatch(Waiting::urgent))) {
+      return Optional.of(new Ready(List.copyOf(waiting), cut.get()));
     }
     askAfter(cuts, missing);
+    if (overdue && loop.nowMs() >= nextLookMs) {
+      // The wait may be for something that another committer has taken, which the head would show.
+      nextLookMs = loop.nowMs() + TICK_MS;
+      return Optional.of(new Ready(List.copyOf(waiting), null));
+    }
     return Optional.empty();
   }
 
@@ -128,7 +134,7 @@ final class FlushGathering {
     // Flushes that follow a missing one are given back in the end, for their owner to offer again.
     if (outcome.redirected()
         || !flushes.openIn(outcome.head())
-        || (overdue(offer) && !flushes.continues(outcome.head()))) {
+        || (overdue(offer) && !flushes.isBelow(reach) && !flushes.continues(outcome.head()))) {
       waiting.remove(offer);
       offer.outcome().complete(outcome);
     }
@@ -136,17 +142,14 @@ final class FlushGathering {
 
   private void askAfter(Cuts cuts, Stragglers missing) {
     TableRef table = missing.table();
-    long wallMs = loop.wallMs();
     for (Waiting offer : waiting) {
       if (offer.urgent()) {
         setExtraCut(table, cuts.earliestMs(flushes(offer)));
       }
     }
-    List<Long> wanted = cuts.times().stream().map(ms -> firstCutFrom(table, ms)).toList();
-    if (!wanted.isEmpty()) {
-      // A time that is still far off comes from a clock that is ahead.
-      long cutMs =
-          wanted.stream().filter(ms -> ms <= wallMs + TICK_MS).findFirst().orElse(wanted.getLast());
+    List<Long> times = cuts.times();
+    if (!times.isEmpty()) {
+      long cutMs = firstCutFrom(table, times.getFirst());
       missing.ask(cuts.incomplete(cutMs), cutMs, cutMs != extraCutMs);
     }
   }
@@ -166,6 +169,16 @@ final class FlushGathering {
   private long firstCutFrom(TableRef table, long wallMs) {
     long tickMs = Ticks.from(table, wallMs);
     return wallMs <= extraCutMs ? Math.min(extraCutMs, tickMs) : tickMs;
+  }
+
+  private Waiting undatedIfAfter(Waiting offer, long latestMs) {
+    Change.Flushes all = flushes(offer);
+    if (all.flushes().stream().allMatch(flush -> flush.throughMs() <= latestMs)) {
+      return offer;
+    }
+    List<Flush> undated = all.flushes().stream().map(f -> f.undated(loop.wallMs())).toList();
+    Change change = new Change.Flushes(all.table(), undated, all.sender(), all.sealed());
+    return new Waiting(change, offer.limitMs(), offer.urgent(), offer.outcome());
   }
 
   private boolean overdue(Waiting offer) {

@@ -92,6 +92,12 @@ final class Stragglers {
     return records;
   }
 
+  /** Forgets what was said of times beyond this one. */
+  void forgetAfter(long latestMs) {
+    marks.values().removeIf(mark -> mark.throughMs() > latestMs);
+    records.values().removeIf(owner -> owner.readMs() > latestMs);
+  }
+
   void offered(Change.Flushes offer) {
     if (offer.sealed() != null) {
       // Writers wait for the rescue, and it may wait for a look at the dead owner's records.
@@ -178,8 +184,7 @@ final class Stragglers {
           ended.complete(null);
         },
         error -> {
-          // After any other failure, the version goes on without the bucket in the end, and says
-          // so.
+          // After any other failure, the record is read again.
           if (error instanceof BucketClosed end) {
             closed.put(number, end);
             bucket.owner = null;
