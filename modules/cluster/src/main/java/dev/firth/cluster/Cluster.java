@@ -276,6 +276,14 @@ public final class Cluster implements Writes, Owners {
   }
 
   @Override
+  public List<Peer> heirs(String incarnation) {
+    return current.roster.member(incarnation).stream()
+        .flatMap(member -> current.health.heirs(member).stream())
+        .map(Member::peer)
+        .toList();
+  }
+
+  @Override
   public void doubt(String incarnation) {
     current.roster.member(incarnation).ifPresent(current.health::doubt);
   }

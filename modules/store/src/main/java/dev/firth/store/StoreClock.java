@@ -20,11 +20,6 @@ public final class StoreClock {
     this.storage = storage;
   }
 
-  /** The loop's time of day, which on a node is the store's. See {@link StoreTimeLoop}. */
-  public long wallMs() {
-    return loop.wallMs();
-  }
-
   /** Takes a reading in the background, so that the first deleter need not wait. */
   public void refresh() {
     Futures.logFailure(read(), "Reading the store's clock");

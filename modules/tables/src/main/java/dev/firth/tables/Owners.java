@@ -103,6 +103,11 @@ public interface Owners {
     return Condition.WELL;
   }
 
+  /** The nodes that take over from an incarnation, as far as this one knows. */
+  default List<Peer> heirs(String incarnation) {
+    return List.of();
+  }
+
   /** Has an incarnation that left a call unanswered looked into. See {@link #condition}. */
   default void doubt(String incarnation) {}
 

@@ -43,7 +43,7 @@ public record BucketRecord(
         && buckets == other.buckets;
   }
 
-  boolean ownedBy(Member member) {
+  public boolean ownedBy(Member member) {
     return owner != null && owner.id().equals(member.id());
   }
 }

@@ -3,6 +3,7 @@ package dev.firth.cluster.routing;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.cluster.Context;
+import dev.firth.cluster.Member;
 import dev.firth.cluster.flush.TableFlusher;
 import dev.firth.cluster.ingest.Ingest;
 import dev.firth.cluster.ownership.Directory;
@@ -13,6 +14,7 @@ import dev.firth.wire.TableRef;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 
 /**
  * Answers {@link Owners#ends}. A node that has been frozen may not know it yet, while its buckets
@@ -25,6 +27,7 @@ public final class StreamEnds {
   private static final long LOOK_EVERY_MS = 25;
 
   private final Loop loop;
+  private final Member self;
   private final Ingest ingest;
   private final Directory directory;
   private final LongSupplier provenMs;
@@ -32,12 +35,46 @@ public final class StreamEnds {
   /** {@code provenMs} is a time on the loop's clock before which this node had not been frozen. */
   public StreamEnds(Context context, Ingest ingest, Directory directory, LongSupplier provenMs) {
     this.loop = context.loop();
+    this.self = context.self();
     this.ingest = ingest;
     this.directory = directory;
     this.provenMs = provenMs;
   }
 
   public CompletableFuture<Owners.Ends> find(TableRef table, List<Integer> buckets, long cutMs) {
+    return ingest.draining()
+        ? Futures.both(held(table, buckets, cutMs), declined(table, buckets), StreamEnds::join)
+        : held(table, buckets, cutMs);
+  }
+
+  /**
+   * A draining node adopts nothing, and keeps a bucket that it has nobody to pass on to. That has
+   * no new rows for as long as its record names this node, whose drain may wait for the cut.
+   */
+  private CompletableFuture<Owners.Ends> declined(TableRef table, List<Integer> buckets) {
+    long readMs = loop.wallMs();
+    return Futures.map(
+            buckets.stream().filter(bucket -> !ingest.holds(table, bucket)).toList(),
+            bucket -> directory.peek(table, bucket))
+        .thenApply(
+            reads ->
+                reads.stream()
+                    .filter(read -> read.record().ownedBy(self))
+                    .filter(read -> !ingest.adopted(table, read.bucket(), read.record().epoch()))
+                    .map(read -> new Owners.End(read.bucket(), read.record().ids().through()))
+                    .toList())
+        .thenApply(ends -> new Owners.Ends(ends, ends.isEmpty() ? Long.MAX_VALUE : readMs, false));
+  }
+
+  private static CompletableFuture<Owners.Ends> join(Owners.Ends one, Owners.Ends other) {
+    return completedFuture(
+        new Owners.Ends(
+            Stream.concat(one.ends().stream(), other.ends().stream()).toList(),
+            Math.min(one.throughMs(), other.throughMs()),
+            one.flushing() || other.flushing()));
+  }
+
+  private CompletableFuture<Owners.Ends> held(TableRef table, List<Integer> buckets, long cutMs) {
     long untilMs = loop.nowMs() + PATIENCE_MS;
     // A node may have been given a bucket without hearing of it, and adopts it by looking.
     CompletableFuture<Void> adopted =

@@ -24,6 +24,7 @@ public final class Checks {
 
   /** A node reads the store's clock to within the time that a put takes. */
   private static final long READING_MS = 200;
+
   private static final Pattern WRITTEN_ONCE =
       Pattern.compile("(ids|holdings|tables/[^/]+/(meta|rows))/.*");
 

@@ -72,8 +72,7 @@ final class Cuts {
             .flatMap(offer -> offer.flushes().stream())
             .filter(flush -> !flush.isBelow(head.offsets()))
             .toList();
-    floorMs =
-        1 + head.throughMs().stream().filter(ms -> ms <= latestMs).reduce(UNKNOWN, Math::max);
+    floorMs = 1 + head.throughMs().stream().filter(ms -> ms <= latestMs).reduce(UNKNOWN, Math::max);
   }
 
   /** For each flush, the earliest time of a cut that could hold it. The latest comes first. */

@@ -76,7 +76,7 @@ final class DamagedDrop {
     Uploads uploads =
         new Uploads(context.root(), head.counter() + 1, context.loop().random().nextLong());
     Draft.Next next =
-        new Draft(name, head, null, uploads, context.clock().wallMs()).dropUnread(table, purge);
+        new Draft(name, head, null, uploads, context.loop().wallMs()).dropUnread(table, purge);
     return Futures.each(next.uploads().entrySet(), o -> storage.put(o.getKey(), o.getValue()))
         .thenCompose(_ -> storage.swap(Keys.head(name), stored.etag(), next.bytes()))
         .thenCompose(_ -> run());

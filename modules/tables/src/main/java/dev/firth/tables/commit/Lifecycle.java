@@ -83,7 +83,7 @@ public final class Lifecycle {
   /** The change that puts a staged table into a vacancy. */
   public CompletableFuture<Change.Create> creation(
       TableName name, Head vacancy, TableMetadata staged) {
-    long nowMs = context.clock().wallMs();
+    long nowMs = context.loop().wallMs();
     return context
         .loop()
         .compute(

@@ -32,6 +32,9 @@ final class Stragglers {
   /** How long after the first flush of a tick the other owners' are due: an upload, or two. */
   private static final long GRACE_MS = 2 * Timing.TRIP_MS;
 
+  /** Most takeovers are over by then, and need no reminder. */
+  private static final long HEIRS_AFTER_MS = 1_500;
+
   /** What is known of one bucket's owner. */
   private static final class Bucket {
     @Nullable Peer owner;
@@ -49,6 +52,9 @@ final class Stragglers {
   private static final class Asked {
     long cutMs = Long.MIN_VALUE;
     long againMs = Long.MIN_VALUE;
+
+    /** When to turn to its heirs, if it has not answered by then. */
+    long heirsMs = Long.MAX_VALUE;
   }
 
   private final Loop loop;
@@ -142,6 +148,10 @@ final class Stragglers {
           if (last.cutMs != cutMs || nowMs >= last.againMs) {
             ask(owner, last, new Question(table, theirs, cutMs));
           }
+          if (nowMs >= last.heirsMs) {
+            last.heirsMs = nowMs + HEIRS_AFTER_MS;
+            remindHeirs(owner, new Question(table, theirs, cutMs));
+          }
         });
   }
 
@@ -200,9 +210,11 @@ final class Stragglers {
     long startMs = loop.nowMs();
     last.cutMs = question.cutMs();
     last.againMs = Long.MAX_VALUE;
+    last.heirsMs = Math.min(last.heirsMs, startMs + HEIRS_AFTER_MS);
     Futures.on(
         call(owner, question).whenComplete((_, _) -> last.againMs = startMs + Timing.TRIP_MS),
         ends -> {
+          last.heirsMs = Long.MAX_VALUE;
           doubt(question);
           for (Owners.End end : ends.ends()) {
             marks.put(end.bucket(), new Cuts.Mark(end.offset(), ends.throughMs()));
@@ -211,6 +223,18 @@ final class Stragglers {
           heard.run();
         },
         _ -> doubt(question));
+  }
+
+  /**
+   * Only its heirs know that a dead owner never wrote to a bucket, and being asked about one makes
+   * them assign it anew. Its retirement would tell everyone, but may itself wait for this cut.
+   */
+  private void remindHeirs(Peer owner, Question question) {
+    if (owners.condition(owner.id()) == Owners.Condition.UNWELL) {
+      for (Peer heir : owners.heirs(owner.id())) {
+        Futures.on(call(heir, question), _ -> {}, _ -> {});
+      }
+    }
   }
 
   private void doubt(Question question) {

@@ -152,7 +152,7 @@ final class Swapper {
     private CompletableFuture<Drafted> draft(
         Head head, @Nullable Contents contents, boolean publish) {
       Uploads uploads = new Uploads(context.root(), head.counter() + 1, loop.random().nextLong());
-      long nowMs = context.clock().wallMs();
+      long nowMs = loop.wallMs();
       Merger.Merges merges = merger.merges();
       Peer committer = head.visible().isPresent() ? successor : null;
       return loop.compute(
@@ -224,7 +224,6 @@ final class Swapper {
         Head.Table table = requireNonNull(next.head().table());
         merger.remember(next.appended(), next.manifests());
         merger.consider(next.definition(), next.manifests(), next.head().counter());
-        context.counters().add(Counters.Event.UNCUT_VERSIONS, cut.to().cutInTime() ? 0 : 1);
         if (TableDraft.checkpointDue(table.history().tail(), next.definition())) {
           // Read ahead, so that the next commit need not wait. If this fails, it reads again.
           var _ = context.heads().checkpoint(name, table);

@@ -21,8 +21,8 @@ final class Timing {
   static final long STALLED_MS = 1_500;
 
   /**
-   * Rows this old are held back no longer for an outside writer.
-   * The other half of the 10 s is left for replacing a committer that fails just then.
+   * Rows this old are held back no longer for an outside writer. The other half of the 10 s is left
+   * for replacing a committer that fails just then.
    */
   static final long HOLD_MS = 5_000;
 

@@ -124,7 +124,7 @@ public final class Collector {
           }
           // What commits would bring about, an idle table has to be asked for.
           Map<String, String> properties = definition.properties();
-          Metadata retained = Expiry.apply(metadata, properties, context.clock().wallMs());
+          Metadata retained = Expiry.apply(metadata, properties, context.loop().wallMs());
           if (retained.snapshots().size() < metadata.snapshots().size()) {
             return commits.submit(name, new Change.Expire(table.uuid())).thenAccept(_ -> {});
           }

@@ -65,7 +65,7 @@ public final class Thinner {
     if (table == null || !commit.removesSnapshots()) {
       return CompletableFuture.completedFuture(List.of());
     }
-    long nowMs = context.clock().wallMs();
+    long nowMs = context.loop().wallMs();
     String root = context.root();
     return Futures.both(
         context.heads().definition(name, table),
@@ -93,7 +93,7 @@ public final class Thinner {
     if (table == null) {
       return Futures.done();
     }
-    long nowMs = context.clock().wallMs();
+    long nowMs = context.loop().wallMs();
     return Futures.both(
         context.heads().definition(name, table),
         context.heads().checkpoint(name, table),
