@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DeadLog {
   /** Enough for the index of all but the busiest segments, and for the whole of a quiet one. */
-  private static final int FIRST_READ_BYTES = 192 << 10;
+  static final int FIRST_READ_BYTES = 192 << 10;
 
   /** How far past the recorded position the log may have grown between two heartbeats. */
   private static final int PROBE_SLOTS = 16;

@@ -8,6 +8,9 @@ import java.util.function.Supplier;
 
 /** Bounds the bytes of segments that a node has in memory, over all the logs that it reads. */
 public final class ReplayMemory {
+  /** One read at a time would be slower than the log was written, and whole tables wait for it. */
+  private static final long LEAST_READING_BYTES = 16L * DeadLog.FIRST_READ_BYTES;
+
   private record Cached(Map<Long, ?> cache, long slot, long bytes) {}
 
   private final Gate reading;
@@ -17,7 +20,7 @@ public final class ReplayMemory {
 
   /** Takes its limits as parts of the node's memory for rows. */
   public ReplayMemory(long bufferBytes) {
-    this.reading = new Gate(bufferBytes / 4);
+    this.reading = new Gate(Math.max(bufferBytes / 4, LEAST_READING_BYTES));
     this.cacheLimit = bufferBytes / 3;
   }
 
