@@ -136,6 +136,21 @@ class VersionStoriesTest {
   }
 
   @Stories
+  void theLastNodeDrainsThoughItsCutNeedsBucketsThatNobodyHasTaken(long seed) {
+    Story story = new Story(seed, 16);
+    List<Host> hosts = List.copyOf(story.rig.running());
+    hosts.subList(1, 3).forEach(host -> story.faults.crash(host, FOREVER));
+    story.world.run(10_000);
+    Write write = story.write(story.stream(0).via(hosts.getFirst().name()));
+
+    story.faults.drain(hosts.getFirst(), FOREVER);
+    story.world.run(5_000);
+
+    assertThat(write.visible()).isTrue();
+    story.end();
+  }
+
+  @Stories
   void anOwnerThatDoesNotKnowThatItIsFencedCannotSpeakForAnIdleBucket(long seed) {
     Story story = new Story(seed, 16);
     List<Stream> streams = streams(story, 0, 1, 2);

@@ -38,17 +38,23 @@ final class CommitTest {
   void aVersionIsCompleteAsFarAsItsIdleBucketsAreKnownToBe() {
     TestCluster cluster = new TestCluster(1, 1);
     StreamTable table = cluster.create(2);
-    long createdMs = cluster.loop.wallMs();
     Supplier<Long> completeMs =
         () ->
             Long.valueOf(
                 cluster.read().currentSnapshot().summary().get("firth.complete-through-ms"));
 
-    cluster.ends.put(1, 5L);
-    cluster.trickle(table, 20);
-    assertThat(completeMs.get()).as("with rows still to come").isLessThanOrEqualTo(createdMs);
+    Flush late = cluster.flush(table, 1, 0, 5);
+    var waiting =
+        cluster
+            .node(0)
+            .tables
+            .streams()
+            .commit(table.ref(), List.of(cluster.flush(table, 0, 0, 1)));
+    cluster.loop.advance(40_000);
+    assertThat(cluster.read().snapshots()).as("with rows still to come").isEmpty();
 
-    cluster.commit(0, table, cluster.flush(table, 1, 0, 5));
+    cluster.commit(0, table, late);
+    cluster.loop.await(waiting);
     cluster.trickle(table, 30);
     assertThat(cluster.loop.wallMs() - completeMs.get()).isBetween(0L, 25_000L);
   }

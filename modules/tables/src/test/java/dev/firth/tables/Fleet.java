@@ -27,7 +27,6 @@ final class Fleet {
 
   Fleet(TestCluster cluster) {
     this.cluster = cluster;
-    cluster.streaming = true;
     table = cluster.create(cluster.nodes.size());
     cluster.nodes.forEach(node -> cluster.loop.await(node.tables.streams().load(table.ref())));
   }
@@ -70,10 +69,12 @@ final class Fleet {
     }
     long uploadMs = loop.random().nextLong(50, 201);
     long tickMs = Ticks.from(table.ref(), loop.wallMs());
+    cluster.unoffered.put(bucket, tickMs - 1);
     return loop.sleep(tickMs - loop.wallMs() + uploadMs)
         .thenCompose(
             _ -> {
               Flush flush = cluster.flush(table, bucket, offset, offset + 1, tickMs);
+              cluster.unoffered.remove(bucket);
               flushed.add(TestCluster.uri(table, flush));
               long startMs = loop.nowMs();
               return cluster

@@ -18,15 +18,18 @@ final class FullCacheTest {
     cluster.commit(0, table, cluster.flush(table, 0, 0, 1));
     cluster.node(0).paused = true;
     cluster.memoryBytes = 1;
-    cluster.streaming = true;
+    cluster.unoffered.put(1, cluster.loop.wallMs() - 1);
     TestNode heir = new TestNode(cluster, 1);
     cluster.nodes.add(heir);
 
-    // The dead node's clock was ahead, so the rows never look too old to be held back.
+    // The store's clock has been set back since the dead node dated its rows.
     Flush rows = cluster.flush(table, 0, 1, 2, cluster.loop.wallMs() + 3_600_000);
     var rescued = heir.tables.streams().rescue(table.ref(), List.of(rows), "node-0");
     long endMs = cluster.loop.nowMs() + 6_000;
     while (cluster.loop.nowMs() < endMs) {
+      if (endMs - cluster.loop.nowMs() < 2_500 && cluster.unoffered.remove(1) != null) {
+        assertThat(rescued).isNotDone();
+      }
       cluster.loop.advance(500);
       cluster.loop.await(heir.tables.streams().load(new TableName("fleet", "b")));
     }

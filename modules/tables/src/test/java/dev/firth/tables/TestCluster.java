@@ -56,8 +56,8 @@ final class TestCluster {
   /** For each node that is added from now on. */
   long memoryBytes = 16 << 20;
 
-  /** Whether more rows are always on their way, so that no bucket is ever idle. */
-  boolean streaming;
+  /** For each bucket with rows that its owner has yet to offer, their time. */
+  final Map<Integer, Long> unoffered = new HashMap<>();
 
   /** The calls that have been sent into cut links. A test may let them arrive. */
   final List<Supplier<?>> held = new ArrayList<>();

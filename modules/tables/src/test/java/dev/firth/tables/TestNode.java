@@ -156,7 +156,9 @@ final class TestNode implements Peers, Owners {
   public CompletableFuture<Ends> ends(TableRef table, List<Integer> buckets, long cutMs) {
     List<End> ends =
         buckets.stream().map(b -> new End(b, cluster.ends.getOrDefault(b, 0L))).toList();
-    return completedFuture(new Ends(ends, cluster.streaming ? Long.MIN_VALUE : cutMs, false));
+    long throughMs =
+        buckets.stream().map(b -> cluster.unoffered.getOrDefault(b, cutMs)).reduce(cutMs, Math::min);
+    return completedFuture(new Ends(ends, throughMs, false));
   }
 
   @Override
