@@ -157,7 +157,9 @@ final class TestNode implements Peers, Owners {
     List<End> ends =
         buckets.stream().map(b -> new End(b, cluster.ends.getOrDefault(b, 0L))).toList();
     long throughMs =
-        buckets.stream().map(b -> cluster.unoffered.getOrDefault(b, cutMs)).reduce(cutMs, Math::min);
+        buckets.stream()
+            .map(b -> cluster.unoffered.getOrDefault(b, cutMs))
+            .reduce(cutMs, Math::min);
     return completedFuture(new Ends(ends, throughMs, false));
   }
 
