@@ -34,3 +34,18 @@ In the tests of `tables`, a streaming owner used to answer that it knew nothing,
 A stuck bucket holds up its whole table, and after 6.5 s the table's writes. Damage that stops one bucket keeps the others' last rows out of sight until it is mended.
 A well owner whose only rows have waited 8 s for another bucket gives way, as it would if the fault were its own. That adds a takeover to a table that is already late, and we have not mended it.
 
+In the simulation with costs, one seed each, the longest time from an acknowledgement to a version was:
+
+| Scenario | Going on after 5 s | Waiting |
+|---|---|---|
+| `small-peak` | 4.8 s | 4.8 s |
+| `store-stall` | 6.3 s | 6.3 s |
+| `heirs-fail` | 5.0 s | 5.0 s |
+| `stutter` | 5.0 s | 4.9 s |
+| `log-hole` | 2.8 s | 2.8 s |
+| `three-pauses` | 5.6 s | 6.3 s |
+| `data-puts` | 5.7 s | 6.6 s |
+
+In `three-pauses`, the p99 of the wait for an acknowledgement rose from 3.1 to 4.8 s, as rescues wait for each other. No healthy node was deposed in any.
+Seeds 0 to 2,999 kept both limits. The slowest row took 8.7 s, after a second fault, where the slowest of 1,500 seeds had taken 7.8 s before.
+On four real nodes and a store of three processes, each stalled for 5 s in turn, none of 68 versions was torn.
