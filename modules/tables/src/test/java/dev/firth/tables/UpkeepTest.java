@@ -125,7 +125,10 @@ final class UpkeepTest {
     assertThatThrownBy(() -> cluster.loop.await(late.rescue(table.ref(), List.of(flush), "node-0")))
         .isInstanceOf(FirthException.class);
     cluster.store.refuse = _ -> false;
+    // Versions go on only without a bucket that seems idle.
+    cluster.ends.remove(1);
     cluster.trickle(table, 100);
+    cluster.ends.put(1, 1L);
 
     assertThat(cluster.commit(1, table, flush)).containsExactly(101L, 1L);
     cluster.loop.advance(4 * GRACE_MS);

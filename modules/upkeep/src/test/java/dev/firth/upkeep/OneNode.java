@@ -54,6 +54,7 @@ final class OneNode implements Owners, Peers {
   final Upkeep upkeep;
   long storeClockAheadMs;
   long flushedBytes;
+  private final Map<Integer, Long> ends = new HashMap<>();
 
   /** Runs once, when a compaction has uploaded its files and is about to commit them. */
   Runnable beforeRewrite = () -> {};
@@ -79,8 +80,13 @@ final class OneNode implements Owners, Peers {
   /** Flushes and commits rows of JSON, in which single quotes stand for double ones. */
   Flush write(String incarnation, String lines) {
     Flush flush = upload(incarnation, lines);
-    loop.await(tables.streams().commit(table().ref(), List.of(flush)));
+    commit(flush);
     return flush;
+  }
+
+  void commit(Flush flush) {
+    flush.ranges().forEach(range -> ends.put(range.bucket(), range.to()));
+    loop.await(tables.streams().commit(table().ref(), List.of(flush)));
   }
 
   Flush upload(String incarnation, String lines) {
@@ -172,7 +178,8 @@ final class OneNode implements Owners, Peers {
 
   @Override
   public CompletableFuture<Ends> ends(TableRef table, List<Integer> buckets, long cutMs) {
-    return completedFuture(new Ends(List.of(), cutMs, false));
+    List<End> known = buckets.stream().map(b -> new End(b, ends.getOrDefault(b, 0L))).toList();
+    return completedFuture(new Ends(known, cutMs, false));
   }
 
   @Override

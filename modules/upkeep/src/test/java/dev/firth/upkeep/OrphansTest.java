@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.firth.tables.DataKey;
 import dev.firth.tables.Flush;
 import dev.firth.upkeep.Upkeep.Standing;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class OrphansTest {
@@ -39,7 +38,7 @@ class OrphansTest {
     node.loop.await(node.storage.put(foreign, new byte[1]));
     node.loop.advance(48 * HOUR_MS);
 
-    node.loop.await(node.tables.streams().commit(node.table().ref(), List.of(slow)));
+    node.commit(slow);
 
     assertThat(engine.numbers()).containsExactly(0);
     assertThat(node.storedFiles()).contains(node.storage.uri(foreign));
