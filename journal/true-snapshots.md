@@ -29,4 +29,7 @@ Its first run found a way to publish twice that the fix had missed. It does not 
 
 ## Not fixed
 
+The test of these fixes pointed out that one old tag makes that growth endless in a table with retention, where 0.2.0 levelled off. The old fault was a wrong answer, so the fix stays.
+`HistoryTest.theHistoryBehindAnOldTagLevelsOffThoughRetentionGoesOn` is expected to fail.
+
 [An expiry by the Java library still fails the readers of the version that it keeps](expiry-fails-readers.md).

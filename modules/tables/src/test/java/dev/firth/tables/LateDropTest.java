@@ -2,6 +2,7 @@ package dev.firth.tables;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.firth.runtime.Json;
 import dev.firth.runtime.api.Access;
 import dev.firth.runtime.api.ApiRequest;
 import dev.firth.runtime.api.ApiResponse;
@@ -10,7 +11,7 @@ import java.util.Map;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
-/** A drop arrives when its sender has moved on. */
+/** A drop or a commit arrives when its sender has moved on. */
 final class LateDropTest {
   private static final String EVENTS = "v1/namespaces/fleet/tables/events";
 
@@ -36,6 +37,31 @@ final class LateDropTest {
 
     assertThat(drop(cluster.node(0), Map.of(), true).status()).isEqualTo(503);
     assertThat(cluster.node(0).load(Map.of()).status()).isEqualTo(200);
+  }
+
+  @Test
+  void aDropThatNamesItsTableIsNotMadeOnceItsClientHasHungUp() {
+    Map<String, String> query = Map.of("tableUuid", cluster.create(1).ref().uuid().toString());
+
+    assertThat(drop(cluster.node(0), query, true).status()).isEqualTo(503);
+    assertThat(cluster.node(0).load(Map.of()).status()).isEqualTo(200);
+  }
+
+  @Test
+  void aCommitWhoseClientHasHungUpIsNotMade() {
+    cluster.create(1);
+    Object update = Map.of("action", "set-properties", "updates", Map.of("late", "yes"));
+    byte[] body = Json.write(Map.of("requirements", List.of(), "updates", List.of(update)));
+    List<String> path = List.of(EVENTS.split("/"));
+
+    ApiResponse answer =
+        cluster
+            .node(0)
+            .handle(
+                new ApiRequest("POST", path, Map.of(), Map.of(), body, Access.OPEN, () -> true));
+
+    assertThat(answer.status()).isEqualTo(409);
+    assertThat(cluster.read().properties()).doesNotContainKey("late");
   }
 
   private static ApiResponse drop(TestNode node, Map<String, String> query, boolean hungUp) {

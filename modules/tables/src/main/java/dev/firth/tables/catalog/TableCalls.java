@@ -27,6 +27,7 @@ import java.util.Arrays;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /** The catalog's calls on tables. Loading one takes the read scope, and changing one an admin. */
 final class TableCalls {
@@ -105,7 +106,9 @@ final class TableCalls {
     return (uuid == null
             ? lifecycle.drop(name, purge, request.abandoned())
             : lifecycle.drop(
-                new TableRef(TableRules.judge(() -> UUID.fromString(uuid)), name), purge))
+                new TableRef(TableRules.judge(() -> UUID.fromString(uuid)), name),
+                purge,
+                request.abandoned()))
         .thenApply(_ -> Bodies.NO_CONTENT);
   }
 
@@ -141,11 +144,16 @@ final class TableCalls {
   CompletableFuture<ApiResponse> commit(TableName name, ApiRequest request) {
     request.access().require(Access.Scope.ADMIN, name);
     String json = new String(request.body(), UTF_8);
+    long receivedMs = context.loop().nowMs();
+    BooleanSupplier givenUp = () -> lifecycle.mayBeGivenUp(request.abandoned(), receivedMs);
     return context
         .loop()
         .compute(() -> new OutsideCommit(json))
         .thenCompose(
-            commit -> commit.creates() ? createStaged(name, commit) : update(name, commit, json));
+            commit ->
+                commit.creates()
+                    ? createStaged(name, commit)
+                    : update(name, commit, json, givenUp));
   }
 
   private CompletableFuture<Head> vacancy(TableName name) {
@@ -184,8 +192,9 @@ final class TableCalls {
             head -> namespaces.ensure(name.namespace()).thenCompose(_ -> respond(name, head)));
   }
 
-  private CompletableFuture<ApiResponse> update(TableName name, OutsideCommit commit, String json) {
-    return submit(name, commit, json, commit.removesSnapshots() ? EXPIRY_TRIES : 1)
+  private CompletableFuture<ApiResponse> update(
+      TableName name, OutsideCommit commit, String json, BooleanSupplier givenUp) {
+    return submit(name, commit, json, givenUp, commit.removesSnapshots() ? EXPIRY_TRIES : 1)
         .thenCompose(
             head ->
                 Futures.both(
@@ -203,13 +212,18 @@ final class TableCalls {
   }
 
   private CompletableFuture<Head> submit(
-      TableName name, OutsideCommit commit, String json, int tries) {
+      TableName name, OutsideCommit commit, String json, BooleanSupplier givenUp, int tries) {
     return context
         .heads()
         .read(name)
         .thenCompose(
             stored -> {
               UUID uuid = visible(name, stored.head()).uuid();
+              if (givenUp.getAsBoolean()) {
+                throw new FirthException(
+                    ErrorCode.CONFLICT,
+                    "The commit was held up, and has not been made. Send it again");
+              }
               Change.Once once = Change.Once.after(stored.head(), context.loop());
               return AddedSnapshots.check(context, uuid, commit)
                   .thenCompose(_ -> thinner.rootsFor(name, stored.head(), commit))
@@ -219,7 +233,7 @@ final class TableCalls {
         .exceptionallyCompose(
             error ->
                 tries > 1 && isConflict(error)
-                    ? submit(name, commit, json, tries - 1)
+                    ? submit(name, commit, json, givenUp, tries - 1)
                     : failedFuture(error));
   }
 

@@ -104,6 +104,15 @@ public final class Lifecycle {
   }
 
   /**
+   * Whether a request's client may have left it, and settled the matter through another node: it
+   * has hung up, or the request may have lain here through a pause.
+   */
+  public boolean mayBeGivenUp(BooleanSupplier abandoned, long receivedMs) {
+    long waitedMs = context.loop().nowMs() - receivedMs;
+    return abandoned.getAsBoolean() || context.owners().awakeMs() < waitedMs + Timeouts.SILENT_MS;
+  }
+
+  /**
    * Drops whichever table has the name. A client that has given up may have dropped the table
    * through another node and made a new one, so a request that may be that old is refused.
    *
@@ -124,9 +133,7 @@ public final class Lifecycle {
                     .thenCompose(_ -> failedFuture(Refusals.noSuchTable(name)));
               }
               long waitedMs = context.loop().nowMs() - startMs;
-              if (abandoned.getAsBoolean()
-                  || waitedMs > Timeouts.SILENT_MS
-                  || context.owners().awakeMs() < waitedMs + Timeouts.SILENT_MS) {
+              if (waitedMs > Timeouts.SILENT_MS || mayBeGivenUp(abandoned, startMs)) {
                 throw new FirthException(
                     ErrorCode.UNAVAILABLE,
                     "The drop was held up, and %s may be another table by now. Send it again"
@@ -142,8 +149,9 @@ public final class Lifecycle {
    *
    * @param purge whether to delete its files after the grace period
    */
-  public CompletableFuture<Void> drop(TableRef table, boolean purge) {
+  public CompletableFuture<Void> drop(TableRef table, boolean purge, BooleanSupplier abandoned) {
     TableName name = table.name();
+    long startMs = context.loop().nowMs();
     return context
         .heads()
         .read(name)
@@ -153,6 +161,10 @@ public final class Lifecycle {
               if (droppable(head, purge)
                   .filter(found -> found.uuid().equals(table.uuid()))
                   .isPresent()) {
+                if (mayBeGivenUp(abandoned, startMs)) {
+                  throw new FirthException(
+                      ErrorCode.UNAVAILABLE, "The drop of " + name + " was held up. Send it again");
+                }
                 return drop(name, head, table.uuid(), purge);
               }
               return Evidence.of(table).fits(head)
@@ -167,7 +179,6 @@ public final class Lifecycle {
   }
 
   private CompletableFuture<Void> drop(TableName name, Head head, UUID table, boolean purge) {
-
     return commits
         .submit(name, new Change.Drop(Change.Once.after(head, context.loop()), table, purge))
         // Damage that the committer met comes back as an internal error.
