@@ -3,6 +3,7 @@ package dev.firth.imports;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -18,10 +19,12 @@ import dev.firth.wire.FirthException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
@@ -31,6 +34,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What may happen to a table, a file or a record between an import's plan and its commit. */
 class CommitChecksTest {
@@ -255,6 +259,57 @@ class CommitChecksTest {
         .extracting(read -> ((FirthException) read.exceptionNow()).code())
         .containsExactly(ErrorCode.OVERLOADED, ErrorCode.OVERLOADED);
     assertThat(node.ask("GET night/inputs").path("inputs")).hasSize(12);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The table's only copy is the file that the worker can write",
+      withExceptions = AssertionError.class)
+  void committedRowsOutlastAWorkerThatWritesItsFileAgain() {
+    node.ask("PUT night", PLAN);
+    String key = work("night", 1);
+    byte[] committed = store.get(key).join().orElseThrow().bytes();
+    node.ask("POST night/commit");
+
+    store.put(key, parquet(1, "8")).join();
+
+    assertThat(store.list("tables/", "").join())
+        .as("an object with the committed rows")
+        .anyMatch(o -> Arrays.equals(store.get(o.key()).join().orElseThrow().bytes(), committed));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A plan that does not mention append may add to any table",
+      withExceptions = AssertionError.class)
+  void aJobThatIsRunAgainUnderANewIdDoesNotAddItsRowsUnasked() {
+    Consumer<String> job =
+        id -> {
+          node.ask(
+              "PUT " + id, Map.of("table", "fleet.history", "parts", 1, "inputs", List.of("a")));
+          work(id, 1);
+          node.ask("POST " + id + "/commit");
+        };
+    job.accept("first");
+
+    Throwable refusal = catchThrowable(() -> job.accept("again"));
+
+    assertThat(rows()).as("the rows after a second run, refused with %s", refusal).isOne();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A report needs no expected_rows, and nothing else tells a part's length",
+      withExceptions = AssertionError.class)
+  void aPartThatIsCutShortDoesNotWinByLeavingOutItsCount() {
+    node.ask("PUT night", PLAN);
+    ObjectNode cutShort = upload("night", 0, 2);
+    var _ = catchThrowable(() -> node.ask("PUT night/parts/0", cutShort));
+
+    node.ask("PUT night/parts/0", upload("night", 0, 3).put("expected_rows", 3));
+    node.ask("POST night/commit");
+
+    assertThat(rows()).isEqualTo(3);
   }
 
   private void setColumns(String columns) {

@@ -11,6 +11,9 @@ import dev.firth.runtime.ManualLoop;
 import dev.firth.store.Storage;
 import dev.firth.tables.head.Head;
 import dev.firth.tables.head.Keys;
+import dev.firth.wire.Answer;
+import dev.firth.wire.Place;
+import dev.firth.wire.Share;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Path;
@@ -25,6 +28,7 @@ import org.apache.iceberg.data.Record;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A node must find everything in the {@link SampleStore} as each release wrote it. Never write a
@@ -60,6 +64,21 @@ final class EarlierStoresTest {
     StoreDump dump = SampleStore.write();
     dump.write(Path.of("target/sample-store.jsonl"));
     findEverything(dump);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "That release stored no digests, so there is nothing to compare the rows with",
+      withExceptions = AssertionError.class)
+  void otherRowsUnderAnIdOfTheFirstReleaseAreNoDuplicate() throws IOException {
+    StoreDump dump = StoreDump.read(Path.of("src/test/resources/stores/0.1.0.jsonl"));
+    ManualLoop loop = new ManualLoop(2, dump.lastModifiedMs() + 3_600_000);
+    LoneNode node = new LoneNode("upgraded", loop, dump.restore(loop::wallMs));
+    loop.advance(15_000);
+    // Rows 0 and 5 have the same key, and so the same bucket.
+    Share other = node.share("events", SampleStore.id(0), Place.ALONE, SampleStore.row(5));
+
+    assertThat(loop.await(node.submit(other))).isInstanceOf(Answer.Refusal.class);
   }
 
   private static void findEverything(StoreDump dump) {

@@ -1,0 +1,54 @@
+# Open bugs, and the tests that show them
+
+Each test here is expected to fail, so CI turns red when its bug is fixed. Bugs that have a file of their own name their tests there.
+Writing these changed no product code, and no fix was tried for the purpose. "Reading" means that the bug was first found in the code, and that its test is the first run to show it.
+
+## Wrong answers and losses
+
+| Bug | Found by | Cause | Test |
+|---|---|---|---|
+| An owner takes rows for a definition that readers see replaced | The work on [revisions](table-revisions.md) | Only the node that makes a change tells the owners. If it dies first, they wait up to 10 s to read the head. | `OpenAnswersStoriesTest.noOwnerTakesRowsForADefinitionThatReadersSeeReplaced` |
+| A bucket gets a second owner in the same epoch | The work on [damage](evidence-of-damage.md), by reading | Before the first commit, nothing but the lost record shows the first | `OpenAnswersStoriesTest.aBucketWhoseRecordIsLostBeforeItsFirstCommitGetsNoSecondOwner` |
+| Other rows under an ID of 0.1.0 are dropped as a duplicate | A trial of the upgrade | That release stored no digests | `EarlierStoresTest.otherRowsUnderAnIdOfTheFirstReleaseAreNoDuplicate` |
+| A worker overwrites a committed file | [Reading the guarantees](import-file-written-again.md) | The table names the worker's file, and has no copy | `CommitChecksTest.committedRowsOutlastAWorkerThatWritesItsFileAgain` |
+| An import that is run again under a new ID doubles its rows | Reading | A plan may append unless it says otherwise | `CommitChecksTest.aJobThatIsRunAgainUnderANewIdDoesNotAddItsRowsUnasked` |
+| A short part wins | The work on [partial parts](import-spark-partial-part.md) | `expected_rows` is optional | `CommitChecksTest.aPartThatIsCutShortDoesNotWinByLeavingOutItsCount` |
+| A stream's only try is called a duplicate | [The check of the record](first-try-called-a-duplicate.md), over HTTP | The node sends it again, and the log does not say who sent a share | `OpenAnswersStoriesTest.aWriteThatAStreamSendsOnceIsNoDuplicate` |
+| A refused Java write is taken in part | [The test of the clients](refused-but-written.md), in other cases | Only nodes check encoded rows, nested values and a token's key, share by share | The four `OpenGuardsTest.aJavaWriteWith...IsRefusedWhole` |
+| A query or a stream by time starts from an older version | [Reading the readers](reading-the-readers.md) | The snapshot log keeps entries across gaps, and a joined snapshot spans the time | `OpenHistoryTest.aQueryByTimeGetsTheVersionOfThatTimeOrNone`, `aStreamFromATimeGetsNoEarlierRows` |
+| The age of the oldest invisible write is 0 while a dead node's rows are late | Reading | A node counts only its own writes | `OpenAnswersStoriesTest.someNodeReportsTheAgeOfADeadNodesInvisibleWrite` |
+| A tag outlives its `max-ref-age-ms`, and holds deleted rows | Reading | Nothing applies it | `OpenHistoryTest.aTagIsRemovedOnceItIsPastItsAge` |
+
+## Tokens, refusals and hangs
+
+| Bug | Found by | Cause | Test |
+|---|---|---|---|
+| A robot uses up another's IDs | Reading | An ID is stored as its writer's Murmur3 hash, with a fixed seed. The test's name was worked backwards from `r2` in seconds. | `OpenGuardsTest.aRobotCannotUseUpAnothersIdThroughItsHash` |
+| An `import` token makes a namespace | The test of the guards | The plan of a new table makes it, with no check of its own | `OpenGuardsTest.aTokenThatMayOnlyImportOneTableMakesNoNamespace` |
+| Any token learns whether an import's ID is in use | The same | 403 for one, and 404 for the other | `OpenGuardsTest.aTokenCannotTellAnothersImportFromAFreeId` |
+| A node's token outlives its expiry on an open stream | The same | By design its `Caller` has no expiry, against the manual. The test looks at that, and waits for no clock. | `OpenGuardsTest.aNodesTokenExpiresOnOpenStreamsToo` |
+| An ID past its limit gets 400, where the reference says 413 | The same | It is refused as invalid. So are too many partitions or `written` IDs, which have no test. | `OpenGuardsTest.anIdPastItsLimitIsTooLargeAsTheReferenceSays` |
+| A true repeat gets `conflict` after a double came back as a float | The work on revisions | It is rounded before it is compared | `OpenGuardsTest.aRepeatIsADuplicateThoughItsDoubleColumnHasComeBackAsAFloat` |
+| Only heirs name a damaged log | [The work on damage](damaged-log-not-in-the-answer.md) | Only they read it | `OpenAnswersStoriesTest.everyNodeOfALargeClusterNamesTheDamagedLogThatAWriteWaitsFor` |
+| A healthy owner gives way when a table's metadata cannot be written | The work on stuck tables, by reading | Probably `SelfCheck`'s "it commits nothing". Not traced. | `OpenAnswersStoriesTest.noOwnerGivesWayWhenOnlyATablesMetadataCannotBeWritten` |
+| A signal handler that closes a Python writer hangs | The work on the clients, by reading | `close` waits for a write that the interrupted `write` has yet to hand over | `test_a_signal_handler_can_close_a_writer_during_a_write` |
+
+## The 10 s and the 15 s
+
+The check of the record found the first four on real processes, and the test of the clients the last. The stories are in `MissedLimitsStoriesTest`.
+Each must hold for 30 seeds and stops at its first miss, so other random draws cannot make it pass. The figures are from 8 or 12 seeds.
+
+| Fault | Cause | Longest delay | Control | Test |
+|---|---|---|---|---|
+| A node is cut from its peers, and the table is doubled | It rejoins while still cut, and is given buckets | 8 to 20 s to be acknowledged; over 15 s in half | 6 to 11 s if it cannot rejoin | `writesWaitOnlyOnceForANodeThatIsCutFromItsPeers` |
+| The store leaves a quarter of all requests unanswered | Probably that few requests earn a hedge | 13 to 31 s to be visible | 2.4 s with no fault | `rowsAreVisibleInTimeThoughTheStoreLeavesAQuarterOfAllRequestsUnanswered` |
+| An owner and nine heirs are paused in turn | Probably that each silence must be noticed, and each heir begins again | 14 to 17 s; 9 to 11 s with five heirs | 4.4 s for the owner alone | `rowsAreVisibleInTimeThoughEachHeirIsPausedInItsTurn` |
+| Half of the store stalls for 9.5 s | A tick and a flush are added to the stall | 10.5 to 11.9 s | 7.5 s for a stall of 5 s | `rowsAreVisibleInTimeThoughHalfOfTheStoreStallsForUnderTenSeconds` |
+| A balancer gives a Python writer's streams to a paused node | The client waits out each miss before it tries again | 26 s for nine misses | Not run | `test_a_writer_behind_a_balancer_passes_a_paused_node_within_a_handoff` |
+
+## Without a test
+
+- Ten doublings in a row kept a real Python writer waiting for 23 to 31 s. The simulation's streams waited 11.8 s at most, in four forms of the story.
+- A third of the scenario `store-cut` (6 nodes, 1,000 tables) took 33 to 62 s to run, and kept its limits in both seeds.
+- A backup that is copied over a store that was not emptied can stop a table. The simulation's own checks refuse such a restore first.
+- 64 slow loads may take all of a node's slots for reads. That was only read, and the tests' servers have no slow store.

@@ -1,0 +1,231 @@
+package dev.firth.server;
+
+import static dev.firth.runtime.api.Access.Scope.IMPORT;
+import static dev.firth.runtime.api.Access.Scope.WRITE;
+import static dev.firth.server.TestCluster.row;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.firth.client.FirthClient;
+import dev.firth.client.Rows;
+import dev.firth.client.TableWriter;
+import dev.firth.runtime.api.Access.Scope;
+import dev.firth.server.TestCluster.Reply;
+import dev.firth.server.auth.Caller;
+import dev.firth.server.auth.Gate;
+import dev.firth.server.auth.Tokens;
+import java.time.Instant;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Open bugs in what tokens allow, and in how writes are refused. */
+@Timeout(120)
+class OpenGuardsTest {
+  private static final Tokens TOKENS = new Tokens("a secret that is long enough for a test");
+
+  /** Of sixteen buckets, these keys fall in different ones. */
+  private static final String GOOD = "r1";
+
+  private static final String BAD = "r2";
+
+  /** A writer's name with the same 128-bit hash as {@code r2}. */
+  private static final String HASHES_LIKE_R2 = "r1/run--sdcoceiyVU_SW-`Ues+t0K]<";
+
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void start() throws Exception {
+    cluster = new TestCluster(1, TOKENS);
+  }
+
+  @AfterAll
+  static void stop() {
+    cluster.close();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only a node checks encoded rows, and it does so share by share",
+      withExceptions = AssertionError.class)
+  void aJavaWriteWithAMalformedPartIsRefusedWhole() {
+    cluster.createTable("t.encoded", 16);
+
+    assertRefusedWhole(
+        "t.encoded",
+        TOKENS.forNode(),
+        writer -> {
+          Rows.Part good = writer.encode(List.of(Map.of("robot", GOOD))).parts().getFirst();
+          Rows.Part one = writer.encode(List.of(Map.of("robot", BAD))).parts().getFirst();
+          Rows.Part miscounted = new Rows.Part(one.bucket(), 2, one.bytes());
+          return Rows.encoded(writer.layout(), List.of(good, miscounted));
+        });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only a node counts nested values, and it does so share by share",
+      withExceptions = AssertionError.class)
+  void aJavaWriteWithTooManyNestedValuesIsRefusedWhole() {
+    try (FirthClient client = cluster.client(0, TOKENS.forNode())) {
+      client.catalog().createTable("t.nested", "robot string not null, v list<int>", "robot", 16);
+    }
+    Map<String, ?> huge = Map.of("robot", BAD, "v", Collections.nCopies(9_000_000, null));
+
+    assertRefusedWhole(
+        "t.nested",
+        TOKENS.forNode(),
+        writer -> writer.encode(List.of(Map.of("robot", GOOD), huge)));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only a node checks a token's key, and it does so share by share",
+      withExceptions = AssertionError.class)
+  void aJavaWriteWithAnotherRobotsRowIsRefusedWhole() {
+    cluster.createTable("t.keys", 16);
+
+    assertRefusedWhole(
+        "t.keys",
+        token(WRITE, "*", GOOD),
+        writer -> writer.encode(List.of(Map.of("robot", GOOD), Map.of("robot", BAD))));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Encoded rows of an old schema are judged share by share",
+      withExceptions = AssertionError.class)
+  void aJavaWriteWithAnEncodedValueForADroppedColumnIsRefusedWhole() throws Exception {
+    cluster.createTable("t.dropped", 16);
+    Rows old;
+    try (FirthClient client = cluster.client(0, TOKENS.forNode())) {
+      TableWriter writer = client.table("t.dropped");
+      old = writer.encode(List.of(Map.of("robot", GOOD), Map.of("robot", BAD, "value", 1)));
+    }
+    cluster.changeSchema("t", "dropped", schema -> schema.withArrayProperty("fields").remove(1));
+
+    assertRefusedWhole("t.dropped", TOKENS.forNode(), _ -> Rows.encoded(old.layout(), old.parts()));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The repeat has been rounded to a float, so its first try cannot be made from it",
+      withExceptions = AssertionError.class)
+  void aRepeatIsADuplicateThoughItsDoubleColumnHasComeBackAsAFloat() throws Exception {
+    try (FirthClient client = cluster.client(0, TOKENS.forNode())) {
+      client.catalog().createTable("t.floats", "robot string not null, v double", "robot", 1);
+    }
+    String json = "{\"robot\": \"r1\", \"v\": 0.1}";
+    String[] robot = bearer(token(WRITE, "*", GOOD));
+    assertThat(cluster.write(0, "t.floats", "r1:1", json, robot).status()).isEqualTo(200);
+    cluster.changeSchema(
+        "t",
+        "floats",
+        schema -> ((ObjectNode) schema.at("/fields/1")).put("id", 100).put("type", "float"));
+
+    assertThat(cluster.write(0, "t.floats", "r1:1", json, robot).text())
+        .contains("\"duplicate\":true");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "An ID is stored as a hash with a fixed seed, which can be worked backwards",
+      withExceptions = AssertionError.class)
+  void aRobotCannotUseUpAnothersIdThroughItsHash() throws Exception {
+    cluster.createTable("t.hashes", 1);
+    assertThat(write("t.hashes", "r1", HASHES_LIKE_R2 + ":1").status()).isEqualTo(200);
+
+    assertThat(write("t.hashes", "r2", "r2:1").text()).contains("\"duplicate\":false");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "An import of a new table makes its namespace without asking for a scope",
+      withExceptions = AssertionError.class)
+  void aTokenThatMayOnlyImportOneTableMakesNoNamespace() throws Exception {
+    plan(token(IMPORT, "fresh.t", null), "fresh", "fresh.t");
+
+    assertThat(cluster.sendAsNode("GET", "/iceberg/v1/namespaces", "").text())
+        .doesNotContain("fresh");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Another's import gets 403, and a free ID 404",
+      withExceptions = AssertionError.class)
+  void aTokenCannotTellAnothersImportFromAFreeId() throws Exception {
+    assertThat(plan(TOKENS.forNode(), "taken", "t.imported").status()).isLessThan(300);
+    String[] other = bearer(token(IMPORT, "t.other", null));
+
+    assertThat(cluster.send(0, "GET", "/api/imports/taken", "", other).status())
+        .isEqualTo(cluster.send(0, "GET", "/api/imports/free", "", other).status());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A node's caller, by which an open stream checks each write, has no expiry",
+      withExceptions = AssertionError.class)
+  void aNodesTokenExpiresOnOpenStreamsToo() {
+    Caller caller = new Gate(TOKENS, true).identify("Bearer " + TOKENS.forNode());
+
+    assertThat(caller.expiresAtMs()).isLessThan(Caller.NEVER);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "It is refused as invalid, with 400",
+      withExceptions = AssertionError.class)
+  void anIdPastItsLimitIsTooLargeAsTheReferenceSays() throws Exception {
+    cluster.createTable("t.ids", 1);
+
+    assertThat(write("t.ids", "r1", "r1/" + "x".repeat(256) + ":1").code()).isEqualTo("too_large");
+  }
+
+  private static void assertRefusedWhole(
+      String table, String token, Function<TableWriter, Rows> rows) {
+    String id = GOOD + ":1";
+    FirthClient client = cluster.client(0, token);
+    try {
+      TableWriter writer = client.table(table);
+      Throwable refusal = catchThrowable(() -> writer.write(id, rows.apply(writer)).join());
+
+      assertThat(refusal).isNotNull();
+      assertThat(writer.written(GOOD, List.of(id)))
+          .as("whether a part was written, after %s", refusal)
+          .containsExactly(false);
+    } finally {
+      // Closing reports the refusal once more.
+      var _ = catchThrowable(client::close);
+    }
+  }
+
+  private static Reply write(String table, String robot, String id) throws Exception {
+    return cluster.write(0, table, id, row(robot, 1), bearer(token(WRITE, table, robot)));
+  }
+
+  private static Reply plan(String token, String id, String table) throws Exception {
+    String plan =
+        """
+        {"table": "%s", "parts": 1, "schema": {"type": "struct", "fields": [
+          {"id": 1, "name": "n", "type": "long", "required": false}]}}"""
+            .formatted(table);
+    return cluster.send(0, "PUT", "/api/imports/" + id, plan, bearer(token));
+  }
+
+  private static String[] bearer(String token) {
+    return new String[] {"Authorization", "Bearer " + token};
+  }
+
+  private static String token(Scope scope, String tables, @Nullable String key) {
+    return TOKENS.mint(Set.of(scope), List.of(tables), key, Instant.now().plusSeconds(600));
+  }
+}

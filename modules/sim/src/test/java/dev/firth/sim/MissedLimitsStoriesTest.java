@@ -1,0 +1,179 @@
+package dev.firth.sim;
+
+import static dev.firth.sim.Story.FOREVER;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.firth.sim.check.Write;
+import dev.firth.sim.faults.Mishap;
+import dev.firth.sim.faults.Step;
+import dev.firth.sim.load.Admin;
+import dev.firth.sim.load.Stream;
+import dev.firth.sim.world.Host;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Open bugs by which the 10 s or the 15 s are missed. All of a test's seeds must keep to them. */
+class MissedLimitsStoriesTest {
+  private static final int SEEDS = 30;
+  private static final long VISIBLE_MS = 10_000;
+  private static final long ACKNOWLEDGED_MS = 15_000;
+
+  @Test
+  @ExpectedToFail(
+      value = "A node that is replaced rejoins while it is still cut off, and is given buckets",
+      withExceptions = AssertionError.class)
+  void writesWaitOnlyOnceForANodeThatIsCutFromItsPeers() {
+    assertWithin(
+        ACKNOWLEDGED_MS,
+        seed -> {
+          Story story = new Story(seed, 16);
+          story.until(story.rig.start("node-3")::started);
+          story.rig.store().setLatency(180, 200);
+          Writers writers = new Writers(story, 16);
+          story.world.run(5_000);
+          String cut = story.owner(0).name();
+          for (Host peer : story.rig.running()) {
+            if (!peer.name().equals(cut)) {
+              story.faults.cut(peer.name(), cut, FOREVER);
+              story.faults.cut(cut, peer.name(), FOREVER);
+            }
+          }
+          story.world.run(2_000);
+          new Admin(story.rig.clients()).doubleBuckets(Story.TABLE);
+          story.world.run(28_000);
+          return writers.stop().longestWaitMs;
+        });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Few requests earn a second copy, so the rest wait out their timeouts",
+      withExceptions = AssertionError.class)
+  void rowsAreVisibleInTimeThoughTheStoreLeavesAQuarterOfAllRequestsUnanswered() {
+    assertWithin(
+        VISIBLE_MS,
+        seed -> {
+          Story story = new Story(seed, 16);
+          Writers writers = new Writers(story, 16);
+          story.world.run(5_000);
+          Runnable heal =
+              story
+                  .rig
+                  .store()
+                  .intercept(
+                      exchange -> {
+                        boolean lost = story.world.chance(0.25);
+                        if (lost) {
+                          exchange.failAfter(5_000);
+                        }
+                        return lost;
+                      });
+          story.world.run(30_000);
+          heal.run();
+          return writers.stop().longestLagMs;
+        });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Each heir's silence must be noticed, and the next begins the rescue again",
+      withExceptions = AssertionError.class)
+  void rowsAreVisibleInTimeThoughEachHeirIsPausedInItsTurn() {
+    assertWithin(
+        VISIBLE_MS,
+        seed -> {
+          Story story = new Story(seed, 1);
+          IntStream.range(3, 12).forEach(n -> story.rig.start("node-" + n));
+          story.rig.store().setLatency(150, 200);
+          Writers writers = new Writers(story, 1);
+          story.world.run(8_000);
+          story.faults.pause(story.owner(0), FOREVER);
+          for (int heir = 0; heir < 9; heir++) {
+            story.faults.trap(r -> Step.of(r) == Step.HEAD, Mishap.PAUSE_BEFORE, FOREVER);
+          }
+          story.world.run(25_000);
+          return writers.stop().longestLagMs;
+        });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The wait for a tick, and the flush, are added to the stall",
+      withExceptions = AssertionError.class)
+  void rowsAreVisibleInTimeThoughHalfOfTheStoreStallsForUnderTenSeconds() {
+    assertWithin(
+        VISIBLE_MS,
+        seed -> {
+          Story story = new Story(seed, 16);
+          Writers writers = new Writers(story, 16);
+          story.world.run(5_000 + 350 * (seed % 6));
+          story.faults.hold(request -> Integer.bitCount(request.key().hashCode()) % 2 == 0, 9_500);
+          story.world.run(12_000);
+          return writers.stop().longestLagMs;
+        });
+  }
+
+  /** At least half of all seeds miss their limits today, so this seldom runs more than a few. */
+  private static void assertWithin(long limitMs, LongUnaryOperator story) {
+    for (long seed = 0; seed < SEEDS; seed++) {
+      assertThat(story.applyAsLong(seed))
+          .as("the longest delay in ms, with seed %d", seed)
+          .isLessThanOrEqualTo(limitMs);
+    }
+  }
+
+  /** Writes to each bucket twice a second, and times the writes. */
+  private static final class Writers {
+    private static final long STEP_MS = 100;
+    private static final int STEPS_BETWEEN_WRITES = 5;
+
+    private record Timed(Write write, long sinceMs) {}
+
+    long longestWaitMs;
+    long longestLagMs;
+
+    private final Story story;
+    private final List<Stream> streams;
+    private final List<Timed> unacknowledged = new ArrayList<>();
+    private final List<Timed> invisible = new ArrayList<>();
+    private boolean stopped;
+
+    Writers(Story story, int buckets) {
+      this.story = story;
+      streams = IntStream.range(0, buckets).mapToObj(story::stream).toList();
+      step(0);
+    }
+
+    /** Sends no more, and waits until all that was sent is visible. */
+    Writers stop() {
+      stopped = true;
+      story.until(() -> unacknowledged.isEmpty() && invisible.isEmpty());
+      return this;
+    }
+
+    private void step(int count) {
+      story.world.after(STEP_MS, () -> step(count + 1));
+      long nowMs = story.world.nowMs();
+      for (Timed sent : List.copyOf(unacknowledged)) {
+        if (sent.write().acknowledged()) {
+          unacknowledged.remove(sent);
+          invisible.add(new Timed(sent.write(), nowMs));
+        }
+      }
+      invisible.removeIf(timed -> timed.write().visible());
+      longestWaitMs = Math.max(longestWaitMs, ageMs(unacknowledged));
+      longestLagMs = Math.max(longestLagMs, ageMs(invisible));
+      if (!stopped && count % STEPS_BETWEEN_WRITES == 0) {
+        streams.forEach(stream -> unacknowledged.add(new Timed(story.send(stream), nowMs)));
+      }
+    }
+
+    private long ageMs(List<Timed> waiting) {
+      return waiting.isEmpty() ? 0 : story.world.nowMs() - waiting.getFirst().sinceMs();
+    }
+  }
+}
