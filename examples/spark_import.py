@@ -59,16 +59,19 @@ def import_frame(url: str, name: str, table: str, frame: DataFrame, parts: int) 
     for part in empty:
         do_part(part, [])
     missing = set(status["missing"]) - empty
+    names = hashed.columns
 
     def work(batches: Iterable[pa.RecordBatch]) -> Iterator[pa.RecordBatch]:
         task = TaskContext.get()
         assert task
         if task.partitionId() in missing:
-            do_part(task.partitionId(), batches)
+            do_part(task.partitionId(), (batch.rename_columns(names) for batch in batches))
         return iter(())
 
     if missing:
-        hashed.repartition(parts, HASH).mapInArrow(work, "unused int").collect()
+        # `mapInArrow` would take a dot in a column's name for a path.
+        plain = hashed.repartition(parts, HASH).toDF(*(f"c{n}" for n in range(len(names))))
+        plain.mapInArrow(work, "unused int").collect()
     return call("POST", f"{path}/commit")
 
 

@@ -3,6 +3,7 @@
 import sys
 import uuid
 from collections.abc import Iterator
+from contextlib import suppress
 from itertools import islice
 from typing import Any
 from unittest import mock
@@ -115,6 +116,24 @@ def test_a_source_that_another_import_used_up_is_refused(
 
         with pytest.raises(firth.FirthError, match=r"used up|Give a new one"):
             again.write(0, source, cluster.filesystem())
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="Only expected_rows tells a list that is a remainder"
+)
+def test_the_rest_of_a_source_is_not_taken_as_a_list(cluster: DevCluster, job: Any) -> None:
+    cursor = Cursor(1, 2)
+
+    def failing() -> Iterator[pa.Table]:
+        yield from islice(cursor, 1)
+        raise TimeoutError
+
+    with pytest.raises(TimeoutError):
+        job.write(0, failing(), cluster.filesystem())
+    with suppress(firth.FirthError):
+        job.write(0, list(cursor), cluster.filesystem())
+
+    assert job.status().missing == [0]
 
 
 def test_a_spark_task_must_show_that_its_input_was_whole(

@@ -29,6 +29,15 @@ def test_the_example_imports_a_frame(cluster: DevCluster, table: str, spark: Any
     assert cluster.polars(table).collect().height == 1000
 
 
+def test_the_example_takes_names_with_dots(cluster: DevCluster, table: str, spark: Any) -> None:
+    import_frame = runpy.run_path(str(ROOT / "examples" / "spark_import.py"))["import_frame"]
+    frame = spark.sql("select id as `a.b`, named_struct('x.y', id) as `s.t` from range(5)")
+
+    import_frame(cluster.url, table, table, frame, 2)
+
+    assert sorted(spark.table(f"firth.{table}").collect()) == frame.collect()
+
+
 def test_sparks_own_files_are_taken_as_they_are(
     cluster: DevCluster, table: str, spark: Any, tmp_path: Path
 ) -> None:

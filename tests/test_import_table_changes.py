@@ -3,6 +3,7 @@
 from pathlib import Path
 
 import pyarrow as pa
+import pytest
 
 from bulk import Bulk, parquet
 from dev_cluster import DevCluster
@@ -23,6 +24,56 @@ def test_cells_without_a_header_keep_the_columns_of_their_plan(
     cluster.firth(*job)
 
     assert cluster.read(table, 0).to_pylist() == [{"height": None, "lon": 13, "lat": 52}]
+
+
+def test_names_in_the_inputs_mean_the_columns_of_the_plan(
+    cluster: DevCluster, table: str, tmp_path: Path
+) -> None:
+    rows = pa.table({"site": [1], "lat": [52], "lon": [13], "old": [9]})
+    live = cluster.catalog().create_table(table, rows.schema)
+    live.update_spec().add_identity("site").commit()
+    (tmp_path / "0.csv").write_text("site,lat,lon,old\n1,52,13,9\n")
+    (tmp_path / "1.parquet").write_bytes(parquet(rows))
+    cluster.firth("import", "plan", table, str(tmp_path))
+
+    live.update_schema().rename_column("lat", "north").delete_column("old").commit()
+    live.update_schema().rename_column("site", "depot").commit()
+    cluster.firth("import", table, str(tmp_path))
+
+    assert cluster.read(table, 0).to_pylist() == [{"depot": 1, "north": 52, "lon": 13}] * 2
+
+
+def test_a_column_may_be_renamed_to_suit_the_inputs(
+    cluster: DevCluster, table: str, tmp_path: Path
+) -> None:
+    live = cluster.catalog().create_table(table, pa.schema({"lat": pa.int64()}))
+    (tmp_path / "0.parquet").write_bytes(parquet(pa.table({"north": [52]})))
+    cluster.firth("import", "plan", table, str(tmp_path))
+
+    live.update_schema().rename_column("lat", "north").commit()
+    cluster.firth("import", table, str(tmp_path))
+
+    assert cluster.read(table, 0).to_pylist() == [{"north": 52}]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="An earlier release's plan names no schema"
+)
+def test_a_plan_that_pins_no_schema_outlasts_a_rename(
+    cluster: DevCluster, table: str, tmp_path: Path
+) -> None:
+    live = cluster.catalog().create_table(table, pa.schema({"lat": pa.int64()}))
+    (tmp_path / "0.csv").write_text("lat\n52\n")
+    cluster.firth("import", "plan", table, str(tmp_path), "--id", table)
+    options = cluster.request("GET", f"/api/imports/{table}")[1]["options"]
+    inputs = cluster.request("GET", f"/api/imports/{table}/inputs")[1]["inputs"]
+    del options["schema_id"]
+    old = Bulk(cluster, table, 1, options=options, inputs=inputs)
+
+    live.update_schema().rename_column("lat", "north").commit()
+    done = cluster.firth("import", "work", old.status["id"], check=False)
+
+    assert done.returncode == 0, done.stderr
 
 
 def test_a_plan_of_an_earlier_release_appends_only_if_told_to(

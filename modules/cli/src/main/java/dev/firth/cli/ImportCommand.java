@@ -45,7 +45,7 @@ final class ImportCommand implements Callable<Integer> {
       ImportStatus planned = new Planner(client, stores, access::note).plan(wanted);
       BulkImport bulk = client.bulkImport(planned.id());
       try {
-        work.run(bulk, stores, _ -> true, access::note);
+        work.run(client, bulk, stores, _ -> true, access::note);
         print(output, Planner.commit(bulk, wanted.append()));
       } catch (IOException | RuntimeException e) {
         access.note(
@@ -91,7 +91,7 @@ final class ImportCommand implements Callable<Integer> {
         }
       }
       IntPredicate chosen = shared.and(part -> parts == null || parts.contains(part));
-      work.run(bulk, access.stores(client), chosen, access::note);
+      work.run(client, bulk, access.stores(client), chosen, access::note);
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.firth.cli;
 
 import dev.firth.client.BulkImport;
+import dev.firth.client.FirthClient;
 import dev.firth.importer.Progress;
 import dev.firth.importer.Worker;
 import dev.firth.importer.input.ObjectStores;
@@ -22,12 +23,17 @@ final class WorkOptions {
 
   private Duration shownAt = Duration.ZERO;
 
-  void run(BulkImport bulk, ObjectStores stores, IntPredicate parts, Consumer<String> notes)
+  void run(
+      FirthClient client,
+      BulkImport bulk,
+      ObjectStores stores,
+      IntPredicate parts,
+      Consumer<String> notes)
       throws IOException {
     if (workers < 1) {
       throw new IllegalArgumentException("--workers must be at least 1");
     }
-    new Worker(bulk, stores, notes).run(parts, workers, progress -> show(progress, notes));
+    new Worker(client, bulk, stores, notes).run(parts, workers, progress -> show(progress, notes));
   }
 
   private void show(Progress progress, Consumer<String> notes) {

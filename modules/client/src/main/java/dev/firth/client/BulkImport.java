@@ -98,6 +98,28 @@ public final class BulkImport {
             expectedRows));
   }
 
+  /**
+   * As {@link #report(Attempt, List, Map)}, for files with the field IDs of one of the table's
+   * schemas, which need not be its current one.
+   */
+  public boolean reportForSchema(
+      Attempt attempt,
+      List<String> files,
+      Map<String, ? extends Map<String, ?>> partitions,
+      int schemaId) {
+    return send(
+        attempt,
+        Map.of(
+            "attempt",
+            attempt.id(),
+            "files",
+            files,
+            "partitions",
+            partitions,
+            "schema_id",
+            schemaId));
+  }
+
   /** Adds every part in one version. Fails with CONFLICT if one is missing, or after an abort. */
   public ImportStatus commit() {
     return new ImportStatus(call("POST", "/commit", null));

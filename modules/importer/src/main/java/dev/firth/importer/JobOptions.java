@@ -8,7 +8,6 @@ import dev.firth.wire.FirthException;
 import java.util.List;
 import java.util.Optional;
 import org.apache.iceberg.Schema;
-import org.apache.iceberg.SchemaParser;
 import org.apache.iceberg.types.Types.NestedField;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param columns the field IDs that the cells of a row without a header stand for. Null if files
  *     have headers, or the table is new and so cannot change.
  * @param units null in the plans of earlier releases
+ * @param schemaId the table's at the time of the plan, if it existed; likewise
  */
 record JobOptions(
     int importerFormat,
@@ -31,7 +31,8 @@ record JobOptions(
     String settings,
     long bytes,
     @Nullable List<Integer> columns,
-    @Nullable Units units) {
+    @Nullable Units units,
+    @Nullable Integer schemaId) {
   static final int FORMAT = 1;
 
   static JobOptions of(ImportStatus status) {
@@ -56,8 +57,7 @@ record JobOptions(
   }
 
   /** The table's columns in the order of the plan, however they have been moved since. */
-  Schema schemaOf(ImportStatus status) {
-    Schema now = SchemaParser.fromJson(status.schema());
+  Schema ordered(Schema now, ImportStatus status) {
     if (columns == null) {
       return now;
     }
@@ -67,6 +67,6 @@ record JobOptions(
           "Table %s has lost a column since import %s was planned, and its files have no header. Abort it"
               .formatted(status.table(), status.id()));
     }
-    return new Schema(columns.stream().map(now.asStruct()::field).toList());
+    return new Schema(now.schemaId(), columns.stream().map(now.asStruct()::field).toList());
   }
 }

@@ -108,7 +108,8 @@ public final class Planner {
             settings(job),
             bytes,
             JobOptions.columnsToPin(read, existing),
-            target.units());
+            target.units(),
+            existing.map(Schema::schemaId).orElse(null));
     List<JsonNode> parts =
         Parts.split(files, count, job.split()).stream()
             .map(Json.MAPPER::<JsonNode>valueToTree)
@@ -161,10 +162,10 @@ public final class Planner {
   }
 
   private boolean wasInferred(String table) {
-    return metadata(table).path("properties").path(Lossless.INFERRED_PROPERTY).asBoolean();
+    return metadata(client, table).path("properties").path(Lossless.INFERRED_PROPERTY).asBoolean();
   }
 
-  private JsonNode metadata(String table) {
+  static JsonNode metadata(FirthClient client, String table) {
     return client
         .api()
         .get(Catalog.pathOf(TableName.parse(table)) + "?snapshots=refs")
@@ -177,7 +178,7 @@ public final class Planner {
    * This saves the work of an import that its commit would refuse.
    */
   private void requireNoEarlierImport(String table) {
-    JsonNode metadata = metadata(table);
+    JsonNode metadata = metadata(client, table);
     JsonNode properties = metadata.path("properties");
     JsonNode creator = properties.path(ImportTables.CREATED_BY_PROPERTY);
     if (creator.isTextual()

@@ -3,6 +3,7 @@ package dev.firth.importer;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.firth.client.BulkImport;
 import dev.firth.client.BulkImport.Attempt;
+import dev.firth.client.FirthClient;
 import dev.firth.client.ImportStatus;
 import dev.firth.importer.input.Inputs;
 import dev.firth.importer.input.ObjectStores;
@@ -21,6 +22,8 @@ import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.PartitionSpecParser;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.exceptions.ValidationException;
 
 /** Does missing parts of an import that {@link Planner} planned. Any number may run, anywhere. */
 public final class Worker {
@@ -30,6 +33,7 @@ public final class Worker {
   private static final long MEMORY_PER_CORE = 768 << 20;
   private static final Duration STRAGGLER_PATIENCE = Duration.ofSeconds(30);
 
+  private final FirthClient client;
   private final BulkImport bulk;
   private final ObjectStores stores;
   private final Consumer<String> notes;
@@ -37,7 +41,8 @@ public final class Worker {
   private final MemoryBudget forPages;
   private final MemoryBudget forOpenFiles;
 
-  public Worker(BulkImport bulk, ObjectStores stores, Consumer<String> notes) {
+  public Worker(FirthClient client, BulkImport bulk, ObjectStores stores, Consumer<String> notes) {
+    this.client = client;
     this.bulk = bulk;
     this.stores = stores;
     this.notes = notes;
@@ -61,15 +66,45 @@ public final class Worker {
       return;
     }
     JobOptions options = JobOptions.of(status);
-    PartitionSpec spec =
-        PartitionSpecParser.fromJson(options.schemaOf(status), status.partitionSpec());
+    List<Schema> schemas = InputSchemas.of(client, status, options);
     Readers readers = new Readers(new Inputs(stores), options.read(), notes);
     new Scheduler(
             new Scheduler.Settings(partsAtOnce, STRAGGLER_PATIENCE, progress, notes),
             parts,
             options.bytes() * parts.size() / status.parts(),
-            (part, bytesDone) -> attempt(part, spec, readers, options, bytesDone))
+            (part, bytesDone) -> attemptEach(part, schemas, status, readers, bytesDone))
         .run();
+  }
+
+  /** If the part fits none of the schemas, the first one's refusal is the one that is told. */
+  private void attemptEach(
+      int part, List<Schema> schemas, ImportStatus status, Readers readers, LongConsumer bytesDone)
+      throws IOException {
+    JobOptions options = JobOptions.of(status);
+    List<FirthException> refusals = new ArrayList<>();
+    for (Schema schema : schemas) {
+      try {
+        attempt(part, specOf(options.ordered(schema, status), status), readers, options, bytesDone);
+        return;
+      } catch (FirthException e) {
+        if (e.code() != ErrorCode.INVALID) {
+          throw e;
+        }
+        refusals.add(e);
+      }
+    }
+    throw refusals.getFirst();
+  }
+
+  private static PartitionSpec specOf(Schema schema, ImportStatus status) {
+    try {
+      return PartitionSpecParser.fromJson(schema, status.partitionSpec());
+    } catch (IllegalArgumentException | ValidationException e) {
+      throw new FirthException(
+          ErrorCode.INVALID,
+          "The table's partitions do not fit the columns that import %s was planned with (%s). Abort it"
+              .formatted(status.id(), e.getMessage()));
+    }
   }
 
   private void attempt(
@@ -90,8 +125,11 @@ public final class Worker {
             });
         files = writer.finish();
       }
-      bulk.report(
-          attempt, new ArrayList<>(files.keySet()), spec.fields().isEmpty() ? Map.of() : files);
+      bulk.reportForSchema(
+          attempt,
+          new ArrayList<>(files.keySet()),
+          spec.fields().isEmpty() ? Map.of() : files,
+          spec.schema().schemaId());
     } catch (FirthException e) {
       // Others may have finished the whole import meanwhile, and its inputs may be gone.
       if (e.code() != ErrorCode.CONFLICT || bulk.status().state() != ImportStatus.State.COMMITTED) {

@@ -20,12 +20,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param partitions by file and then by partition field, the values that statistics cannot show
  * @param expectedRows how many rows the part should have, if the worker knows it from its source
+ * @param schemaId the schema that the files were written for, if not the current one
  */
 record Report(
     String attempt,
     List<String> files,
     Map<String, Map<String, JsonNode>> partitions,
-    @Nullable Long expectedRows) {
+    @Nullable Long expectedRows,
+    @Nullable Integer schemaId) {
   static final int MAX_FILES = 10_000;
 
   private static final Pattern ATTEMPT = Pattern.compile("[0-9a-f]{16}");

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.toMap;
 
 import dev.firth.imports.Inspector.Checked;
+import dev.firth.imports.footer.Misfit;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
 import dev.firth.runtime.Loop;
@@ -20,6 +21,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.apache.iceberg.DataFile;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.exceptions.ValidationException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,14 +84,52 @@ final class Reports {
     if (running != null) {
       return running;
     }
-    Definition table = requireNonNull(open.table());
+    Definition current = requireNonNull(open.table());
+    Definition table = asOf(current, report.schemaId());
     CompletableFuture<PartRecord> started =
         inspector
             .inspect(report, table.spec())
+            .thenApply(files -> table.schemaId() == current.schemaId() ? files : withIds(files))
             .thenCompose(files -> describe(open.plan(), table, key.folder(), report, files))
             .thenCompose(record -> records.createPart(open.plan(), part, record));
     inFlight.put(key, started);
     return started.whenComplete((_, _) -> inFlight.remove(key));
+  }
+
+  /**
+   * The table with an earlier schema, if it still has that one. The commit judges the part as it
+   * does one that was reported before the schema changed.
+   */
+  private static Definition asOf(Definition table, @Nullable Integer schemaId) {
+    Schema schema = schemaId == null ? null : table.schemas().get(schemaId);
+    if (schema == null || schema.schemaId() == table.schemaId()) {
+      return table;
+    }
+    try {
+      PartitionSpec spec = table.spec().toUnbound().bind(schema);
+      return new Definition(
+          table.ref(),
+          table.schemas(),
+          schema.schemaId(),
+          Map.of(table.specId(), spec),
+          table.specId(),
+          table.properties());
+    } catch (IllegalArgumentException | ValidationException e) {
+      throw new FirthException(
+          ErrorCode.INVALID,
+          "Schema %d does not fit the table's partitions: %s".formatted(schemaId, e.getMessage()));
+    }
+  }
+
+  /** Readers would look for the columns of a file without IDs under their present names. */
+  private static List<Checked> withIds(List<Checked> files) {
+    for (Checked file : files) {
+      if (file.entry().byName()) {
+        throw new Misfit("it is for an earlier schema, and so needs field IDs")
+            .of(file.file().location());
+      }
+    }
+    return files;
   }
 
   /** Writes the manifest and the list of files, and answers with the record that names them. */

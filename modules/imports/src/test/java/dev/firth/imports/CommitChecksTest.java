@@ -94,6 +94,25 @@ class CommitChecksTest {
     refused(() -> node.ask("POST night/commit"), "long cannot be promoted to int");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {"'price'|'cost'|true", "(9,2)|(9,4)|false"})
+  void aPartForAnEarlierSchemaIsJudgedByIt(String old, String now, boolean fits) {
+    node.ask("PUT night", PLAN);
+    setColumns(COLUMNS.replace(old, now));
+
+    node.ask("PUT night/parts/0", upload("night", 0, 1).put("schema_id", 0));
+
+    if (fits) {
+      node.ask("POST night/commit");
+    } else {
+      refused(() -> node.ask("POST night/commit"), "has changed since its files were checked");
+    }
+    assertThat(rows()).isEqualTo(fits ? 1 : 0);
+  }
+
   @Test
   void aSpecThatHasTakenTheIdOfTheImportsIsNotMistakenForIt() {
     setSpec("identity");
