@@ -2,7 +2,8 @@ package dev.firth.tables;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.apache.iceberg.Snapshot;
+import java.util.Map;
+import java.util.TreeMap;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.util.SnapshotUtil;
 import org.junit.jupiter.api.Test;
@@ -15,18 +16,15 @@ final class OpenHistoryTest extends HistoryFixture {
       value = "The snapshot log keeps the entries from before a gap",
       withExceptions = AssertionError.class)
   void aQueryByTimeGetsTheVersionOfThatTimeOrNone() {
-    table = cluster.create(1, FEW_RECENT);
-    stream(1);
-    tag("early");
-    stream(10);
-    long thenMs = cluster.loop.wallMs();
-    long version = cluster.read().currentSnapshot().sequenceNumber();
-    stream(30);
-
+    Map<Long, Long> versions = thinnedVersionsByTime();
     Table read = cluster.read();
-    Long found = SnapshotUtil.nullableSnapshotIdAsOfTime(read, thenMs);
 
-    assertThat(found == null ? null : read.snapshot(found).sequenceNumber()).isIn(null, version);
+    versions.forEach(
+        (thenMs, version) -> {
+          Long found = SnapshotUtil.nullableSnapshotIdAsOfTime(read, thenMs);
+          assertThat(found == null ? null : read.snapshot(found).sequenceNumber())
+              .isIn(null, version);
+        });
   }
 
   @Test
@@ -34,17 +32,15 @@ final class OpenHistoryTest extends HistoryFixture {
       value = "A joined snapshot appends the files from both sides of that time",
       withExceptions = AssertionError.class)
   void aStreamFromATimeGetsNoEarlierRows() {
-    table = cluster.create(1, FEW_RECENT);
-    stream(11);
-    long thenMs = cluster.loop.wallMs();
-    long version = cluster.read().currentSnapshot().sequenceNumber();
-    stream(30);
-
+    Map<Long, Long> versions = thinnedVersionsByTime();
     Table read = cluster.read();
-    Snapshot first = SnapshotUtil.oldestAncestorAfter(read, thenMs);
 
-    assertThat(planned(read.newIncrementalAppendScan().fromSnapshotInclusive(first.snapshotId())))
-        .hasSameSizeAs(appendedAfter(version));
+    versions.forEach(
+        (thenMs, version) -> {
+          long first = SnapshotUtil.oldestAncestorAfter(read, thenMs).snapshotId();
+          assertThat(planned(read.newIncrementalAppendScan().fromSnapshotInclusive(first)))
+              .hasSameSizeAs(appendedAfter(version));
+        });
   }
 
   @Test
@@ -61,5 +57,19 @@ final class OpenHistoryTest extends HistoryFixture {
     collect();
 
     assertThat(cluster.read().refs()).doesNotContainKey("brief");
+  }
+
+  /** Which version is retained depends on the time of day, so one moment would prove nothing. */
+  private Map<Long, Long> thinnedVersionsByTime() {
+    table = cluster.create(1, FEW_RECENT);
+    stream(1);
+    tag("early");
+    Map<Long, Long> versions = new TreeMap<>();
+    for (int i = 0; i < 15; i++) {
+      stream(1);
+      versions.put(cluster.loop.wallMs(), cluster.read().currentSnapshot().sequenceNumber());
+    }
+    stream(30);
+    return versions;
   }
 }
