@@ -49,7 +49,7 @@ Each must hold for 30 seeds and stops at its first miss, so other random draws c
 
 ## Without a test
 
-- Ten doublings in a row kept a real Python writer waiting for 23 to 31 s. The simulation's streams waited 11.8 s at most, in four forms of the story.
+- Ten doublings in a row kept a real Python writer waiting for 23 to 31 s. The simulation's streams waited 11.8 s at most, in four forms of the story, so `tests/test_doublings_in_a_row.py` shows it on real processes.
 - A third of the scenario `store-cut` (6 nodes, 1,000 tables) took 33 to 62 s to run, and kept its limits in both seeds.
 - A well owner whose rows wait 8 s for another bucket may give way. None did in six seeds in which a dead owner's log could not be read for 20 s.
 - A backup that is copied over a store that was not emptied can stop a table. The simulation's own checks refuse such a restore first.
