@@ -3,7 +3,7 @@
 import datetime
 import numbers
 import sys
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from typing import Any, Protocol
 
 import pyarrow as pa
@@ -17,10 +17,34 @@ class ArrowStream(Protocol):
     def __arrow_c_stream__(self, requested_schema: Any = None) -> object: ...
 
 
-def as_arrow(rows: Any) -> pa.Table | None:
-    """The rows, perhaps in the caller's own memory, or None if they are plain Python."""
+def as_arrow(rows: Any, target: pa.Schema) -> pa.Table | None:
+    """The rows, perhaps in the caller's own memory, or None if they are plain Python.
+
+    The target's types only tell where a NaN inside a pandas cell stands for a missing value.
+    """
     if _is_frame_of("pandas", rows):
-        return _from_pandas(rows)
+        table = _from_pandas(rows, dict(_types(target)))
+    elif (table := _from_arrow(rows)) is None:
+        return None
+    for path, kind in _types(table.schema):
+        if getattr(kind, "extension_name", None) == "pandas.period":
+            raise invalid(f"Column '{path}' holds periods. Make them times, as to_timestamp() does")
+    return table
+
+
+def _types(fields: Iterable[pa.Field], prefix: str = "") -> Iterator[tuple[str, pa.DataType]]:
+    """The type at each path, at any depth."""
+    for field in fields:
+        path, kind = prefix + field.name, field.type
+        kind = kind.value_type if pa.types.is_dictionary(kind) else kind
+        yield path, kind
+        children = [kind.field(n) for n in range(kind.num_fields)]
+        if not pa.types.is_struct(kind):
+            children = [child.with_name("element") for child in children]
+        yield from _types(children, f"{path}.")
+
+
+def _from_arrow(rows: Any) -> pa.Table | None:
     if _is_frame_of("polars", rows):
         for name, kind in rows.schema.items():
             # Its Arrow form would be the objects' addresses.
@@ -40,26 +64,25 @@ def _is_frame_of(library: str, rows: object) -> bool:
     return isinstance(rows, getattr(sys.modules.get(library), "DataFrame", ()))
 
 
-def _from_pandas(frame: Any) -> pa.Table:
+def _from_pandas(frame: Any, types: dict[str, pa.DataType]) -> pa.Table:
     # An index that has a name is data, as after set_index. Any other only numbers the rows.
     named = [name for name in frame.index.names if name and name not in frame.columns]
     frame = frame.reset_index(named) if named else frame
     if frame.columns.has_duplicates:
         raise invalid(f"Column '{frame.columns[frame.columns.duplicated()][0]}' is given twice")
-    return pa.table({str(name): _column(str(name), values) for name, values in frame.items()})
+    return pa.table(
+        {str(name): _column(str(name), values, types) for name, values in frame.items()}
+    )
 
 
-def _column(name: str, values: Any) -> pa.Array:
+def _column(name: str, values: Any, types: dict[str, pa.DataType]) -> pa.Array:
     try:
-        if str(values.dtype).startswith("period"):
-            raise invalid(f"Column '{name}' holds periods. Make them times, as to_timestamp() does")
         if values.dtype == "category":
-            _Objects(name, values.cat.categories.astype(object))
+            _Objects(name, values.cat.categories.astype(object), types)
         elif values.dtype == object:
             cells = values.to_numpy(copy=True)
             cells[values.isna().to_numpy()] = None
-            # pandas marks a missing cell with NaN. Among the numbers inside a cell, it is a value.
-            return pa.array(cells, from_pandas=not _Objects(name, cells).has_nan)
+            return _Objects(name, cells, types).to_arrow()
         return pa.array(values, from_pandas=True)
     except (pa.ArrowException, ValueError, OverflowError) as error:
         raise invalid(f"Column '{name}' has no Arrow form: {error}") from error
@@ -71,32 +94,81 @@ class _Objects:
     It would cut a datetime to a date, drop a zone, and take a number for a time.
     """
 
-    def __init__(self, column: str, cells: Iterable[Any]) -> None:
+    def __init__(self, column: str, cells: Iterable[Any], types: dict[str, pa.DataType]) -> None:
+        self._column = column
+        self._cells = cells
+        self._types = types
         self._kinds: dict[str, str] = {}
         self._with_nan: set[str] = set()
+        self._with_floats: set[str] = set()
+        self._with_uint64: set[str] = set()
+        self._has_masks = False
         for cell in cells:
             self._see(column, cell)
-        self.has_nan = any(self._kinds.get(path, "numbers") == "numbers" for path in self._with_nan)
+
+    def to_arrow(self) -> pa.Array:
+        if self._with_nan or self._has_masks or self._with_floats & self._with_uint64:
+            return pa.array([self._plain(self._column, cell) for cell in self._cells])
+        return pa.array(self._cells, from_pandas=True)
+
+    def _nan_is_missing(self, path: str) -> bool:
+        """pandas marks a missing value with NaN. Among floats inside a cell, it is a value."""
+        if path in self._types:
+            return not pa.types.is_floating(self._types[path])
+        return self._kinds.get(path, "numbers") != "numbers"
+
+    def _plain(self, path: str, value: Any) -> Any:
+        """The value with None for whatever is missing, and no number that pyarrow would wrap."""
+        if isinstance(value, dict):
+            return {name: self._plain(f"{path}.{name}", item) for name, item in value.items()}
+        if _is_list(value):
+            items = [self._plain(f"{path}.element", item) for item in value]
+            return tuple(items) if isinstance(value, tuple) else items
+        if _is_missing(value) or (_is_nan(value) and self._nan_is_missing(path)):
+            return None
+        return int(value) if _is_uint64(value) and path in self._with_floats else value
 
     def _see(self, path: str, value: Any) -> None:
+        masked = isinstance(value, getattr(sys.modules.get("numpy.ma"), "MaskedArray", ()))
+        self._has_masks |= masked
+        if _is_uint64(value):
+            self._with_uint64.add(path)
+        elif isinstance(value, numbers.Real) and not isinstance(value, numbers.Integral):
+            self._with_floats.add(path)
         if isinstance(value, dict):
             for name, item in value.items():
                 self._see(f"{path}.{name}", item)
-        elif isinstance(value, list | tuple | set) or getattr(value, "ndim", 0) > 0:
+        elif _is_list(value):
             # An array's items are all alike, unless they are objects.
-            alike = getattr(getattr(value, "dtype", None), "kind", "O") != "O"
+            alike = not masked and getattr(getattr(value, "dtype", None), "kind", "O") != "O"
             if alike and (value != value).any():
                 self._with_nan.add(f"{path}.element")
             for item in value[:1] if alike else value:
                 self._see(f"{path}.element", item)
-        elif isinstance(value, numbers.Real) and value != value:
+        elif _is_nan(value):
             self._with_nan.add(path)
         elif (kind := _kind(path, value)) and self._kinds.setdefault(path, kind) != kind:
             raise invalid(f"Column '{path}' holds both {self._kinds[path]} and {kind}")
 
 
+def _is_list(value: Any) -> bool:
+    return isinstance(value, list | tuple | set) or getattr(value, "ndim", 0) > 0
+
+
+def _is_nan(value: Any) -> bool:
+    return isinstance(value, numbers.Real) and value != value
+
+
+def _is_uint64(value: Any) -> bool:
+    return type(value).__name__ in ("uint64", "ulonglong")
+
+
+def _is_missing(value: Any) -> bool:
+    return value is None or type(value).__name__ in ("NAType", "NaTType", "MaskedConstant")
+
+
 def _kind(path: str, value: Any) -> str | None:
-    if value is None or type(value).__name__ in ("NAType", "NaTType"):
+    if _is_missing(value):
         return None
     if isinstance(value, datetime.datetime):
         if not datetime.MINYEAR <= value.year <= datetime.MAXYEAR:

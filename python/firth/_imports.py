@@ -106,7 +106,7 @@ class BulkImport:
         schema = to_arrow(status["schema"], ids=True)
         store = filesystem or self._store()
         try:
-            groups = _row_groups(fit(table, schema) for table in source.tables())
+            groups = _row_groups(fit(table, schema) for table in source.tables(schema))
             files = _upload(groups, attempt.location, store)
             won = self.report(attempt, files, expected_rows=expected_rows)
         except BaseException as error:

@@ -182,18 +182,20 @@ class Pipeline:
         self._sent.popleft().fail(error)
 
     def _convert_again(self, converter: DictConverter) -> None:
-        refused = self._sent.popleft()
+        # The write stays in a queue throughout, so that it ends whatever is raised here.
+        refused = self._sent[0]
         try:
             refused.convert_again(converter)
         except FirthError as misfit:
-            refused.fail(misfit)
+            self._sent.popleft().fail(misfit)
             return
+        self._sent.popleft()
         self._rewind()
+        self._waiting.appendleft(refused)
         for write in self._waiting:
             # One that no longer fits may be in the table already. The node will say so in its turn.
             with contextlib.suppress(FirthError):
                 write.convert_again(converter)
-        self._waiting.appendleft(refused)
 
     def _acknowledge(self, answer: Any) -> None:
         parts = tuple(

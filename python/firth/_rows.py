@@ -59,7 +59,9 @@ class KeptDicts:
             # As objects they would take ten times the memory.
             self._rows = pickle.dumps(rows)
             self.size = len(self._rows)
-        except (pickle.PicklingError, AttributeError, TypeError):
+            pickle.loads(self._rows)
+        except Exception:
+            # A value's own class may fail either way, with any error.
             self._rows = rows
             self.size = 0
 

@@ -46,15 +46,15 @@ class Source:
                     " Give expected_rows"
                 )
 
-    def tables(self) -> Iterator[pa.Table]:
+    def tables(self, target: pa.Schema) -> Iterator[pa.Table]:
         """Fails unless they start as those of a failed write of the part did, and go as far."""
         if self._in_memory:
-            yield from _tables(self._data)
+            yield from _tables(self._data, target)
             return
         earlier, reading = _unfinished.get(self._part, _Reading()), _Reading()
         if self._iterator:
             _note_use(self._data)
-        for table in _tables(self._data):
+        for table in _tables(self._data, target):
             if len(table) and not reading.rows:
                 _note_use(self._data)
                 reading.first_row = _first_row(table)
@@ -79,10 +79,10 @@ class Source:
             )
 
 
-def _tables(data: Any) -> Iterator[pa.Table]:
-    whole = None if isinstance(data, pa.RecordBatchReader) else as_arrow(data)
+def _tables(data: Any, target: pa.Schema) -> Iterator[pa.Table]:
+    whole = None if isinstance(data, pa.RecordBatchReader) else as_arrow(data, target)
     for piece in data if whole is None else [whole]:
-        table = as_arrow(piece)
+        table = as_arrow(piece, target)
         if table is None:
             raise invalid(f"Expected an Arrow table or a frame, not {type(piece).__name__}")
         yield table

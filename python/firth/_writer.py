@@ -80,7 +80,7 @@ class Writer:
         write_id = self.next_id() if id is None else id
         if not 0 < len(write_id.encode()) <= _ID_BYTES:
             raise invalid(f"A write ID takes 1 to {_ID_BYTES} bytes")
-        table, revision, kept = as_arrow(rows), 0, None
+        table, revision, kept = as_arrow(rows, self.schema), 0, None
         if table is None:
             dicts = listed(rows)
             table, revision = self._convert(dicts)

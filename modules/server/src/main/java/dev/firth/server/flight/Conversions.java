@@ -55,6 +55,17 @@ final class Conversions {
     return reader.target();
   }
 
+  /**
+   * The sender converts outdated batches again and sends them again. So the stream must end before
+   * it takes a later batch that is not outdated in the same way.
+   */
+  void requireNoOvertaking(int nextMadeFor) {
+    if (nextMadeFor != madeFor && outdated() != null) {
+      throw new FirthException(
+          ErrorCode.STALE_REVISION, "Earlier writes were outdated; open a new stream");
+    }
+  }
+
   void keepDictionary(Data data) {
     reader.keepDictionary(data);
     inbox.keep(reader.keptBytes());
@@ -82,13 +93,27 @@ final class Conversions {
         .exceptionallyCompose(
             error ->
                 Refusals.of(error).code() == ErrorCode.INVALID
-                    ? find(_ -> false)
+                    ? readSinceArrival()
                         .thenCompose(
                             fresh ->
                                 fresh.revision() > target().revision()
                                     ? convert(fresh, id, data)
                                     : asRepeat(id, data, Refusals.of(error)))
                     : failedFuture(error));
+  }
+
+  /** One read of the head serves all the batches that had begun to arrive before it. */
+  private CompletableFuture<Target> readSinceArrival() {
+    if (inbox.arrivedBeforeLookUp()) {
+      return completedFuture(target());
+    }
+    long arrived = inbox.arrivedBytes();
+    return find(_ -> false)
+        .thenApply(
+            fresh -> {
+              inbox.lookedUpAfter(arrived);
+              return fresh;
+            });
   }
 
   private CompletableFuture<Converted> asRepeat(String id, Data data, FirthException misfit) {

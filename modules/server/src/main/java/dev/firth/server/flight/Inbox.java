@@ -19,6 +19,8 @@ final class Inbox {
   private @Nullable Results results;
   private Connections.@Nullable Seat seat;
   private long waitingBytes;
+  private long finishedBytes;
+  private long lookedUpAfterBytes;
   private long keptBytes;
   private long convertedBytes;
   private boolean arrivals;
@@ -63,6 +65,20 @@ final class Inbox {
     return waitingBytes;
   }
 
+  long arrivedBytes() {
+    return finishedBytes + waitingBytes;
+  }
+
+  /** Notes that the table's head was read after this many bytes had arrived. */
+  void lookedUpAfter(long arrivedBytes) {
+    lookedUpAfterBytes = arrivedBytes;
+  }
+
+  /** Whether the message that was begun had started to arrive before the last such read. */
+  boolean arrivedBeforeLookUp() {
+    return finishedBytes < lookedUpAfterBytes;
+  }
+
   /** Notes that a whole message is here, so that it is for the node to free the memory. */
   void begun() {
     claim.awaitClient(false);
@@ -77,6 +93,7 @@ final class Inbox {
 
   void finished(int messageBytes) {
     waitingBytes -= PREFIX_BYTES + messageBytes;
+    finishedBytes += PREFIX_BYTES + messageBytes;
     awaitsRoom = false;
     convertedBytes = 0;
     charge();

@@ -126,6 +126,9 @@ final class PutStream extends ServerCall.Listener<byte[]> {
     ByteBuffer message = ByteBuffer.allocate(data.header().remaining()).put(data.header()).flip();
     inbox.keep(message.capacity());
     Notes.Meant meant = notes == null ? Notes.Meant.ANY : Notes.Meant.parse(data.metadata());
+    if (conversions != null) {
+      conversions.requireNoOvertaking(meant.revision());
+    }
     then(
         conversions == null ? intake.targets().fresh(name) : completedFuture(conversions.target()),
         target -> {

@@ -4,6 +4,7 @@ import dev.firth.rows.OtherSchema;
 import dev.firth.rows.RowSchema;
 import dev.firth.rows.StreamLayout;
 import dev.firth.tables.StreamTable;
+import dev.firth.tables.rules.TableRules;
 import dev.firth.wire.FirthException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -55,6 +56,7 @@ public final class Compiled {
             spec ->
                 spec.fields().stream()
                     .allMatch(field -> layout.schema().findField(field.sourceId()) != null))
+        .filter(TableRules::isWritable)
         .map(PartitionSpec::specId)
         .sorted(Comparator.reverseOrder())
         .toList();

@@ -118,6 +118,17 @@ public final class TableRules {
     }
   }
 
+  /** Whether rows can be written under a spec. One that is not current may be any at all. */
+  public static boolean isWritable(PartitionSpec spec) {
+    try {
+      checkTransforms(spec);
+      checkSpec(spec);
+      return true;
+    } catch (FirthException _) {
+      return false;
+    }
+  }
+
   /** Iceberg's library takes any text for a transform, and fails only when a row meets it. */
   private static void checkTransforms(PartitionSpec spec) {
     for (PartitionField field : spec.fields()) {

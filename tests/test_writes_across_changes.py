@@ -1,0 +1,106 @@
+"""Writes that meet a changed table, or follow bad ones, keep their order and all end."""
+
+import datetime
+from typing import Any
+
+import pyarrow as pa
+import pytest
+from pyiceberg.types import LongType
+
+import firth
+from dev_cluster import DevCluster
+from test_write_command import piping
+
+SCHEMA = pa.schema([("key", pa.string()), ("n", pa.int32()), ("at", pa.timestamp("us", "UTC"))])
+
+
+@pytest.fixture
+def live(cluster: DevCluster, table: str) -> Any:
+    return cluster.catalog().create_table(table, SCHEMA, properties={"firth.bucket-key": "key"})
+
+
+def test_nothing_overtakes_outdated_dicts(cluster: DevCluster, table: str, live: Any) -> None:
+    writers = [firth.Client(cluster.url).writer(table) for _ in range(6)]
+    live.update_schema().add_column("added", LongType()).commit()
+
+    for n, writer in enumerate(writers):
+        later = {"key": "k", "n": 2, "added": 1}
+        with writer:
+            first = writer.write({"key": "k", "n": 1})
+            second = writer.write(pa.Table.from_pylist([later]) if n % 2 else later)
+
+        offsets: list[Any] = [write.result().parts[0].offset for write in (first, second)]
+        assert offsets[0] < offsets[1]
+
+
+class Zone(datetime.tzinfo):
+    """It can be pickled, but not unpickled."""
+
+    def __init__(self, hours: int) -> None:
+        self.hours = hours
+
+    def utcoffset(self, _: Any) -> datetime.timedelta:
+        return datetime.timedelta(hours=self.hours)
+
+    def dst(self, _: Any) -> None:
+        return None
+
+    def tzname(self, _: Any) -> None:
+        return None
+
+
+def test_any_value_can_be_converted_again(cluster: DevCluster, table: str, live: Any) -> None:
+    writer = firth.Client(cluster.url).writer(table)
+    live.update_schema().add_column("added", LongType()).commit()
+
+    write = writer.write({"key": "k", "at": datetime.datetime(2024, 5, 1, tzinfo=Zone(2))})
+
+    assert write.result(30).parts[0].rows == 1
+    writer.close()
+
+
+def test_a_backlog_of_bad_batches_holds_up_no_good_write(
+    cluster: DevCluster, table: str, live: Any
+) -> None:
+    writer = firth.Client(cluster.url, give_up_after_s=30).writer(table)
+    keyless = pa.Table.from_pylist([{"n": 1}], SCHEMA)
+
+    bad = [writer.write(keyless) for _ in range(3000)]
+    good = writer.write({"key": "k"})
+
+    assert good.result().parts[0].rows == 1
+    assert {getattr(write.exception(), "code", None) for write in bad} == {"invalid"}
+    with pytest.raises(firth.FirthError, match="3000 writes failed"):
+        writer.close()
+
+
+def test_no_write_is_finished_under_an_unwritable_spec(
+    cluster: DevCluster, table: str, live: Any
+) -> None:
+    def add_spec(transform: str, field_id: int, *more: dict[str, Any]) -> None:
+        field = {"source-id": 2, "transform": transform, "name": f"p{field_id}"}
+        spec = {"spec-id": 9, "fields": [{**field, "field-id": field_id}]}
+        updates = [{"action": "add-spec", "spec": spec}, *more]
+        path = "/iceberg/v1/namespaces/{}/tables/{}".format(*table.split("."))
+        assert cluster.request("POST", path, {"requirements": [], "updates": updates})[0] == 200
+
+    rows = [{"key": "a", "n": 1}, {"key": "b", "n": -(2**31)}]
+    with firth.Client(cluster.url).writer(table) as writer:
+        writer.write(rows[:1], "begun").result()
+        add_spec("identity", 100)
+        add_spec("truncate[10]", 1001, {"action": "set-default-spec", "spec-id": -1})
+
+        writer.wait_visible(writer.write(pa.Table.from_pylist(rows, SCHEMA), "begun"))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A CSV pipe keeps its first schema")
+def test_a_csv_pipe_follows_a_widened_column(cluster: DevCluster, table: str, live: Any) -> None:
+    with piping(cluster, table) as command:
+        assert command.stdin
+        command.stdin.write(b"key,n\nk,1\n")
+        cluster.read(table, 1)
+        live.update_schema().update_column("n", LongType()).commit()
+
+        command.communicate(b"k,5000000000\n", timeout=60)
+
+        assert command.returncode == 0
