@@ -76,9 +76,16 @@ public final class Main {
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
         .setInterpolateVariables(false)
+        .setExecutionStrategy(Main::execute)
         .setDefaultValueProvider(argument -> fromEnvironment(argument, args))
         .setParameterExceptionHandler(Main::explainUsage)
         .setExecutionExceptionHandler(Main::explainFailure);
+  }
+
+  /** Values are parsed as they are given. Only the help, which comes after, has placeholders. */
+  private static int execute(ParseResult parsed) {
+    parsed.commandSpec().commandLine().setInterpolateVariables(true);
+    return new CommandLine.RunLast().execute(parsed);
   }
 
   private static @Nullable String fromEnvironment(ArgSpec argument, String[] args) {
