@@ -13,11 +13,9 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
 import org.apache.iceberg.Metrics;
 
 /**
@@ -103,14 +101,10 @@ public final class ParquetEncoder {
     List<EncodedFile> files = new ArrayList<>();
     try {
       for (int number = from; number < to; number++) {
-        Group group = index.group(number);
-        Map<Partition, Integer> rowCounts = rowCounts(group, finder);
-        rowCounts.forEach(
-            (partition, rowCount) -> {
-              Predicate<Run> belongs =
-                  run -> rowCounts.size() == 1 || partitionOf(run, finder).equals(partition);
-              files.add(write(partition, rowCount, group, belongs, finder, allocator));
-            });
+        index
+            .group(number)
+            .split(run -> partitionOf(run, finder))
+            .forEach(part -> files.add(write(part.partition(), part.runs(), finder, allocator)));
       }
       return files;
     } catch (RuntimeException | OutOfMemoryError failure) {
@@ -149,12 +143,6 @@ public final class ParquetEncoder {
     return ordered;
   }
 
-  private Map<Partition, Integer> rowCounts(Group group, PartitionFinder finder) {
-    Map<Partition, Integer> rowCounts = new LinkedHashMap<>();
-    group.forEach(run -> rowCounts.merge(partitionOf(run, finder), run.rowCount(), Integer::sum));
-    return rowCounts;
-  }
-
   private Partition partitionOf(Run run, PartitionFinder finder) {
     if (layout.spec().fields().isEmpty()) {
       return NO_PARTITION;
@@ -165,20 +153,12 @@ public final class ParquetEncoder {
   }
 
   private EncodedFile write(
-      Partition partition,
-      int rowCount,
-      Group group,
-      Predicate<Run> belongs,
-      PartitionFinder finder,
-      ByteBufAllocator allocator) {
+      Partition partition, Group group, PartitionFinder finder, ByteBufAllocator allocator) {
     Prefetch prefetch = new Prefetch();
-    try (ParquetFile file = new ParquetFile(target, bucketColumn, offsetColumn, rowCount)) {
+    try (ParquetFile file = new ParquetFile(target, bucketColumn, offsetColumn, group.rowCount())) {
       List<Run> batch = new ArrayList<>(FETCHED_RUNS);
       for (Iterator<Run> runs = group.iterator(); runs.hasNext(); ) {
-        Run next = runs.next();
-        if (belongs.test(next)) {
-          batch.add(next);
-        }
+        batch.add(runs.next());
         if (batch.size() == FETCHED_RUNS || !runs.hasNext()) {
           fetch(batch, prefetch);
           batch.forEach(run -> add(run, file, finder));

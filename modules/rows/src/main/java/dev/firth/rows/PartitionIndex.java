@@ -1,12 +1,18 @@
 package dev.firth.rows;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import dev.firth.rows.Partitioner.Partition;
 import dev.firth.rows.format.Bytes;
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
 
 /**
  * Runs of rows, grouped by the hash of their partition. A group nearly always holds one partition.
@@ -18,12 +24,33 @@ final class PartitionIndex {
   /** Consecutive rows of one share, which begin at the index {@code start} of its bytes. */
   record Run(int share, int start, int firstRow, int rowCount) {}
 
+  /** All the runs of one partition. */
+  record Part(Partition partition, Group runs) {}
+
+  /** A hash map searches keys that share a hash one by one, unless they have an order. */
+  private record Key(String text, Partition partition) implements Comparable<Key> {
+    static Key of(Partition partition) {
+      StringBuilder text = new StringBuilder();
+      for (Object value : partition.values()) {
+        text.append(value instanceof ByteBuffer b ? ISO_8859_1.decode(b.duplicate()) : value);
+        text.append('/');
+      }
+      return new Key(text.toString(), partition);
+    }
+
+    @Override
+    public int compareTo(Key other) {
+      return text.compareTo(other.text);
+    }
+  }
+
   /** Runs, in the order in which they were added. */
   static final class Group implements Iterable<Run> {
     private final Bytes encoded = new Bytes(0);
     private int lastShare;
     private int lastStart;
     private int lastFirstRow;
+    private int rows;
 
     private void add(int share, int start, int firstRow, int rowCount) {
       boolean nextShare = share != lastShare;
@@ -36,6 +63,35 @@ final class PartitionIndex {
       lastShare = share;
       lastStart = start;
       lastFirstRow = firstRow;
+      rows += rowCount;
+    }
+
+    int rowCount() {
+      return rows;
+    }
+
+    /** Walks the runs at most twice, however many partitions share the hash. */
+    List<Part> split(Function<Run, Partition> partitionOf) {
+      Iterator<Run> runs = iterator();
+      Partition first = partitionOf.apply(runs.next());
+      while (runs.hasNext()) {
+        if (!partitionOf.apply(runs.next()).equals(first)) {
+          return copyApart(partitionOf);
+        }
+      }
+      return List.of(new Part(first, this));
+    }
+
+    private List<Part> copyApart(Function<Run, Partition> partitionOf) {
+      Map<Key, Part> parts = new LinkedHashMap<>();
+      for (Run run : this) {
+        parts
+            .computeIfAbsent(
+                Key.of(partitionOf.apply(run)), key -> new Part(key.partition(), new Group()))
+            .runs()
+            .add(run.share(), run.start(), run.firstRow(), run.rowCount());
+      }
+      return List.copyOf(parts.values());
     }
 
     @Override
