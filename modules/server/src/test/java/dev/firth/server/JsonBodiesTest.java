@@ -6,6 +6,7 @@ import dev.firth.runtime.api.Access.Scope;
 import dev.firth.server.TestCluster.Reply;
 import dev.firth.server.auth.Tokens;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -15,7 +16,9 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No body is parsed for a token that may not send it, or into more memory than the node has. */
 @Timeout(60)
@@ -76,6 +79,49 @@ class JsonBodiesTest {
 
     assertThat(call(Scope.WRITE, WRITTEN, ids).status()).isEqualTo(200);
     assertThat(call(Scope.WRITE, WRITTEN, SWELLING).status()).isEqualTo(413);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0041, 256", "0436, 128", "4e2d, 85"})
+  void aQuestionsIdsMayBeWrittenAsEscapes(String code, int letters) throws Exception {
+    String id = '"' + ("\\" + "u" + code).repeat(letters) + '"';
+    String ids = "{\"bucket\": 0, \"ids\": [" + (id + ",").repeat(9_999) + id + "]}";
+
+    assertThat(call(Scope.WRITE, WRITTEN, ids).status()).isEqualTo(200);
+  }
+
+  @Test
+  void aCommitIsChargedForTheMetadataThatIsBuiltFromIt() throws Exception {
+    Reply reply = setProperties("events", "p", 300_000);
+
+    assertThat(reply.status()).isEqualTo(413);
+    assertThat(reply.text()).contains("Once parsed");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A call is charged for its body, and not for the metadata that the table has already",
+      withExceptions = AssertionError.class)
+  void aTableCannotGrowInStepsPastWhatOneCallMayBuild() throws Exception {
+    cluster.createTable("fleet.growing", 1);
+    List<Integer> statuses = new ArrayList<>();
+    for (int step = 0; step < 4; step++) {
+      statuses.add(setProperties("growing", step + "-", 75_000).status());
+    }
+
+    assertThat(statuses).contains(413);
+  }
+
+  private static Reply setProperties(String table, String prefix, int count) throws Exception {
+    String body =
+        IntStream.range(0, count)
+            .mapToObj(i -> "\"" + prefix + i + "\":\"\"")
+            .collect(
+                Collectors.joining(
+                    ",",
+                    "{\"requirements\":[],\"updates\":[{\"action\":\"set-properties\",\"updates\":{",
+                    "}}]}"));
+    return call(Scope.ADMIN, "POST /iceberg/v1/namespaces/fleet/tables/" + table, body);
   }
 
   @Test

@@ -1,7 +1,5 @@
 package dev.firth.server.api;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import dev.firth.runtime.Futures;
@@ -11,13 +9,18 @@ import dev.firth.runtime.Loop;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
  * Bounds the memory that JSON bodies take once they are parsed, which may be fifty times their
  * size. A body is measured first, off the loop and in no memory. It then waits for room, or is
- * refused if there can never be enough. Used on the loop.
+ * refused if there can never be enough. A call keeps its room while it waits for the store, so the
+ * calls about one subject get only a share, and a stuck table leaves room for the others. Used on
+ * the loop.
  */
 final class JsonBodies {
   /** The heap that a node of Jackson's tree takes, apart from its text. */
@@ -28,9 +31,19 @@ final class JsonBodies {
   /** A body's text is in the tree, and in what is made from that. */
   private static final int TEXT_COPIES = 3;
 
-  /** A body this small is taken for the worst that it could be, which saves measuring it. */
+  /** A body this small is measured on the loop, where it queues behind no large one. */
   private static final int SMALL_BYTES = 4 << 10;
 
+  private static final class Subject {
+    final Gate share;
+    int calls;
+
+    Subject(long bytes) {
+      share = new Gate(bytes);
+    }
+  }
+
+  private final Map<List<String>, Subject> subjects = new HashMap<>();
   private final Loop loop;
   private final long limit;
 
@@ -46,24 +59,64 @@ final class JsonBodies {
     this.large = new Gate(limit);
   }
 
-  /** Runs work that parses the body, when there is room for that. */
-  <T> CompletableFuture<T> parsing(byte[] body, Supplier<CompletableFuture<T>> work) {
-    return measure(body, limit)
-        .thenCompose(bytes -> (bytes <= limit / 64 ? small : large).run(bytes, work));
+  /**
+   * Runs work that parses the body, when there is room for that.
+   *
+   * @param about names the table or import that the work may have to wait for
+   * @param copies how many things as large as the parsed body the work holds at once
+   */
+  <T> CompletableFuture<T> parsing(
+      List<String> about, byte[] body, int copies, Supplier<CompletableFuture<T>> work) {
+    return measure(body, copies, limit)
+        .thenCompose(
+            bytes -> {
+              Gate room = bytes <= limit / 64 ? small : large;
+              Subject subject = subjects.computeIfAbsent(about, _ -> new Subject(limit / 32));
+              subject.calls++;
+              return subject
+                  .share
+                  .run(bytes, () -> room.run(bytes, work))
+                  .whenComplete(
+                      (_, _) -> {
+                        if (--subject.calls == 0) {
+                          subjects.remove(about);
+                        }
+                      });
+            });
   }
 
   /** The memory that the body would take. Fails with {@link ErrorCode#TOO_LARGE} past the most. */
-  CompletableFuture<Long> measure(byte[] body, long most) {
+  CompletableFuture<Long> measure(byte[] body, int copies, long most) {
     return body.length <= SMALL_BYTES
-        ? completedFuture((long) body.length * CONTAINER_BYTES / 2)
-        : Futures.done().thenCompose(_ -> loop.bulk(() -> scan(body, most)));
+        ? Futures.done()
+            .thenApply(_ -> scan(body, copies, most))
+            // The handler words the refusal of what is not JSON.
+            .exceptionally(_ -> (long) body.length * CONTAINER_BYTES / 2)
+        : Futures.done().thenCompose(_ -> loop.bulk(() -> scan(body, copies, most)));
   }
 
-  private static long scan(byte[] body, long most) {
-    long bytes = (long) TEXT_COPIES * body.length;
+  /** An escape of six bytes stands for one character, which takes one byte or two. */
+  private static int unescapedLength(byte[] body) {
+    int length = body.length;
+    int at = 0;
+    while (at < body.length - 5) {
+      boolean escape = body[at] == '\\';
+      if (escape && body[at + 1] == 'u') {
+        length -= body[at + 2] == '0' && body[at + 3] == '0' ? 5 : 4;
+        at += 6;
+      } else {
+        at += escape ? 2 : 1;
+      }
+    }
+    return length;
+  }
+
+  private static long scan(byte[] body, int copies, long most) {
+    long bytes = (long) copies * TEXT_COPIES * unescapedLength(body);
     try (JsonParser parser = Json.MAPPER.createParser(body)) {
       while (bytes <= most && parser.nextToken() instanceof JsonToken token) {
-        bytes += token.isStructStart() ? CONTAINER_BYTES : token.isStructEnd() ? 0 : TOKEN_BYTES;
+        int node = token.isStructStart() ? CONTAINER_BYTES : token.isStructEnd() ? 0 : TOKEN_BYTES;
+        bytes += (long) copies * node;
       }
     } catch (IOException e) {
       throw new FirthException(ErrorCode.INVALID, "The body is not JSON: " + e.getMessage(), e);

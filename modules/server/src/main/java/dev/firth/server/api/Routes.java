@@ -20,16 +20,23 @@ import dev.firth.server.status.StatusPage;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.TableName;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /** The whole HTTP API, as docs/openapi.yaml describes it. */
 public final class Routes {
   /** Three copies of the most IDs that a question may hold, at their longest, and room to spare. */
   private static final long QUESTION_BYTES = 16 << 20;
+
+  /**
+   * The catalog turns a body into a request, a table's metadata, its file, a head and an answer.
+   */
+  private static final int CATALOG_COPIES = 6;
 
   private final Router router = new Router();
   private final Loop loop;
@@ -58,8 +65,9 @@ public final class Routes {
     bodies = new JsonBodies(loop, 2 * intake.budget().limit());
     reports = new NodeReports(loop, peers, node::status);
     addTables(intake);
-    mount("/iceberg/**", Scope.ADMIN, node::catalog);
-    mount("/api/imports/**", Scope.IMPORT, node::imports);
+    mount("/iceberg/**", Scope.ADMIN, CATALOG_COPIES, path -> path, node::catalog);
+    mount(
+        "/api/imports/**", Scope.IMPORT, 1, path -> path.stream().limit(1).toList(), node::imports);
     addStatus(new ClusterSurvey(peers), metrics);
     json(
         "POST",
@@ -87,7 +95,7 @@ public final class Routes {
         (request, caller) -> {
           caller.requireAny(TableName.parse(request.path().getFirst()));
           return bodies
-              .measure(request.body(), QUESTION_BYTES)
+              .measure(request.body(), 1, QUESTION_BYTES)
               .thenCompose(_ -> tables.written(request, caller));
         });
   }
@@ -144,7 +152,12 @@ public final class Routes {
   }
 
   /** Every call of the handler that takes a body needs the scope, on some table. */
-  private void mount(String pattern, Scope forBodies, Supplier<ApiHandler> handler) {
+  private void mount(
+      String pattern,
+      Scope forBodies,
+      int copies,
+      UnaryOperator<List<String>> subject,
+      Supplier<ApiHandler> handler) {
     router.add(
         "*",
         pattern,
@@ -158,7 +171,11 @@ public final class Routes {
             return reads.run(work);
           }
           return Futures.enter(
-              loop, request.body().length == 0 ? work : () -> bodies.parsing(request.body(), work));
+              loop,
+              request.body().length == 0
+                  ? work
+                  : () ->
+                      bodies.parsing(subject.apply(request.path()), request.body(), copies, work));
         });
   }
 
