@@ -27,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  * and a whole read that fails its checksum fails with a {@link DamagedException}.
  */
 public final class Storage {
+  /** About the size of a small data file, and quickly sent even over a link that is busy. */
+  private static final byte[] TRIAL = new byte[16 << 10];
 
   /** A whole object's size is not known before it is read. */
   private static final long RECORD_BYTES = 1 << 20;
@@ -118,12 +120,13 @@ public final class Storage {
   }
 
   /**
-   * Whether the store takes an empty object under a new key, at one try. The object is then
-   * deleted. {@link StuckPuts} does not hear of it.
+   * Whether the store takes a small object under a new key, at one try. It is not empty, as a full
+   * quota would let that through. The object is then deleted. {@link StuckPuts} does not hear of
+   * it.
    */
   public CompletableFuture<Boolean> takes(String key) {
     return store
-        .putIf(key, null, Unpooled.EMPTY_BUFFER)
+        .putIf(key, null, Unpooled.wrappedBuffer(TRIAL))
         .handleAsync(
             (result, _) -> {
               boolean won = result instanceof PutResult.Won;

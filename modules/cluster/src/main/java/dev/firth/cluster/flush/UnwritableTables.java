@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
  * throttled prefix. Such a table takes no writes, nothing waits for it, and its puts say nothing
  * about this node's health.
  *
- * <p>When a table's put is overdue or has failed, this node puts an empty file beside it. If that
+ * <p>When a table's put is overdue or has failed, this node puts a small file beside it. If that
  * fails too, it asks a witness to do the same.
  */
 public final class UnwritableTables {

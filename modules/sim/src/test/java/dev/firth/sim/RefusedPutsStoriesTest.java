@@ -1,0 +1,60 @@
+package dev.firth.sim;
+
+import static dev.firth.sim.Story.FOREVER;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.firth.sim.check.Write;
+import dev.firth.sim.faults.Step;
+import dev.firth.sim.load.Stream;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The store refuses some of a table's puts, from every node, and takes others. */
+class RefusedPutsStoriesTest {
+  @Stories
+  void aTableOverItsQuotaIsSetAside(long seed) {
+    Story story = new Story(seed, 1);
+    Write first = refuseAllButEmptyFiles(story);
+
+    Write later = story.send(story.stream(0));
+    story.world.run(3_000);
+
+    assertThat(later.acknowledged()).isFalse();
+    story.faults.heal();
+    story.until(() -> first.visible() && later.visible());
+    story.end();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only puts under a table's own prefix are tried at a witness",
+      withExceptions = AssertionError.class)
+  void noNodeGivesWayWhenOnlyATablesHeadCannotBeWritten() {
+    for (long seed = 0; seed < 6; seed++) {
+      Story story = new Story(seed, 16);
+      List<Stream> streams = IntStream.range(0, 16).mapToObj(story::stream).toList();
+      streams.forEach(story::write);
+      story.world.run(4_000);
+      List<String> before = Damages.incarnations(story);
+
+      story.faults.cutFromStore(request -> Step.of(request) == Step.HEAD, false, FOREVER);
+      streams.forEach(story::send);
+      story.world.run(30_000);
+
+      assertThat(Damages.incarnations(story)).as("seed %d", seed).isEqualTo(before);
+    }
+  }
+
+  /** Returns an acknowledged write whose file has been refused for ten seconds. */
+  private static Write refuseAllButEmptyFiles(Story story) {
+    Stream stream = story.stream(0);
+    story.until(story.write(stream)::visible);
+    story.faults.cutFromStore(
+        request -> Step.of(request) == Step.DATA && request.body().length > 0, false, FOREVER);
+    Write write = story.write(stream);
+    story.world.run(10_000);
+    return write;
+  }
+}
