@@ -195,7 +195,7 @@ class OpenAnswersStoriesTest {
   }
 
   /** Sends a row in the table's first definition. Unlike a {@link Stream}, it never tries again. */
-  private static Answer submit(Story story, Host to, int bucket, Place place) {
+  static Answer submit(Story story, Host to, int bucket, Place place) {
     StreamTable table = story.table;
     Write write =
         story

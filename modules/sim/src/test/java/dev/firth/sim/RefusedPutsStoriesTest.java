@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.firth.sim.check.Write;
 import dev.firth.sim.faults.Step;
 import dev.firth.sim.load.Stream;
+import dev.firth.wire.Answer;
+import dev.firth.wire.Place;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -18,13 +20,11 @@ class RefusedPutsStoriesTest {
     Story story = new Story(seed, 1);
     Write first = refuseAllButEmptyFiles(story);
 
-    Write later = story.send(story.stream(0));
-    story.world.run(3_000);
+    Answer answer = OpenAnswersStoriesTest.submit(story, story.owner(0), 0, Place.ALONE);
 
-    assertThat(later.acknowledged()).isFalse();
+    assertThat(answer.toString()).contains("The store takes no files");
     story.faults.heal();
-    story.until(() -> first.visible() && later.visible());
-    story.end();
+    story.until(first::visible);
   }
 
   @Test
