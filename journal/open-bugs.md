@@ -31,6 +31,7 @@ Writing these changed no product code, and no fix was tried for the purpose. "Re
 | An ID past its limit gets 400, where the reference says 413 | The same | It is refused as invalid. So are too many partitions or `written` IDs, which have no test. | `OpenGuardsTest.anIdPastItsLimitIsTooLargeAsTheReferenceSays` |
 | A true repeat gets `conflict` after a double came back as a float | The work on revisions | It is rounded before it is compared | `OpenGuardsTest.aRepeatIsADuplicateThoughItsDoubleColumnHasComeBackAsAFloat` |
 | Only heirs name a damaged log | [The work on damage](damaged-log-not-in-the-answer.md) | Only they read it | `OpenAnswersStoriesTest.everyNodeOfALargeClusterNamesTheDamagedLogThatAWriteWaitsFor` |
+| A healthy node gives way when a table's head cannot be written | The test of the fixes for stuck tables | `UnwritableTables.review` looks only at keys under `tables/` | `RefusedPutsStoriesTest.noNodeGivesWayWhenOnlyATablesHeadCannotBeWritten` |
 | A healthy owner gives way when a table's metadata cannot be written | The work on stuck tables, by reading | In the seed that was traced, `SelfCheck` saw its put of a manifest stuck "while other nodes are well". The reading had blamed "it commits nothing". | `OpenAnswersStoriesTest.noOwnerGivesWayWhenOnlyATablesMetadataCannotBeWritten` |
 | A signal handler that closes a Python writer hangs | The work on the clients, by reading | `close` waits for a write that the interrupted `write` has yet to hand over | `test_a_signal_handler_can_close_a_writer_during_a_write` |
 
