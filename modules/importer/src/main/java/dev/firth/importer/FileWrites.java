@@ -88,9 +88,11 @@ public final class FileWrites {
     List<InputFile> files = inputs.find(places);
     Readers quiet = new Readers(inputs, options, _ -> {});
     FolderColumns.requireInFiles(places, files, quiet);
-    Units.requireAlike(SchemaParser.fromJson(layout.description().path("schema")), files, quiet);
     Trial trial = new Trial();
-    read(new Readers(inputs, options, notes), files, new RowFeed(schema, new WriteCuts(), trial));
+    RowFeed tried = new RowFeed(schema, new WriteCuts(), trial);
+    Units.requireAlike(
+        SchemaParser.fromJson(layout.description().path("schema")), tried.row(), files, quiet);
+    read(new Readers(inputs, options, notes), files, tried);
     Predicate<TextRows> cuts = new WriteCuts();
     if (writer != null) {
       // Releases up to 0.2.0 cut by encoded size, and what they began must go on under their IDs.

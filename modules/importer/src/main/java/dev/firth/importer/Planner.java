@@ -139,8 +139,7 @@ public final class Planner {
       readers.tryOut(files, existing.get());
       ImportPlan into = ImportPlan.into(job.table(), parts);
       return new Target(
-          job.append() ? into : into.withoutAppend(),
-          Units.of(existing.get(), readers.sampleOfParquet(files)));
+          job.append() ? into : into.withoutAppend(), Units.of(existing.get(), files, readers));
     }
     Schema schema =
         job.schema() == null
@@ -148,7 +147,7 @@ public final class Planner {
             : SchemaParser.fromJson(Catalog.schemaOf(job.schema()));
     PartitionSpec spec = Partitioning.parse(schema, job.partitionBy());
     readers.tryOut(files, schema);
-    Units units = Units.of(schema, readers.sampleOfParquet(files));
+    Units units = Units.of(schema, files, readers);
     Map<String, String> properties = new TreeMap<>(job.properties());
     if (job.schema() == null) {
       properties.putIfAbsent(Lossless.INFERRED_PROPERTY, "true");

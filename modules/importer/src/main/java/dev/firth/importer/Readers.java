@@ -31,10 +31,11 @@ import org.apache.iceberg.types.Types;
 record Readers(Inputs inputs, ReadOptions options, Consumer<String> notes) {
   private static final int SAMPLED_FILES = 16;
   private static final int TRIED_BYTES = 256 << 10;
+  private static final List<String> NEVER_EMPTY = List.of(".parquet", ".gz");
 
   /** The range's row groups, or nothing if the file is text. */
   Optional<ParquetSlice> parquet(Range range) throws IOException {
-    if (range.file().size() == 0 && range.file().uri().endsWith(".parquet")) {
+    if (range.file().size() == 0 && NEVER_EMPTY.stream().anyMatch(range.file().uri()::endsWith)) {
       throw new FirthException(
           ErrorCode.INVALID,
           range.file().uri() + " has no bytes, so whatever wrote it did not finish");

@@ -3,12 +3,15 @@ package dev.firth.importer;
 import dev.firth.importer.input.InputFile;
 import dev.firth.importer.parquet.ParquetSlice;
 import dev.firth.importer.schema.ColumnNames;
+import dev.firth.rows.StreamLayout;
+import dev.firth.rows.format.Field;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.types.Types.NestedField;
 
@@ -18,31 +21,65 @@ import org.apache.iceberg.types.Types.NestedField;
  */
 record Units(Map<String, String> byColumn) {
   private static final String COMMENT = "From Arrow: ";
+  private static final int FILES_AT_ONCE = 32;
 
-  /** Those in a table's comments, and for its other columns those of a sample of the files. */
-  static Units of(Schema table, List<ParquetSlice> sample) {
+  /**
+   * Those in a table's comments, and for its other columns those of a sample of the files. If the
+   * sample leaves a column's type open, any file may have its unit, so all are looked at.
+   */
+  static Units of(Schema table, List<InputFile> files, Readers readers) throws IOException {
+    Units units = commentsOf(table);
+    List<ParquetSlice> sample = readers.sampleOfParquet(files);
+    sample.forEach(file -> units.learn(file, name -> name));
+    List<List<String>> typed = sample.stream().map(ParquetSlice::typedColumns).toList();
+    if (!sample.isEmpty()
+        && table.columns().stream()
+            .filter(column -> !StreamLayout.isPosition(column))
+            .anyMatch(
+                column ->
+                    typed.stream()
+                        .allMatch(names -> ColumnNames.indexOf(names, column.name()) < 0))) {
+      Parallel.each(files, FILES_AT_ONCE, file -> units.learn(file, readers, name -> name));
+    }
+    return units;
+  }
+
+  /** For files that are not planned, all of which are looked at. They may use former names. */
+  static void requireAlike(Schema table, Field row, List<InputFile> files, Readers readers)
+      throws IOException {
+    Units units = commentsOf(table);
+    UnaryOperator<String> currentName =
+        name -> {
+          int at = ColumnNames.indexOf(row, name);
+          return at < 0 ? name : row.children[at].name;
+        };
+    for (InputFile file : files) {
+      units.learn(file, readers, currentName);
+    }
+  }
+
+  private static Units commentsOf(Schema table) {
     Units units = new Units(new TreeMap<>());
     for (NestedField column : table.columns()) {
       if (column.doc() != null && column.doc().startsWith(COMMENT)) {
         units.byColumn.put(column.name(), column.doc().substring(COMMENT.length()));
       }
     }
-    sample.forEach(units::learn);
     return units;
   }
 
-  /** For files that are not planned, all of which are looked at. */
-  static void requireAlike(Schema table, List<InputFile> files, Readers readers)
+  private void learn(InputFile file, Readers readers, UnaryOperator<String> currentName)
       throws IOException {
-    Units units = of(table, List.of());
-    for (InputFile file : files) {
-      readers.parquet(file.whole()).filter(slice -> !slice.isEmpty()).ifPresent(units::learn);
-    }
+    readers
+        .parquet(file.whole())
+        .filter(slice -> !slice.isEmpty())
+        .ifPresent(slice -> learn(slice, currentName));
   }
 
-  private void learn(ParquetSlice file) {
-    file.units().forEach((column, unit) -> byColumn.putIfAbsent(nameFor(column), unit));
-    require(file);
+  private synchronized void learn(ParquetSlice file, UnaryOperator<String> currentName) {
+    file.units()
+        .forEach((column, unit) -> byColumn.putIfAbsent(nameFor(currentName.apply(column)), unit));
+    require(file, currentName);
   }
 
   Schema notedIn(Schema table) {
@@ -58,10 +95,14 @@ record Units(Map<String, String> byColumn) {
   }
 
   void require(ParquetSlice file) {
+    require(file, name -> name);
+  }
+
+  private void require(ParquetSlice file, UnaryOperator<String> currentName) {
     file.units()
         .forEach(
             (column, unit) -> {
-              String pinned = byColumn.get(nameFor(column));
+              String pinned = byColumn.get(nameFor(currentName.apply(column)));
               if (!unit.equals(pinned)) {
                 throw new FirthException(
                     ErrorCode.INVALID,

@@ -24,6 +24,7 @@ public final class Conditions {
       Pattern.compile("\\s*(.+?)\\s*(!=|<=|>=|=|<|>)\\s*('?)(.*?)\\3\\s*", Pattern.DOTALL);
 
   private static final Pattern OPERATOR_START = Pattern.compile("[=<>!]");
+  private static final Pattern FINER_THAN_MICROS = Pattern.compile("\\.\\d{6}0*[1-9]");
 
   /** Iceberg's Java library puts UUIDs in the order of signed numbers, and not of their bytes. */
   private static final Comparator<Object> UUID_ORDER = Comparator.comparing(Object::toString);
@@ -89,6 +90,13 @@ public final class Conditions {
           "The operator in %s is not one of = != < <= > >=. Put a value that starts like one in single quotes"
               .formatted(condition));
     }
+    boolean quoted = !parts.group(3).isEmpty();
+    if (quoted ? parts.group(4).replace("''", "").contains("'") : parts.group(4).startsWith("'")) {
+      throw new IllegalArgumentException(
+          "The quotes in %s do not enclose one value. Give each condition its own --where, and double a quote within quotes"
+              .formatted(condition));
+    }
+    String value = quoted ? parts.group(4).replace("''", "'") : parts.group(4);
     String name = parts.group(1);
     Expression.Operation operation =
         switch (parts.group(2)) {
@@ -104,7 +112,7 @@ public final class Conditions {
     // As in SQL, no comparison is true of a null.
     filter = Expressions.and(filter, Expressions.notNull(name));
     try {
-      Literal<?> literal = literal(type, parts.group(4));
+      Literal<?> literal = literal(type, value);
       switch (type.typeId()) {
         case FLOAT, DOUBLE, UUID ->
             comparisons.add(new Comparison(column.fieldId(), operation, literal.value()));
@@ -113,7 +121,7 @@ public final class Conditions {
       }
     } catch (IllegalArgumentException | ArithmeticException | DateTimeException e) {
       throw new IllegalArgumentException(
-          "Cannot compare '%s', of type %s, with '%s'".formatted(name, type, parts.group(4)), e);
+          "Cannot compare '%s', of type %s, with '%s'".formatted(name, type, value), e);
     }
   }
 
@@ -138,6 +146,9 @@ public final class Conditions {
       case DECIMAL -> Literal.of(new BigDecimal(text).setScale(((Types.DecimalType) type).scale()));
       case STRING -> Literal.of(text);
       case DATE, TIME, TIMESTAMP -> {
+        if (FINER_THAN_MICROS.matcher(text).find()) {
+          throw new IllegalArgumentException(text);
+        }
         Object value = Literal.of(text).to(type).value();
         yield value instanceof Number number ? Literal.of(number.longValue()) : Literal.of(text);
       }

@@ -12,10 +12,13 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.LogicalType;
 import org.apache.parquet.format.RowGroup;
+import org.apache.parquet.format.SchemaElement;
 
 /** The row groups of a Parquet file whose middles lie in a range. */
 public final class ParquetSlice {
@@ -81,6 +84,23 @@ public final class ParquetSlice {
   /** For each column that has them, the units that only Arrow's schema gives its numbers. */
   public Map<String, String> units() {
     return StoredArrowSchema.units(footer);
+  }
+
+  /** The columns whose types it shows, which Arrow's type for nothing but nulls does not. */
+  public List<String> typedColumns() {
+    List<SchemaElement> leaves =
+        footer.getSchema().stream().filter(SchemaElement::isSetType).toList();
+    List<ColumnChunk> chunks = footer.getRow_groups().getFirst().getColumns();
+    Map<String, Boolean> typed = new TreeMap<>();
+    for (int i = 0; i < Math.min(leaves.size(), chunks.size()); i++) {
+      LogicalType type = leaves.get(i).getLogicalType();
+      typed.merge(
+          chunks.get(i).getMeta_data().getPath_in_schema().getFirst(),
+          type == null || !type.isSetUNKNOWN(),
+          Boolean::logicalAnd);
+    }
+    typed.values().removeIf(shown -> !shown);
+    return List.copyOf(typed.keySet());
   }
 
   public boolean isEmpty() {

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** A CSV text: its syntax, its header, and what stands above that. */
 final class CsvDialect implements Dialect {
   private static final int SAMPLE_RECORDS = 10_000;
-  private static final int PROBE_RECORDS = 20;
+  static final int PROBE_RECORDS = 20;
   private static final Pattern TOTALS =
       Pattern.compile("(?i)\\W*((grand )?total[es]?|sum|summe|gesamt|totaal):?\"?[,;\t|]");
 

@@ -62,7 +62,7 @@ final class CsvRows extends CsvCallbackHandler<CsvRows> implements TextRows.Enco
   private int cells;
   private int strayCell;
   private boolean blank;
-  private boolean hasEmptyString;
+  private boolean hasQuotedCell;
   private RepeatedHeader header = RepeatedHeader.NEVER;
   private boolean likeHeader;
   private boolean plain;
@@ -169,7 +169,7 @@ final class CsvRows extends CsvCallbackHandler<CsvRows> implements TextRows.Enco
   }
 
   boolean isRow() {
-    return line > headerLine && (!blank || (hasEmptyString && cells >= width));
+    return line > headerLine && (!blank || (hasQuotedCell && cells >= width));
   }
 
   @Override
@@ -206,7 +206,7 @@ final class CsvRows extends CsvCallbackHandler<CsvRows> implements TextRows.Enco
     cells = 0;
     strayCell = -1;
     blank = true;
-    hasEmptyString = false;
+    hasQuotedCell = false;
     likeHeader = true;
     plain = !lacksRequiredColumn;
     problem = null;
@@ -241,7 +241,8 @@ final class CsvRows extends CsvCallbackHandler<CsvRows> implements TextRows.Enco
     if (field == null) {
       return;
     }
-    hasEmptyString |= quoted && field.kind == Kind.STRING;
+    // Quotes make a row of empty cells, unless the user says that they hold no value.
+    hasQuotedCell |= quoted && (from < to || nullText == null || nullText.length > 0);
     int start = padded && !quoted && cell > 0 && from < to && text[from] == ' ' ? from + 1 : from;
     // An empty cell is a null, unless it is a string in quotes.
     if ((start == to && !(quoted && field.kind == Kind.STRING))

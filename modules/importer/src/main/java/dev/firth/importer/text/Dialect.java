@@ -1,7 +1,6 @@
 package dev.firth.importer.text;
 
 import dev.firth.importer.input.RowFeed;
-import dev.firth.importer.schema.Widening;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
@@ -27,9 +26,7 @@ interface Dialect {
   Type rowType() throws IOException;
 
   /** The names of the columns that the head shows. */
-  default List<String> columnNames() throws IOException {
-    return Widening.names(rowType());
-  }
+  List<String> columnNames() throws IOException;
 
   /** Whether line ends are likely to be ends of records. */
   boolean splitsAtLines();

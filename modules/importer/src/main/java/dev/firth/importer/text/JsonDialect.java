@@ -9,6 +9,7 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.json.JsonReadFeature;
 import com.fasterxml.jackson.databind.util.TokenBuffer;
 import dev.firth.importer.input.RowFeed;
+import dev.firth.importer.schema.ColumnNames;
 import dev.firth.importer.schema.Widening;
 import dev.firth.rows.format.BadValue;
 import dev.firth.rows.format.Field;
@@ -52,6 +53,25 @@ final class JsonDialect implements Dialect {
     Type[] row = {Widening.NOTHING};
     eachSampled(json -> row[0] = Widening.merge(row[0], typeOf(json, ""), "", false));
     return row[0].equals(Widening.NOTHING) ? firstRowType() : row[0];
+  }
+
+  @Override
+  public List<String> columnNames() throws IOException {
+    List<String> names = new ArrayList<>();
+    eachSampled(
+        json -> {
+          List<String> inRow = new ArrayList<>();
+          for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
+            if (ColumnNames.indexOf(names, name) < 0) {
+              inRow.add(name);
+            }
+            json.nextToken();
+            json.skipChildren();
+          }
+          // A row that the sample cuts short does not get here, and may have more names.
+          names.addAll(inRow);
+        });
+    return names;
   }
 
   @Override

@@ -32,7 +32,7 @@ public final class TextPipe {
       throws IOException {
     try (Arrivals content = new Arrivals(unzip(pipe))) {
       ByteArrayOutputStream sample = new ByteArrayOutputStream();
-      boolean whole = readHead(content, sample);
+      boolean whole = readHead(name, options, content, sample);
       TextHead head = TextHead.of(name, sample.toByteArray(), whole, options);
       Dialect dialect = Dialect.of(head, options);
       dialect.notes().forEach(notes);
@@ -57,11 +57,12 @@ public final class TextPipe {
 
   /**
    * Reads up to a sample's worth, until a lull that follows whole lines, or for {@link #SAMPLING}
-   * after the first line.
+   * after the first line, if that is enough to judge from.
    *
    * @return whether the sample ends in a whole line
    */
-  private static boolean readHead(Arrivals content, ByteArrayOutputStream sample)
+  private static boolean readHead(
+      String name, ReadOptions options, Arrivals content, ByteArrayOutputStream sample)
       throws IOException {
     boolean whole = false;
     Long firstLineAtNs = null;
@@ -77,11 +78,19 @@ public final class TextPipe {
           firstLineAtNs = System.nanoTime();
         }
       }
-      if (firstLineAtNs != null && System.nanoTime() - firstLineAtNs > SAMPLING.toNanos()) {
+      if (firstLineAtNs != null
+          && System.nanoTime() - firstLineAtNs > SAMPLING.toNanos()
+          && isEnough(TextHead.of(name, sample.toByteArray(), whole, options), options)) {
         return whole;
       }
     }
     return false;
+  }
+
+  /** CSV's first few lines may all be titles, or its header may be cut short. */
+  private static boolean isEnough(TextHead head, ReadOptions options) {
+    return head.isJson()
+        || head.sample().lines().count() - options.skipRows() > CsvDialect.PROBE_RECORDS;
   }
 
   private static InputStream flushingWhenDry(Arrivals content, RowFeed feed) {

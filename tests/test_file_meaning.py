@@ -1,0 +1,62 @@
+"""What a file means is kept across many files, and by `firth write` as by `firth import`."""
+
+from pathlib import Path
+
+import pandas as pd
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from dev_cluster import DevCluster
+
+
+def save_lap(path: Path, unit: str | None) -> str:
+    lap = pa.array([5], pa.duration(unit)) if unit else pa.nulls(1)
+    pq.write_table(pa.table({"n": [1], "lap": lap}), path)
+    return str(path)
+
+
+def test_a_unit_that_no_sampled_file_has(cluster: DevCluster, table: str, tmp_path: Path) -> None:
+    # The plan's sample of 16 files takes every third one.
+    for n in range(46):
+        save_lap(tmp_path / f"{n:02}.parquet", {1: "ms", 2: "us"}.get(n))
+    command = "import", table, str(tmp_path), "--schema", "n long, lap long"
+    assert "elsewhere a duration in" in cluster.firth(*command, check=False).stderr
+
+    save_lap(tmp_path / "02.parquet", "ms")
+    cluster.firth(*command, "--expect-rows=46")
+
+
+def test_a_unit_holds_under_a_former_name(cluster: DevCluster, table: str, tmp_path: Path) -> None:
+    same = save_lap(tmp_path / "a.parquet", "ms")
+    cluster.firth("import", table, same, "--key=n")
+    cluster.firth("table", "alter", table, "--rename", "lap=round")
+
+    other = cluster.firth("write", table, save_lap(tmp_path / "b.parquet", "us"), check=False)
+    assert "elsewhere a duration in milliseconds" in other.stderr
+    cluster.firth("write", table, same)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Each file is judged alone")
+def test_an_index_that_is_only_in_several_footers(
+    cluster: DevCluster, table: str, tmp_path: Path
+) -> None:
+    frame = pd.DataFrame({"kg": range(6)}, index=pd.RangeIndex(100, 106, name="parcel"))
+    rows = pa.Table.from_pandas(frame)
+    for start in 0, 3:
+        pq.write_table(rows.slice(start, 3), tmp_path / f"{start}.parquet")
+
+    done = cluster.firth("import", table, str(tmp_path), check=False)
+    assert done.returncode != 0 or "parcel" in cluster.read(table, 6).column_names
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only imports read the property")
+def test_a_write_does_not_change_a_value_of_an_inferred_column(
+    cluster: DevCluster, table: str, tmp_path: Path
+) -> None:
+    (tmp_path / "a.csv").write_text("n,code\n1,42\n")
+    (tmp_path / "b.csv").write_text("n,code\n2,0043\n")
+    cluster.firth("import", table, str(tmp_path / "a.csv"), "--key=n")
+
+    done = cluster.firth("write", table, str(tmp_path / "b.csv"), check=False)
+    assert "'0043' would be changed" in done.stderr
