@@ -3,10 +3,10 @@ package dev.firth.sim;
 import static dev.firth.sim.Story.DAY_MS;
 import static dev.firth.sim.Story.FOREVER;
 import static dev.firth.sim.Story.at;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.firth.cluster.log.Segment;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
 import dev.firth.sim.check.Write;
@@ -18,6 +18,7 @@ import dev.firth.sim.world.Network;
 import dev.firth.sim.world.SimStore;
 import dev.firth.tables.Owners;
 import dev.firth.wire.Answer;
+import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -257,10 +258,9 @@ class HandoffStoriesTest {
     Host owner = story.owner(0);
     story.faults.hold(at(owner, Step.HEAD), FOREVER);
     story.faults.crash(owner, FOREVER);
-    // Any byte up to the end of the index is read. The trailer is not, while the index is sound.
+    // The header, the index and the rows are read. The trailers are not, while the index is sound.
     String segment = story.rig.store().keysUnder("logs/").getFirst();
-    int idAt = new String(story.rig.store().peek(segment), ISO_8859_1).indexOf(write.id());
-    story.faults.corrupt(segment, idAt, FOREVER);
+    story.faults.corrupt(segment, endOfRows(story.rig.store().peek(segment)), FOREVER);
     Write later = story.send(story.stream(0));
     story.world.run(20_000);
     assertThat(story.count("a node reports corruption")).isPositive();
@@ -291,6 +291,16 @@ class HandoffStoriesTest {
     assertThat(story.count("write IDs are collected")).isGreaterThan(20);
     assertPacksBelow(story, 14);
     story.end();
+  }
+
+  /** For a segment of one table, whose index holds its UUID, name, time and length of rows. */
+  private static int endOfRows(byte[] segment) {
+    ByteBuffer in = ByteBuffer.wrap(segment);
+    int indexBytes = in.getInt(16);
+    int nameAt = Segment.HEADER_BYTES + 2 * Long.BYTES;
+    int rowBytes = in.getInt(nameAt + Short.BYTES + in.getShort(nameAt) + Long.BYTES);
+    assertThat(rowBytes).isPositive();
+    return Segment.HEADER_BYTES + indexBytes + rowBytes;
   }
 
   /** Packs that are kept for their digests alone are counted apart. All garbage counts as IDs. */
