@@ -58,9 +58,15 @@ final class BodyFiles {
     spareLimitBytes = Math.min(MAX_SPARE_BYTES, Files.getFileStore(root).getUsableSpace() / 8);
   }
 
-  /** Fails if a file that is needed has gone, and notes what a crash has left behind. */
-  void survey(Set<Long> needed) throws IOException {
+  /**
+   * Fails if a file that is needed has gone, and notes what a crash has left behind.
+   *
+   * @param keptThrough no file up to this number counts as left behind
+   * @return the highest number of a file that is not needed, or 0
+   */
+  long survey(Set<Long> needed, long keptThrough) throws IOException {
     int found = 0;
+    long lastUnnamed = 0;
     for (int folder = 0; folder < FOLDERS; folder++) {
       try (DirectoryStream<Path> files = Files.newDirectoryStream(folder(folder))) {
         for (Path file : files) {
@@ -69,7 +75,10 @@ final class BodyFiles {
           if (needed.contains(id)) {
             found++;
           } else {
-            leftovers.add(file);
+            lastUnnamed = Math.max(lastUnnamed, id);
+            if (id > keptThrough) {
+              leftovers.add(file);
+            }
           }
         }
       }
@@ -77,6 +86,7 @@ final class BodyFiles {
     if (found < needed.size()) {
       throw new IOException((needed.size() - found) + " objects' files are missing from " + root);
     }
+    return lastUnnamed;
   }
 
   void deleteLeftovers() throws IOException {

@@ -90,11 +90,7 @@ public final class Disk implements AutoCloseable {
       confirmed = new SequenceFile(folder.resolve("confirmed"));
       bodies = new BodyFiles(folder.resolve("bodies"), blocking);
       journal = new Journal(folder.resolve("journal"), confirmed.value(), bodies, index, blocking);
-      bodies.survey(
-          index.values().stream()
-              .flatMap(entry -> entry.files().stream())
-              .map(file -> file.id)
-              .collect(Collectors.toSet()));
+      survey(folder.resolve("inherited"));
       confirmed.raise(journal.sequence());
     } catch (IOException | RuntimeException e) {
       lock.close();
@@ -163,6 +159,28 @@ public final class Disk implements AutoCloseable {
       bodies.dropSpares();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
+    }
+  }
+
+  /**
+   * A folder of 0.2.0 has no record of its journal's end, so files that the journal does not name
+   * may be objects that it has lost. They stay for as long as the marker does.
+   */
+  private void survey(Path marker) throws IOException {
+    SequenceFile inherited = new SequenceFile(marker);
+    boolean unproven = confirmed.value() == 0;
+    long lastUnnamed =
+        bodies.survey(
+            index.values().stream()
+                .flatMap(entry -> entry.files().stream())
+                .map(file -> file.id)
+                .collect(Collectors.toSet()),
+            unproven ? Long.MAX_VALUE : inherited.value());
+    if (unproven && lastUnnamed > 0) {
+      inherited.raise(lastUnnamed);
+      LOG.warn(
+          "Keeping files that the journal does not name. If no object is missing, delete {} to free them at the next start",
+          marker);
     }
   }
 

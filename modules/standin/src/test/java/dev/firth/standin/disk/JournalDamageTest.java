@@ -15,10 +15,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Whatever happens to a file of the journal, the disk refuses to open, and destroys nothing. */
 @Timeout(120)
@@ -51,6 +53,40 @@ class JournalDamageTest {
       assertThat(disk.view().keySet()).isEqualTo(names);
       assertThat(disk.view().get("first").files().getFirst().path()).hasContent("first");
     }
+  }
+
+  @Test
+  void theFilesOfAFolderWithNoRecordOfItsJournalsEndOutlastACut() throws IOException {
+    Set<String> names = fill(Journey.YOUNG);
+    Path journal = journalFiles().getFirst();
+    byte[] sound = cutAndForgetEnd(journal);
+    for (int start = 0; start < 2; start++) {
+      try (Disk disk = new Disk(folder)) {
+        disk.accept(_ -> {});
+      }
+    }
+    Files.write(journal, sound);
+    try (Disk disk = new Disk(folder)) {
+      assertThat(disk.view().keySet()).isEqualTo(names);
+      assertThat(disk.view().get("second").files().getFirst().path()).hasContent("second");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "In a folder of 0.2.0 a cut looks just like a write that a crash has torn",
+      withExceptions = AssertionError.class)
+  void aCutIsRefusedThoughNothingRecordsTheJournalsEnd() throws IOException {
+    fill(Journey.YOUNG);
+    cutAndForgetEnd(journalFiles().getFirst());
+    expectRefusal();
+  }
+
+  private byte[] cutAndForgetEnd(Path journal) throws IOException {
+    byte[] sound = Files.readAllBytes(journal);
+    Files.write(journal, Arrays.copyOf(sound, sound.length - 5));
+    Files.delete(folder.resolve("confirmed"));
+    return sound;
   }
 
   private void expectRefusal() {
