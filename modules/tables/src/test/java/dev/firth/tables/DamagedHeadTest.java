@@ -64,6 +64,20 @@ final class DamagedHeadTest {
   }
 
   @Test
+  void aMissingHeadHidesNoTableAndKeepsItsNamespace() {
+    cluster.create(1);
+    names();
+    cluster.store.memory.delete(List.of(HEAD)).join();
+    restart();
+
+    assertThat(cluster.loop.await(cluster.node(0).tables.list())).containsExactly(EVENTS);
+    assertThat(new String(cluster.node(0).call("GET", TABLES, Map.of()).body(), UTF_8))
+        .contains("events");
+    assertThat(cluster.node(0).call("DELETE", "v1/namespaces/fleet", Map.of()).status())
+        .isEqualTo(409);
+  }
+
+  @Test
   void theMarkersOfFoldersAreNoTables() {
     cluster.create(1);
     List.of(Keys.HEADS, Keys.heads("fleet"), Keys.NAMESPACES)

@@ -4,6 +4,7 @@ import dev.firth.store.Blob;
 import dev.firth.store.DamagedException;
 import dev.firth.store.Stored;
 import dev.firth.wire.TableName;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -12,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,6 +59,16 @@ final class HeadChecks {
 
   void exists(TableName name) {
     counters.putIfAbsent(name, 1L);
+  }
+
+  /** The listed names, and any others under the prefix that are known to have had a head. */
+  List<TableName> withKnown(String prefix, List<TableName> listed) {
+    return Stream.concat(
+            listed.stream(),
+            counters.keySet().stream().filter(name -> Keys.head(name).startsWith(prefix)))
+        .distinct()
+        .sorted(Comparator.comparing(Keys::head))
+        .toList();
   }
 
   /** Takes note of a head that was on the store. */

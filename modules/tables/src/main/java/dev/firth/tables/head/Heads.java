@@ -270,9 +270,10 @@ public final class Heads {
         .thenApply(_ -> all);
   }
 
-  /** The names under a prefix whose heads pass a test, or are damaged and so might. */
+  /** The names under a prefix whose heads pass a test, or are damaged or missing and so might. */
   public CompletableFuture<List<TableName>> names(String prefix, Predicate<Head> test) {
     return names(prefix)
+        .thenCombine(nameList.refresh(), (listed, _) -> checks.withKnown(prefix, listed))
         .thenCompose(
             names ->
                 Waves.flatMap(
