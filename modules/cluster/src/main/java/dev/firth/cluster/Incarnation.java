@@ -86,7 +86,7 @@ final class Incarnation {
     router = new Router(context, tables, owners, ingest, directory, health);
     ends = new StreamEnds(context, ingest, directory, pulse::provenMs);
     atlas = new Atlas(context, directory);
-    IdCollector.start(context, owners, settings.graceMs());
+    IdCollector.start(context, owners, settings.graceMs(), storedRoster::enroll);
     context.life().onEnd(_ -> ids.close());
   }
 

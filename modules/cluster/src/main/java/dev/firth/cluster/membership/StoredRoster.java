@@ -108,7 +108,7 @@ public final class StoredRoster {
    * Only members have heirs.
    */
   public void enroll(Member owner) {
-    if (enrolling.add(owner)) {
+    if (!roster.contains(owner) && enrolling.add(owner)) {
       Futures.logFailure(
           context
               .loop()

@@ -25,9 +25,12 @@ public final class BucketRecords {
    * @param etag null for a bucket that has never had an owner
    */
   public record Read(TableRef table, int bucket, BucketRecord record, @Nullable String etag) {
-    /** A bucket changes hands only with all its rows committed. */
+    /**
+     * A bucket changes hands only with all its rows committed. It is split only once the head shows
+     * the doubling, and closed only once the head shows the drop.
+     */
     Evidence evidence() {
-      return new Evidence(table, bucket, record.ids().through());
+      return new Evidence(table, bucket, record.ids().through(), record.buckets(), record.closed());
     }
   }
 

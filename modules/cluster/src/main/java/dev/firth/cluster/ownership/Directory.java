@@ -195,8 +195,12 @@ public final class Directory {
     BucketRecord record = read.record();
     Member owner = record.owner();
     if (record.closed()) {
-      table.learn(Optional.empty());
-      throw KnownTables.gone(table.ref());
+      return holdHeadTo(read)
+          .thenApply(
+              _ -> {
+                table.learn(Optional.empty());
+                throw KnownTables.gone(table.ref());
+              });
     }
     if (record.buckets() > table.buckets()) {
       return settleSplit(table, read);
@@ -236,11 +240,22 @@ public final class Directory {
               if (head.isEmpty()) {
                 throw KnownTables.gone(table.ref());
               } else if (buckets > table.buckets()) {
-                onClosed.accept(table.ref());
-                throw new BucketClosed(table.ref(), buckets / 2, read.record().ids().through());
+                boolean underWay = head.get().doubling() && buckets == 2 * table.buckets();
+                return (underWay ? Futures.done() : holdHeadTo(read))
+                    .thenApply(
+                        _ -> {
+                          onClosed.accept(table.ref());
+                          throw new BucketClosed(
+                              table.ref(), buckets / 2, read.record().ids().through());
+                        });
               }
               return settle(table, read);
             });
+  }
+
+  /** Fails, and stops the table, if its head is older than the record allows. */
+  private CompletableFuture<Void> holdHeadTo(Read read) {
+    return context.streams().require(read.table().name(), List.of(read.evidence()));
   }
 
   /** No heir will hand on a bucket that was given to a node just as it died. */

@@ -1,5 +1,6 @@
 package dev.firth.cluster.ownership;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.cluster.Context;
@@ -23,6 +24,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +45,7 @@ public final class IdCollector {
   private final BucketRecords records;
   private final Map<String, Long> committed = new HashMap<>();
   private final Map<String, CompletableFuture<NodeRecord>> nodes = new HashMap<>();
+  private final Map<String, CompletableFuture<Holdings>> holdings = new HashMap<>();
   private final Map<String, Long> settledBelow = new HashMap<>();
   private final Set<String> named = new HashSet<>();
 
@@ -58,9 +61,10 @@ public final class IdCollector {
   /**
    * Makes a pass a few times in each grace period, on one node of the cluster. The first comes
    * early, and so does the one after a pass that was unsure, or frequent takeovers would put off
-   * collection for ever. The same node then sweeps up after retired incarnations.
+   * collection for ever. The same node then sweeps up after retired incarnations, and enrolls the
+   * others that have logs.
    */
-  public static void start(Context context, Owners owners, long graceMs) {
+  public static void start(Context context, Owners owners, long graceMs, Consumer<Member> enroll) {
     long periodMs = Math.clamp(graceMs / 4, MIN_PERIOD_MS, MAX_PERIOD_MS);
     AtomicLong dueMs = new AtomicLong(context.loop().nowMs());
     context
@@ -75,7 +79,7 @@ public final class IdCollector {
               }
               IdCollector pass = new IdCollector(context);
               return pass.run()
-                  .thenCompose(_ -> Remains.sweep(context.storage()))
+                  .thenCompose(_ -> Remains.sweep(context.storage(), enroll))
                   .thenRun(() -> dueMs.set(startMs + (pass.unsure ? 0 : periodMs)));
             });
   }
@@ -106,13 +110,11 @@ public final class IdCollector {
                 settledBelow.put(writer, Long.MAX_VALUE);
                 return Futures.done();
               }
-              return Holdings.read(storage, record.progress().holdings())
-                  // They have been superseded since, and this writer waits for the next pass.
-                  .exceptionally(_ -> Holdings.NONE)
+              return holdings(writer)
                   .thenAccept(
-                      holdings -> {
-                        settledBelow.put(writer, holdings.settledPacks());
-                        holdings.tables().forEach(t -> t.buckets().forEach(b -> name(b.ids())));
+                      held -> {
+                        settledBelow.put(writer, held.settledPacks());
+                        held.tables().forEach(t -> t.buckets().forEach(b -> name(b.ids())));
                       });
             });
   }
@@ -168,11 +170,46 @@ public final class IdCollector {
                         unsure |=
                             state != NodeRecord.State.LIVE
                                 || (behind && record.value().owner() == null);
+                        if (behind && !unsure) {
+                          return doubtUnlessHeld(key, record.value());
+                        }
                         return state == NodeRecord.State.RETIRED && !behind
                             ? records.vacate(key, record)
                             : Futures.done();
                       });
             });
+  }
+
+  /**
+   * A record may be behind its head only by the rows of the owner that it names. If that owner's
+   * holdings lack the bucket, either its next checkpoint will have it, or the record has gone back.
+   */
+  private CompletableFuture<Void> doubtUnlessHeld(String key, BucketRecord record) {
+    return holdings(requireNonNull(record.owner()).id())
+        .thenAccept(
+            held ->
+                unsure |=
+                    held.tables().stream()
+                        .noneMatch(
+                            table ->
+                                table.buckets().stream()
+                                    .anyMatch(
+                                        b ->
+                                            b.epoch() == record.epoch()
+                                                && key.equals(
+                                                    BucketRecords.key(table.ref(), b.bucket())))));
+  }
+
+  private CompletableFuture<Holdings> holdings(String id) {
+    return holdings.computeIfAbsent(
+        id,
+        _ ->
+            node(id)
+                .thenCompose(
+                    record ->
+                        Holdings.read(storage, record.progress().holdings())
+                            // They have been superseded since, and wait for the next pass.
+                            .exceptionally(_ -> Holdings.NONE)));
   }
 
   /** A doubling copies names to new records, which the pass may have listed too early to see. */

@@ -1,5 +1,6 @@
 package dev.firth.cluster.ownership;
 
+import dev.firth.cluster.Member;
 import dev.firth.cluster.log.DeadLog;
 import dev.firth.cluster.log.Segment;
 import dev.firth.cluster.membership.NodeRecord;
@@ -9,6 +10,7 @@ import dev.firth.store.Storage;
 import dev.firth.tables.head.Waves;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** What a retired incarnation leaves on the store and nobody needs: its log and its holdings. */
@@ -22,8 +24,11 @@ final class Remains {
         .thenCompose(found -> storage.delete(found.stream().map(Listed::key).toList()));
   }
 
-  /** Erases what has landed since its writer was cleared away. */
-  static CompletableFuture<Void> sweep(Storage storage) {
+  /**
+   * Erases what has landed since its writer was cleared away. Every other writer is enrolled, since
+   * a roster that has gone back may lack it, and its rows would then have no heir.
+   */
+  static CompletableFuture<Void> sweep(Storage storage, Consumer<Member> enroll) {
     return Futures.both(
         DeadLog.segments(storage),
         storage.list(Holdings.PREFIX),
@@ -33,16 +38,20 @@ final class Remains {
                   .map(Segment::writer)
                   .distinct()
                   .toList();
-          return Waves.each(writers, Waves.RECORDS, id -> eraseIfRetired(storage, id));
+          return Waves.each(writers, Waves.RECORDS, id -> eraseOrEnroll(storage, id, enroll));
         });
   }
 
-  private static CompletableFuture<Void> eraseIfRetired(Storage storage, String id) {
+  private static CompletableFuture<Void> eraseOrEnroll(
+      Storage storage, String id, Consumer<Member> enroll) {
     return NodeRecord.read(storage, id)
         .thenCompose(
-            found ->
-                found.value().state() == NodeRecord.State.RETIRED
-                    ? erase(storage, found.value())
-                    : Futures.done());
+            found -> {
+              if (found.value().state() == NodeRecord.State.RETIRED) {
+                return erase(storage, found.value());
+              }
+              enroll.accept(found.value().member());
+              return Futures.done();
+            });
   }
 }

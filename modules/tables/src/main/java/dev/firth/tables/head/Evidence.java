@@ -11,8 +11,15 @@ import java.util.stream.LongStream;
 /**
  * What a log or a bucket record proves of a head: that it has held this table, and has committed
  * this bucket up to this offset. Every head that is read afterwards must agree.
+ *
+ * @param buckets the N to which a doubling has at least begun, or 0
+ * @param closed whether the table has been dropped
  */
-public record Evidence(TableRef table, int bucket, long offset) {
+public record Evidence(TableRef table, int bucket, long offset, int buckets, boolean closed) {
+  public Evidence(TableRef table, int bucket, long offset) {
+    this(table, bucket, offset, 0, false);
+  }
+
   /** Says only that the table has existed. */
   public static Evidence of(TableRef table) {
     return new Evidence(table, 0, 0);
@@ -24,7 +31,7 @@ public record Evidence(TableRef table, int bucket, long offset) {
    */
   public boolean fits(Head head) {
     return head.visible(table.uuid())
-        .map(found -> committed(found) >= offset)
+        .map(found -> !closed && !lacksDoubling(found) && committed(found) >= offset)
         .orElseGet(() -> dropped(head));
   }
 
@@ -37,11 +44,22 @@ public record Evidence(TableRef table, int bucket, long offset) {
     return new DamagedException(
         key,
         head.visible(table.uuid())
-            .map(
-                found ->
-                    "has gone back: bucket %d is at offset %d, and has been at %d"
-                        .formatted(bucket, committed(found), offset))
+            .map(this::problem)
             .orElse("has gone back to before table " + table.uuid()));
+  }
+
+  private String problem(Head.Table found) {
+    if (closed) {
+      return "has gone back to before the drop of table " + table.uuid();
+    }
+    return lacksDoubling(found)
+        ? "has gone back to before the doubling to %d buckets".formatted(buckets)
+        : "has gone back: bucket %d is at offset %d, and has been at %d"
+            .formatted(bucket, committed(found), offset);
+  }
+
+  private boolean lacksDoubling(Head.Table found) {
+    return buckets > found.progress().bucketRecords();
   }
 
   private long committed(Head.Table found) {
