@@ -10,4 +10,4 @@ Found by the test of the fixes for damage. See also [evidence-of-damage.md](evid
 
 **Test.** `OldObjectStoriesTest.anOwnerThatAnOldRosterLacksIsTakenOverThoughNobodyWrites`.
 
-**Cost and limits.** No request is added for a sound roster. The rows wait for the next sweep, which comes 3 to 60 s after a start, depending on the grace period. Listing all logs at every join would be sooner, but each node of a crowd would pay for it.
+**Cost and limits.** No request is added for a sound roster. Our first version waited for the first pass, up to 60 s, and the real system still hid the rows after 40 s. So the collecting node also sweeps 3 s after its start. If no node is the collector by then, the rows wait for the first pass. Listing all logs at every join would be sooner, but each node of a crowd would pay for it.

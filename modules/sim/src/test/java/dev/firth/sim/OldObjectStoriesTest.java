@@ -66,7 +66,7 @@ class OldObjectStoriesTest {
 
   @Stories
   void anOwnerThatAnOldRosterLacksIsTakenOverThoughNobodyWrites(long seed) {
-    Story story = new Story(seed, 1);
+    Story story = new Story(seed, 1, Story.DAY_MS);
     Runnable goBack = store(story).backUp("roster");
     restartAll(story);
     story.world.run(A_WHILE_MS);
@@ -75,7 +75,7 @@ class OldObjectStoriesTest {
     story.world.run(1_000);
     goBack.run();
     startAll(story);
-    story.until(write::visible);
+    assertThat(story.world.runUntil(write::visible, 40_000)).isTrue();
     endWith(story, write);
   }
 

@@ -67,6 +67,18 @@ public final class IdCollector {
   public static void start(Context context, Owners owners, long graceMs, Consumer<Member> enroll) {
     long periodMs = Math.clamp(graceMs / 4, MIN_PERIOD_MS, MAX_PERIOD_MS);
     AtomicLong dueMs = new AtomicLong(context.loop().nowMs());
+    if (periodMs / LOOKS_PER_PERIOD > MIN_PERIOD_MS) {
+      // Rows that an old roster has left without an heir should not wait for the first pass.
+      context
+          .life()
+          .after(
+              MIN_PERIOD_MS,
+              () -> {
+                if (owners.tends(Packs.PREFIX)) {
+                  Futures.logFailure(Remains.sweep(context.storage(), enroll), "The first sweep");
+                }
+              });
+    }
     context
         .life()
         .repeat(
