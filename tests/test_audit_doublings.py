@@ -26,7 +26,8 @@ def ack(tag: str, at: float, *parts: Part) -> Try:
 
 
 def version(number: int, offsets: str, *files: str) -> Version:
-    summary = {"firth.offsets": offsets, "firth.complete-through-ms": "0", "firth.cut": "false"}
+    through = "1200" if number == 1 else "4200"
+    summary = {"firth.offsets": offsets, "firth.complete-through-ms": through, "firth.cut": "true"}
     return Version("u", number, list(files), summary)
 
 

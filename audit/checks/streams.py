@@ -12,10 +12,6 @@ from audit.record import Doubled, Load, Question, Try, Version
 VISIBILITY_LIMIT = 10.0
 
 
-def says_cut(version: Version) -> bool:
-    return version.summary.get("firth.cut") != "false"
-
-
 class Streams:
     def __init__(self, facts: Facts, life: Life, history: History) -> None:
         self._facts = facts
@@ -116,14 +112,16 @@ class Streams:
         shares = sorted(self._history.shares.values(), key=lambda share: share.version)
         newest = list(accumulate(((self._facts.first_sent(x.tag), x.tag) for x in shares), max))
         for version in self._versions:
+            where = f"version {version.number} of {self._life.table}"
+            if version.summary.get("firth.cut") == "false":
+                yield Violation("P5", "a version says that it is no cut", where)
             held = bisect.bisect_right(shares, version.number, key=lambda share: share.version)
             if not held:
                 continue
             (sent, tag), through = newest[held - 1], self._stated_time(version)
-            where = f"version {version.number} of {self._life.table}"
             if through is None:
                 yield Violation("P5", "a version names no time", f"{where}: {version.summary}")
-            elif says_cut(version) and sent > through + self._facts.run.clock_error:
+            elif sent > through + self._facts.run.clock_error:
                 detail = (
                     f"{where} is a cut {self._facts.when(through)}, but holds {tag},"
                     f" sent {sent - through:.3f} s later: {version.summary}"

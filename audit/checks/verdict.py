@@ -13,7 +13,7 @@ from audit.checks.lineage import Lineages
 from audit.checks.reach import reached
 from audit.checks.reads import check_reads
 from audit.checks.retention import Retention
-from audit.checks.streams import Streams, says_cut
+from audit.checks.streams import Streams
 from audit.record import Crash, Import, Record, Unreadable, Version
 
 
@@ -25,7 +25,6 @@ class Verdict:
     longest_wait: float
     unread: int
     """Versions that were collected, as is allowed, before a reader got to them."""
-    uncut: int
     faults: list[FaultFigures]
 
     @property
@@ -35,7 +34,6 @@ class Verdict:
     def __str__(self) -> str:
         lines = [f"{count:>9,}  {what}" for what, count in self.reached.items()]
         lines.append(f"{self.unread:>9,}  versions collected before they were read")
-        lines.append(f"{self.uncut:>9,}  versions that say firth.cut=false")
         lines.append(f"{self.longest_invisible:>7.1f} s  longest invisible after acknowledgement")
         lines.append(f"{self.longest_wait:>7.1f} s  longest wait for a final answer")
         lines += map(str, self.faults)
@@ -74,6 +72,5 @@ def judge(record: Record) -> Verdict:
         max([0, *(seconds for seconds, _ in invisible)]),
         max([0, *(seconds for seconds, _ in waited)]),
         len(record.all(Unreadable)),
-        sum(not says_cut(version) for version in record.all(Version)),
         list(figures_by_fault(facts, invisible, waited)),
     )

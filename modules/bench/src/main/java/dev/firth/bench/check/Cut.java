@@ -5,10 +5,11 @@ import org.apache.iceberg.SnapshotParser;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a version says of time: that it holds every write acknowledged before {@code through}, and,
- * if it is {@code exact}, none that was sent after.
+ * What a version says of time: that it holds every write acknowledged before {@code through}, and
+ * none that was sent after.
  *
  * @param through microseconds on the run's clock
+ * @param exact false if the version itself denies that it is a cut
  */
 record Cut(long through, boolean exact) {
   static final String THROUGH = "firth.complete-through-ms";

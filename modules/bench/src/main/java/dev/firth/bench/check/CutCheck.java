@@ -27,6 +27,10 @@ final class CutCheck {
       if (cut != null) {
         cuts[v] = cut;
         figures.noteCut(cut.exact());
+        if (!cut.exact()) {
+          violations.add(
+              Breach.NOT_A_CUT, table, versions.name(v) + " says " + Cut.EXACT + "=false");
+        }
       }
     }
     for (int bucket = 0; bucket < ledgers.size(); bucket++) {
@@ -47,7 +51,7 @@ final class CutCheck {
     if (firstAckedLacked < cut.through()) {
       miss(cut.through() - firstAckedLacked, where, "lacks a write acknowledged %.3f s before");
     }
-    if (cut.exact() && lastSentHeld > cut.through()) {
+    if (lastSentHeld > cut.through()) {
       miss(lastSentHeld - cut.through(), where, "holds a write sent %.3f s after");
     }
   }

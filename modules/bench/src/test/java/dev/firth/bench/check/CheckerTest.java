@@ -205,22 +205,23 @@ class CheckerTest {
   }
 
   @Test
-  void aVersionThatLacksAWriteAcknowledgedBeforeItsTimeIsNoCutWhateverItSays() {
-    for (boolean saysSo : List.of(false, true)) {
-      assertThat(firstOfTwoWritesCutAt(205_000, saysSo).finish()).isEmpty();
-      assertThat(firstOfTwoWritesCutAt(215_000, saysSo).finish()).containsExactly(Breach.NOT_A_CUT);
-    }
+  void aVersionThatLacksAWriteAcknowledgedBeforeItsTimeIsNoCut() {
+    assertThat(firstOfTwoWritesCutAt(205_000, false).finish()).isEmpty();
+    assertThat(firstOfTwoWritesCutAt(215_000, false).finish()).containsExactly(Breach.NOT_A_CUT);
   }
 
   @Test
-  void aVersionThatHoldsAWriteSentAfterItsTimeMustSayThatItIsNoCut() {
+  void aVersionThatHoldsAWriteSentAfterItsTimeIsNoCut() {
     assertThat(firstOfTwoWritesCutAt(-5_000, false).finish()).isEmpty();
     assertThat(firstOfTwoWritesCutAt(-15_000, false).finish()).containsExactly(Breach.NOT_A_CUT);
+  }
 
-    ForgedRun honest = firstOfTwoWritesCutAt(-15_000, true);
-    assertThat(honest.finish()).isEmpty();
-    assertThat(honest.figures.uncutVersions).isEqualTo(1);
-    assertThat(honest.figures.datedVersions).isEqualTo(2);
+  @Test
+  void aVersionThatSaysItIsNoCutBreaksThePromiseWhateverItHolds() {
+    ForgedRun forged = firstOfTwoWritesCutAt(-5_000, true);
+    assertThat(forged.finish()).containsExactly(Breach.NOT_A_CUT);
+    assertThat(forged.figures.uncutVersions).isEqualTo(1);
+    assertThat(forged.figures.datedVersions).isEqualTo(2);
   }
 
   /** One write is sent at 0, and the one that the version lacks is acknowledged at 0.2 s. */
