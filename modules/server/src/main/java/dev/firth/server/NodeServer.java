@@ -44,6 +44,9 @@ public final class NodeServer implements AutoCloseable {
   /** How long a drained node goes on answering, so that its last answers reach their senders. */
   private static final long LINGER_MS = 500;
 
+  /** How long a leaving node waits for slow senders. With its notice, that leaves 10 s to drain. */
+  private static final long UPLOADS_MS = 10_000;
+
   private final ServerSettings settings;
   private final Threads threads = new Threads();
   private final NettyLoop loop = threads.protocol();
@@ -53,6 +56,7 @@ public final class NodeServer implements AutoCloseable {
   private final Environment environment;
   private final CompletableFuture<Void> left = new CompletableFuture<>();
   private @Nullable Node node;
+  private volatile @Nullable HttpServer http;
   private @Nullable Server flight;
   private @Nullable CompletableFuture<Void> draining;
 
@@ -112,6 +116,7 @@ public final class NodeServer implements AutoCloseable {
   private CompletableFuture<Void> leave(Node served) {
     return notice
         .give()
+        .thenCompose(_ -> uploadsEnded())
         .thenCompose(
             _ -> {
               if (flight != null) {
@@ -120,6 +125,15 @@ public final class NodeServer implements AutoCloseable {
               }
               return served.drain();
             });
+  }
+
+  private CompletableFuture<Void> uploadsEnded() {
+    HttpServer port = http;
+    if (port == null) {
+      return Futures.done();
+    }
+    var ended = port.uploadsEnded().thenRunAsync(() -> {}, loop);
+    return Futures.within(loop, UPLOADS_MS, "Uploading", ended).exceptionally(_ -> null);
   }
 
   private void listen(Node served) throws IOException {
@@ -138,8 +152,10 @@ public final class NodeServer implements AutoCloseable {
     String endpoint = settings.node().readerConfig().getOrDefault("s3.endpoint", "");
     ClusterTag tag = new ClusterTag(endpoint + " " + environment.store().root(), introductions);
     Futures.logFailure(introductions.own().thenAccept(tag::joined), "Naming the cluster");
-    new HttpServer(routes.router(), upgrades, tag, gate, bodies, notice::given, settings.tls())
-        .listen(settings.http(), threads.io(), connections);
+    HttpServer port =
+        new HttpServer(routes.router(), upgrades, tag, gate, bodies, notice::given, settings.tls());
+    http = port;
+    port.listen(settings.http(), threads.io(), connections);
     flight = puts.listen(settings.flight(), settings.tls());
   }
 

@@ -112,6 +112,10 @@ final class TestCluster implements AutoCloseable {
     storeThreads.get(node).next().shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
   }
 
+  NodeServer server(int node) {
+    return servers.get(node);
+  }
+
   /** A cluster of one node, on a copy of this one's store as it is now. */
   TestCluster copy() throws Exception {
     TestCluster copy = new TestCluster(0, tokens);

@@ -33,13 +33,19 @@ import org.jspecify.annotations.Nullable;
 final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   /** A request whose body is arriving. */
   private record Incoming(
-      HttpRequest head, Router.Match route, Router.Endpoint endpoint, Caller caller, Body body) {}
+      HttpRequest head,
+      Router.Match route,
+      Router.Endpoint endpoint,
+      Caller caller,
+      Body body,
+      Uploads.Upload upload) {}
 
   private final Router router;
   private final Upgrades upgrades;
   private final Gate gate;
   private final BodyBudget budget;
   private final BooleanSupplier leaving;
+  private final Uploads uploads;
   private final ResponseQueue responses;
   private @Nullable Incoming incoming;
   private boolean upgrading;
@@ -50,12 +56,14 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       Gate gate,
       BodyBudget budget,
       BooleanSupplier leaving,
+      Uploads uploads,
       ResponseQueue responses) {
     this.router = router;
     this.upgrades = upgrades;
     this.gate = gate;
     this.budget = budget;
     this.leaving = leaving;
+    this.uploads = uploads;
     this.responses = responses;
   }
 
@@ -154,7 +162,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       Connections.used(context.channel());
     }
     Body body = new Body(budget.openFor(Refusals.closer(context.channel())), length);
-    Incoming request = new Incoming(head, route, route.endpoint(), caller, body);
+    Incoming request = new Incoming(head, route, route.endpoint(), caller, body, uploads.begin());
     incoming = request;
     CompletableFuture<Router.Endpoint> turn =
         length != 0 && route.endpoint() instanceof Router.Upload upload
@@ -175,7 +183,13 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         endpoint -> {
           if (request.equals(incoming)) {
             incoming =
-                new Incoming(head, request.route(), endpoint, request.caller(), request.body());
+                new Incoming(
+                    head,
+                    request.route(),
+                    endpoint,
+                    request.caller(),
+                    request.body(),
+                    request.upload());
             invite(head);
           }
           responses.hold(false);
@@ -211,6 +225,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     CompletableFuture<ApiResponse> answer =
         request.endpoint().handle(parsed, request.caller(), context.executor());
     incoming = null;
+    request.upload().arrived();
     ResponseQueue.Slot slot =
         request.route().endpoint() instanceof Router.Upload
             ? responses.reserve()
@@ -225,7 +240,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
                       : Responses.error(head, error);
                 },
                 context.executor())
-            .thenAccept(slot::fill),
+            .thenAccept(slot::fill)
+            .whenComplete((_, _) -> request.upload().end()),
         "Answering a request");
   }
 
@@ -240,6 +256,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private void dropIncoming() {
     if (incoming != null) {
       incoming.body().release();
+      incoming.upload().end();
       incoming = null;
     }
   }

@@ -18,6 +18,7 @@ import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +50,7 @@ public final class HttpServer extends ChannelInitializer<SocketChannel> {
   private final BodyBudget budget;
   private final BooleanSupplier leaving;
   private final @Nullable Tls tls;
+  private final Uploads uploads = new Uploads();
 
   /** Once the node is {@code leaving}, each connection closes after its next response. */
   public HttpServer(
@@ -87,6 +89,11 @@ public final class HttpServer extends ChannelInitializer<SocketChannel> {
     }
   }
 
+  /** Completes, on any thread, when the requests that are arriving now have been answered. */
+  public CompletableFuture<Void> uploadsEnded() {
+    return uploads.ended();
+  }
+
   private static void closeIfInLobby(SocketChannel channel) {
     if (Connections.seatOf(channel).isInLobby()) {
       var _ = channel.close();
@@ -117,6 +124,7 @@ public final class HttpServer extends ChannelInitializer<SocketChannel> {
                 gate,
                 budget,
                 leaving,
+                uploads,
                 new ResponseQueue(channel, decoder, budget)));
   }
 }

@@ -1,0 +1,58 @@
+package dev.firth.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(120)
+class DrainTest {
+  private static final byte[] ROW = TestCluster.row("a", 1).getBytes(UTF_8);
+
+  @Test
+  void aWriteThatIsStillArrivingIsTakenBeforeTheNodeLeaves() throws Exception {
+    try (TestCluster cluster = new TestCluster(1, null);
+        Socket socket = drainWithHalfAWrite(cluster)) {
+      Thread.sleep(2_000);
+      socket.getOutputStream().write(ROW);
+
+      assertThat(new String(socket.getInputStream().readNBytes(12), UTF_8)).endsWith("200");
+      cluster.server(0).left().join();
+    }
+  }
+
+  @Test
+  void aWriteThatNeverEndsDoesNotKeepTheNode() throws Exception {
+    try (TestCluster cluster = new TestCluster(1, null);
+        Socket _ = drainWithHalfAWrite(cluster)) {
+      assertThat(cluster.server(0).left()).succeedsWithin(Duration.ofSeconds(25));
+    }
+  }
+
+  private static Socket drainWithHalfAWrite(TestCluster cluster) throws Exception {
+    cluster.createTable("fleet.slow", 1);
+    Socket socket = new Socket(InetAddress.getLoopbackAddress(), cluster.port(0));
+    String head =
+        "POST /api/tables/fleet.slow/writes HTTP/1.1\r\nHost: localhost\r\nIdempotency-Key: w:1\r\n"
+            + "Content-Type: application/x-ndjson\r\nExpect: 100-continue\r\n"
+            + "Content-Length: %d\r\n\r\n".formatted(2 * ROW.length);
+    socket.getOutputStream().write(head.getBytes(UTF_8));
+    awaitInvitation(socket);
+    socket.getOutputStream().write(ROW);
+    var _ = cluster.server(0).drain();
+    return socket;
+  }
+
+  private static void awaitInvitation(Socket socket) throws IOException {
+    StringBuilder answer = new StringBuilder();
+    while (!answer.toString().endsWith("\r\n\r\n")) {
+      answer.append((char) socket.getInputStream().readNBytes(1)[0]);
+    }
+    assertThat(answer).startsWith("HTTP/1.1 100");
+  }
+}
