@@ -145,7 +145,7 @@ public final class Cluster implements Writes, Owners {
    * for a store that this one may have lost. A node that is only about to rejoin still serves.
    */
   public CompletableFuture<Void> inService() {
-    boolean lostStore = current.serving() && !current.reachesStore();
+    boolean lostStore = current.serving() ? !current.reachesStore() : current.stranded();
     if (!lostStore && !current.health.gaveWay()) {
       return Futures.done();
     }

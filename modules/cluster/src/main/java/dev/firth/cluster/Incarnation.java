@@ -23,6 +23,7 @@ import dev.firth.cluster.routing.Router;
 import dev.firth.cluster.routing.StreamEnds;
 import dev.firth.ids.StoredWriteIds;
 import dev.firth.tables.Owners;
+import dev.firth.wire.Timeouts;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -125,6 +126,15 @@ final class Incarnation {
 
   boolean reachesStore() {
     return health.inTouch();
+  }
+
+  /**
+   * Whether it has ended, and for longer than a handoff nothing has shown the store to be there.
+   */
+  boolean stranded() {
+    return joined
+        && context.life().over()
+        && context.loop().nowMs() - pulse.provenMs() > Timeouts.HANDOFF_MS;
   }
 
   NodeStatus status() {

@@ -10,10 +10,13 @@ import dev.firth.cluster.ingest.Ingest;
 import dev.firth.cluster.ingest.OwnedBucket;
 import dev.firth.cluster.ingest.Tickets;
 import dev.firth.cluster.membership.Health;
+import dev.firth.cluster.membership.Timing;
 import dev.firth.cluster.ownership.BucketRecords;
 import dev.firth.cluster.ownership.Directory;
 import dev.firth.cluster.ownership.News;
+import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
+import dev.firth.store.DamagedException;
 import dev.firth.tables.Owners;
 import dev.firth.wire.Answer;
 import dev.firth.wire.Ask;
@@ -23,6 +26,7 @@ import dev.firth.wire.Place;
 import dev.firth.wire.Request;
 import dev.firth.wire.Share;
 import dev.firth.wire.TableRef;
+import dev.firth.wire.Timeouts;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -152,6 +156,13 @@ public final class Router {
   /** See {@link Writes#written}. */
   public CompletableFuture<List<Boolean>> written(TableRef table, int bucket, List<String> ids) {
     byte[] request = Json.write(new Question(table, bucket, ids));
+    return askUntil(context.loop().nowMs() + Timeouts.HOLD_MS, table, bucket, request)
+        .thenApply(answer -> List.of(Json.read(answer, Boolean[].class)));
+  }
+
+  /** A question waits for a bucket's next owner for as long as a write does. */
+  private CompletableFuture<byte[]> askUntil(
+      long untilMs, TableRef table, int bucket, byte[] request) {
     return directory
         .locate(table, bucket)
         .thenCompose(
@@ -161,7 +172,22 @@ public final class Router {
                   ? writtenAsked(request)
                   : context.peers().call(owner.url(), WRITTEN, request, CALL_TIMEOUT_MS);
             })
-        .thenApply(answer -> List.of(Json.read(answer, Boolean[].class)));
+        .exceptionallyCompose(
+            error ->
+                mayPass(Futures.cause(error))
+                        && context.loop().nowMs() < untilMs
+                        && !context.life().over()
+                    ? context
+                        .loop()
+                        .sleep(Timing.ROUND_MS)
+                        .thenCompose(_ -> askUntil(untilMs, table, bucket, request))
+                    : CompletableFuture.failedFuture(error));
+  }
+
+  private static boolean mayPass(Throwable error) {
+    return error instanceof FirthException e
+        && e.code() == ErrorCode.UNAVAILABLE
+        && !(e instanceof DamagedException);
   }
 
   /** Refuses all that waits for a table, and drops its routes. */

@@ -228,7 +228,14 @@ final class TableCalls {
               return AddedSnapshots.check(context, uuid, commit)
                   .thenCompose(_ -> thinner.rootsFor(name, stored.head(), commit))
                   .thenCompose(
-                      roots -> commits.submit(name, new Change.Outside(once, uuid, json, roots)));
+                      roots -> commits.submit(name, new Change.Outside(once, uuid, json, roots)))
+                  .whenComplete(
+                      (_, error) -> {
+                        // A doubling that refused this commit may have nobody left to finish it.
+                        if (error != null) {
+                          var _ = awaitDoubling(name, stored.head());
+                        }
+                      });
             })
         .exceptionallyCompose(
             error ->

@@ -99,9 +99,11 @@ public final class Collector {
     if (table == null) {
       return Futures.done();
     }
-    if (table.progress().dropping()) {
-      // The node that began the drop may have died, and an idle table's owners never hear of it.
+    if (table.progress().doubling()) {
+      // The node that began it may have died, and an idle table's owners never hear of it.
       var _ = context.owners().finishDoubling(new TableRef(table.uuid(), name));
+    }
+    if (table.progress().dropping()) {
       return Futures.done();
     }
     return Futures.both(
