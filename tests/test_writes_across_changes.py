@@ -93,7 +93,6 @@ def test_no_write_is_finished_under_an_unwritable_spec(
         writer.wait_visible(writer.write(pa.Table.from_pylist(rows, SCHEMA), "begun"))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A CSV pipe keeps its first schema")
 def test_a_csv_pipe_follows_a_widened_column(cluster: DevCluster, table: str, live: Any) -> None:
     with piping(cluster, table) as command:
         assert command.stdin
@@ -104,3 +103,4 @@ def test_a_csv_pipe_follows_a_widened_column(cluster: DevCluster, table: str, li
         command.communicate(b"k,5000000000\n", timeout=60)
 
         assert command.returncode == 0
+    assert sorted(cluster.read(table, 2)["n"].to_pylist()) == [1, 5_000_000_000]

@@ -292,7 +292,7 @@ public final class FileWrites {
     }
   }
 
-  private final class PipeDrain implements RowFeed.Drain {
+  private final class PipeDrain implements RowFeed.LiveDrain {
     @Override
     public void accept(TextRows rows) {
       count();

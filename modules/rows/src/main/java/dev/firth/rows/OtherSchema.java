@@ -121,7 +121,7 @@ public final class OtherSchema {
     if (lost.get(field.id) instanceof String why) {
       throw new FirthException(
           ErrorCode.CONFLICT,
-          "Column '%s' of schema %d %s. Encode the rows in the table's current schema."
+          "Column '%s' of schema %d %s. Encode the rows in the table's current schema. Rows of this write for other buckets may have been written."
               .formatted(field.path, schemaId, why));
     } else if (!aboveLost.contains(field.id)) {
       return RowBytes.skip(field, in, at);

@@ -17,11 +17,12 @@ public final class RowFeed {
 
     /** Called often while the input has nothing to give. It may throw, to end the reading. */
     default void idle() {}
+  }
 
+  /** A drain whose table may change while the input is read. */
+  public interface LiveDrain extends Drain {
     /** The table's schema, if it has changed since the last that the feed was given. */
-    default Optional<RowSchema> newerSchema() {
-      return Optional.empty();
-    }
+    Optional<RowSchema> newerSchema();
   }
 
   /** A drain for a table without a key or partitions, which needs no row whole. */
@@ -94,10 +95,15 @@ public final class RowFeed {
     drain.idle();
   }
 
+  public boolean mayRenew() {
+    return drain instanceof LiveDrain;
+  }
+
   /** After a misfit, changes to the table's newer schema, and tells whether it has one. */
   public boolean renew() throws IOException {
     flush();
-    Optional<RowSchema> newer = drain.newerSchema();
+    Optional<RowSchema> newer =
+        drain instanceof LiveDrain live ? live.newerSchema() : Optional.empty();
     newer.ifPresent(schema -> rows = new TextRows(schema));
     return newer.isPresent();
   }

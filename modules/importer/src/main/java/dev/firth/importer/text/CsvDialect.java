@@ -13,6 +13,7 @@ import java.nio.charset.CharacterCodingException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -106,15 +107,9 @@ final class CsvDialect implements Dialect {
   @Override
   public void read(Body body, RowFeed feed) throws IOException {
     Field[] columns = columns(feed.row());
-    List<Type> types =
-        Arrays.stream(columns).map(f -> f == null ? Widening.NOTHING : f.type).toList();
     CellText text = CellText.of(head.charset(), syntax.delimiter());
-    CsvRows cells =
-        new CsvRows(feed.row(), columns, spelling(types), text, options, syntax.padded());
-    if (header != null) {
-      cells.refuseRepeatsOf(header.record().getFields());
-    }
     long headerLine = body.isFirst() ? lastHeaderLine : 0;
+    CsvRows cells = cells(feed.row(), columns, text);
     // The parser of padded cells gives copies, whose places in the text are not known.
     if (feed.takesColumns()
         && cells.isFlat()
@@ -122,10 +117,27 @@ final class CsvDialect implements Dialect {
         && !syntax.padded()) {
       CsvBatch batch = new CsvBatch(headerLine);
       readColumns(body, batch, new CsvColumns(feed, columns, cells, batch, options));
-    } else {
-      cells.skipThrough(headerLine);
-      readRows(text.reader(body.open()), cells, feed);
+      return;
     }
+    cells.skipThrough(headerLine);
+    try (Reader content = text.reader(body.open())) {
+      if (feed.mayRenew()) {
+        CsvReplay record = new CsvReplay();
+        naming(record::line, () -> readLive(content, record, cells, text, feed));
+      } else {
+        naming(cells::line, () -> readRows(content, cells, feed));
+      }
+    }
+  }
+
+  private CsvRows cells(Field row, @Nullable Field[] columns, CellText text) {
+    List<Type> types =
+        Arrays.stream(columns).map(f -> f == null ? Widening.NOTHING : f.type).toList();
+    CsvRows cells = new CsvRows(row, columns, spelling(types), text, options, syntax.padded());
+    if (header != null) {
+      cells.refuseRepeatsOf(header.record().getFields());
+    }
+    return cells;
   }
 
   private void readColumns(Body body, CsvBatch batch, CsvColumns columns) throws IOException {
@@ -146,19 +158,63 @@ final class CsvDialect implements Dialect {
   }
 
   private void readRows(Reader content, CsvRows cells, RowFeed feed) throws IOException {
-    try (content) {
-      for (CsvRows record : syntax.reader().build(cells, content)) {
-        if (record.isRow()) {
-          feed.add(record);
+    for (CsvRows record : syntax.reader().build(cells, content)) {
+      if (record.isRow()) {
+        feed.add(record);
+      }
+    }
+  }
+
+  /** A row that does not fit is tried again if the table has changed. */
+  private void readLive(
+      Reader content, CsvReplay record, CsvRows first, CellText text, RowFeed feed)
+      throws IOException {
+    List<String> names = Arrays.stream(feed.row().children).map(field -> field.name).toList();
+    CsvRows cells = first;
+    for (CsvReplay _ : syntax.reader().build(record, content)) {
+      while (record.into(cells).isRow()) {
+        try {
+          feed.add(cells);
+          break;
+        } catch (BadValue bad) {
+          if (!feed.renew()) {
+            throw bad;
+          }
+          Field row = feed.row();
+          cells = cells(row, header == null ? named(names, row) : columns(row), text);
         }
       }
+    }
+  }
+
+  /** Without a header, cells keep the names that their places had when the reading began. */
+  private static Field[] named(List<String> names, Field row) {
+    List<Field> columns = new ArrayList<>();
+    for (String name : names) {
+      int at = row.indexOf(name);
+      if (at < 0 || columns.contains(row.children[at])) {
+        throw BadValue.unknownColumn(row, name);
+      }
+      columns.add(row.children[at]);
+    }
+    return columns.toArray(Field[]::new);
+  }
+
+  private interface Reading {
+    void run() throws IOException;
+  }
+
+  /** Gives the reading's failures their line. */
+  private void naming(LongSupplier line, Reading reading) throws IOException {
+    try {
+      reading.run();
     } catch (BadValue bad) {
-      throw new BadLine(cells.line(), bad);
+      throw new BadLine(line.getAsLong(), bad);
     } catch (CsvParseException e) {
-      throw malformed(cells.line(), e);
+      throw malformed(line.getAsLong(), e);
     } catch (UncheckedIOException e) {
       if (e.getCause() instanceof CharacterCodingException) {
-        throw BadLine.undecodable(cells.line(), head.charset());
+        throw BadLine.undecodable(line.getAsLong(), head.charset());
       }
       throw e.getCause();
     }

@@ -1,0 +1,65 @@
+package dev.firth.importer.text;
+
+import de.siegmar.fastcsv.reader.CsvCallbackHandler;
+import de.siegmar.fastcsv.reader.RecordType;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Keeps a copy of the last record's cells, so that they can be encoded for more than one schema.
+ */
+final class CsvReplay extends CsvCallbackHandler<CsvReplay> {
+  private final List<char[]> cells = new ArrayList<>();
+  private final List<Boolean> quoted = new ArrayList<>();
+  private long line = 1;
+
+  long line() {
+    return line;
+  }
+
+  /** Gives the record to these rows as the parser would have. */
+  CsvRows into(CsvRows rows) {
+    rows.beginRecord(line);
+    for (int i = 0; i < cells.size(); i++) {
+      rows.addField(cells.get(i), 0, cells.get(i).length, quoted.get(i));
+    }
+    return rows;
+  }
+
+  @Override
+  protected void beginRecord(long startingLine) {
+    line = startingLine;
+    cells.clear();
+    quoted.clear();
+  }
+
+  @Override
+  protected void addField(char[] buffer, int offset, int length, boolean inQuotes) {
+    cells.add(Arrays.copyOfRange(buffer, offset, offset + length));
+    quoted.add(inQuotes);
+  }
+
+  @Override
+  protected void setComment(char[] buffer, int offset, int length) {
+    throw new IllegalStateException("Comments are not turned on");
+  }
+
+  @Override
+  protected void setEmpty() {}
+
+  @Override
+  protected RecordType getRecordType() {
+    return RecordType.DATA;
+  }
+
+  @Override
+  protected int getFieldCount() {
+    return cells.size();
+  }
+
+  @Override
+  protected CsvReplay buildRecord() {
+    return this;
+  }
+}
