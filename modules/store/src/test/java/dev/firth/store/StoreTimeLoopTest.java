@@ -54,6 +54,21 @@ class StoreTimeLoopTest {
     assertThat(loop.wallMs()).isCloseTo(storeMs(), within(200L));
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "Each reading may come from another machine, and overrules the last",
+      withExceptions = AssertionError.class)
+  void theTimeIsSteadyThoughTheStoresMachinesDisagree() {
+    StoreTimeLoop loop =
+        started(() -> machine.wallMs() + 7 + (machine.random().nextBoolean() ? 5_000 : 0));
+    long leadMs = loop.wallMs() - loop.nowMs();
+
+    for (int second = 0; second < 600; second++) {
+      use(loop, 1_000);
+      assertThat(loop.wallMs() - loop.nowMs()).isCloseTo(leadMs, within(200L));
+    }
+  }
+
   private long storeMs() {
     return machine.wallMs() + storeLeadMs;
   }

@@ -18,6 +18,8 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What an heir has in memory does not grow with the length of a log. */
 class LongLogTest {
@@ -28,13 +30,16 @@ class LongLogTest {
 
   private final ManualLoop loop = new ManualLoop(1);
   private final HoldingStore store = new HoldingStore(loop);
-  private final DeadLog heir =
-      new DeadLog(
-          loop,
-          new Storage(loop, store),
-          "writer",
-          new ReplayMemory(BUFFER_BYTES),
-          _ -> completedFuture(part -> part.table().equals(BUSY) && part.slot() < SLOTS - 1));
+  private final DeadLog heir = heirWith(BUFFER_BYTES);
+
+  private DeadLog heirWith(int bufferBytes) {
+    return new DeadLog(
+        loop,
+        new Storage(loop, store),
+        "writer",
+        new ReplayMemory(bufferBytes),
+        _ -> completedFuture(part -> part.table().equals(BUSY) && part.slot() < SLOTS - 1));
+  }
 
   @BeforeEach
   void writeTheLog() {
@@ -48,15 +53,18 @@ class LongLogTest {
     assertThat(log.position()).isEqualTo(SLOTS);
   }
 
-  @Test
-  void onlySoManySlotsAreReadAtOnce() {
+  /** A quarter of the memory for rows, and never less than sixteen slots take. */
+  @ParameterizedTest
+  @CsvSource({"3, 16", "24, 32"})
+  void onlySoManySlotsAreReadAtOnce(int bufferMiB, int slots) {
+    DeadLog log = heirWith(bufferMiB << 20);
     long before = store.requests();
     store.hold(Segment.PREFIX);
 
-    var _ = heir.peek(0, SLOTS);
+    var _ = log.peek(0, SLOTS);
     loop.advance(10);
 
-    assertThat(store.requests() - before).isEqualTo(4);
+    assertThat(store.requests() - before).isEqualTo(slots);
   }
 
   @Test
