@@ -3,6 +3,8 @@
 The decision behind [a version dated ahead](version-dated-ahead.md), [one dated back](version-dated-back.md), [false cuts after a correction](false-cuts-after-a-clock-correction.md),
 [false marks](fast-clock-leaves-false-marks.md) and [a rescue held back](fast-clock-holds-a-rescue.md).
 
+Nodes have since come to [take the time from each other](store-machines-disagree.md), which settled what is left below.
+
 ## The cause
 
 Each owner dated its shares by its machine's clock, so a cut was as wrong as the worst of them, and said nothing of it. Only a version's own date was checked against the store,

@@ -9,7 +9,6 @@ Writing these changed no product code, and no fix was tried for the purpose. "Re
 |---|---|---|---|
 | An owner takes rows for a definition that readers see replaced | The work on [revisions](table-revisions.md) | Only the node that makes a change tells the owners. If it dies first, they wait up to 10 s to read the head. | `OpenAnswersStoriesTest.noOwnerTakesRowsForADefinitionThatReadersSeeReplaced` |
 | A bucket gets a second owner in the same epoch | The work on [damage](evidence-of-damage.md), by reading | Before the first commit, nothing but the lost record shows the first | `OpenAnswersStoriesTest.aBucketWhoseRecordIsLostBeforeItsFirstCommitGetsNoSecondOwner` |
-| After the store's clock jumps, a version has a write but lacks one acknowledged before it was sent | The work on cuts | Each node follows the store's clock in its own time. Four of five seeds showed it, and none of four without the jump. | `OpenAnswersStoriesTest.versionsStayCutsThoughTheStoresClockJumps` |
 | Other rows under an ID of 0.1.0 are dropped as a duplicate | A trial of the upgrade | That release stored no digests | `EarlierStoresTest.otherRowsUnderAnIdOfTheFirstReleaseAreNoDuplicate` |
 | A worker overwrites a committed file | [Reading the guarantees](import-file-written-again.md) | The table names the worker's file, and has no copy | `CommitChecksTest.committedRowsOutlastAWorkerThatWritesItsFileAgain` |
 | An import that is run again under a new ID doubles its rows | Reading | A plan may append unless it says otherwise | `CommitChecksTest.aJobThatIsRunAgainUnderANewIdDoesNotAddItsRowsUnasked` |

@@ -1,10 +1,41 @@
-# Versions are false cuts if the store's machines disagree on the time
+# Versions were false cuts when nodes read the store's clock differently
 
-**Found by** the test of the fixes for versions. **Not fixed,** and new in this release. With one of three store processes steadily 5 s ahead, 26 of 77 and 50 of 81 versions were false cuts, and rows took up to 21 s to be visible.
+**Found by** the test of the fixes for versions. With one of three store processes steadily 5 s ahead, 26 of 77 and 50 of 81 versions were false cuts, and rows took up to 21 s to be visible.
+Our own [change to the store's clock](nodes-run-on-the-stores-clock.md) had brought that. It had also left two faults: each node followed a jump of the store's clock in its own time, and whole seconds hid a node's error of under a second.
 
-**Cause.** Nodes now take their time from the store. A reading's key is random, so any machine may stamp it, and a reading that contradicts the bounds replaces them.
+**Cause,** of all three. A cut needs its owners to agree with *each other*, to within one trip to the log. We had each of them estimate a third clock, and hoped that the estimates would agree.
 
-The change stays, since a wrong clock on any one node used to do the same, and nodes are many more than the store's machines.
-The likeliest fix is to put all readings in one folder, which the stand-in keeps on one process. It has not been tried, and would not help on a store that spreads a folder.
+## Options
 
-**Test,** expected to fail: `StoreTimeLoopTest.theTimeIsSteadyThoughTheStoresMachinesDisagree`.
+| Option | Verdict |
+|---|---|
+| Put all readings in one folder, which the stand-in keeps on one process | Mends one fault on one store. Not built. |
+| Keep the machine's clock while any recent reading allows it | Undoes the regression only. Not built. |
+| No clocks: owners hold acknowledgements until all have cut | Exact, but a round of calls for each tick, which a full node would fail. Not built. |
+| Each node follows its predecessors | A ring of voters, which need not settle, and a correction would reach nodes at different times |
+| Take the latest time that any peer tells of, as Lamport's physical clocks do | Chosen. It needs no leader and no round trip, and a late message is harmless. |
+
+## The fix
+
+`ClusterClock` rides on the probes, both ways. Taking the latest time has two dangers. A newcomer with a fast clock would move everyone, so a node counts only once it has heard a *setting*, or has made the first.
+And the time could never be corrected, so one node, the `Timekeeper`, still reads the store's clock. It announces a correction 4 s ahead, and all nodes make it at one moment.
+
+A small step back is unsafe even when all take it together: a share from just before it would be dated after one from just behind it. So the clock slows down instead, and a flush's timer checks the time when it fires.
+After a step of over 30 s, the committer already distrusts the times from before it.
+
+## What went wrong
+
+The first version started a node from its first reading, however slow. `aNodeThatStartsWithAWrongClockDatesNothingByIt` then found versions dated a second ahead. The old code had mended such a start half a second later, and the new takes eight readings.
+A node whose own clock is wrong now waits for a quick reading.
+
+## Tests
+
+`WrongClockStoriesTest` makes 400 writes in turn to three buckets, and requires that they appear in order, which needs no clock. Before the fix, 59 of 60 stories with a jump failed, and all six with disagreeing machines or small errors. None does now.
+`TimekeeperTest` has the parts. It replaces `StoreTimeLoopTest`, whose open case, that a small error is mended by whole seconds alone, cannot be met: the cluster's time may be that far from the store's, but its nodes agree.
+
+## What it costs, and what is left
+
+Probes carry six more numbers. Only one node reads the store's clock, where every busy one did.
+
+- A node that reaches no peer from its start has only its own reading. It takes a cut and a wrong clock together to make that matter.
+- Parts of a cluster that are cut from each other while the store's clock jumps correct themselves at different moments.

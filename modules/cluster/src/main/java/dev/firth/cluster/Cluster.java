@@ -14,6 +14,7 @@ import dev.firth.cluster.membership.StallMeter;
 import dev.firth.cluster.membership.Upgrade;
 import dev.firth.cluster.ownership.Doubler;
 import dev.firth.cluster.ownership.Revisions;
+import dev.firth.cluster.time.ClusterClock;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Loop;
 import dev.firth.runtime.Peers;
@@ -57,6 +58,7 @@ public final class Cluster implements Writes, Owners {
   /** What the cluster needs of the world. See the node's environment for each part. */
   public record World(
       Loop loop,
+      ClusterClock clock,
       Storage storage,
       Loop pulseLoop,
       Store pulseStore,
@@ -152,6 +154,11 @@ public final class Cluster implements Writes, Owners {
     return CompletableFuture.failedFuture(
         new FirthException(
             ErrorCode.UNAVAILABLE, settings.name() + " is out of service. Ask another node."));
+  }
+
+  /** Whether this node is the one that holds the cluster's clock to the store's. */
+  public boolean keepsTime() {
+    return tends("clock");
   }
 
   public NodeStatus status() {
@@ -409,7 +416,7 @@ public final class Cluster implements Writes, Owners {
             settings.bufferBytes());
     counters.add(Counters.Name.INCARNATIONS, 1);
     Pulse pulse = new Pulse(context, world.pulseLoop(), world.pulseStore());
-    return new Incarnation(context, pulse, stalls, known, this, settings);
+    return new Incarnation(context, pulse, stalls, world.clock(), known, this, settings);
   }
 
   private void join() {

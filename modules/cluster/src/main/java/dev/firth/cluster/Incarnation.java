@@ -21,6 +21,7 @@ import dev.firth.cluster.ownership.Revisions;
 import dev.firth.cluster.routing.Atlas;
 import dev.firth.cluster.routing.Router;
 import dev.firth.cluster.routing.StreamEnds;
+import dev.firth.cluster.time.ClusterClock;
 import dev.firth.ids.StoredWriteIds;
 import dev.firth.tables.Owners;
 import dev.firth.wire.Timeouts;
@@ -58,6 +59,7 @@ final class Incarnation {
       Context context,
       Pulse pulse,
       StallMeter stalls,
+      ClusterClock clock,
       KnownTables tables,
       Owners owners,
       Cluster.Settings settings) {
@@ -72,7 +74,7 @@ final class Incarnation {
             () -> owners.frozen(context.self().id()).thenApply(frozen -> !frozen));
     roster = new Roster(context);
     storedRoster = new StoredRoster(context, roster);
-    health = new Health(context, roster, pulse, stalls);
+    health = new Health(context, roster, pulse, stalls, clock);
     ingest = new Ingest(context, ids, pulse::landing);
     directory = new Directory(context, tables, ingest, roster, health);
     directory.onUnlisted(storedRoster::enroll);

@@ -6,12 +6,15 @@ import dev.firth.cluster.NodeStatus;
 import dev.firth.cluster.Writes;
 import dev.firth.cluster.membership.Kin;
 import dev.firth.cluster.membership.NodeRecord;
+import dev.firth.cluster.time.ClusterClock;
+import dev.firth.cluster.time.Timekeeper;
 import dev.firth.imports.Imports;
+import dev.firth.runtime.ClockedLoop;
 import dev.firth.runtime.Futures;
+import dev.firth.runtime.Loop;
 import dev.firth.runtime.api.ApiHandler;
 import dev.firth.store.DamagedException;
 import dev.firth.store.Storage;
-import dev.firth.store.StoreTimeLoop;
 import dev.firth.tables.Tables;
 import dev.firth.upkeep.Upkeep;
 import dev.firth.upkeep.Upkeep.Standing;
@@ -24,19 +27,21 @@ import java.util.concurrent.CompletableFuture;
  * call it only on its loop.
  */
 public final class Node {
-  private final StoreTimeLoop loop;
+  private final Timekeeper timekeeper;
   private final Cluster cluster;
   private final Tables tables;
   private final Imports imports;
   private final Upkeep upkeep;
 
   public Node(Environment environment, NodeSettings settings) {
-    loop = new StoreTimeLoop(environment.loop(), environment.store());
+    ClusterClock clock = new ClusterClock(environment.loop());
+    Loop loop = new ClockedLoop(environment.loop(), clock::wallMs);
     Storage storage = new Storage(loop, environment.store());
     cluster =
         new Cluster(
             new Cluster.World(
                 loop,
+                clock,
                 storage,
                 environment.pulseLoop(),
                 environment.pulseStore(),
@@ -58,6 +63,7 @@ public final class Node {
                     settings.readerConfig(),
                     settings.tableBytes(),
                     settings.graceMs()));
+    timekeeper = new Timekeeper(environment.loop(), storage, clock, cluster::keepsTime);
     tables = cluster.tables();
     imports = new Imports(loop, storage, tables, cluster, settings.graceMs());
     upkeep =
@@ -73,7 +79,8 @@ public final class Node {
 
   /** Joins the cluster. Completes when the node takes writes. */
   public CompletableFuture<Void> start() {
-    return loop.start()
+    return timekeeper
+        .start()
         .thenCompose(_ -> cluster.start())
         .thenRun(
             () -> {
@@ -85,7 +92,7 @@ public final class Node {
 
   /** Hands every bucket over and leaves the cluster. */
   public CompletableFuture<Void> drain() {
-    loop.stop();
+    timekeeper.stop();
     imports.stop();
     upkeep.stop();
     return cluster.drain().whenComplete((_, _) -> tables.stop());

@@ -18,8 +18,6 @@ import dev.firth.wire.Basis;
 import dev.firth.wire.Place;
 import dev.firth.wire.RowWriter;
 import dev.firth.wire.Share;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -127,30 +125,6 @@ class OpenAnswersStoriesTest {
               story.world.run(30_000);
 
               assertThat(Damages.incarnations(story)).as("seed %d", seed).isEqualTo(before);
-            });
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "Each node follows a jump of the store's clock in its own time",
-      withExceptions = AssertionError.class)
-  void versionsStayCutsThoughTheStoresClockJumps() {
-    LongStream.range(0, 20)
-        .forEach(
-            seed -> {
-              Story story = new Story(seed, 16);
-              List<Stream> streams = IntStream.range(0, 3).mapToObj(story::stream).toList();
-              story.rig.checks().storeClockIsWrong(Story.DAY_MS);
-              List<Write> inTurn = new ArrayList<>();
-              for (int n = 0; n < 400; n++) {
-                story.rig.store().setClockError(n / 100 % 2 * 60_000L);
-                inTurn.add(story.write(streams.get(n % streams.size())));
-
-                assertThat(inTurn.stream().map(Write::visible).toList())
-                    .withFailMessage(
-                        "With seed %d, a version has a write but lacks an earlier one", seed)
-                    .isSortedAccordingTo(Comparator.reverseOrder());
-              }
             });
   }
 

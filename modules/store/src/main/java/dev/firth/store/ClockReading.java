@@ -8,12 +8,12 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** The store stamped an object with a time, between two moments of the monotonic clock. */
-record ClockReading(long storeMs, long sentMs, long answeredMs) {
+public record ClockReading(long storeMs, long sentMs, long answeredMs) {
   /** S3 gives an object's time in whole seconds. */
   static final long RESOLUTION_MS = 1_000;
 
   /** Writes an object and lists it. It is written once, so no late copy can stamp it again. */
-  static CompletableFuture<ClockReading> take(Loop loop, Storage storage) {
+  public static CompletableFuture<ClockReading> take(Loop loop, Storage storage) {
     String key = "probes/" + loop.nonce() + "/clock";
     long sentMs = loop.nowMs();
     return storage
@@ -30,11 +30,11 @@ record ClockReading(long storeMs, long sentMs, long answeredMs) {
   }
 
   /** The store's clock is at least so far ahead of the monotonic one. */
-  long leastLeadMs() {
+  public long leastLeadMs() {
     return storeMs - roundingMs() - answeredMs;
   }
 
-  long mostLeadMs() {
+  public long mostLeadMs() {
     return storeMs + roundingMs() - sentMs;
   }
 

@@ -287,7 +287,17 @@ public final class TableFlusher {
       cutWallMs = wallMs;
       cutDueMs = context.loop().nowMs() + delayMs;
       timer.cancel();
-      timer = context.loop().schedule(delayMs, this::tick);
+      timer = context.loop().schedule(delayMs, this::tickIfDue);
+    }
+  }
+
+  /** The time of day runs slower than a timer while it is being set back by a little. */
+  private void tickIfDue() {
+    long earlyMs = cutWallMs + 1 - context.loop().wallMs();
+    if (earlyMs > 0 && earlyMs < Ticks.TICK_MS) {
+      timer = context.loop().schedule(earlyMs, this::tickIfDue);
+    } else {
+      tick();
     }
   }
 

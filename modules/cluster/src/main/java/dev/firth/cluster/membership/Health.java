@@ -3,6 +3,7 @@ package dev.firth.cluster.membership;
 import dev.firth.cluster.Context;
 import dev.firth.cluster.Member;
 import dev.firth.cluster.membership.Probes.Outcome;
+import dev.firth.cluster.time.ClusterClock;
 import dev.firth.runtime.Futures;
 import dev.firth.store.Stored;
 import dev.firth.wire.Timeouts;
@@ -38,12 +39,13 @@ public final class Health {
   private final Watcher watcher;
   private final SelfCheck selfCheck;
 
-  public Health(Context context, Roster roster, Pulse pulse, StallMeter stalls) {
+  public Health(
+      Context context, Roster roster, Pulse pulse, StallMeter stalls, ClusterClock clock) {
     this.context = context;
     this.roster = roster;
     this.pulse = pulse;
     this.stalls = stalls;
-    this.probes = new Probes(context, roster, pulse, this::selfIsWell);
+    this.probes = new Probes(context, roster, pulse, clock, this::selfIsWell);
     this.watcher = new Watcher(context, roster, pulse, probes, this::suspect);
     this.selfCheck = new SelfCheck(context, this, probes, pulse, stalls);
   }
@@ -64,6 +66,7 @@ public final class Health {
     List<Member> heirs = roster.successors(context.self()).limit(Timing.HEIRS).toList();
     boolean spare = !owns && heirs.stream().allMatch(probes::watchedBy);
     pulse.report(progress.withHeirs(probes.busy(heirs)), spare);
+    probes.setOwns(owns);
     selfCheck.review(noCommitMs);
   }
 
@@ -95,9 +98,12 @@ public final class Health {
   public boolean dead(Watch watch) {
     // A heartbeat of our own that was sent well into the silence shows that the store takes puts.
     boolean weAreHeard = pulse.provenMs() >= watch.aliveMs() + Timing.BEAT_MS;
+    // A store that throttles can refuse one node several times in a row, as when many start at
+    // once.
+    long patienceMs = watch.holdsNothingUp(context.loop().nowMs()) ? Timing.SPARE_BEAT_MS : 0;
     return watch.state() != NodeRecord.State.LIVE
         || watch.died()
-        || (weAreHeard && silentFor(watch, Timing.SILENT_MS));
+        || (weAreHeard && silentFor(watch, Timing.SILENT_MS + patienceMs));
   }
 
   public boolean retired(Member member) {

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.cluster.Context;
 import dev.firth.cluster.Member;
+import dev.firth.cluster.time.ClusterClock;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
 import dev.firth.runtime.Peers;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The one call by which nodes ask each other how they are. It costs the store nothing. Its answer
  * carries the node's last heartbeat and any changes to the roster that the caller lacks, and the
- * caller may add a trial: to read a key, or to reach a third node.
+ * caller may add a trial: to read a key, or to reach a third node. Both ways it carries the time.
  */
 final class Probes {
   private static final String PROBE = "probe";
@@ -31,6 +32,7 @@ final class Probes {
       String fromUrl,
       int busy,
       long roster,
+      ClusterClock.Time time,
       @Nullable String read,
       @Nullable Member reach) {}
 
@@ -39,20 +41,24 @@ final class Probes {
    *
    * @param record its last heartbeat that landed; null if the incarnation has ended
    * @param quiet whether it is a spare that is leaving heartbeats out
+   * @param owns whether it has any bucket
    * @param well whether its heartbeats land, and nothing hinders it
    * @param passed whether the trial succeeded
    */
   record Answer(
       @Nullable Stored<NodeRecord> record,
       boolean quiet,
+      boolean owns,
       boolean well,
       boolean passed,
-      Roster.@Nullable Update update) {}
+      Roster.@Nullable Update update,
+      ClusterClock.@Nullable Time time) {}
 
   /** How a probe ended. */
   sealed interface Outcome {
     /** The incarnation is running. */
-    record Answered(Stored<NodeRecord> record, boolean quiet, boolean well, boolean passed)
+    record Answered(
+        Stored<NodeRecord> record, boolean quiet, boolean owns, boolean well, boolean passed)
         implements Outcome {}
 
     /** Nothing listens at its address, or what does says that the incarnation is over. */
@@ -67,17 +73,25 @@ final class Probes {
   private final Context context;
   private final Roster roster;
   private final Pulse pulse;
+  private final ClusterClock clock;
   private final BooleanSupplier well;
   private final Map<String, Caller> callers = new HashMap<>();
   private boolean catchingUp;
+  private boolean owns;
 
-  Probes(Context context, Roster roster, Pulse pulse, BooleanSupplier well) {
+  Probes(Context context, Roster roster, Pulse pulse, ClusterClock clock, BooleanSupplier well) {
     this.context = context;
     this.roster = roster;
     this.pulse = pulse;
+    this.clock = clock;
     this.well = well;
     context.peers().serve(PROBE, body -> answer(Json.read(body, Request.class)));
     context.life().every(Timing.MEMORY_MS, () -> callers.values().removeIf(this::longAgo));
+  }
+
+  /** Sets what this node answers: whether it has any bucket. */
+  void setOwns(boolean owns) {
+    this.owns = owns;
   }
 
   CompletableFuture<Outcome> probe(Member member) {
@@ -124,7 +138,8 @@ final class Probes {
       String url, String id, @Nullable String read, @Nullable Member reach, long timeoutMs) {
     Member self = context.self();
     int busy = (int) (100 * pulse.recorded().usage().busy());
-    Request request = new Request(id, self.id(), self.url(), busy, roster.counter(), read, reach);
+    Request request =
+        new Request(id, self.id(), self.url(), busy, roster.counter(), clock.time(), read, reach);
     return context
         .peers()
         .call(url, PROBE, Json.write(request), timeoutMs)
@@ -140,18 +155,23 @@ final class Probes {
   }
 
   private Outcome heard(Answer answer) {
+    if (answer.time() instanceof ClusterClock.Time time) {
+      clock.hear(time);
+    }
     if (answer.update() instanceof Roster.Update update) {
       roster.apply(update);
     }
     return answer.record() instanceof Stored<NodeRecord> record
-        ? new Outcome.Answered(record, answer.quiet(), answer.well(), answer.passed())
+        ? new Outcome.Answered(
+            record, answer.quiet(), answer.owns(), answer.well(), answer.passed())
         : new Outcome.Gone();
   }
 
   private CompletableFuture<byte[]> answer(Request request) {
     if (context.life().over() || !request.to().equals(context.self().id())) {
-      return completedFuture(Json.write(new Answer(null, false, false, false, null)));
+      return completedFuture(Json.write(new Answer(null, false, false, false, false, null, null)));
     }
+    clock.hear(request.time());
     callers.put(request.from(), new Caller(context.loop().nowMs(), request.busy()));
     if (request.roster() > roster.counter()) {
       catchUp(request);
@@ -163,9 +183,11 @@ final class Probes {
                     new Answer(
                         pulse.record(),
                         pulse.quiet(),
+                        owns,
                         well.getAsBoolean(),
                         passed,
-                        roster.since(request.roster()))));
+                        roster.since(request.roster()),
+                        clock.time())));
   }
 
   /** Probing back makes changes to the roster spread both ways along every link. */

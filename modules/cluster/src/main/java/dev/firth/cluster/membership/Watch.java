@@ -21,6 +21,9 @@ public final class Watch {
 
   private long answeredMs = NEVER;
 
+  /** Whether it had any bucket by its last answer. */
+  private boolean owns;
+
   /** When it was first found gone, since its last answer. */
   private long goneMs = NEVER;
 
@@ -63,6 +66,7 @@ public final class Watch {
   void probed(Outcome outcome, long nowMs) {
     if (outcome instanceof Outcome.Answered answer) {
       answeredMs = nowMs;
+      owns = answer.owns();
       goneMs = NEVER;
       learn(answer.record(), nowMs);
       aliveMs = answer.quiet() ? nowMs : aliveMs;
@@ -94,6 +98,11 @@ public final class Watch {
    */
   public boolean died() {
     return seemsGone() && goneMs - answeredMs < Timing.SILENT_MS;
+  }
+
+  /** Whether it has just said that it has no bucket, so that nobody waits for it. */
+  boolean holdsNothingUp(long nowMs) {
+    return !owns && nowMs - answeredMs < Timing.BEAT_MS;
   }
 
   long aliveMs() {

@@ -6,6 +6,7 @@ import dev.firth.cluster.Context;
 import dev.firth.cluster.Fixtures;
 import dev.firth.cluster.Fixtures.HoldingStore;
 import dev.firth.cluster.Member;
+import dev.firth.cluster.time.ClusterClock;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.ManualLoop;
 import dev.firth.runtime.Peers;
@@ -146,7 +147,8 @@ class MembershipTest {
     Pulse pulse = new Pulse(context, loop, store);
     Roster roster = new Roster(context);
     StoredRoster stored = new StoredRoster(context, roster);
-    Health health = new Health(context, roster, pulse, new StallMeter(loop));
+    Health health =
+        new Health(context, roster, pulse, new StallMeter(loop), new ClusterClock(loop));
     context.life().every(100, () -> health.report(Progress.START, true, 0));
     return stored
         .open()

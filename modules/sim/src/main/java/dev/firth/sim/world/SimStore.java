@@ -12,6 +12,7 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.zip.CRC32;
@@ -38,7 +39,7 @@ public final class SimStore {
   private final List<Predicate<String>> hidden = new ArrayList<>();
   private long leastMs = 50;
   private long mostMs = 200;
-  private long clockErrorMs;
+  private LongUnaryOperator stamps = LongUnaryOperator.identity();
 
   public SimStore(World world) {
     this.world = world;
@@ -49,8 +50,9 @@ public final class SimStore {
     this.mostMs = mostMs;
   }
 
-  public void setClockError(long ms) {
-    clockErrorMs = ms;
+  /** Sets the time that an object is stamped with, given the true one. */
+  public void setStamps(LongUnaryOperator stamps) {
+    this.stamps = stamps;
   }
 
   public void observe(Observer observer) {
@@ -151,7 +153,7 @@ public final class SimStore {
   String write(Request request) {
     Blob blob = blobOf(request.body());
     byte[] before = peek(request.key());
-    items.put(request.key(), new Item(blob, world.wallMs() + clockErrorMs));
+    items.put(request.key(), new Item(blob, stamps.applyAsLong(world.wallMs())));
     keys.add(request.key());
     world.digest(blob.etag().hashCode());
     observers.forEach(o -> o.changed(request, request.key(), before, request.body()));

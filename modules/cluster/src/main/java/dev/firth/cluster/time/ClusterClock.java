@@ -1,0 +1,119 @@
+package dev.firth.cluster.time;
+
+import dev.firth.runtime.Loop;
+
+/**
+ * The time of day that all nodes share. Versions are cuts only as far as their owners agree on it,
+ * so nodes take it from each other, and neither from their machines nor each from the store.
+ *
+ * <p>It is a <i>base</i> plus an offset. The base runs with the monotonic clock, and moves up to
+ * any that a peer tells of. So it never goes back, and agrees to within the quickest message. The
+ * offset follows the latest {@link Setting}, which is told ahead so that all nodes act on it
+ * together.
+ *
+ * <p>It is changed on the loop, and may be read anywhere.
+ */
+public final class ClusterClock {
+  /** Probes carry a setting to a thousand nodes in half of this time. */
+  static final long NOTICE_MS = 4_000;
+
+  /** To lose time, the clock runs slower by one part in so many. */
+  private static final long SLEW = 10;
+
+  /** Times from before a larger step back lie so far ahead that no cut relies on them. */
+  private static final long MOST_SLEWED_MS = 30_000;
+
+  /**
+   * A change of the offset. Of two settings, the one with the higher number and nonce stands.
+   *
+   * @param number 0 for a node that has only its own reading of the store's clock
+   * @param fromMs the base at which it begins
+   */
+  public record Setting(long number, String nonce, long fromMs, long beforeMs, long afterMs) {
+    long offsetAt(long baseMs) {
+      if (baseMs < fromMs) {
+        return beforeMs;
+      }
+      return beforeMs - afterMs > MOST_SLEWED_MS
+          ? afterMs
+          : Math.max(afterMs, beforeMs - (baseMs - fromMs) / SLEW);
+    }
+
+    boolean overrules(Setting other) {
+      return number == other.number ? nonce.compareTo(other.nonce) > 0 : number > other.number;
+    }
+  }
+
+  /** What a node tells its peers. */
+  public record Time(long baseMs, Setting setting) {}
+
+  /** The base is the monotonic clock plus a lead. */
+  private record State(long leadMs, Setting setting) {}
+
+  private final Loop machine;
+  private volatile State state;
+
+  public ClusterClock(Loop machine) {
+    this.machine = machine;
+    this.state = unset(machine.wallMs() - machine.nowMs());
+  }
+
+  public long wallMs() {
+    Time time = time();
+    return time.baseMs() + time.setting().offsetAt(time.baseMs());
+  }
+
+  public Time time() {
+    State now = state;
+    return new Time(machine.nowMs() + now.leadMs(), now.setting());
+  }
+
+  /** A newcomer takes the cluster's time, and never moves it. */
+  public void hear(Time told) {
+    Setting own = state.setting();
+    if (!isSet() || told.setting().number() > 0) {
+      // Both clocks drop a part of a millisecond, by which two nodes would push each other on.
+      long toldLeadMs = told.baseMs() - machine.nowMs() - 1;
+      boolean joins = !isSet() && told.setting().number() > 0;
+      state =
+          new State(
+              joins ? toldLeadMs : Math.max(state.leadMs(), toldLeadMs),
+              told.setting().overrules(own) ? told.setting() : own);
+    }
+  }
+
+  /** Begins with a lead over the monotonic clock, before any peer is heard. */
+  void start(long leadMs) {
+    state = unset(leadMs);
+  }
+
+  boolean isSet() {
+    return state.setting().number() > 0;
+  }
+
+  /** The lead over the monotonic clock that the time has, or is on its way to. */
+  long aimedLeadMs() {
+    return state.leadMs() + state.setting().afterMs();
+  }
+
+  /** Whether a setting has yet to begin. Not all nodes may know of it, so it must be left alone. */
+  boolean announced() {
+    return time().baseMs() < state.setting().fromMs();
+  }
+
+  /** Announces that the cluster's time is to have this lead over our monotonic clock. */
+  void set(long leadMs) {
+    Setting last = state.setting();
+    long fromMs = time().baseMs() + NOTICE_MS;
+    long afterMs = leadMs - state.leadMs();
+    state =
+        new State(
+            state.leadMs(),
+            new Setting(
+                last.number() + 1, machine.nonce(), fromMs, last.offsetAt(fromMs), afterMs));
+  }
+
+  private static State unset(long leadMs) {
+    return new State(leadMs, new Setting(0, "", 0, 0, 0));
+  }
+}
