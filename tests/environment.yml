@@ -15,5 +15,6 @@ dependencies:
   - pip
   - setuptools
   - pytest
+  - pytest-xdist
   - ruff=0.16
   - mypy=1.20

@@ -1,6 +1,7 @@
 """Stock Spark, with Iceberg's runtime and Firth as the catalog `firth`."""
 
 import contextlib
+import fcntl
 import os
 import subprocess
 from collections.abc import Iterator
@@ -33,12 +34,16 @@ def java_home() -> str:
 def iceberg_jars() -> list[str]:
     directory = ROOT / "target" / "spark"
     jars = {name: directory / f"{name}-{ICEBERG}.jar" for name in ARTIFACTS}
-    for name, jar in jars.items():
-        if not jar.exists():
-            copy = "org.apache.maven.plugins:maven-dependency-plugin:3.11.0:copy"
-            artifact = f"-Dartifact=org.apache.iceberg:{name}:{ICEBERG}"
-            command = ["./mvnw", "-q", "-B", "-N", copy, artifact, f"-DoutputDirectory={directory}"]
-            subprocess.run(command, cwd=ROOT, check=True)
+    directory.mkdir(parents=True, exist_ok=True)
+    # Another process of pytest may be fetching them.
+    with (directory / "lock").open("w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        for name, jar in jars.items():
+            if not jar.exists():
+                copy = "org.apache.maven.plugins:maven-dependency-plugin:3.11.0:copy"
+                artifact = f"-Dartifact=org.apache.iceberg:{name}:{ICEBERG}"
+                options = ["-q", "-B", "-N", copy, artifact, f"-DoutputDirectory={directory}"]
+                subprocess.run(["./mvnw", *options], cwd=ROOT, check=True)
     return [str(jar) for jar in jars.values()]
 
 
