@@ -28,6 +28,8 @@ After a step of over 30 s, the committer already distrusts the times from before
 The first version started a node from its first reading, however slow. `aNodeThatStartsWithAWrongClockDatesNothingByIt` then found versions dated a second ahead. The old code had mended such a start half a second later, and the new takes eight readings.
 A node whose own clock is wrong now waits for a quick reading.
 
+A newcomer at first took the time from any probe. One that had been held up, in either direction, then set a right clock back, and 5 of 1,638 seeds made false cuts. It now takes it only from a quick answer, which bounds the time from both sides.
+
 ## Tests
 
 `WrongClockStoriesTest` makes 400 writes in turn to three buckets, and requires that they appear in order, which needs no clock. Before the fix, 59 of 60 stories with a jump failed, and all six with disagreeing machines or small errors. None does now.

@@ -140,13 +140,14 @@ final class Probes {
     int busy = (int) (100 * pulse.recorded().usage().busy());
     Request request =
         new Request(id, self.id(), self.url(), busy, roster.counter(), clock.time(), read, reach);
+    long askedMs = context.loop().nowMs();
     return context
         .peers()
         .call(url, PROBE, Json.write(request), timeoutMs)
         .handle(
             (body, error) -> {
               if (error == null) {
-                return heard(Json.read(body, Answer.class));
+                return heard(Json.read(body, Answer.class), askedMs);
               }
               return Futures.cause(error).getCause() instanceof Peers.Refused
                   ? new Outcome.Gone()
@@ -154,9 +155,9 @@ final class Probes {
             });
   }
 
-  private Outcome heard(Answer answer) {
+  private Outcome heard(Answer answer, long askedMs) {
     if (answer.time() instanceof ClusterClock.Time time) {
-      clock.hear(time);
+      clock.hear(time, askedMs);
     }
     if (answer.update() instanceof Roster.Update update) {
       roster.apply(update);

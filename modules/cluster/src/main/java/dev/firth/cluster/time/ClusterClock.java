@@ -17,6 +17,9 @@ public final class ClusterClock {
   /** Probes carry a setting to a thousand nodes in half of this time. */
   static final long NOTICE_MS = 4_000;
 
+  /** A newcomer takes the time from an answer this quick, and so moves it on by no more. */
+  private static final long QUICK_MS = 50;
+
   /** To lose time, the clock runs slower by one part in so many. */
   private static final long SLEW = 10;
 
@@ -68,18 +71,27 @@ public final class ClusterClock {
     return new Time(machine.nowMs() + now.leadMs(), now.setting());
   }
 
-  /** A newcomer takes the cluster's time, and never moves it. */
+  /**
+   * Takes in a time that may have been on its way for long. A newcomer's does not move the rest.
+   */
   public void hear(Time told) {
     Setting own = state.setting();
-    if (!isSet() || told.setting().number() > 0) {
-      // Both clocks drop a part of a millisecond, by which two nodes would push each other on.
-      long toldLeadMs = told.baseMs() - machine.nowMs() - 1;
-      boolean joins = !isSet() && told.setting().number() > 0;
+    if (isSet() == told.setting().number() > 0) {
       state =
           new State(
-              joins ? toldLeadMs : Math.max(state.leadMs(), toldLeadMs),
+              Math.max(state.leadMs(), leastLeadMs(told)),
               told.setting().overrules(own) ? told.setting() : own);
     }
+  }
+
+  /** Takes in the answer to a call. Only that can show a newcomer that its own time is ahead. */
+  public void hear(Time told, long askedMs) {
+    if (!isSet() && told.setting().number() > 0 && machine.nowMs() - askedMs <= QUICK_MS) {
+      long ownLeadMs = state.leadMs() - told.setting().offsetAt(told.baseMs());
+      long leadMs = Math.clamp(ownLeadMs, leastLeadMs(told), told.baseMs() - askedMs);
+      state = new State(leadMs, told.setting());
+    }
+    hear(told);
   }
 
   /** Begins with a lead over the monotonic clock, before any peer is heard. */
@@ -111,6 +123,11 @@ public final class ClusterClock {
             state.leadMs(),
             new Setting(
                 last.number() + 1, machine.nonce(), fromMs, last.offsetAt(fromMs), afterMs));
+  }
+
+  /** Both clocks drop a part of a millisecond, by which two nodes would push each other on. */
+  private long leastLeadMs(Time told) {
+    return told.baseMs() - machine.nowMs() - 1;
   }
 
   private static State unset(long leadMs) {

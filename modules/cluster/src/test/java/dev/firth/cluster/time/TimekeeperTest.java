@@ -78,7 +78,7 @@ class TimekeeperTest {
     ClusterClock newcomer = started(() -> storeMs() + errorMs, false);
 
     cluster.hear(newcomer.time());
-    newcomer.hear(cluster.time());
+    newcomer.hear(cluster.time(), machine.nowMs());
 
     assertThat(cluster.wallMs()).isEqualTo(storeMs());
     assertThat(newcomer.wallMs()).isCloseTo(storeMs(), within(1L));
@@ -93,7 +93,7 @@ class TimekeeperTest {
 
     for (int step = 0; step < 30_000; step++) {
       if (step % 2_000 == 0) {
-        other.hear(keeper.time());
+        other.hear(keeper.time(), machine.nowMs());
       }
       long beforeMs = keeper.wallMs();
       machine.advance(1);
@@ -109,10 +109,14 @@ class TimekeeperTest {
     ClusterClock other = started(this::storeMs, false);
     machine.advance(10_000);
     ClusterClock.Time told = keeper.time();
-    other.hear(told);
+    long askedMs = machine.nowMs();
     machine.advance(5_000);
 
     other.hear(told);
+    other.hear(told, askedMs);
+    assertThat(other.wallMs()).isEqualTo(keeper.wallMs());
+    other.hear(keeper.time(), machine.nowMs());
+    other.hear(told, askedMs);
 
     assertThat(other.wallMs()).isCloseTo(keeper.wallMs(), within(1L));
   }
