@@ -1,6 +1,7 @@
 package dev.firth.cluster.time;
 
 import dev.firth.runtime.Loop;
+import java.util.Comparator;
 
 /**
  * The time of day that all nodes share. Versions are cuts only as far as their owners agree on it,
@@ -27,12 +28,19 @@ public final class ClusterClock {
   private static final long MOST_SLEWED_MS = 30_000;
 
   /**
-   * A change of the offset. Of two settings, the one with the higher number and nonce stands.
+   * A change of the offset. Of two settings, the higher number stands, and then the earlier.
    *
+   * @param origin names the base, which only nodes with the same origin share
    * @param number 0 for a node that has only its own reading of the store's clock
    * @param fromMs the base at which it begins
    */
-  public record Setting(long number, String nonce, long fromMs, long beforeMs, long afterMs) {
+  public record Setting(String origin, long number, long fromMs, long beforeMs, long afterMs) {
+    private static final Comparator<Setting> RANK =
+        Comparator.comparingLong(Setting::number)
+            .thenComparingLong(setting -> -setting.fromMs)
+            .thenComparingLong(Setting::afterMs)
+            .thenComparing(Setting::origin);
+
     long offsetAt(long baseMs) {
       if (baseMs < fromMs) {
         return beforeMs;
@@ -43,7 +51,7 @@ public final class ClusterClock {
     }
 
     boolean overrules(Setting other) {
-      return number == other.number ? nonce.compareTo(other.nonce) > 0 : number > other.number;
+      return RANK.compare(this, other) > 0;
     }
   }
 
@@ -76,7 +84,7 @@ public final class ClusterClock {
    */
   public void hear(Time told) {
     Setting own = state.setting();
-    if (isSet() == told.setting().number() > 0) {
+    if (own.origin().equals(told.setting().origin())) {
       state =
           new State(
               Math.max(state.leadMs(), leastLeadMs(told)),
@@ -86,8 +94,11 @@ public final class ClusterClock {
 
   /** Takes in the answer to a call. Only that can show a newcomer that its own time is ahead. */
   public void hear(Time told, long askedMs) {
-    if (!isSet() && told.setting().number() > 0 && machine.nowMs() - askedMs <= QUICK_MS) {
-      long ownLeadMs = state.leadMs() - told.setting().offsetAt(told.baseMs());
+    Setting own = state.setting();
+    boolean newcomer =
+        !own.origin().equals(told.setting().origin()) && told.setting().overrules(own);
+    if (newcomer && machine.nowMs() - askedMs <= QUICK_MS) {
+      long ownLeadMs = wallMs() - machine.nowMs() - told.setting().offsetAt(told.baseMs());
       long leadMs = Math.clamp(ownLeadMs, leastLeadMs(told), told.baseMs() - askedMs);
       state = new State(leadMs, told.setting());
     }
@@ -118,11 +129,11 @@ public final class ClusterClock {
     Setting last = state.setting();
     long fromMs = time().baseMs() + NOTICE_MS;
     long afterMs = leadMs - state.leadMs();
+    String origin = isSet() ? last.origin() : machine.nonce();
     state =
         new State(
             state.leadMs(),
-            new Setting(
-                last.number() + 1, machine.nonce(), fromMs, last.offsetAt(fromMs), afterMs));
+            new Setting(origin, last.number() + 1, fromMs, last.offsetAt(fromMs), afterMs));
   }
 
   /** Both clocks drop a part of a millisecond, by which two nodes would push each other on. */
@@ -131,6 +142,6 @@ public final class ClusterClock {
   }
 
   private static State unset(long leadMs) {
-    return new State(leadMs, new Setting(0, "", 0, 0, 0));
+    return new State(leadMs, new Setting("", 0, 0, 0, 0));
   }
 }

@@ -85,6 +85,20 @@ class TimekeeperTest {
   }
 
   @Test
+  void aNodeThatHasKeptItsOwnTimeYieldsToAnOlderCluster() {
+    ClusterClock cluster = started(this::storeMs, true);
+    machine.advance(10_000);
+    ClusterClock loner = started(() -> storeMs() + 5_007, true);
+    machine.advance(10_000);
+
+    cluster.hear(loner.time(), machine.nowMs());
+    loner.hear(cluster.time(), machine.nowMs());
+
+    assertThat(cluster.wallMs()).isEqualTo(storeMs());
+    assertThat(loner.wallMs()).isCloseTo(storeMs(), within(1L));
+  }
+
+  @Test
   void nodesThatHaveHeardOfASettingFollowItAtOneMoment() {
     ClusterClock keeper = started(this::storeMs, true);
     ClusterClock other = started(this::storeMs, false);
