@@ -32,13 +32,9 @@ Our first version read the records of the node's own buckets too, and a story in
 
 None of these was measured on real processes.
 
-## Not done
+## What came later
 
-Each has a test that is expected to fail.
+[Marks](marks.md) show old heads and bucket records to a process that has seen nothing, and heirs learn [where a log ends](last-segment-lost.md).
 
-- **A head that lost only engines' commits or imports,** or rows of an owner that no node has yet taken over, is served by a process that has never seen a later one. Nothing on the store tells that from a restore that was meant.
-- **A segment lost from a log's very end, and a disk swapped between two heartbeats.** An acknowledgement would have to wait for a heartbeat that names its segment, which adds about half a second to every write.
-  The store that lost one confirmed put can lose that one too, so it would only narrow the window. We did not try it.
-- **Files without a checksum.** Engines write them, and they are never rewritten.
-
-A bucket record that is lost between its owner's first acknowledgement and first commit, about 2 s, can still be given a second owner by a process that has never seen it. That has no test.
+**Files without a checksum** are still read unchecked, and a test of that is expected to fail. For files that exist, no evidence was ever stored.
+For engines' new files, the commit could store a checksum beside each manifest. We did not try that.

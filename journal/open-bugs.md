@@ -8,7 +8,6 @@ Writing these changed no product code, and no fix was tried for the purpose. "Re
 | Bug | Found by | Cause | Test |
 |---|---|---|---|
 | An owner takes rows for a definition that readers see replaced | The work on [revisions](table-revisions.md) | Only the node that makes a change tells the owners. If it dies first, they wait up to 10 s to read the head. | `OpenAnswersStoriesTest.noOwnerTakesRowsForADefinitionThatReadersSeeReplaced` |
-| A bucket gets a second owner in the same epoch | The work on [damage](evidence-of-damage.md), by reading | Before the first commit, nothing but the lost record shows the first | `OpenAnswersStoriesTest.aBucketWhoseRecordIsLostBeforeItsFirstCommitGetsNoSecondOwner` |
 | Other rows under an ID of 0.1.0 are dropped as a duplicate | A trial of the upgrade | That release stored no digests | `EarlierStoresTest.otherRowsUnderAnIdOfTheFirstReleaseAreNoDuplicate` |
 | A worker overwrites a committed file | [Reading the guarantees](import-file-written-again.md) | The table names the worker's file, and has no copy | `CommitChecksTest.committedRowsOutlastAWorkerThatWritesItsFileAgain` |
 | An import that is run again under a new ID doubles its rows | Reading | A plan may append unless it says otherwise | `CommitChecksTest.aJobThatIsRunAgainUnderANewIdDoesNotAddItsRowsUnasked` |
@@ -29,9 +28,6 @@ Writing these changed no product code, and no fix was tried for the purpose. "Re
 | A node's token outlives its expiry on an open stream | The same | By design its `Caller` has no expiry, against the manual. The test looks at that, and waits for no clock. | `OpenGuardsTest.aNodesTokenExpiresOnOpenStreamsToo` |
 | An ID past its limit gets 400, where the reference says 413 | The same | It is refused as invalid. So are too many partitions or `written` IDs, which have no test. | `OpenGuardsTest.anIdPastItsLimitIsTooLargeAsTheReferenceSays` |
 | A true repeat gets `conflict` after a double came back as a float | The work on revisions | It is rounded before it is compared | `OpenGuardsTest.aRepeatIsADuplicateThoughItsDoubleColumnHasComeBackAsAFloat` |
-| Only heirs name a damaged log | [The work on damage](damaged-log-not-in-the-answer.md) | Only they read it | `OpenAnswersStoriesTest.everyNodeOfALargeClusterNamesTheDamagedLogThatAWriteWaitsFor` |
-| A healthy node gives way when a table's head cannot be written | The test of the fixes for stuck tables | `UnwritableTables.review` looks only at keys under `tables/` | `RefusedPutsStoriesTest.noNodeGivesWayWhenOnlyATablesHeadCannotBeWritten` |
-| A healthy owner gives way when a table's metadata cannot be written | The work on stuck tables, by reading | In the seed that was traced, `SelfCheck` saw its put of a manifest stuck "while other nodes are well". The reading had blamed "it commits nothing". | `OpenAnswersStoriesTest.noOwnerGivesWayWhenOnlyATablesMetadataCannotBeWritten` |
 | A signal handler that closes a Python writer hangs | The work on the clients, by reading | `close` waits for a write that the interrupted `write` has yet to hand over | `test_a_signal_handler_can_close_a_writer_during_a_write` |
 
 ## The 10 s and the 15 s
@@ -51,6 +47,3 @@ Each must hold for 30 seeds and stops at its first miss, so other random draws c
 
 - Ten doublings in a row kept a real Python writer waiting for 23 to 31 s. The simulation's streams waited 11.8 s at most, in four forms of the story, so `tests/test_doublings_in_a_row.py` shows it on real processes.
 - A third of the scenario `store-cut` (6 nodes, 1,000 tables) took 33 to 62 s to run, and kept its limits in both seeds.
-- A well owner whose rows wait 8 s for another bucket may give way. None did in six seeds in which a dead owner's log could not be read for 20 s.
-- A backup that is copied over a store that was not emptied can stop a table. The simulation's own checks refuse such a restore first.
-- 64 slow loads may take all of a node's slots for reads. That was only read, and the tests' servers have no slow store.

@@ -5,6 +5,7 @@ import dev.firth.cluster.ingest.Ingest;
 import dev.firth.cluster.ingest.OwnedTable;
 import dev.firth.cluster.membership.Health;
 import dev.firth.cluster.membership.Kin;
+import dev.firth.cluster.membership.LogEnds;
 import dev.firth.cluster.membership.Pulse;
 import dev.firth.cluster.membership.Roster;
 import dev.firth.cluster.membership.StallMeter;
@@ -53,6 +54,7 @@ final class Incarnation {
   private final Heir heir;
   private final Mover mover;
   private final Balancer balancer;
+  private final long bornMs;
   private boolean joined;
 
   Incarnation(
@@ -65,6 +67,7 @@ final class Incarnation {
       Cluster.Settings settings) {
     this.context = context;
     this.pulse = pulse;
+    this.bornMs = context.loop().nowMs();
     StoredWriteIds ids =
         new StoredWriteIds(
             context.loop(),
@@ -76,6 +79,7 @@ final class Incarnation {
     storedRoster = new StoredRoster(context, roster);
     health = new Health(context, roster, pulse, stalls, clock);
     ingest = new Ingest(context, ids, pulse::landing);
+    ingest.log().onAdvance(new LogEnds(context, health, pulse)::tell);
     directory = new Directory(context, tables, ingest, roster, health);
     directory.onUnlisted(storedRoster::enroll);
     checkpointer = new Checkpointer(context, ingest, pulse);
@@ -131,12 +135,14 @@ final class Incarnation {
   }
 
   /**
-   * Whether it has ended, and for longer than a handoff nothing has shown the store to be there.
+   * Whether it has ended, and for longer than a handoff nothing has shown the store to be there; or
+   * is joining, and its heartbeats do not land.
    */
   boolean stranded() {
+    long nowMs = context.loop().nowMs();
     return joined
-        && context.life().over()
-        && context.loop().nowMs() - pulse.provenMs() > Timeouts.HANDOFF_MS;
+        ? context.life().over() && nowMs - pulse.provenMs() > Timeouts.HANDOFF_MS
+        : !pulse.landing() && nowMs - bornMs > Timeouts.SILENT_MS;
   }
 
   NodeStatus status() {

@@ -13,6 +13,7 @@ import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
 import dev.firth.runtime.ManualLoop;
 import dev.firth.store.Listed;
+import dev.firth.store.Marks;
 import dev.firth.store.MemoryStore;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
@@ -231,6 +232,7 @@ class CommitChecksTest {
     loop.advance(5_000);
     node.stop();
     store.put(head, Unpooled.wrappedBuffer(backup)).join();
+    store.delete(List.of(Marks.PREFIX + head)).join();
 
     TestNode restarted = new TestNode(loop, store);
     assertThat(restarted.ask("GET").findValuesAsText("state")).containsExactly("open");

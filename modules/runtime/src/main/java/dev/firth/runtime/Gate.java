@@ -30,6 +30,15 @@ public final class Gate {
     return turn;
   }
 
+  /** Whether work of this weight would start at once. */
+  public boolean admits(long weight) {
+    return waiting.isEmpty() && fits(weight);
+  }
+
+  private boolean fits(long weight) {
+    return used == 0 || used + weight <= limit;
+  }
+
   public void release(long weight) {
     used -= weight;
     admit();
@@ -41,7 +50,7 @@ public final class Gate {
       return;
     }
     admitting = true;
-    while (!waiting.isEmpty() && (used == 0 || used + waiting.getFirst().weight() <= limit)) {
+    while (!waiting.isEmpty() && fits(waiting.getFirst().weight())) {
       Waiter next = waiting.removeFirst();
       used += next.weight();
       next.turn().complete(null);

@@ -25,7 +25,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class DropStoriesTest {
   private static final String PATH = "namespaces/fleet/tables/frames";
@@ -130,9 +129,6 @@ final class DropStoriesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Without its record, nothing can prove that the owner has stopped",
-      withExceptions = AssertionError.class)
   void aTableIsDroppedThoughItsDeadOwnersRecordIsDamaged() {
     Story story = new Story(1, 1);
     story.write(story.stream(0));

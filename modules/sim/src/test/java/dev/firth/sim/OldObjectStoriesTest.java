@@ -24,6 +24,7 @@ import dev.firth.runtime.Json;
 import dev.firth.sim.check.Write;
 import dev.firth.sim.load.Admin;
 import dev.firth.sim.world.Host;
+import dev.firth.store.Marks;
 import dev.firth.tables.Owners;
 import java.util.List;
 import java.util.function.Consumer;
@@ -93,6 +94,8 @@ class OldObjectStoriesTest {
       drainAll(story);
       Runnable restore = store(story).backUp(HEAD);
       goBack.run();
+      // Earlier releases left no marks, and then the bucket records must show it.
+      store(story).lose(Marks.PREFIX);
       startAll(story);
       story.until(() -> story.rig.running().stream().filter(Host::started).count() == 3);
       if (graceMs > GRACE_MS) {

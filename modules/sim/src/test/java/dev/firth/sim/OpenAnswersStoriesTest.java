@@ -1,6 +1,5 @@
 package dev.firth.sim;
 
-import static dev.firth.sim.Damages.bucketKey;
 import static dev.firth.sim.Story.FOREVER;
 import static dev.firth.sim.Story.at;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -38,28 +37,6 @@ class OpenAnswersStoriesTest {
 
   @Test
   @ExpectedToFail(
-      value = "Until its first commit, only a bucket's record shows that it has an owner",
-      withExceptions = AssertionError.class)
-  void aBucketWhoseRecordIsLostBeforeItsFirstCommitGetsNoSecondOwner() {
-    seeds()
-        .forEach(
-            seed -> {
-              Story story = new Story(seed, 1);
-              story.write(story.stream(0));
-              story.faults.hold(at(story.owner(0), Step.DATA), FOREVER);
-              story.rig.store().lose(bucketKey(story));
-
-              Host newcomer = story.rig.start("node-3");
-              story.until(newcomer::started);
-              story.send(story.stream(0).via(newcomer.name()));
-              story.world.run(Damages.A_WHILE_MS);
-
-              assertThat(story.rig.store().peek(bucketKey(story))).as("a new record").isNull();
-            });
-  }
-
-  @Test
-  @ExpectedToFail(
       value = "The log does not say who sent a share, and a stream is told what the heir says",
       withExceptions = AssertionError.class)
   void aWriteThatAStreamSendsOnceIsNoDuplicate() {
@@ -85,47 +62,6 @@ class OpenAnswersStoriesTest {
         .as("the age of the oldest invisible write, by node")
         .map(host -> host.node().status().oldestInvisibleMs())
         .anyMatch(ageMs -> ageMs > 10_000);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "Only a dead node's heirs read its log",
-      withExceptions = AssertionError.class)
-  void everyNodeOfALargeClusterNamesTheDamagedLogThatAWriteWaitsFor() {
-    Story story = new Story(1, 1);
-    IntStream.range(3, 12).forEach(n -> story.until(story.rig.start("node-" + n)::started));
-    story.world.run(3_000);
-    String segment = Damages.lastSegmentWith(story, Damages.dieWithAWriteInTheLog(story));
-    story.faults.corrupt(segment, 32, FOREVER);
-    story.world.run(Damages.A_WHILE_MS);
-
-    List<String> answers =
-        story.rig.running().stream().map(h -> submit(story, h, 0, Place.ALONE).toString()).toList();
-
-    assertThat(answers).allMatch(answer -> answer.contains(segment));
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "A node whose puts of manifests fail gives way, though all nodes' puts would",
-      withExceptions = AssertionError.class)
-  void noOwnerGivesWayWhenOnlyATablesMetadataCannotBeWritten() {
-    seeds()
-        .forEach(
-            seed -> {
-              Story story = new Story(seed, 16);
-              List<Stream> streams = IntStream.range(0, 16).mapToObj(story::stream).toList();
-              streams.forEach(story::write);
-              story.world.run(4_000);
-              List<String> before = Damages.incarnations(story);
-
-              story.faults.cutFromStore(
-                  request -> Step.of(request) == Step.MANIFEST, false, FOREVER);
-              streams.forEach(story::send);
-              story.world.run(30_000);
-
-              assertThat(Damages.incarnations(story)).as("seed %d", seed).isEqualTo(before);
-            });
   }
 
   private static LongStream seeds() {

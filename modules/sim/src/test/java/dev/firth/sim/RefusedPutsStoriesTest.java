@@ -6,12 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.firth.sim.check.Write;
 import dev.firth.sim.faults.Step;
 import dev.firth.sim.load.Stream;
+import dev.firth.tables.head.Keys;
 import dev.firth.wire.Answer;
 import dev.firth.wire.Place;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The store refuses some of a table's puts, from every node, and takes others. */
 class RefusedPutsStoriesTest {
@@ -27,24 +26,36 @@ class RefusedPutsStoriesTest {
     story.until(first::visible);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "Only puts under a table's own prefix are tried at a witness",
-      withExceptions = AssertionError.class)
-  void noNodeGivesWayWhenOnlyATablesHeadCannotBeWritten() {
-    for (long seed = 0; seed < 6; seed++) {
-      Story story = new Story(seed, 16);
-      List<Stream> streams = IntStream.range(0, 16).mapToObj(story::stream).toList();
-      streams.forEach(story::write);
-      story.world.run(4_000);
-      List<String> before = Damages.incarnations(story);
+  @Stories
+  void noNodeGivesWayWhenOnlyATablesHeadCannotBeWritten(long seed) {
+    refuseCommits(new Story(seed, 16), Step.HEAD);
+  }
 
-      story.faults.cutFromStore(request -> Step.of(request) == Step.HEAD, false, FOREVER);
-      streams.forEach(story::send);
-      story.world.run(30_000);
+  @Stories
+  void noNodeGivesWayWhenOnlyATablesMetadataCannotBeWritten(long seed) {
+    refuseCommits(new Story(seed, 16), Step.MANIFEST);
+  }
 
-      assertThat(Damages.incarnations(story)).as("seed %d", seed).isEqualTo(before);
-    }
+  private static void refuseCommits(Story story, Step step) {
+    Stream other = story.another("other");
+    List<Stream> streams = IntStream.range(0, 16).mapToObj(story::stream).toList();
+    streams.forEach(story::write);
+    story.world.run(4_000);
+    List<String> before = Damages.incarnations(story);
+    String folder = Keys.table(story.table.ref().uuid());
+
+    story.faults.cutFromStore(
+        request ->
+            Step.of(request) == step
+                && (request.key().equals(Damages.HEAD) || request.key().startsWith(folder)),
+        false,
+        FOREVER);
+    Write[] writes = streams.stream().map(story::send).toArray(Write[]::new);
+    story.writeFor(streams, 40_000);
+
+    Damages.assertServed(story, other);
+    assertThat(Damages.incarnations(story)).isEqualTo(before);
+    Damages.endWith(story, writes);
   }
 
   /** Returns an acknowledged write whose file has been refused for ten seconds. */

@@ -33,9 +33,11 @@ import dev.firth.sim.load.Stream;
 import dev.firth.sim.world.Host;
 import dev.firth.tables.Owners;
 import dev.firth.wire.Answer;
+import dev.firth.wire.Place;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -203,6 +205,20 @@ class UnseenDamageStoriesTest {
   }
 
   @Stories
+  void everyNodeOfALargeClusterNamesTheDamagedLogThatAWriteWaitsFor(long seed) {
+    Story story = new Story(seed, 1);
+    IntStream.range(3, 12).forEach(n -> story.until(story.rig.start("node-" + n)::started));
+    story.world.run(3_000);
+    String segment = lastSegmentWith(story, dieWithAWriteInTheLog(story));
+    story.faults.corrupt(segment, 32, FOREVER);
+    story.world.run(A_WHILE_MS);
+
+    assertThat(story.rig.running())
+        .map(host -> OpenAnswersStoriesTest.submit(story, host, 0, Place.ALONE).toString())
+        .allMatch(answer -> answer.contains(segment));
+  }
+
+  @Stories
   void aNodeWhoseRowsAreInNoVersionHasNotBeenDrained(long seed) {
     Story story = new Story(seed, 1);
     besideOnOneNode(story);
@@ -250,16 +266,33 @@ class UnseenDamageStoriesTest {
     assertThat(damage(story)).isEmpty();
   }
 
+  @Stories
+  void theLossOfALogsLastSegmentIsNoticed(long seed) {
+    Story story = new Story(seed, 1);
+    story.until(story.write(story.stream(0))::visible);
+    story.faults.hold(at(story.owner(0), Step.HEARTBEAT), FOREVER);
+    Write write = dieWithAWriteInTheLog(story);
+    String segment = lastSegmentWith(story, write);
+    Runnable restore = store(story).backUp(segment);
+    store(story).lose(segment);
+    story.world.run(A_WHILE_MS);
+    assertThat(damage(story)).anyMatch(found -> found.object().equals(segment));
+    restore.run();
+    endWith(story, write);
+  }
+
   @Test
   @ExpectedToFail(
       value = "Nothing else on the store records a segment until the next heartbeat",
       withExceptions = AssertionError.class)
-  void theLossOfALogsLastSegmentIsNoticed() {
+  void theLossOfALogsLastSegmentIsNoticedThoughItsHeirsHaveDiedToo() {
     Story story = new Story(1, 1);
     story.until(story.write(story.stream(0))::visible);
     story.faults.hold(at(story.owner(0), Step.HEARTBEAT), FOREVER);
     Write write = dieWithAWriteInTheLog(story);
+    killAll(story);
     store(story).lose(lastSegmentWith(story, write));
+    startAll(story);
     story.world.run(A_WHILE_MS);
     assertThat(damage(story)).isNotEmpty();
   }

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -59,6 +60,9 @@ public final class Damage {
   private final Map<Subject, DamagedException> guarded = new LinkedHashMap<>();
   private final Map<Subject, Report> reported = new LinkedHashMap<>();
 
+  /** What other nodes' work is held up by. It is only for telling clients. */
+  private final Map<TableName, Report> heard = new LinkedHashMap<>();
+
   Damage(Loop loop) {
     this.loop = loop;
   }
@@ -100,6 +104,12 @@ public final class Damage {
     }
   }
 
+  /** Takes another node's word for what {@link #holdingUp} a table is, while that is repeated. */
+  public void hear(TableName table, DamagedException damage) {
+    forgetOldReports();
+    heard.put(table, new Report(damage, loop.nowMs(), loop.nowMs()));
+  }
+
   public boolean stops(TableName table) {
     return stopping(table) != null;
   }
@@ -123,7 +133,8 @@ public final class Damage {
     return reported.entrySet().stream()
         .filter(entry -> table.equals(entry.getKey().table()) && entry.getValue().credible())
         .map(entry -> entry.getValue().damage())
-        .findFirst();
+        .findFirst()
+        .or(() -> Optional.ofNullable(heard.get(table)).map(Report::damage));
   }
 
   /** Fails while this object is known to stop a table. */
@@ -198,7 +209,9 @@ public final class Damage {
   }
 
   private void forgetOldReports() {
-    reported.values().removeIf(report -> loop.nowMs() - report.lastMs() > REPORT_LASTS_MS);
+    Predicate<Report> old = report -> loop.nowMs() - report.lastMs() > REPORT_LASTS_MS;
+    reported.values().removeIf(old);
+    heard.values().removeIf(old);
   }
 
   private static void log(@Nullable TableName table, DamagedException damage) {

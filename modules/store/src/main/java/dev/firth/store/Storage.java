@@ -41,6 +41,7 @@ public final class Storage {
   private final Hedges largeHedges;
   private final Damage damage;
   private final StuckPuts stuckPuts;
+  private final Marks marks;
   private Consumer<String> slow = _ -> {};
 
   public Storage(Loop loop, Store store) {
@@ -50,10 +51,15 @@ public final class Storage {
     this.largeHedges = new Hedges(3);
     this.damage = new Damage(loop);
     this.stuckPuts = new StuckPuts(loop);
+    this.marks = new Marks(loop, this);
   }
 
   public StuckPuts stuckPuts() {
     return stuckPuts;
+  }
+
+  public Marks marks() {
+    return marks;
   }
 
   public Damage damage() {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.firth.runtime.api.ApiResponse;
+import dev.firth.store.Marks;
 import dev.firth.tables.head.Keys;
 import dev.firth.wire.TableName;
 import java.util.List;
@@ -39,7 +40,7 @@ final class DamagedHeadTest {
   @Test
   void aTableThatWasMadeOverALostHeadDoesNotProveTheOldOneDropped() {
     StreamTable old = cluster.create(1);
-    cluster.store.memory.delete(List.of(HEAD)).join();
+    cluster.store.memory.delete(List.of(HEAD, Marks.PREFIX + HEAD)).join();
     restart();
     cluster.create(1);
 
@@ -115,9 +116,6 @@ final class DamagedHeadTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only a bucket record or a log shows a new process that a head is old",
-      withExceptions = AssertionError.class)
   void aHeadThatHasLostOnlyAnEnginesCommitIsNotServed() {
     cluster.create(1);
     byte[] old = bytes(HEAD);
@@ -150,6 +148,18 @@ final class DamagedHeadTest {
     restart();
 
     assertThat(new String(cluster.node(0).load(Map.of()).body(), UTF_8)).doesNotContain("south");
+  }
+
+  @Test
+  void aStoreThatRefusesAWriteIsNoReasonToDropATableAsDamaged() {
+    cluster.create(1);
+    int[] refusals = {1};
+    cluster.store.refuse = key -> key.equals(HEAD) && refusals[0]-- > 0;
+
+    ApiResponse response = cluster.node(0).call("DELETE", TABLES + "/events", Map.of());
+
+    assertThat(response.status()).isGreaterThanOrEqualTo(500);
+    assertThat(cluster.node(0).load(Map.of()).status()).isEqualTo(200);
   }
 
   private static void assertNamesTheHead(ApiResponse response) {

@@ -248,9 +248,9 @@ public final class TableFlusher {
         || backlog.unwritable().contains(table.ref());
   }
 
-  /** As {@link #oldestInvisibleMs}, but only since the table was last stuck. */
+  /** As {@link #oldestOwedMs}, but only since the table was last stuck. */
   public long unexcusedMs() {
-    return Math.min(oldestInvisibleMs(), context.loop().nowMs() - stuckMs);
+    return Math.min(oldestOwedMs(), context.loop().nowMs() - stuckMs);
   }
 
   /** Looks at the table's state, so that a write need not. */

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -165,6 +166,35 @@ public final class DeadLog {
             })
         .whenComplete((_, error) -> storage.damage().report(null, error))
         .thenCompose(_ -> seal(replayStart, position));
+  }
+
+  /**
+   * Seals a log whose record cannot be read, and answers with the seal's slot. A log with a gap is
+   * left alone, since only the record could tell a lost segment from one that never landed.
+   *
+   * @param from a slot that the log has reached, and from which on it has not been trimmed
+   */
+  public static CompletableFuture<OptionalLong> sealAsListed(
+      Storage storage, String incarnation, long from) {
+    String first = Segment.key(incarnation, from);
+    return storage
+        .list(Segment.prefix(incarnation))
+        .thenCompose(
+            all -> {
+              long end = from;
+              for (Listed object :
+                  all.stream().filter(it -> it.key().compareTo(first) >= 0).toList()) {
+                if (!object.key().equals(Segment.key(incarnation, end))) {
+                  return completedFuture(OptionalLong.empty());
+                } else if (object.size() == Segment.HEADER_BYTES) {
+                  return completedFuture(OptionalLong.of(end));
+                }
+                end++;
+              }
+              return storage
+                  .put(Segment.key(incarnation, end), Segment.encodeSeal(end))
+                  .thenCompose(_ -> sealAsListed(storage, incarnation, from));
+            });
   }
 
   /** Takes another heir's word for where {@link #seal} has found or put the seal. */

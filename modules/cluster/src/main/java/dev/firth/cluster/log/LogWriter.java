@@ -25,6 +25,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 
 /**
@@ -83,6 +84,7 @@ public final class LogWriter {
   /** For each slot that has not been trimmed, {@link #replayBytes} as it was when that opened. */
   private final NavigableMap<Long, Long> replayBytesBefore = new TreeMap<>(Map.of(0L, 0L));
 
+  private LongConsumer advanced = _ -> {};
   private long replayBytes;
   private int putting;
   private Batch open = new Batch(0);
@@ -108,6 +110,11 @@ public final class LogWriter {
     this.lastCloseMs = context.loop().nowMs() - MOST_BEATS * SEGMENT_MS;
     this.lastBeatMs = lastCloseMs;
     context.life().onEnd(this::abandon);
+  }
+
+  /** The listener hears of each new {@link #position} before anything is answered on its word. */
+  public void onAdvance(LongConsumer listener) {
+    advanced = listener;
   }
 
   /**
@@ -315,6 +322,7 @@ public final class LogWriter {
     while (!context.life().over() && !inFlight.isEmpty() && inFlight.peekFirst().stored) {
       Batch batch = inFlight.peekFirst();
       position = batch.slot + 1;
+      advanced.accept(position);
       batch.sections.values().forEach(durable);
       // The batch stays queued meanwhile, so an answer added by a callback takes its turn.
       for (int i = 0; i < batch.answers.size(); i++) {

@@ -33,6 +33,11 @@ public record Progress(
     heirsBusy = requireNonNullElse(heirsBusy, Map.of());
   }
 
+  Progress reaching(long slot) {
+    return new Progress(
+        Math.max(position, slot), replayStart, holdings, load, usage, draining, heirsBusy);
+  }
+
   Progress withHeirs(Map<String, Integer> busy) {
     return new Progress(position, replayStart, holdings, load, usage, draining, busy);
   }

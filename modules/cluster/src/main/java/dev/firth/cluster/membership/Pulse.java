@@ -40,6 +40,7 @@ public final class Pulse {
   private volatile NodeRecord.State wanted = NodeRecord.State.LIVE;
 
   private volatile long awakeUntilMs;
+  private volatile long logPosition;
 
   /** When a heartbeat was last left out on purpose. */
   private volatile long skippedMs = Watch.NEVER;
@@ -76,6 +77,11 @@ public final class Pulse {
   /** Sets what the next heartbeats say. The node's loop calls this several times a second. */
   void report(Progress progress, boolean spare) {
     report = new Report(progress, spare, context.loop().nowMs());
+  }
+
+  /** A node that gives up makes no last report, and its frozen record must name its whole log. */
+  void logReached(long position) {
+    logPosition = position;
   }
 
   /** Makes even a spare beat at the full rate, for long enough to tell whether that works. */
@@ -159,7 +165,7 @@ public final class Pulse {
       return;
     }
     Futures.on(
-        NodeRecord.move(loop, storage, record, state, latest.progress()),
+        NodeRecord.move(loop, storage, record, state, latest.progress().reaching(logPosition)),
         next -> landed(next, startMs),
         error -> stop("its heartbeats failed: " + error.getMessage()));
   }

@@ -6,6 +6,7 @@ import dev.firth.cluster.log.Segment;
 import dev.firth.cluster.membership.Probes.Outcome;
 import dev.firth.runtime.Futures;
 import dev.firth.store.StuckPuts;
+import dev.firth.tables.head.Keys;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * committed nothing for so long that only a takeover could keep the 10 s. A node that is merely
  * full has none of these, since its work goes on. It then gives way only if half of its witnesses
  * are well, and the cluster can spare it.
+ *
+ * <p>Trouble with a commit itself is no hindrance. The role of committer then passes to a node that
+ * does better, if there is one, and no bucket has to move for that.
  */
 final class SelfCheck {
   private final Context context;
@@ -98,7 +102,8 @@ final class SelfCheck {
       if (nowMs >= deadlineMs(put)
           && put.sinceMs() > blindMs
           && !put.key().startsWith(Segment.PREFIX)
-          && !StoredRoster.holds(put.key())) {
+          && !StoredRoster.holds(put.key())
+          && !Keys.ofCommit(put.key())) {
         return "it cannot write " + put.key();
       }
     }

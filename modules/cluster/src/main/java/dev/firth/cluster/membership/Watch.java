@@ -28,6 +28,7 @@ public final class Watch {
   private long goneMs = NEVER;
 
   private int beatsSinceGone;
+  private long logPosition;
 
   /** Whether it is near enough on the ring to be probed every round, and judged by its silence. */
   boolean near;
@@ -61,6 +62,15 @@ public final class Watch {
   public void saw(Stored<NodeRecord> seen, long sentMs, long nowMs) {
     learn(seen, nowMs);
     confirmedMs = Math.max(confirmedMs, sentMs);
+  }
+
+  /** What its record says, with all that it has told of its log since. */
+  public Progress progress() {
+    return record().orElseThrow().value().progress().reaching(logPosition);
+  }
+
+  void logReached(long position) {
+    logPosition = Math.max(logPosition, position);
   }
 
   void probed(Outcome outcome, long nowMs) {

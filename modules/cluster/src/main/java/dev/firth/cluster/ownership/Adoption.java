@@ -43,12 +43,14 @@ final class Adoption {
    * back, its successor would hide that, and the write IDs of the true one would be collected.
    */
   CompletableFuture<Void> verify(KnownTable table, Read read) {
+    CompletableFuture<Void> marked = records.holdToMark(read);
     return read.etag() == null
-        ? Futures.done()
+        ? marked
         : context
             .storage()
             .damage()
-            .guard(read.table().name(), () -> unlessOvertaken(read, compare(table, read)));
+            .guard(read.table().name(), () -> unlessOvertaken(read, compare(table, read)))
+            .thenCombine(marked, (_, _) -> null);
   }
 
   /**
@@ -75,7 +77,7 @@ final class Adoption {
                 record.buckets(),
                 record.ids(),
                 etag,
-                () -> compare(table, read)))
+                () -> CompletableFuture.allOf(compare(table, read), records.markAdopted(read))))
         .thenRun(
             () -> {
               if (!adopted

@@ -5,9 +5,11 @@ import dev.firth.cluster.Member;
 import dev.firth.cluster.Records;
 import dev.firth.cluster.ingest.OwnedBucket;
 import dev.firth.ids.IdSnapshot;
+import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
 import dev.firth.store.Blob;
 import dev.firth.store.DamagedException;
+import dev.firth.store.Marks;
 import dev.firth.store.Stored;
 import dev.firth.tables.head.Evidence;
 import dev.firth.wire.TableRef;
@@ -70,6 +72,41 @@ public final class BucketRecords {
             () -> context.storage().get(key).thenApply(f -> parse(table, bucket, f, floor)));
   }
 
+  /** As {@link #read}, for a record that is about to be replaced by another node than its owner. */
+  CompletableFuture<Read> readMarked(TableRef table, int bucket, long leastEpoch) {
+    return Futures.both(
+        read(table, bucket, leastEpoch),
+        mark(table, bucket),
+        (read, mark) -> atLeast(read, mark.counter()));
+  }
+
+  /** Fails if a later owner has adopted the bucket, and its record is no longer on the store. */
+  CompletableFuture<Void> holdToMark(Read read) {
+    return mark(read.table(), read.bucket())
+        .thenCompose(mark -> atLeast(read, mark.counter()))
+        .thenAccept(_ -> {});
+  }
+
+  /** Until an owner's first commit, only its record and this mark show that it may have written. */
+  CompletableFuture<Void> markAdopted(Read read) {
+    return mark(read.table(), read.bucket())
+        .thenCompose(mark -> context.storage().marks().raise(mark, read.record().epoch()))
+        .thenCompose(epoch -> atLeast(read, epoch))
+        .thenAccept(_ -> {});
+  }
+
+  private CompletableFuture<Marks.Mark> mark(TableRef table, int bucket) {
+    return context.storage().marks().read(key(table, bucket));
+  }
+
+  /** The record may have moved on, and its mark with it, since it was read. */
+  private CompletableFuture<Read> atLeast(Read read, long epoch) {
+    epochs.merge(key(read.table(), read.bucket()), epoch, Math::max);
+    return read.record().epoch() >= epoch
+        ? CompletableFuture.completedFuture(read)
+        : read(read.table(), read.bucket());
+  }
+
   CompletableFuture<Read> handOver(Read from, @Nullable Member to, IdSnapshot ids) {
     return swap(from, to, false, ids, from.record().buckets());
   }
@@ -107,7 +144,19 @@ public final class BucketRecords {
             false,
             old.ids(),
             old.buckets());
-    return context.storage().swap(key, from.etag(), Json.write(next)).thenAccept(_ -> {});
+    // One that is behind its mark has moved on since, or is named when its bucket is wanted.
+    return context
+        .storage()
+        .marks()
+        .read(key)
+        .thenCompose(
+            mark ->
+                mark.counter() > old.epoch()
+                    ? Futures.done()
+                    : context
+                        .storage()
+                        .swap(key, from.etag(), Json.write(next))
+                        .thenAccept(_ -> {}));
   }
 
   /** The record under which a bucket was adopted, as far as a swap needs it. */

@@ -1,12 +1,14 @@
 package dev.firth.cluster.ownership;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.firth.cluster.Context;
 import dev.firth.cluster.KnownTable;
 import dev.firth.cluster.KnownTables;
 import dev.firth.cluster.Member;
 import dev.firth.cluster.ingest.Ingest;
+import dev.firth.cluster.log.DeadLog;
 import dev.firth.cluster.log.Segment;
 import dev.firth.cluster.membership.Health;
 import dev.firth.cluster.membership.NodeRecord;
@@ -14,6 +16,8 @@ import dev.firth.cluster.membership.Timing;
 import dev.firth.cluster.ownership.BucketRecords.Read;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
+import dev.firth.store.DamagedException;
+import dev.firth.store.Storage;
 import dev.firth.tables.Peer;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
@@ -107,7 +111,7 @@ public final class Closer {
         .handle((answer, error) -> error == null && Json.read(answer, Boolean.class));
   }
 
-  /** Damage to a dead owner's holdings or log may belong to no one table. */
+  /** Damage to a dead owner's record, holdings or log may belong to no one table. */
   private boolean knowsDamage(Inquiry inquiry) {
     return context.storage().damage().findings().stream()
         .anyMatch(
@@ -116,7 +120,8 @@ public final class Closer {
                     ? inquiry.owners().stream()
                         .anyMatch(
                             id ->
-                                found.key().startsWith(Holdings.prefix(id))
+                                found.key().equals(NodeRecord.key(id))
+                                    || found.key().startsWith(Holdings.prefix(id))
                                     || found.key().startsWith(Segment.prefix(id)))
                     : inquiry.table().equals(found.table()));
   }
@@ -169,7 +174,28 @@ public final class Closer {
                                   log.stream()
                                       .anyMatch(slot -> slot.size() == Segment.HEADER_BYTES));
                   case RETIRED -> completedFuture(true);
-                });
+                })
+        .exceptionallyCompose(
+            error ->
+                Futures.cause(error) instanceof DamagedException
+                    ? sealWithoutRecord(owner.id())
+                    : failedFuture(error));
+  }
+
+  /**
+   * A log is trimmed only below the slot of its latest holdings. So a seal stops its writer if the
+   * holdings have not passed it once it is there.
+   */
+  private CompletableFuture<Boolean> sealWithoutRecord(String owner) {
+    Storage storage = context.storage();
+    return Holdings.durableBelow(storage, owner, null)
+        .thenCompose(from -> DeadLog.sealAsListed(storage, owner, from))
+        .thenCompose(
+            seal ->
+                seal.isEmpty()
+                    ? completedFuture(false)
+                    : Holdings.durableBelow(storage, owner, null)
+                        .thenApply(slot -> slot <= seal.getAsLong()));
   }
 
   private CompletableFuture<byte[]> stopAsked(Stop stop) {

@@ -189,7 +189,7 @@ final class SealedLog {
     CompletableFuture<Optional<StreamTable>> rescued = rescue(table);
     return Futures.map(
             table.entries().keySet(),
-            bucket -> records.read(table.ref(), bucket, table.lastEpoch(bucket)))
+            bucket -> records.readMarked(table.ref(), bucket, table.lastEpoch(bucket)))
         .thenCompose(
             all -> {
               List<Read> left = all.stream().filter(r -> r.record().ownedBy(dead)).toList();

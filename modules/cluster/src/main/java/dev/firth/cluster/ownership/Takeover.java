@@ -139,7 +139,7 @@ final class Takeover {
     if (tools.health().dead(watch) && !record().equals(swapping)) {
       startMs = context.loop().nowMs();
       cause = watch.died() ? "it had ended" : "its heartbeats stopped";
-      swap(NodeRecord.State.FROZEN, progress);
+      swap(NodeRecord.State.FROZEN, watch.progress());
       log.beginRescues();
     }
   }

@@ -9,9 +9,7 @@ import dev.firth.runtime.Loop;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import java.io.IOException;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -34,16 +32,7 @@ final class JsonBodies {
   /** A body this small is measured on the loop, where it queues behind no large one. */
   private static final int SMALL_BYTES = 4 << 10;
 
-  private static final class Subject {
-    final Gate share;
-    int calls;
-
-    Subject(long bytes) {
-      share = new Gate(bytes);
-    }
-  }
-
-  private final Map<List<String>, Subject> subjects = new HashMap<>();
+  private final Shares shares;
   private final Loop loop;
   private final long limit;
 
@@ -52,11 +41,16 @@ final class JsonBodies {
 
   private final Gate large;
 
+  /** For calls that would wait behind a very large one, which may be stuck. */
+  private final Gate spare;
+
   JsonBodies(Loop loop, long limit) {
     this.loop = loop;
     this.limit = limit;
     this.small = new Gate(limit / 4);
     this.large = new Gate(limit);
+    this.spare = new Gate(limit / 8);
+    this.shares = new Shares(limit / 32);
   }
 
   /**
@@ -68,21 +62,14 @@ final class JsonBodies {
   <T> CompletableFuture<T> parsing(
       List<String> about, byte[] body, int copies, Supplier<CompletableFuture<T>> work) {
     return measure(body, copies, limit)
-        .thenCompose(
-            bytes -> {
-              Gate room = bytes <= limit / 64 ? small : large;
-              Subject subject = subjects.computeIfAbsent(about, _ -> new Subject(limit / 32));
-              subject.calls++;
-              return subject
-                  .share
-                  .run(bytes, () -> room.run(bytes, work))
-                  .whenComplete(
-                      (_, _) -> {
-                        if (--subject.calls == 0) {
-                          subjects.remove(about);
-                        }
-                      });
-            });
+        .thenCompose(bytes -> shares.run(about, bytes, () -> roomFor(bytes).run(bytes, work)));
+  }
+
+  private Gate roomFor(long bytes) {
+    if (bytes <= limit / 64) {
+      return small;
+    }
+    return !large.admits(bytes) && bytes <= limit / 8 && spare.admits(bytes) ? spare : large;
   }
 
   /** The memory that the body would take. Fails with {@link ErrorCode#TOO_LARGE} past the most. */

@@ -126,7 +126,7 @@ public final class Routes {
           caller.require(Scope.READ, null);
           int from = firstNode(request);
           String filter = request.query().getOrDefault("filter", "");
-          return reads.run(() -> survey.take(node.status(), from, filter));
+          return reads.run(List.of(), () -> survey.take(node.status(), from, filter));
         });
   }
 
@@ -168,7 +168,7 @@ public final class Routes {
               !isRead && caller.allowsAnywhere(forBodies) ? sent : withoutBody(sent);
           Supplier<CompletableFuture<ApiResponse>> work = () -> handler.get().handle(request);
           if (isRead) {
-            return reads.run(work);
+            return reads.run(subject.apply(request.path()), work);
           }
           return Futures.enter(
               loop,

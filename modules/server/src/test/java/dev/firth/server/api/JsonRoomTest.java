@@ -11,7 +11,6 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Calls that wait for a stuck table leave room for those about other tables. */
 class JsonRoomTest {
@@ -35,9 +34,6 @@ class JsonRoomTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A call keeps its room while it waits for the store",
-      withExceptions = AssertionError.class)
   void aLargeCallDoesNotWaitForAStuckOneOfNearlyTheLimit() {
     var _ = call("stuck", 21_000_000, repair);
 

@@ -64,6 +64,13 @@ final class Journal implements AutoCloseable {
           "%s is damaged: it ends at change %d, and had reached %d"
               .formatted(folder, sequence, confirmed));
     }
+    // Past its first frame, only a folder of 0.2.0 has no record of what was confirmed.
+    if (confirmed == 0 && sequence > 0 && tailEnd < Files.size(file(tailNumber))) {
+      throw new IOException(
+          ("%s is damaged, or a power loss or a full disk has cut its last write short. Nothing records which. "
+                  + "Restore it, or to go on without that write, truncate it to %d bytes")
+              .formatted(file(tailNumber), tailEnd));
+    }
     // In order, each insertion walks the path of the last, which is still in the cache.
     replayed.entrySet().parallelStream()
         .sorted(Map.Entry.comparingByKey())

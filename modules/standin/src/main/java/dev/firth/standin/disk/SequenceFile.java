@@ -14,6 +14,15 @@ import java.nio.file.StandardOpenOption;
 public final class SequenceFile {
   private static final int BYTES = 2 * Long.BYTES;
 
+  /** The file holds no number. */
+  public static final class DamagedException extends IOException {
+    private static final long serialVersionUID = 1L;
+
+    DamagedException(Path file) {
+      super(file + " is damaged");
+    }
+  }
+
   private final Path file;
   private long value;
 
@@ -23,7 +32,7 @@ public final class SequenceFile {
     if (Files.exists(file)) {
       ByteBuffer stored = ByteBuffer.wrap(Files.readAllBytes(file));
       if (stored.limit() != BYTES || stored.getLong(0) != ~stored.getLong(Long.BYTES)) {
-        throw new IOException(file + " is damaged");
+        throw new DamagedException(file);
       }
       value = stored.getLong(0);
     }
@@ -37,15 +46,23 @@ public final class SequenceFile {
     if (next <= value) {
       return;
     }
-    ByteBuffer bytes = ByteBuffer.allocate(BYTES).putLong(next).putLong(~next).flip();
     if (value == 0) {
-      DurableFiles.replace(file, bytes.array());
+      replace(file, next);
     } else {
       try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
-        DurableFiles.writeFully(channel, bytes);
+        DurableFiles.writeFully(channel, encode(next));
         channel.force(false);
       }
     }
     value = next;
+  }
+
+  /** Writes the file anew, whatever it held. */
+  public static void replace(Path file, long value) throws IOException {
+    DurableFiles.replace(file, encode(value).array());
+  }
+
+  private static ByteBuffer encode(long value) {
+    return ByteBuffer.allocate(BYTES).putLong(value).putLong(~value).flip();
   }
 }

@@ -130,7 +130,7 @@ public final class Admission implements AutoCloseable {
     List<Integer> waiting = next(identity.joined() ? WITNESSES : group.size());
 
     for (int round = 1; ; round++) {
-      waiting = silent(waiting, disk.sequence());
+      waiting = silent(waiting, disk.sequence(), false);
       if (waiting.isEmpty()) {
         break;
       }
@@ -144,7 +144,7 @@ public final class Admission implements AutoCloseable {
 
   private void report(int witness) {
     try {
-      reports.inform(sequence -> silent(List.of(witness), sequence).isEmpty());
+      reports.inform(sequence -> silent(List.of(witness), sequence, true).isEmpty());
     } catch (IOException e) {
       contradicted = true;
       LOG.error("{}", e.getMessage());
@@ -154,10 +154,10 @@ public final class Admission implements AutoCloseable {
   }
 
   /** Puts this disk's claim to some processes, and returns those that did not answer. */
-  private List<Integer> silent(List<Integer> processes, long sequence)
+  private List<Integer> silent(List<Integer> processes, long sequence, boolean serving)
       throws IOException, InterruptedException {
     Witness.Claim claim =
-        new Witness.Claim(group.self(), identity.disk(), sequence, identity.layout());
+        new Witness.Claim(group.self(), identity.disk(), sequence, identity.layout(), serving);
     Map<Integer, CompletableFuture<Witness.Verdict>> verdicts = new TreeMap<>();
     processes.forEach(process -> verdicts.put(process, group.ask(process, judge, claim)));
     List<Integer> silent = new ArrayList<>();

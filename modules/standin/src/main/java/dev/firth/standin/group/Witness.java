@@ -13,8 +13,12 @@ import org.jspecify.annotations.Nullable;
 
 /** What this process remembers of the other processes' disks. */
 final class Witness {
-  /** A process's disk, how far it has got, and the layout that it takes the store to have. */
-  record Claim(int process, String disk, long sequence, String layout) {}
+  /**
+   * A process's disk, how far it has got, and the layout that it takes the store to have.
+   *
+   * @param serving whether the process has been accepted, and has run ever since
+   */
+  record Claim(int process, String disk, long sequence, String layout, boolean serving) {}
 
   /** Holds an objection if the claim contradicts an earlier one. */
   record Verdict(@Nullable String objection) {}
@@ -44,7 +48,19 @@ final class Witness {
     if (!claim.disk().equals(known.disk())) {
       return new Verdict("this is not the disk that holds this process's keys");
     }
-    SequenceFile since = progress(claim.process());
+    SequenceFile since;
+    try {
+      since = progress(claim.process());
+    } catch (SequenceFile.DamagedException e) {
+      if (!claim.serving()) {
+        return new Verdict(
+            e.getMessage()
+                + ", so it cannot tell whether this disk is stale. If you know that it is not, delete that file");
+      }
+      // A process that has not stopped knows how far it has got.
+      SequenceFile.replace(progressFile(claim.process()), claim.sequence());
+      since = progress(claim.process());
+    }
     long reached = Math.max(known.sequence(), since.value());
     if (claim.sequence() < reached) {
       return new Verdict(
@@ -61,10 +77,14 @@ final class Witness {
     return new Verdict(null);
   }
 
+  private Path progressFile(int process) {
+    return file.resolveSibling("witnessed-" + process);
+  }
+
   private SequenceFile progress(int process) throws IOException {
     SequenceFile found = progress.get(process);
     if (found == null) {
-      found = new SequenceFile(file.resolveSibling("witnessed-" + process));
+      found = new SequenceFile(progressFile(process));
       progress.put(process, found);
     }
     return found;

@@ -20,7 +20,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Whatever happens to a file of the journal, the disk refuses to open, and destroys nothing. */
 @Timeout(120)
@@ -60,6 +59,12 @@ class JournalDamageTest {
     Set<String> names = fill(Journey.YOUNG);
     Path journal = journalFiles().getFirst();
     byte[] sound = cutAndForgetEnd(journal);
+    // A cut between two frames leaves just what a crash before the append would.
+    int last = 0;
+    for (int at = 0; at < sound.length; at += 12 + ByteBuffer.wrap(sound).getInt(at + 4)) {
+      last = at;
+    }
+    Files.write(journal, Arrays.copyOf(sound, last));
     for (int start = 0; start < 2; start++) {
       try (Disk disk = new Disk(folder)) {
         disk.accept(_ -> {});
@@ -73,9 +78,6 @@ class JournalDamageTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "In a folder of 0.2.0 a cut looks just like a write that a crash has torn",
-      withExceptions = AssertionError.class)
   void aCutIsRefusedThoughNothingRecordsTheJournalsEnd() throws IOException {
     fill(Journey.YOUNG);
     cutAndForgetEnd(journalFiles().getFirst());

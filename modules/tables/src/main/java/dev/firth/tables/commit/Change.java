@@ -1,5 +1,6 @@
 package dev.firth.tables.commit;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.firth.runtime.Loop;
@@ -34,6 +35,18 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Change.ClearImport.class)
 })
 public sealed interface Change {
+  /** Whether a client is told that it has been made, and could not have it back from a log. */
+  @JsonIgnore
+  default boolean isAskedFor() {
+    return this instanceof Create
+        || this instanceof Drop
+        || this instanceof Outside
+        || this instanceof Doubled
+        || this instanceof OpenImport
+        || this instanceof CommitImport
+        || this instanceof AbortImport;
+  }
+
   /**
    * Tells a change that has been made from one that has not.
    *

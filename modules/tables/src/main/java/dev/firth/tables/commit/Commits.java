@@ -72,7 +72,8 @@ public final class Commits {
 
   /** Makes a change, and answers with a head that holds it. A refusal fails the future. */
   public CompletableFuture<Head> submit(TableName name, Change change) {
-    return submit(name, change, false);
+    CompletableFuture<Head> made = submit(name, change, false);
+    return change.isAskedFor() ? context.heads().marked(name, made) : made;
   }
 
   /** For flushes, the head in the answer may lack its snapshots. */

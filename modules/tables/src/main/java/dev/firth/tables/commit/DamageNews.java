@@ -8,6 +8,7 @@ import dev.firth.runtime.Json;
 import dev.firth.runtime.Loop;
 import dev.firth.runtime.Peers;
 import dev.firth.store.Damage.Finding;
+import dev.firth.store.DamagedException;
 import dev.firth.tables.Peer;
 import dev.firth.tables.head.Floor;
 import dev.firth.tables.head.Heads;
@@ -22,15 +23,19 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Tells the other nodes of a damaged head or manifest. Only merges and upkeep read manifests, and
  * only one node may hold the evidence against a head, while any other might swap it. Whoever is
- * told reads the object, and goes by what it finds.
+ * told reads the object, and goes by what it finds. Of other damage, such as only heirs meet, they
+ * are told so that they can name it to the writers that wait.
  */
 public final class DamageNews {
   private static final String CHECK = "tables.check-damage";
+  private static final String NAME = "tables.name-damage";
 
   /** A fraction of the time for which a table's rows may be invisible. */
   private static final long TELL_EVERY_MS = 2_000;
 
   record News(Finding finding, Floor floor) {}
+
+  record Others(List<Finding> findings) {}
 
   private record Told(Finding finding, Peer peer) {}
 
@@ -44,10 +49,24 @@ public final class DamageNews {
     this.context = context;
     this.peers = peers;
     peers.serve(CHECK, request -> check(Json.read(request, News.class)).thenApply(Json::write));
+    peers.serve(
+        NAME,
+        request -> {
+          for (Finding found : Json.read(request, Others.class).findings()) {
+            context
+                .storage()
+                .damage()
+                .hear(
+                    requireNonNull(found.table()),
+                    new DamagedException(found.key(), found.problem()));
+          }
+          return completedFuture(new byte[0]);
+        });
   }
 
   public void start() {
     timer = context.loop().schedule(TELL_EVERY_MS, this::start);
+    nameOthers();
     List<Finding> found =
         context.storage().damage().findings().stream().filter(DamageNews::matters).toList();
     told.removeIf(past -> !found.contains(past.finding()));
@@ -55,6 +74,20 @@ public final class DamageNews {
     for (Finding finding : found) {
       if (!heard.contains(finding.key())) {
         context.owners().members().forEach(peer -> tell(new Told(finding, peer)));
+      }
+    }
+  }
+
+  private void nameOthers() {
+    List<Finding> others =
+        context.storage().damage().findings().stream()
+            .filter(found -> found.table() != null && !matters(found))
+            .toList();
+    if (!others.isEmpty()) {
+      byte[] request = Json.write(new Others(others));
+      for (Peer peer : context.owners().members()) {
+        // A call that is lost is made again next time.
+        var _ = peers.call(peer.url(), NAME, request, TELL_EVERY_MS);
       }
     }
   }

@@ -37,6 +37,10 @@ final class DamagedDrop {
 
   /** Answers with a head that no longer has the table. */
   CompletableFuture<Head> run() {
+    return context.heads().marked(name, attempt());
+  }
+
+  private CompletableFuture<Head> attempt() {
     return context
         .heads()
         .read(name)
@@ -79,6 +83,6 @@ final class DamagedDrop {
         new Draft(name, head, null, uploads, context.loop().wallMs()).dropUnread(table, purge);
     return Futures.each(next.uploads().entrySet(), o -> storage.put(o.getKey(), o.getValue()))
         .thenCompose(_ -> storage.swap(Keys.head(name), stored.etag(), next.bytes()))
-        .thenCompose(_ -> run());
+        .thenCompose(_ -> attempt());
   }
 }

@@ -6,6 +6,7 @@ import dev.firth.runtime.Futures;
 import dev.firth.runtime.Loop;
 import dev.firth.store.Blob;
 import dev.firth.store.DamagedException;
+import dev.firth.store.Marks;
 import dev.firth.store.Storage;
 import dev.firth.tables.Definition;
 import dev.firth.tables.Owners;
@@ -149,6 +150,17 @@ public final class Heads {
             unmet ->
                 unmet.isEmpty() ? Futures.done() : read(name, Floor.of(unmet)).thenAccept(_ -> {}))
         .thenRun(() -> checks.vouch(name));
+  }
+
+  /**
+   * Makes a change that no log or bucket record will show, and answers once the head's mark does.
+   */
+  public CompletableFuture<Head> marked(TableName name, CompletableFuture<Head> change) {
+    Marks marks = storage.marks();
+    return Futures.both(
+        change,
+        marks.read(Keys.head(name)),
+        (head, mark) -> marks.raise(mark, head.counter()).thenApply(_ -> head));
   }
 
   /** Stops the table if this error is damage that a swap of its head has met. */
@@ -349,11 +361,18 @@ public final class Heads {
     Blob blob = cached(name).blob();
     String key = Keys.head(name);
     Floor floor = checks.before(name);
+    CompletableFuture<Marks.Mark> mark = storage.marks().read(key);
     return (blob == null ? storage.find(key, nameList::refresh) : storage.refresh(key, blob))
+        .thenCombine(mark, (found, _) -> found)
         .thenCompose(
             found -> {
               StoredHead stored = HeadChecks.parse(name, found, cached(name));
               checks.require(name, stored.head(), floor);
+              // The head may have moved, and its mark with it, between the two reads.
+              if (stored.head().counter() < mark.join().counter()) {
+                checks.raise(name, new Floor(mark.join().counter(), List.of()));
+                return fetch(name);
+              }
               if (found.isPresent()) {
                 return completedFuture(keep(name, stored));
               }

@@ -2,6 +2,7 @@ package dev.firth.tables.head;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.firth.store.Marks;
 import dev.firth.wire.TableName;
 import java.net.URLDecoder;
 import java.util.Arrays;
@@ -69,6 +70,11 @@ public final class Keys {
   /** The start of a key, as far as {@link #table} gives it. */
   public static Optional<String> tableFolder(String key) {
     return TABLE_FOLDER.matcher(key).results().map(MatchResult::group).findFirst();
+  }
+
+  /** Whether this is a head, its mark, or a file that is written for a swap of it. */
+  public static boolean ofCommit(String key) {
+    return key.startsWith(HEADS) || key.startsWith(Marks.PREFIX + HEADS) || OWN.matcher(key).find();
   }
 
   /** The prefix of the metadata that Firth itself writes. */

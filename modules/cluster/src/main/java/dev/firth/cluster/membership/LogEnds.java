@@ -1,0 +1,48 @@
+package dev.firth.cluster.membership;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.firth.cluster.Context;
+import dev.firth.cluster.Member;
+import dev.firth.runtime.Json;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Tells a node's heirs how far its log has got, just before its writers are told. The heir that
+ * freezes the record writes that into it. Otherwise a segment that is lost after the last heartbeat
+ * would pass for the log's end. Nothing waits for the word to arrive.
+ */
+public final class LogEnds {
+  private static final String TELL = "log-end";
+
+  record Word(String incarnation, long position) {}
+
+  private final Context context;
+  private final Health health;
+  private final Pulse pulse;
+
+  public LogEnds(Context context, Health health, Pulse pulse) {
+    this.context = context;
+    this.health = health;
+    this.pulse = pulse;
+    context.peers().serve(TELL, body -> hear(Json.read(body, Word.class)));
+  }
+
+  /** The log is durable below this slot. */
+  public void tell(long position) {
+    pulse.logReached(position);
+    byte[] word = Json.write(new Word(context.self().id(), position));
+    for (Member heir : health.heirs(context.self())) {
+      var _ = context.peers().call(heir.url(), TELL, word, Timing.ROUND_MS);
+    }
+  }
+
+  private CompletableFuture<byte[]> hear(Word word) {
+    for (Watch watch : health.watches()) {
+      if (watch.member().id().equals(word.incarnation())) {
+        watch.logReached(word.position());
+      }
+    }
+    return completedFuture(new byte[0]);
+  }
+}
