@@ -10,4 +10,4 @@ Found by the test of the fixes for stuck tables. One commit of 700,000 propertie
 
 **Cost.** A table of over about 25,000 columns needs nodes of more than 768m.
 
-**Open.** Metadata that a table has already is not charged, so many commits can grow it without bound: `JsonBodiesTest.aTableCannotGrowInStepsPastWhatOneCallMayBuild`.
+Metadata that a table has already is [limited apart](metadata-grew-without-bound.md).

@@ -11,4 +11,15 @@ Likewise a purge that another node had refused was made by the woken one, once t
 
 **Tests,** in `LateDropTest`: `aCommitWhoseClientHasHungUpIsNotMade` and `aDropThatNamesItsTableIsNotMadeOnceItsClientHasHungUp`.
 
-**What is left.** A node that is paused after this check, in the few trips before its swap, still makes the commit when it wakes. `firth table alter` sends a commit to a second node after a silence, and states no requirement that would make the first fail.
+## A commit that the node had begun
+
+A node that was paused after this check, or whose offer was held up on its way to the committer, still made the commit on top of whatever had come since.
+
+**Fix.** A commit names the head's `definition` from the read before the check, and is made only on that. Every engine's commit moves it. So one that was given up is made before all later commits or never, with no clock involved.
+If it was overtaken and its client still waits, the node reads, checks and offers it again. Creates were tied to their vacancy already but lacked the check, and so did the calls on namespaces.
+
+**Cost.** Engines' commits that race no longer share a swap. Creates get 503 for 2 s after a node wakes.
+
+**Tests:** `LateCommitTest`.
+
+**No fix.** A node can be paused between its last check and its put. If nothing else changes the table, that put lands when it wakes. A client that has had no answer, or 500, must take the outcome for unknown; any later commit settles it.

@@ -14,9 +14,7 @@ Writing these changed no product code, and no fix was tried for the purpose. "Re
 | A short part wins | The work on [partial parts](import-spark-partial-part.md) | `expected_rows` is optional | `CommitChecksTest.aPartThatIsCutShortDoesNotWinByLeavingOutItsCount` |
 | A stream's only try is called a duplicate | [The check of the record](first-try-called-a-duplicate.md), over HTTP | The node sends it again, and the log does not say who sent a share | `OpenAnswersStoriesTest.aWriteThatAStreamSendsOnceIsNoDuplicate` |
 | A refused Java write is taken in part | [The test of the clients](refused-but-written.md), in other cases | Only nodes check encoded rows, nested values and a token's key, share by share | The four `OpenGuardsTest.aJavaWriteWith...IsRefusedWhole` |
-| A query or a stream by time starts from an older version | [Reading the readers](reading-the-readers.md) | The snapshot log keeps entries across gaps, and a joined snapshot spans the time | `OpenHistoryTest.aQueryByTimeGetsTheVersionOfThatTimeOrNone`, `aStreamFromATimeGetsNoEarlierRows` |
 | The age of the oldest invisible write is 0 while a dead node's rows are late | Reading | A node counts only its own writes | `OpenAnswersStoriesTest.someNodeReportsTheAgeOfADeadNodesInvisibleWrite` |
-| A tag outlives its `max-ref-age-ms`, and holds deleted rows | Reading | Nothing applies it | `OpenHistoryTest.aTagIsRemovedOnceItIsPastItsAge` |
 
 ## Tokens, refusals and hangs
 

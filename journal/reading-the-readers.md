@@ -39,7 +39,7 @@ The faults lay where two parts each did a reasonable thing. Each was first shown
 ## Left as it is
 
 History thins out, and the snapshot log keeps the entries on both sides of a gap. The spec says to drop all those before an expired snapshot,
-which would end travel in time after three minutes. A query by time therefore gets the latest retained version, as the manual says.
+which would end travel in time after three minutes. A query by time therefore got the latest retained version, [until the gaps were logged](query-by-time.md).
 
 The S3 client was read beside the API text and retry rules that botocore ships. Two passing errors that come with status 400 were
 taken for final, and are now retried. It has still never met Amazon S3. Reading the Arrow and Flight code found nothing, though only
@@ -69,4 +69,4 @@ Every primitive type was then written under every transform that takes it, 62 ta
 That showed one more fault, not ours to fix. Iceberg's Java library writes and reads a `fixed` partition value with a length before it, against Avro's rules,
 and PyIceberg follows the rules. No bytes suit both, so the manual says so.
 
-`max-ref-age-ms` is still not applied. The manual has promised that tags stay, and an upgrade should not start to delete what they hold.
+`max-ref-age-ms` was left unapplied then, since the manual had promised that tags stay. [It is applied now](tags-outlived-their-age.md).

@@ -17,7 +17,7 @@
 | Keep every snapshot that an engine made | A sink that appends every ten seconds would leave 43,000 in five days, and joining appends is true |
 | **Join appends and compactions, whoever made them, and stop at whatever takes rows away** | Chosen |
 
-**Cost.** The metadata is no longer bounded for a table that often loses rows. Each such version keeps itself and up to three joined snapshots, of about 600 bytes each, for five days or as long as an older tag.
+**Cost.** The metadata is no longer bounded for a table that often loses rows. Each such version keeps itself and up to three joined snapshots, of about 600 bytes each, for five days, or [longer behind a tag](history-behind-old-tags.md).
 Retention that drops files on every pass makes 480 such versions in five days, which is about 1.2 MB by that count. This was not measured. Any other Iceberg table keeps as many.
 
 Joins that 0.2.0 made cannot be parted again. They are known by their successor, and no branch, tag or commit may be put on them. Its roots are written again.
@@ -28,8 +28,5 @@ Joins that 0.2.0 made cannot be parted again. They are known by their successor,
 Its first run found a way to publish twice that the fix had missed. It does not model delete files, as the library's changelog refuses those.
 
 ## Not fixed
-
-The test of these fixes pointed out that one old tag makes that growth endless in a table with retention, where 0.2.0 levelled off. The old fault was a wrong answer, so the fix stays.
-`HistoryTest.theHistoryBehindAnOldTagLevelsOffThoughRetentionGoesOn` is expected to fail.
 
 [An expiry by the Java library still fails the readers of the version that it keeps](expiry-fails-readers.md).

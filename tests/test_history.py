@@ -72,6 +72,16 @@ def test_engines_read_and_expire_thinned_history(
         assert stream("stopped") == written
         assert stream("new") == written
 
+        log = loaded.refresh().history()
+        gone = next(entry for entry in log if loaded.snapshot_by_id(entry.snapshot_id) is None)
+        query = f"SELECT n FROM firth.{table} TIMESTAMP AS OF timestamp_millis({{}})"
+        assert len(spark.sql(query.format(gone.timestamp_ms - 1)).collect()) < len(written)
+        with pytest.raises(Exception, match="Cannot find snapshot"):
+            spark.sql(query.format(gone.timestamp_ms)).collect()
+        assert loaded.snapshot_as_of_timestamp(gone.timestamp_ms) is None
+        assert spark.table(f"firth.{table}.history").collect()
+        assert len(loaded.inspect.history()) == len(log)
+
     loaded.refresh().maintenance.expire_snapshots().older_than(datetime.now(UTC)).commit()
     assert sorted(loaded.refresh().scan().to_arrow()["n"].to_pylist()) == written
     assert loaded.scan(snapshot_id=place).count() == 2

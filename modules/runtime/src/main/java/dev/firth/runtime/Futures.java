@@ -106,6 +106,12 @@ public final class Futures {
         });
   }
 
+  /** Logs a failure and goes on, so that one piece of a pass does not hold up the others. */
+  public static CompletableFuture<Void> orLog(CompletableFuture<?> work, String what) {
+    logFailure(work, what);
+    return work.handle((_, _) -> null);
+  }
+
   /** Ends a chain whose failure can only be logged, because a later pass repeats the work. */
   public static void logFailure(CompletableFuture<?> future, String what) {
     on(

@@ -18,7 +18,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No body is parsed for a token that may not send it, or into more memory than the node has. */
 @Timeout(60)
@@ -99,9 +98,6 @@ class JsonBodiesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A call is charged for its body, and not for the metadata that the table has already",
-      withExceptions = AssertionError.class)
   void aTableCannotGrowInStepsPastWhatOneCallMayBuild() throws Exception {
     cluster.createTable("fleet.growing", 1);
     List<Integer> statuses = new ArrayList<>();
@@ -109,7 +105,7 @@ class JsonBodiesTest {
       statuses.add(setProperties("growing", step + "-", 75_000).status());
     }
 
-    assertThat(statuses).contains(413);
+    assertThat(statuses).startsWith(200).contains(413);
   }
 
   private static Reply setProperties(String table, String prefix, int count) throws Exception {

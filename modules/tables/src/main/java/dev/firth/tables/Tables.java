@@ -7,6 +7,7 @@ import dev.firth.store.Storage;
 import dev.firth.store.StoreClock;
 import dev.firth.tables.catalog.ImportHeads;
 import dev.firth.tables.catalog.RestCatalog;
+import dev.firth.tables.commit.BoundsMender;
 import dev.firth.tables.commit.Commits;
 import dev.firth.tables.commit.Context;
 import dev.firth.tables.commit.Counters;
@@ -64,16 +65,18 @@ public final class Tables {
             owners,
             new Counters(),
             new StoreClock(loop, storage),
+            memoryBytes,
             this::thin);
     commits = new Commits(context, peers);
     thinner = new Thinner(context, commits);
-    catalog = new RestCatalog(context, commits, thinner, readerConfig, answerBytes);
+    BoundsMender mender = new BoundsMender(context, commits);
+    catalog = new RestCatalog(context, commits, thinner, mender, readerConfig, answerBytes);
     pauses = new CompactionPauses(peers, owners);
     streams = new Streams(context, commits, pauses);
     imports = new ImportHeads(context, commits);
     files = new Rewrites(context, commits);
     damageNews = new DamageNews(context, peers);
-    collector = new Collector(context, commits, thinner, graceMs);
+    collector = new Collector(context, commits, thinner, mender, graceMs);
   }
 
   public StreamTables streams() {

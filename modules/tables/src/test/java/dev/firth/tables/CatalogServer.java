@@ -23,7 +23,7 @@ import org.apache.iceberg.rest.RESTCatalog;
 /** Serves a test node's catalog on loopback, for Iceberg's own REST client. */
 final class CatalogServer implements AutoCloseable {
   private final TestCluster cluster;
-  private final TestNode node;
+  private final int node;
   private final HttpServer server;
 
   /** Runs just before each commit is handled, to let the streams get in first. */
@@ -31,7 +31,7 @@ final class CatalogServer implements AutoCloseable {
 
   CatalogServer(TestCluster cluster, int node) throws IOException {
     this.cluster = cluster;
-    this.node = cluster.node(node);
+    this.node = node;
     // Without this, every answer with a body waits 40 ms for an acknowledgement.
     System.setProperty("sun.net.httpserver.nodelay", "true");
     server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
@@ -76,7 +76,9 @@ final class CatalogServer implements AutoCloseable {
       }
       byte[] body = exchange.getRequestBody().readAllBytes();
       ApiResponse response =
-          node.handle(new ApiRequest(method, path, query, headers, body, Access.OPEN));
+          cluster
+              .node(node)
+              .handle(new ApiRequest(method, path, query, headers, body, Access.OPEN));
       response.headers().forEach(exchange.getResponseHeaders()::set);
       boolean empty = response.body().length == 0 || method.equals("HEAD");
       exchange.sendResponseHeaders(response.status(), empty ? -1 : response.body().length);

@@ -4,6 +4,8 @@ import static dev.firth.tables.TestCluster.GRACE_MS;
 import static dev.firth.tables.TestCluster.files;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.firth.runtime.Json;
 import dev.firth.runtime.ManualLoop;
 import dev.firth.tables.TableFiles.LiveFile;
@@ -16,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DeleteFile;
@@ -150,6 +153,35 @@ abstract class HistoryFixture {
 
   Table engine() {
     return catalog.loadTable(TableIdentifier.of("fleet", "events"));
+  }
+
+  DataFile newFile() {
+    Table engine = engine();
+    String prefix = engine.location().substring(cluster.store.root().length()) + "/data/";
+    return cluster.file(engine.spec(), prefix, 1).build();
+  }
+
+  void recreateWithoutStreams(Map<String, String> properties) {
+    cluster.node(0).call("DELETE", "v1/namespaces/fleet/tables/events", "");
+    cluster
+        .node(0)
+        .call("POST", "v1/namespaces/fleet/tables", TestCluster.creation("events", properties));
+  }
+
+  /** Edits the checkpoint, and starts the nodes again so that none remembers it. */
+  void editCheckpoint(Consumer<ObjectNode> edit) {
+    JsonNode head = Json.read(stored(Keys.head(TestCluster.EVENTS)), JsonNode.class);
+    String key = head.at("/table/history/checkpoint").asText();
+    ObjectNode metadata = Json.read(stored(key), ObjectNode.class);
+    edit.accept(metadata);
+    metadata.remove("crc32c");
+    cluster.store.memory.delete(List.of(key)).join();
+    cluster.store.putNow(key, Json.write(metadata));
+    restartNodes();
+  }
+
+  void restartNodes() {
+    cluster.nodes.replaceAll(node -> new TestNode(cluster, cluster.nodes.indexOf(node)));
   }
 
   boolean chance() {

@@ -45,9 +45,7 @@ final class HistoryModelTest extends HistoryFixture {
     random = new SplittableRandom(seed);
     table = cluster.create(1, FEW_RECENT);
     if (!streams) {
-      cluster.node(0).call("DELETE", "v1/namespaces/fleet/tables/events", "");
-      Object plain = TestCluster.creation("events", Map.of(FEW_RECENT[0], FEW_RECENT[1]));
-      cluster.node(0).call("POST", "v1/namespaces/fleet/tables", plain);
+      recreateWithoutStreams(Map.of(FEW_RECENT[0], FEW_RECENT[1]));
     }
     for (int step = 0; step < 90; step++) {
       switch (rows.isEmpty() ? 0 : random.nextInt(16)) {
@@ -174,12 +172,6 @@ final class HistoryModelTest extends HistoryFixture {
     assertThat(versions).contains(rows);
     // Whatever was published since is rightly open to be published again.
     staged.retainAll(unpublished.keySet());
-  }
-
-  private DataFile newFile() {
-    Table engine = engine();
-    String prefix = engine.location().substring(cluster.store.root().length()) + "/data/";
-    return cluster.file(engine.spec(), prefix, 1).build();
   }
 
   private Set<String> rowsOf(Table read, Snapshot snapshot) {

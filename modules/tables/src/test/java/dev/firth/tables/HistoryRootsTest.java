@@ -7,8 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.firth.runtime.Json;
-import dev.firth.tables.head.Keys;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -164,17 +162,5 @@ final class HistoryRootsTest extends HistoryFixture {
               .withArray("snapshot-log")
               .removeIf(entry -> !ids.contains(entry.get("snapshot-id")));
         });
-  }
-
-  /** Edits the checkpoint, and starts the nodes again so that none remembers it. */
-  private void editCheckpoint(Consumer<ObjectNode> edit) {
-    JsonNode head = Json.read(stored(Keys.head(TestCluster.EVENTS)), JsonNode.class);
-    String key = head.at("/table/history/checkpoint").asText();
-    ObjectNode metadata = Json.read(stored(key), ObjectNode.class);
-    edit.accept(metadata);
-    metadata.remove("crc32c");
-    cluster.store.memory.delete(List.of(key)).join();
-    cluster.store.putNow(key, Json.write(metadata));
-    cluster.nodes.replaceAll(node -> new TestNode(cluster, cluster.nodes.indexOf(node)));
   }
 }

@@ -14,7 +14,6 @@ import org.apache.iceberg.exceptions.BadRequestException;
 import org.apache.iceberg.exceptions.ValidationException;
 import org.apache.iceberg.util.SnapshotUtil;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What Iceberg's own library makes of history that has been thinned. */
 final class HistoryTest extends HistoryFixture {
@@ -187,25 +186,6 @@ final class HistoryTest extends HistoryFixture {
     BaseTable read = cluster.read();
     assertThat(SnapshotUtil.snapshotIdAsOfTime(read, cluster.loop.wallMs()))
         .isEqualTo(read.currentSnapshot().snapshotId());
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "Every version that takes rows away stays for as long as an older tag",
-      withExceptions = AssertionError.class)
-  void theHistoryBehindAnOldTagLevelsOffThoughRetentionGoesOn() {
-    table =
-        cluster.create(
-            1, "firth.recent-snapshots", "4", "history.expire.max-snapshot-age-ms", "2000");
-    stream(1);
-    tag("old");
-    for (int pass = 0; pass < 40; pass++) {
-      stream(1);
-      drop(UpkeepTest.live(cluster).subList(0, 1));
-    }
-    collect();
-
-    assertThat(cluster.read().snapshots()).hasSizeLessThan(40);
   }
 
   /** A table's commits are most of a quiet node's requests. */

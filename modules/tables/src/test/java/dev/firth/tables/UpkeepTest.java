@@ -63,7 +63,13 @@ final class UpkeepTest {
     long hourMs = 3_600_000;
     for (long hours : List.of(1L, 12L, 100L)) {
       long wantedMs = cluster.loop.wallMs() - hours * hourMs;
-      Snapshot found = read.snapshot(SnapshotUtil.snapshotIdAsOfTime(read, wantedMs));
+      Snapshot found =
+          versions(read).stream()
+              .filter(version -> version.timestampMillis() <= wantedMs)
+              .toList()
+              .getLast();
+      assertThat(SnapshotUtil.snapshotIdAsOfTime(read, found.timestampMillis() + 60_000))
+          .isEqualTo(found.snapshotId());
       assertThat(wantedMs - found.timestampMillis())
           .isBetween(0L, hours < 24 ? hourMs + hourMs / 4 : 7 * hourMs);
     }

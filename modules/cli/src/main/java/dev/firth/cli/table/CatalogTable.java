@@ -9,6 +9,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.LocationProviders;
 import org.apache.iceberg.MetadataUpdate;
@@ -68,7 +69,9 @@ public final class CatalogTable implements TableOperations {
         UpdateTableRequestParser.toJson(
             new UpdateTableRequest(UpdateRequirements.forUpdateTable(base, updates), updates));
     JsonNode body = Json.read(request.getBytes(StandardCharsets.UTF_8), JsonNode.class);
-    current = LoadTableResponseParser.fromJson(api.call("POST", path, body)).tableMetadata();
+    // The call is repeated after a silence, and the ID keeps it from being made twice.
+    String once = path + "?commitId=" + UUID.randomUUID();
+    current = LoadTableResponseParser.fromJson(api.call("POST", once, body)).tableMetadata();
   }
 
   @Override

@@ -7,6 +7,7 @@ import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
 import dev.firth.runtime.api.ApiRequest;
 import dev.firth.runtime.api.ApiResponse;
+import dev.firth.tables.commit.BoundsMender;
 import dev.firth.tables.commit.Commits;
 import dev.firth.tables.commit.Context;
 import dev.firth.tables.commit.Counters;
@@ -17,6 +18,7 @@ import dev.firth.tables.head.Keys;
 import dev.firth.tables.head.Latest;
 import dev.firth.tables.head.Metadata;
 import dev.firth.tables.head.Recent;
+import dev.firth.tables.head.StoredHead;
 import dev.firth.tables.history.Thinner;
 import dev.firth.tables.rules.Gap;
 import dev.firth.wire.ErrorCode;
@@ -39,12 +41,15 @@ final class Loads {
   private static final String NO_FILE = "no-metadata-file";
   private static final long TABLE_BYTES = 500;
 
-  /** A load waits this long for a root, well within any engine's patience, and is then refused. */
-  private static final long ROOT_WAIT_MS = 15_000;
+  /**
+   * A load waits this long for a mending, well within any engine's patience, and is then refused.
+   */
+  private static final long MENDING_MS = 15_000;
 
   private final Context context;
   private final Commits commits;
   private final Thinner thinner;
+  private final BoundsMender mender;
   private final String config;
   private final Recent<Loaded> loaded;
 
@@ -92,11 +97,13 @@ final class Loads {
       Context context,
       Commits commits,
       Thinner thinner,
+      BoundsMender mender,
       Map<String, String> readerConfig,
       long memoryBytes) {
     this.context = context;
     this.commits = commits;
     this.thinner = thinner;
+    this.mender = mender;
     this.config = new String(Json.write(new TreeMap<>(readerConfig)), UTF_8);
     this.loaded = new Recent<>(context.loop(), memoryBytes, IDLE_MS, Loaded::new);
   }
@@ -112,7 +119,7 @@ final class Loads {
                 first.rooted()
                     ? completedFuture(first)
                     : Futures.within(
-                            context.loop(), ROOT_WAIT_MS, "Mending", thinner.thin(name).copy())
+                            context.loop(), MENDING_MS, "Mending", thinner.thin(name).copy())
                         .exceptionally(_ -> null)
                         .thenCompose(_ -> loadAsItIs(name, request)))
         .thenApply(
@@ -129,9 +136,7 @@ final class Loads {
 
   private CompletableFuture<Rendered> loadAsItIs(TableName name, ApiRequest request) {
     Form form = Form.of(request);
-    return context
-        .heads()
-        .read(name)
+    return readSound(name)
         .thenCompose(
             stored -> {
               Head.Table table =
@@ -145,6 +150,28 @@ final class Loads {
                       new Rendered(new ApiResponse(304, Map.of("ETag", etag), new byte[0]), true))
                   : respond(name, table, form);
             });
+  }
+
+  /** Reads the head, once any bounds of an earlier release that mislead have been taken out. */
+  private CompletableFuture<StoredHead> readSound(TableName name) {
+    Heads heads = context.heads();
+    return heads
+        .read(name)
+        .thenCompose(
+            stored ->
+                stored
+                    .head()
+                    .listed()
+                    .filter(table -> table.soundFrom() == null)
+                    .map(
+                        table ->
+                            Futures.within(
+                                    context.loop(),
+                                    MENDING_MS,
+                                    "Mending the bounds that an earlier release gave " + name,
+                                    mender.mend(name, table))
+                                .thenCompose(_ -> heads.read(name)))
+                    .orElseGet(() -> completedFuture(stored)));
   }
 
   /** The answer to a create or a commit. */

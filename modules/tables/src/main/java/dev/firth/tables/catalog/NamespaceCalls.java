@@ -55,7 +55,7 @@ final class NamespaceCalls {
                             .toList())));
   }
 
-  CompletableFuture<ApiResponse> create(ApiRequest request) {
+  CompletableFuture<ApiResponse> create(ApiRequest request, Sender sender) {
     request.access().require(Access.Scope.ADMIN, null);
     JsonNode body = parse(request);
     List<String> levels = Bodies.list(body, "namespace");
@@ -64,7 +64,7 @@ final class NamespaceCalls {
       throw Refusals.badName(name);
     }
     Map<String, String> properties = Bodies.map(body, "properties");
-    return namespaces.create(name, properties).thenApply(_ -> describe(name, properties));
+    return namespaces.create(name, properties, sender).thenApply(_ -> describe(name, properties));
   }
 
   /** The properties are for those who may read tables there. */
@@ -79,12 +79,12 @@ final class NamespaceCalls {
     return namespaces.load(name).thenApply(_ -> Bodies.NO_CONTENT);
   }
 
-  CompletableFuture<ApiResponse> drop(String name, ApiRequest request) {
+  CompletableFuture<ApiResponse> drop(String name, ApiRequest request, Sender sender) {
     request.access().require(Access.Scope.ADMIN, null);
-    return namespaces.drop(name).thenApply(_ -> Bodies.NO_CONTENT);
+    return namespaces.drop(name, sender).thenApply(_ -> Bodies.NO_CONTENT);
   }
 
-  CompletableFuture<ApiResponse> update(String name, ApiRequest request) {
+  CompletableFuture<ApiResponse> update(String name, ApiRequest request, Sender sender) {
     request.access().require(Access.Scope.ADMIN, null);
     JsonNode body = parse(request);
     Map<String, String> updates = Bodies.map(body, "updates");
@@ -103,7 +103,7 @@ final class NamespaceCalls {
               answer.put("removed", present.get(true));
               answer.put("missing", present.get(false));
               return namespaces
-                  .update(name, updates, removals)
+                  .update(name, updates, removals, sender)
                   .thenApply(_ -> ApiResponse.json(200, answer));
             });
   }

@@ -49,7 +49,7 @@ final class Namespaces {
     return find(name).thenApply(found -> found.orElseThrow(() -> missing(name)));
   }
 
-  CompletableFuture<Void> create(String name, Map<String, String> properties) {
+  CompletableFuture<Void> create(String name, Map<String, String> properties, Sender sender) {
     if (!Keys.isNamespace(name)) {
       throw Refusals.badName(name);
     }
@@ -59,6 +59,7 @@ final class Namespaces {
           if (found.isPresent()) {
             throw new AlreadyExistsException("Namespace already exists: %s", name);
           }
+          sender.requireWaiting();
           return Optional.of(properties);
         });
   }
@@ -67,13 +68,15 @@ final class Namespaces {
     return edit(name, found -> found.or(() -> Optional.of(Map.of())));
   }
 
-  CompletableFuture<Void> update(String name, Map<String, String> updates, Set<String> removals) {
+  CompletableFuture<Void> update(
+      String name, Map<String, String> updates, Set<String> removals, Sender sender) {
     return edit(
         name,
         found -> {
           Map<String, String> properties = new TreeMap<>(found.orElseThrow(() -> missing(name)));
           properties.putAll(updates);
           properties.keySet().removeAll(removals);
+          sender.requireWaiting();
           return Optional.of(properties);
         });
   }
@@ -82,12 +85,19 @@ final class Namespaces {
    * Drops an empty namespace. A table may be created meanwhile, so both sides look again after
    * their swap, and whichever sees the other brings the namespace back.
    */
-  CompletableFuture<Void> drop(String name) {
+  CompletableFuture<Void> drop(String name, Sender sender) {
     return load(name)
         .thenCompose(
             properties ->
                 requireEmpty(name)
-                    .thenCompose(_ -> edit(name, _ -> Optional.empty()))
+                    .thenCompose(
+                        _ ->
+                            edit(
+                                name,
+                                _ -> {
+                                  sender.requireWaiting();
+                                  return Optional.empty();
+                                }))
                     .thenCompose(
                         _ ->
                             requireEmpty(name)

@@ -6,6 +6,7 @@ import dev.firth.runtime.Futures;
 import dev.firth.runtime.api.ApiHandler;
 import dev.firth.runtime.api.ApiRequest;
 import dev.firth.runtime.api.ApiResponse;
+import dev.firth.tables.commit.BoundsMender;
 import dev.firth.tables.commit.Commits;
 import dev.firth.tables.commit.Context;
 import dev.firth.tables.history.Thinner;
@@ -43,13 +44,14 @@ public final class RestCatalog implements ApiHandler {
       Context context,
       Commits commits,
       Thinner thinner,
+      BoundsMender mender,
       Map<String, String> readerConfig,
       long memoryBytes) {
     this.readerConfig = readerConfig;
-    loads = new Loads(context, commits, thinner, readerConfig, memoryBytes);
+    loads = new Loads(context, commits, thinner, mender, readerConfig, memoryBytes);
     Namespaces stored = new Namespaces(context);
     NamespaceCalls namespaces = new NamespaceCalls(stored);
-    TableCalls tables = new TableCalls(context, commits, thinner, stored, loads);
+    TableCalls tables = new TableCalls(context, commits, thinner, mender, stored, loads);
     calls.put(Endpoint.V1_LOAD_TABLE, r -> tables.load(table(r), r));
     calls.put(Endpoint.V1_TABLE_EXISTS, r -> tables.exists(table(r), r));
     calls.put(Endpoint.V1_UPDATE_TABLE, r -> tables.commit(table(r), r));
@@ -57,11 +59,13 @@ public final class RestCatalog implements ApiHandler {
     calls.put(Endpoint.V1_LIST_TABLES, r -> tables.list(visibleNamespace(r), r));
     calls.put(Endpoint.V1_CREATE_TABLE, r -> tables.create(namespace(r), r));
     calls.put(Endpoint.V1_LIST_NAMESPACES, namespaces::list);
-    calls.put(Endpoint.V1_CREATE_NAMESPACE, namespaces::create);
+    calls.put(Endpoint.V1_CREATE_NAMESPACE, r -> namespaces.create(r, tables.sender(r)));
     calls.put(Endpoint.V1_LOAD_NAMESPACE, r -> namespaces.load(visibleNamespace(r), r));
     calls.put(Endpoint.V1_NAMESPACE_EXISTS, r -> namespaces.exists(visibleNamespace(r)));
-    calls.put(Endpoint.V1_UPDATE_NAMESPACE, r -> namespaces.update(namespace(r), r));
-    calls.put(Endpoint.V1_DELETE_NAMESPACE, r -> namespaces.drop(namespace(r), r));
+    calls.put(
+        Endpoint.V1_UPDATE_NAMESPACE, r -> namespaces.update(namespace(r), r, tables.sender(r)));
+    calls.put(
+        Endpoint.V1_DELETE_NAMESPACE, r -> namespaces.drop(namespace(r), r, tables.sender(r)));
   }
 
   @Override

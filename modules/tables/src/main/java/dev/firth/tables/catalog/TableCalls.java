@@ -8,6 +8,7 @@ import dev.firth.runtime.Futures;
 import dev.firth.runtime.api.Access;
 import dev.firth.runtime.api.ApiRequest;
 import dev.firth.runtime.api.ApiResponse;
+import dev.firth.tables.commit.BoundsMender;
 import dev.firth.tables.commit.Change;
 import dev.firth.tables.commit.Commits;
 import dev.firth.tables.commit.Context;
@@ -27,28 +28,28 @@ import java.util.Arrays;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 
 /** The catalog's calls on tables. Loading one takes the read scope, and changing one an admin. */
 final class TableCalls {
-  /** A doubling is a handoff of every bucket, which takes at most this long. */
-  private static final long DOUBLING_MS = 15_000;
-
-  /** An expiry can lose a race with Firth's own thinning, and not every engine tries again. */
-  private static final int EXPIRY_TRIES = 3;
-
   private final Context context;
   private final Commits commits;
   private final Thinner thinner;
+  private final BoundsMender mender;
   private final Namespaces namespaces;
   private final Loads loads;
   private final Lifecycle lifecycle;
 
   TableCalls(
-      Context context, Commits commits, Thinner thinner, Namespaces namespaces, Loads loads) {
+      Context context,
+      Commits commits,
+      Thinner thinner,
+      BoundsMender mender,
+      Namespaces namespaces,
+      Loads loads) {
     this.context = context;
     this.commits = commits;
     this.thinner = thinner;
+    this.mender = mender;
     this.namespaces = namespaces;
     this.loads = loads;
     this.lifecycle = new Lifecycle(context, commits);
@@ -115,17 +116,18 @@ final class TableCalls {
   /** A staged table gets Firth's columns at its commit, as the engine writes those it asked for. */
   CompletableFuture<ApiResponse> create(String namespace, ApiRequest request) {
     request.access().requireAnywhere(Access.Scope.ADMIN);
+    Sender sender = sender(request);
     return context
         .loop()
         .compute(() -> Bodies.creation(Bodies.parse(request)))
-        .thenCompose(creation -> create(namespace, creation, request));
+        .thenCompose(creation -> create(namespace, creation, request, sender));
   }
 
   private CompletableFuture<ApiResponse> create(
-      String namespace, Bodies.Creation creation, ApiRequest request) {
+      String namespace, Bodies.Creation creation, ApiRequest request, Sender sender) {
     TableName name = new TableName(namespace, creation.name());
     request.access().require(Access.Scope.ADMIN, name);
-    return vacancy(name)
+    return vacancy(name, sender)
         .thenCompose(
             vacancy ->
                 lifecycle
@@ -144,24 +146,46 @@ final class TableCalls {
   CompletableFuture<ApiResponse> commit(TableName name, ApiRequest request) {
     request.access().require(Access.Scope.ADMIN, name);
     String json = new String(request.body(), UTF_8);
-    long receivedMs = context.loop().nowMs();
-    BooleanSupplier givenUp = () -> lifecycle.mayBeGivenUp(request.abandoned(), receivedMs);
+    Sender sender = sender(request);
+    String commitId = request.query().get("commitId");
+    UUID id = commitId == null ? null : TableRules.judge(() -> UUID.fromString(commitId));
     return context
         .loop()
         .compute(() -> new OutsideCommit(json))
         .thenCompose(
             commit ->
                 commit.creates()
-                    ? createStaged(name, commit)
-                    : update(name, commit, json, givenUp));
+                    ? createStaged(name, commit, sender)
+                    : new EngineCommit(
+                            context,
+                            commits,
+                            thinner,
+                            mender,
+                            name,
+                            new EngineCommit.Request(commit, json, id, sender))
+                        .run()
+                        .thenCompose(head -> respond(name, head)));
   }
 
-  private CompletableFuture<Head> vacancy(TableName name) {
-    return namespaces.load(name.namespace()).thenCompose(_ -> lifecycle.vacancy(name));
+  /** For a request that has just been received. */
+  Sender sender(ApiRequest request) {
+    return new Sender(lifecycle, request.abandoned(), context.loop().nowMs());
   }
 
-  private CompletableFuture<ApiResponse> createStaged(TableName name, OutsideCommit commit) {
-    return vacancy(name)
+  private CompletableFuture<Head> vacancy(TableName name, Sender sender) {
+    return namespaces
+        .load(name.namespace())
+        .thenCompose(_ -> lifecycle.vacancy(name))
+        .thenApply(
+            vacancy -> {
+              sender.requireWaiting();
+              return vacancy;
+            });
+  }
+
+  private CompletableFuture<ApiResponse> createStaged(
+      TableName name, OutsideCommit commit, Sender sender) {
+    return vacancy(name, sender)
         .exceptionallyCompose(
             error ->
                 failedFuture(
@@ -192,79 +216,15 @@ final class TableCalls {
             head -> namespaces.ensure(name.namespace()).thenCompose(_ -> respond(name, head)));
   }
 
-  private CompletableFuture<ApiResponse> update(
-      TableName name, OutsideCommit commit, String json, BooleanSupplier givenUp) {
-    return submit(name, commit, json, givenUp, commit.removesSnapshots() ? EXPIRY_TRIES : 1)
-        .thenCompose(
-            head ->
-                Futures.both(
-                    awaitOwners(name, commit, head),
-                    awaitDoubling(name, head),
-                    (_, _) -> respond(name, head)));
-  }
-
-  /** A write that follows the answer must not be taken by an owner that has the old definition. */
-  private CompletableFuture<Void> awaitOwners(TableName name, OutsideCommit commit, Head head) {
-    Head.Table table = visible(name, head);
-    return commit.revises() && table.progress().buckets() > 0
-        ? context.owners().announceRevision(new TableRef(table.uuid(), name))
-        : Futures.done();
-  }
-
-  private CompletableFuture<Head> submit(
-      TableName name, OutsideCommit commit, String json, BooleanSupplier givenUp, int tries) {
-    return context
-        .heads()
-        .read(name)
-        .thenCompose(
-            stored -> {
-              UUID uuid = visible(name, stored.head()).uuid();
-              if (givenUp.getAsBoolean()) {
-                throw new FirthException(
-                    ErrorCode.CONFLICT,
-                    "The commit was held up, and has not been made. Send it again");
-              }
-              Change.Once once = Change.Once.after(stored.head(), context.loop());
-              return AddedSnapshots.check(context, uuid, commit)
-                  .thenCompose(_ -> thinner.rootsFor(name, stored.head(), commit))
-                  .thenCompose(
-                      roots -> commits.submit(name, new Change.Outside(once, uuid, json, roots)))
-                  .whenComplete(
-                      (_, error) -> {
-                        // A doubling that refused this commit may have nobody left to finish it.
-                        if (error != null) {
-                          var _ = awaitDoubling(name, stored.head());
-                        }
-                      });
-            })
-        .exceptionallyCompose(
-            error ->
-                tries > 1 && isConflict(error)
-                    ? submit(name, commit, json, givenUp, tries - 1)
-                    : failedFuture(error));
-  }
-
-  private static boolean isConflict(Throwable error) {
+  static boolean isConflict(Throwable error) {
     return Futures.cause(error) instanceof FirthException e && e.code() == ErrorCode.CONFLICT;
-  }
-
-  /** The commit stands however this ends, and the table's owners finish what is left. */
-  private CompletableFuture<Void> awaitDoubling(TableName name, Head head) {
-    Head.Table table = visible(name, head);
-    if (!table.progress().doubling()) {
-      return Futures.done();
-    }
-    CompletableFuture<Void> doubled =
-        context.owners().finishDoubling(new TableRef(table.uuid(), name));
-    return Futures.within(context.loop(), DOUBLING_MS, "Doubling", doubled)
-        .exceptionally(_ -> null);
   }
 
   private CompletableFuture<ApiResponse> respond(TableName name, Head head) {
     return loads.respond(name, visible(name, head));
   }
 
-  private static Head.Table visible(TableName name, Head head) {
+  static Head.Table visible(TableName name, Head head) {
     return head.listed().orElseThrow(() -> Refusals.noSuchTable(name));
   }
 }

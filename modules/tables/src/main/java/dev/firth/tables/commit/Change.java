@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Change.Purged.class),
   @JsonSubTypes.Type(Change.Outside.class),
   @JsonSubTypes.Type(Change.Rewrite.class),
+  @JsonSubTypes.Type(Change.Mend.class),
   @JsonSubTypes.Type(Change.Fence.class),
   @JsonSubTypes.Type(Change.Doubled.class),
   @JsonSubTypes.Type(Change.Expire.class),
@@ -121,8 +122,13 @@ public sealed interface Change {
    * An Iceberg engine's commit, as the REST catalog received it.
    *
    * @param roots take the place of the snapshots that it expires
+   * @param definition the table's {@link Head.Table#definition} at a time when the engine was still
+   *     waiting. It is made only on that, and so never after a commit that was sent later.
+   * @param memoryBytes what the node that received it has for tables
    */
-  record Outside(Once once, UUID table, String request, List<Splice> roots) implements Single {}
+  record Outside(
+      Once once, UUID table, String request, List<Splice> roots, long definition, long memoryBytes)
+      implements Single {}
 
   /**
    * A version in which some manifests or files have been replaced, or files dropped.
@@ -138,6 +144,9 @@ public sealed interface Change {
       long oldestCopied,
       UpkeepRules.@Nullable Limit agedOutBy)
       implements Single {}
+
+  /** Replaces all manifests whose bounds mislead, unless an engine has committed meanwhile. */
+  record Mend(UUID table, long definition, Replacement manifests) implements Change {}
 
   /** Ends the doubling that leads to this many buckets. */
   record Doubled(UUID table, int buckets) implements Change {}

@@ -12,6 +12,7 @@ import java.util.function.Consumer;
  * What the parts of a node's catalog share.
  *
  * @param clock dates versions
+ * @param memoryBytes what the node has for tables
  * @param checkpointed is told when this node has committed a table's new checkpoint
  */
 public record Context(
@@ -21,6 +22,7 @@ public record Context(
     Owners owners,
     Counters counters,
     StoreClock clock,
+    long memoryBytes,
     Consumer<TableName> checkpointed) {
   /** The URI that the store's keys are relative to. */
   public String root() {

@@ -18,7 +18,6 @@ import dev.firth.tables.manifest.Entries;
 import dev.firth.tables.manifest.Manifest;
 import dev.firth.tables.manifest.ManifestLayout;
 import dev.firth.tables.rules.ImportRules;
-import dev.firth.tables.rules.OutsideCommit;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.TableName;
@@ -96,6 +95,7 @@ final class Draft {
           case Change.Outside outside -> once(outside.once(), () -> commitOutside(outside));
           case Change.Rewrite rewrite ->
               once(rewrite.once(), () -> require(rewrite.table()).rewrite(rewrite));
+          case Change.Mend mend -> find(mend.table()).map(t -> t.mend(mend)).orElse(false);
           case Change.Fence fence -> fence(fence.table());
           case Change.Doubled doubled ->
               find(doubled.table()).map(t -> finishDoubling(t, doubled.buckets())).orElse(false);
@@ -200,8 +200,7 @@ final class Draft {
   }
 
   private void commitOutside(Change.Outside outside) {
-    require(outside.table())
-        .commitOutside(new OutsideCommit(outside.request()), outside.roots(), anyOpen());
+    require(outside.table()).commitOutside(outside, anyOpen());
   }
 
   private boolean create(Change.Create create, boolean reserved) {

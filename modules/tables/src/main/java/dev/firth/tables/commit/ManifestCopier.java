@@ -7,6 +7,7 @@ import dev.firth.tables.manifest.Entries;
 import dev.firth.tables.manifest.EntryFormat;
 import dev.firth.tables.manifest.Manifest;
 import dev.firth.tables.manifest.ManifestBuilder;
+import dev.firth.tables.manifest.SoundBounds;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -99,7 +100,7 @@ final class ManifestCopier {
                       if (removed.contains(entry.file().location())) {
                         builder.delete(entry);
                       } else {
-                        builder.keep(entry);
+                        builder.keep(SoundBounds.of(entry, table.schema(), spec));
                       }
                     });
               }

@@ -37,7 +37,7 @@ public record Splice(
         || removed.stream().anyMatch(kept::contains)) {
       return Optional.empty();
     }
-    List<Snap> gap = ancestry.before(child, before == null ? Set.of() : Set.of(before));
+    List<Snap> gap = ancestry.before(child, before == null ? kept : Set.of(before));
     if (!gap.stream().map(Snap::id).toList().equals(removed)) {
       return Optional.empty();
     }

@@ -22,6 +22,7 @@ import dev.firth.tables.manifest.ManifestList;
 import dev.firth.tables.rules.Expiry;
 import dev.firth.tables.rules.ExpiryGuard;
 import dev.firth.tables.rules.Gap;
+import dev.firth.tables.rules.MetadataSize;
 import dev.firth.tables.rules.NameMappings;
 import dev.firth.tables.rules.OutsideCommit;
 import dev.firth.tables.rules.StreamRules;
@@ -59,6 +60,7 @@ final class TableDraft {
   private Progress progress;
   private boolean reserved;
   private boolean byName;
+  private @Nullable Long soundFrom;
   private boolean mustCheckpoint;
 
   /** Whether {@link #checkpoint} has its history, without which no metadata file is written. */
@@ -85,6 +87,7 @@ final class TableDraft {
     progress = table.progress();
     reserved = table.reserved();
     byName = table.byName();
+    soundFrom = table.soundFrom();
   }
 
   /** A new table. */
@@ -98,6 +101,7 @@ final class TableDraft {
     definitionCounter = uploads.counter();
     storedCheckpointMs = nowMs;
     whole = true;
+    soundFrom = 0L;
     mustCheckpoint = true;
     manifests = metadata.current().isEmpty() ? List.of() : null;
     progress = Progress.start(StreamRules.buckets(definition.properties()), nowMs);
@@ -202,11 +206,37 @@ final class TableDraft {
             rewrite.removedBytes()));
   }
 
-  void commitOutside(OutsideCommit commit, List<Splice> roots, boolean importOpen) {
+  /** Tells whether that was still to be done. */
+  boolean mend(Change.Mend mend) {
+    if (soundFrom != null) {
+      return false;
+    }
+    Replacement copies = mend.manifests();
+    if (mend.definition() != definitionCounter
+        || !copies.appliesTo(requireNonNull(manifests), uploads.counter())) {
+      throw new FirthException(ErrorCode.CONFLICT, "The table changed while it was being mended");
+    }
+    if (!copies.removed().isEmpty()) {
+      addSnapshot(new Summary(DataOperations.REPLACE, copies.added(), copies.removed(), 0, 0));
+    }
+    soundFrom =
+        tail.isEmpty()
+            ? checkpoint.current().map(Snap::sequence).orElse(0L)
+            : tail.getLast().sequence();
+    return true;
+  }
+
+  void commitOutside(Change.Outside outside, boolean importOpen) {
     TableName name = definition.ref().name();
+    if (outside.definition() != definitionCounter) {
+      throw new FirthException(
+          ErrorCode.CONFLICT, "Another commit to " + name + " came first. Try again");
+    }
     Metadata before = history().append(tail);
-    Metadata after = commit.apply(name, uploads.root(), before, progress, nowMs);
-    for (Splice root : roots) {
+    Metadata after =
+        new OutsideCommit(outside.request()).apply(name, uploads.root(), before, progress, nowMs);
+    MetadataSize.check(before, after, outside.memoryBytes());
+    for (Splice root : outside.roots()) {
       after = root.apply(after, Set.of(), uploads.counter()).orElse(after);
     }
     if (!Gap.rootsLost(before, after).isEmpty()) {
@@ -230,6 +260,9 @@ final class TableDraft {
     if (progress.buckets() == 0) {
       progress = Progress.start(StreamRules.buckets(definition.properties()), nowMs);
     }
+    if (soundFrom != null && after.current().map(Snap::sequence).orElse(soundFrom) < soundFrom) {
+      soundFrom = null;
+    }
     manifests = null;
     replaceMetadata(before, after);
   }
@@ -238,7 +271,7 @@ final class TableDraft {
   boolean expire() {
     Metadata before = history().append(tail);
     Metadata after = Expiry.apply(before, definition.properties(), nowMs);
-    boolean expired = after.snapshots().size() < before.snapshots().size();
+    boolean expired = after.hasLessThan(before);
     if (expired || mustCheckpoint) {
       replaceMetadata(before, after);
     }
@@ -281,7 +314,7 @@ final class TableDraft {
       history = new Head.History(stored.checkpoint(), List.copyOf(tail), list, key, publish);
     }
     return new Head.Table(
-        uuid(), reserved, byName, definitionCounter, progress, history, committer);
+        uuid(), reserved, byName, soundFrom, definitionCounter, progress, history, committer);
   }
 
   private Metadata history() {

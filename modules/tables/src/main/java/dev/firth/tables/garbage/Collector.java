@@ -2,6 +2,7 @@ package dev.firth.tables.garbage;
 
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Loop;
+import dev.firth.tables.commit.BoundsMender;
 import dev.firth.tables.commit.Change;
 import dev.firth.tables.commit.Commits;
 import dev.firth.tables.commit.Context;
@@ -28,6 +29,7 @@ public final class Collector {
   private final Context context;
   private final Commits commits;
   private final Thinner thinner;
+  private final BoundsMender mender;
   private final Purger purger;
   private final long graceMs;
   private final long periodMs;
@@ -38,8 +40,10 @@ public final class Collector {
   /** The counter of the head at a table's last pass, and what the pass left. */
   private record Swept(long counter, Sweep.Left left) {}
 
-  public Collector(Context context, Commits commits, Thinner thinner, long graceMs) {
+  public Collector(
+      Context context, Commits commits, Thinner thinner, BoundsMender mender, long graceMs) {
     this.thinner = thinner;
+    this.mender = mender;
     this.context = context;
     this.commits = commits;
     this.purger = new Purger(context, commits, graceMs);
@@ -76,22 +80,20 @@ public final class Collector {
                           .filter(name -> context.owners().tends(name.toString()))
                           .toList();
                   swept.keySet().retainAll(Set.copyOf(tended));
-                  return Waves.each(tended, TABLES_AT_ONCE, this::tendOrLog);
+                  return Waves.each(
+                      tended,
+                      TABLES_AT_ONCE,
+                      name -> Futures.orLog(tend(name), "Collecting the garbage of " + name));
                 })
             .thenCompose(_ -> purger.run())
             .whenComplete((_, _) -> schedule(periodMs)),
         "Collecting garbage");
   }
 
-  /** One table's trouble does not keep the others from their turn. */
-  private CompletableFuture<Void> tendOrLog(TableName name) {
-    if (!running) {
-      return Futures.done();
-    }
-    CompletableFuture<Void> done =
-        context.heads().read(name).thenCompose(stored -> tend(name, stored.head()));
-    Futures.logFailure(done, "Collecting the garbage of " + name);
-    return done.handle((_, _) -> null);
+  private CompletableFuture<Void> tend(TableName name) {
+    return running
+        ? context.heads().read(name).thenCompose(stored -> tend(name, stored.head()))
+        : Futures.done();
   }
 
   private CompletableFuture<Void> tend(TableName name, Head head) {
@@ -118,16 +120,16 @@ public final class Collector {
                       : skip(name, head);
           Swept last = swept.get(name);
           if (last == null) {
-            // An earlier release may have left gaps in its history.
+            // An earlier release may have left bounds that mislead, and gaps in its history.
+            Futures.logFailure(mender.mend(name, table), "Mending the bounds of " + name);
             return thin(name).thenCompose(_ -> sweep.get());
           }
           if (last.counter() != head.counter()) {
             return sweep.get();
           }
           // What commits would bring about, an idle table has to be asked for.
-          Map<String, String> properties = definition.properties();
-          Metadata retained = Expiry.apply(metadata, properties, context.loop().wallMs());
-          if (retained.snapshots().size() < metadata.snapshots().size()) {
+          if (Expiry.apply(metadata, definition.properties(), context.loop().wallMs())
+              .hasLessThan(metadata)) {
             return commits.submit(name, new Change.Expire(table.uuid())).thenAccept(_ -> {});
           }
           return thin(name).thenCompose(_ -> finish(name, table, last.left(), sweep));

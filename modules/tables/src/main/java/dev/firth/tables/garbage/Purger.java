@@ -42,21 +42,17 @@ final class Purger {
                 Waves.each(
                     listed.stream().filter(record -> context.owners().tends(record.key())).toList(),
                     Waves.FILES,
-                    this::advanceOrLog));
+                    record -> Futures.orLog(advance(record), "Purging by " + record.key())));
   }
 
-  /** One table's trouble does not keep the others from their turn. */
-  private CompletableFuture<Void> advanceOrLog(Listed record) {
-    CompletableFuture<Void> done =
-        storage
-            .get(record.key())
-            .thenCompose(
-                blob ->
-                    blob.isEmpty()
-                        ? Futures.done()
-                        : advance(record, Json.read(blob.get().bytes(), Purge.class)));
-    Futures.logFailure(done, "Purging by " + record.key());
-    return done.handle((_, _) -> null);
+  private CompletableFuture<Void> advance(Listed record) {
+    return storage
+        .get(record.key())
+        .thenCompose(
+            blob ->
+                blob.isEmpty()
+                    ? Futures.done()
+                    : advance(record, Json.read(blob.get().bytes(), Purge.class)));
   }
 
   /** The head is read last, and for every step, as a restore may have brought the table back. */

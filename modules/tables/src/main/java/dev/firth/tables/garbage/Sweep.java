@@ -26,7 +26,6 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One pass over one table: it puts what has become unreachable in the trash, and deletes the trash
@@ -113,10 +112,7 @@ final class Sweep {
         .thenCompose(_ -> Waves.each(taken, 1, this::readNote))
         .thenCompose(_ -> writeTrash(metadata))
         .thenCompose(_ -> storage.delete(taken))
-        .thenCompose(
-            _ ->
-                Waves.each(
-                    List.copyOf(trash.keySet()), 1, key -> emptyIfDue(key, trashed.get(key))))
+        .thenCompose(_ -> Waves.each(trashed.values(), 1, this::emptyIfDue))
         .thenApply(_ -> new Left(!trash.isEmpty() || taken.size() < notes.size(), fenceNeeded));
   }
 
@@ -192,17 +188,15 @@ final class Sweep {
             });
   }
 
-  /** Trash that this pass has written was not listed, and is due only if there is no grace. */
-  private CompletableFuture<Void> emptyIfDue(String key, @Nullable Listed listed) {
+  private CompletableFuture<Void> emptyIfDue(Listed listed) {
     // Trash from a later head than this pass's is for a later pass to judge.
-    if (Keys.deadline(key) > counter) {
+    if (Keys.deadline(listed.key()) > counter) {
       return Futures.done();
     }
-    CompletableFuture<Boolean> due =
-        graceMs == 0 || listed == null
-            ? completedFuture(graceMs == 0)
-            : context.clock().hasAged(listed, graceMs);
-    return due.thenCompose(now -> now ? empty(key) : Futures.done());
+    return context
+        .clock()
+        .hasAged(listed, graceMs)
+        .thenCompose(due -> due ? empty(listed.key()) : Futures.done());
   }
 
   private CompletableFuture<Void> empty(String key) {

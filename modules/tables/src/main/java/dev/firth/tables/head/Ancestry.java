@@ -39,6 +39,16 @@ public final class Ancestry {
     return all;
   }
 
+  /** Whether versions have gone from between two that are here. */
+  boolean hasGap(long earlierId, long laterId) {
+    return get(earlierId) instanceof Snap earlier
+        && get(laterId) instanceof Snap later
+        && later.sequence() > earlier.sequence() + 1
+        && later.parent() instanceof Long parent
+        && parent != earlierId
+        && (!(get(parent) instanceof Snap before) || before.synthetic());
+  }
+
   /** The snapshots at which two of these part. */
   public Set<Long> forks(Set<Long> among) {
     Set<Long> parents = new HashSet<>();

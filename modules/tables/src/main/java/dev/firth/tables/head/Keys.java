@@ -143,4 +143,9 @@ public final class Keys {
   private static String unescape(String escaped) {
     return URLDecoder.decode(escaped.replace(ESCAPE, '%'), UTF_8);
   }
+
+  /** One more lease for each 50,000 entries that are copied, which take a few seconds. */
+  public static long leaseFor(long files) {
+    return LEASE * (1 + files / 50_000);
+  }
 }

@@ -21,6 +21,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
@@ -31,7 +32,8 @@ import org.apache.iceberg.TableMetadataParser;
  *
  * @param rest the fields that Firth's own commits leave alone
  * @param snapshots in order of their sequence numbers
- * @param log when each retained snapshot became the current one
+ * @param log when each retained snapshot became the current one. Each run of versions that have
+ *     gone has one entry, whose snapshot is missing, so that a query for their time fails.
  * @param previous the latest checkpoints before this file
  */
 public record Metadata(
@@ -46,6 +48,9 @@ public record Metadata(
   private static final String SNAPSHOT_ID = "snapshot-id";
   private static final String TIMESTAMP = "timestamp-ms";
 
+  /** Stands in the log for versions whose IDs are not known. No snapshot has it. */
+  private static final long FORGOTTEN = Long.MAX_VALUE;
+
   /** An entry of the snapshot log. */
   public record Became(long timestampMs, long snapshotId) {}
 
@@ -57,19 +62,38 @@ public record Metadata(
     rest.remove("current-snapshot-id");
     rest.remove(Checksums.JSON_FIELD);
     return new Metadata(
-        rest,
-        rest.remove("last-sequence-number").asLong(),
-        rest.remove("last-updated-ms").asLong(),
-        (ObjectNode) rest.remove("refs"),
-        rest.remove("snapshots").valueStream().map(Snap::of).toList(),
-        rest.remove("snapshot-log")
-            .valueStream()
-            .map(e -> new Became(e.get(TIMESTAMP).asLong(), e.get(SNAPSHOT_ID).asLong()))
-            .toList(),
-        rest.remove("metadata-log")
-            .valueStream()
-            .map(e -> new Previous(e.get(TIMESTAMP).asLong(), e.get("metadata-file").asText()))
-            .toList());
+            rest,
+            rest.remove("last-sequence-number").asLong(),
+            rest.remove("last-updated-ms").asLong(),
+            (ObjectNode) rest.remove("refs"),
+            rest.remove("snapshots").valueStream().map(Snap::of).toList(),
+            rest.remove("snapshot-log")
+                .valueStream()
+                .map(e -> new Became(e.get(TIMESTAMP).asLong(), e.get(SNAPSHOT_ID).asLong()))
+                .toList(),
+            rest.remove("metadata-log")
+                .valueStream()
+                .map(e -> new Previous(e.get(TIMESTAMP).asLong(), e.get("metadata-file").asText()))
+                .toList())
+        .withGapsInLog();
+  }
+
+  /**
+   * Releases up to 0.2 logged nothing where versions had gone. When the version before such a gap
+   * was replaced is lost, so it answers only for its own millisecond.
+   */
+  private Metadata withGapsInLog() {
+    Ancestry ancestry = new Ancestry(this);
+    List<Became> whole = new ArrayList<>();
+    for (Became entry : log) {
+      if (!whole.isEmpty()
+          && whole.getLast().timestampMs() + 1 < entry.timestampMs()
+          && ancestry.hasGap(whole.getLast().snapshotId(), entry.snapshotId())) {
+        whole.add(new Became(whole.getLast().timestampMs() + 1, FORGOTTEN));
+      }
+      whole.add(entry);
+    }
+    return withLogs(updatedMs, whole, previous);
   }
 
   public static Metadata of(TableMetadata iceberg) {
@@ -188,8 +212,23 @@ public record Metadata(
         updatedMs,
         refs,
         snapshots.stream().filter(snap -> ids.contains(snap.id())).toList(),
-        log.stream().filter(entry -> ids.contains(entry.snapshotId())).toList(),
+        IntStream.range(0, log.size())
+            .filter(
+                i ->
+                    ids.contains(log.get(i).snapshotId())
+                        || (i > 0 && ids.contains(log.get(i - 1).snapshotId())))
+            .mapToObj(log::get)
+            .toList(),
         previous);
+  }
+
+  /** Whether it has fewer snapshots, or fewer branches and tags, than what it was made from. */
+  public boolean hasLessThan(Metadata before) {
+    return snapshots.size() < before.snapshots.size() || refs.size() < before.refs.size();
+  }
+
+  public Metadata withRefs(ObjectNode newRefs) {
+    return new Metadata(rest, sequence, updatedMs, newRefs, snapshots, log, previous);
   }
 
   /**

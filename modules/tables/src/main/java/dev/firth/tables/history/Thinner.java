@@ -28,8 +28,7 @@ import org.apache.iceberg.SnapshotSummary;
  * closed its snapshots stay, so a failure here costs only space.
  */
 public final class Thinner {
-  /** A join gets one more lease for so many files, which take it a few seconds to copy. */
-  private static final long FILES_PER_LEASE = 50_000;
+  private static final String THINNING = "Thinning the history of ";
 
   private final Context context;
   private final Commits commits;
@@ -50,7 +49,8 @@ public final class Thinner {
     running.put(name, started);
     Head head = context.heads().cached(name).head();
     Futures.pipe(
-        logged(name, Futures.done().thenCompose(_ -> next(name, head, new HashSet<>())))
+        Futures.orLog(
+                Futures.done().thenCompose(_ -> next(name, head, new HashSet<>())), THINNING + name)
             .thenRun(() -> running.remove(name)),
         started);
     return started;
@@ -83,7 +83,7 @@ public final class Thinner {
   }
 
   private CompletableFuture<Splice> splice(Head head, Definition table, Gap gap) {
-    long deadline = head.counter() + Keys.LEASE * (1 + files(gap) / FILES_PER_LEASE);
+    long deadline = head.counter() + Keys.leaseFor(files(gap));
     return new Joiner(context, table, deadline).close(gap);
   }
 
@@ -114,7 +114,7 @@ public final class Thinner {
             splice(head, table, gap)
                 .thenCompose(
                     splice -> commits.submit(name, new Change.Thin(table.ref().uuid(), splice)));
-        return logged(name, closed)
+        return Futures.orLog(closed, THINNING + name)
             .thenCompose(_ -> context.heads().read(name))
             .thenCompose(stored -> next(name, stored.head(), tried));
       }
@@ -133,10 +133,5 @@ public final class Thinner {
         + gap.snapshots().stream()
             .mapToLong(snap -> snap.summary().path(SnapshotSummary.ADDED_FILES_PROP).asLong())
             .sum();
-  }
-
-  private static CompletableFuture<Void> logged(TableName name, CompletableFuture<?> work) {
-    Futures.logFailure(work, "Thinning the history of " + name);
-    return work.handle((_, _) -> null);
   }
 }

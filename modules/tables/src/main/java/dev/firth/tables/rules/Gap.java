@@ -6,6 +6,7 @@ import dev.firth.tables.head.Snap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.apache.iceberg.SnapshotSummary;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,7 @@ public record Gap(@Nullable Snap before, List<Snap> snapshots, Snap after) {
   /** The gaps that are worth closing now, oldest first. Closing one may change the later ones. */
   public static List<Gap> find(Metadata metadata, Expiry.Kept kept, int recent) {
     Ancestry ancestry = new Ancestry(metadata);
+    Set<Long> surplus = surplus(metadata, kept, recent);
     List<Gap> gaps = new ArrayList<>();
     for (Snap snap : metadata.snapshots()) {
       if (!kept.all().contains(snap.id()) || snap.parent() == null) {
@@ -39,7 +41,8 @@ public record Gap(@Nullable Snap before, List<Snap> snapshots, Snap after) {
       }
       List<Snap> run = ancestry.before(snap, kept.all());
       Snap first = run.isEmpty() ? snap : run.getFirst();
-      if (ancestry.get(first.parent()) == null) {
+      if (ancestry.get(first.parent()) == null
+          || run.stream().map(Snap::id).anyMatch(surplus::contains)) {
         if (!isRooted(run)) {
           gaps.add(new Gap(null, run, snap));
         }
@@ -94,6 +97,20 @@ public record Gap(@Nullable Snap before, List<Snap> snapshots, Snap after) {
   /** The appends after those. They become one. */
   public List<Snap> lastAppends() {
     return snapshots.subList(mixed().size(), snapshots.size());
+  }
+
+  /**
+   * Versions that took rows away cannot be joined, so behind an old tag they would pile up without
+   * end. These are the ones past the age limit, but for the latest so many. A root takes the place
+   * of a run that has any, and a read from an earlier tag then fails.
+   */
+  private static Set<Long> surplus(Metadata metadata, Expiry.Kept kept, int spared) {
+    return metadata.snapshots().reversed().stream()
+        .filter(snap -> snap.timestampMs() < kept.horizonMs() && !kept.all().contains(snap.id()))
+        .filter(snap -> snap.changesRows() && !snap.isRoot())
+        .skip(spared)
+        .map(Snap::id)
+        .collect(Collectors.toSet());
   }
 
   /** A root of release 0.2 has no count of delete files. It could mislead, and is written again. */

@@ -98,6 +98,7 @@ public final class TableRules {
     if (before == null || before.defaultSpecId() != after.defaultSpecId()) {
       checkSpec(after.spec());
     }
+    checkFieldIds(before, after);
     checkNewColumns(before, after.schema());
     Expiry.check(after.properties());
     UpkeepRules.of(after.properties(), after.schema());
@@ -158,6 +159,32 @@ public final class TableRules {
               + e.getMessage(),
           e);
     }
+  }
+
+  /** Engines merge all specs' fields by their IDs, and fail on two that differ. */
+  private static void checkFieldIds(@Nullable TableMetadata before, TableMetadata after) {
+    for (PartitionSpec spec : after.specs()) {
+      if (before != null && before.spec(spec.specId()) != null) {
+        continue;
+      }
+      for (PartitionField field : spec.fields()) {
+        if (after.specs().stream()
+            .flatMap(other -> other.fields().stream())
+            .anyMatch(other -> clash(field, other))) {
+          throw invalid(
+              "The partition field '%s' has the ID %d, which a field of another column or transform has. Give it a new one"
+                  .formatted(field.name(), field.fieldId()));
+        }
+      }
+    }
+  }
+
+  private static boolean clash(PartitionField one, PartitionField other) {
+    boolean alike =
+        one.transform().isVoid()
+            || other.transform().isVoid()
+            || one.transform().toString().equals(other.transform().toString());
+    return one.fieldId() == other.fieldId() && !(one.sourceId() == other.sourceId() && alike);
   }
 
   /** A column that a table already has is let be, so that the table can still be changed. */

@@ -1,0 +1,153 @@
+package dev.firth.tables.catalog;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.firth.runtime.Futures;
+import dev.firth.tables.commit.BoundsMender;
+import dev.firth.tables.commit.Change;
+import dev.firth.tables.commit.Commits;
+import dev.firth.tables.commit.Context;
+import dev.firth.tables.head.Head;
+import dev.firth.tables.head.StoredHead;
+import dev.firth.tables.history.Thinner;
+import dev.firth.tables.rules.OutsideCommit;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import dev.firth.wire.TableName;
+import dev.firth.wire.TableRef;
+import dev.firth.wire.Timeouts;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes one engine's commit to a table that exists. Each try is tied to a head that was read while
+ * the engine still waited, so a commit that it has given up cannot undo a later one.
+ */
+final class EngineCommit {
+  /** A doubling is a handoff of every bucket, which takes at most this long. */
+  private static final long DOUBLING_MS = 15_000;
+
+  /** An expiry can lose a race with Firth's own thinning, and not every engine tries again. */
+  private static final int EXPIRY_TRIES = 3;
+
+  private final Context context;
+  private final Commits commits;
+  private final Thinner thinner;
+  private final BoundsMender mender;
+  private final TableName name;
+  private final Request request;
+  private final long startMs;
+  private int tries;
+
+  /**
+   * What the engine sent.
+   *
+   * @param id makes a repeat of it change nothing
+   */
+  record Request(OutsideCommit commit, String json, @Nullable UUID id, Sender sender) {}
+
+  EngineCommit(
+      Context context,
+      Commits commits,
+      Thinner thinner,
+      BoundsMender mender,
+      TableName name,
+      Request request) {
+    this.context = context;
+    this.commits = commits;
+    this.thinner = thinner;
+    this.mender = mender;
+    this.name = name;
+    this.request = request;
+    this.startMs = context.loop().nowMs();
+  }
+
+  /** Answers with a head that holds the commit. */
+  CompletableFuture<Head> run() {
+    return read()
+        .thenCompose(this::attempt)
+        .thenCompose(
+            head ->
+                Futures.both(
+                    awaitOwners(head), awaitDoubling(head), (_, _) -> completedFuture(head)));
+  }
+
+  private CompletableFuture<Head> read() {
+    return context.heads().read(name).thenApply(StoredHead::head);
+  }
+
+  private CompletableFuture<Head> attempt(Head head) {
+    Head.Table table = TableCalls.visible(name, head);
+    Change.Once once =
+        request.id() == null
+            ? Change.Once.after(head, context.loop())
+            : new Change.Once(request.id().toString(), head.applied().count());
+    if (head.applied().latest().contains(once.id())) {
+      return completedFuture(head);
+    }
+    if (request.sender().mayHaveGivenUp()) {
+      throw new FirthException(
+          ErrorCode.CONFLICT, "The commit was held up, and has not been made. Send it again");
+    }
+    tries++;
+    // A snapshot that was planned by bounds that mislead then fails its own requirement.
+    return (request.commit().addedSnapshots().isEmpty() ? Futures.done() : mender.mend(name, table))
+        .thenCompose(_ -> AddedSnapshots.check(context, table.uuid(), request.commit()))
+        .thenCompose(_ -> thinner.rootsFor(name, head, request.commit()))
+        .thenApply(
+            roots ->
+                new Change.Outside(
+                    once,
+                    table.uuid(),
+                    request.json(),
+                    roots,
+                    table.definition(),
+                    context.memoryBytes()))
+        .thenCompose(change -> commits.submit(name, change))
+        .exceptionallyCompose(
+            error -> {
+              // A doubling that refused this commit may have nobody left to finish it.
+              var _ = awaitDoubling(head);
+              return TableCalls.isConflict(error) ? maybeRetry(table, error) : failedFuture(error);
+            });
+  }
+
+  /** Only the commit's own requirements can tell whether another that came first is in its way. */
+  private CompletableFuture<Head> maybeRetry(Head.Table tried, Throwable conflict) {
+    return read()
+        .exceptionallyCompose(_ -> failedFuture(conflict))
+        .thenCompose(
+            head -> {
+              boolean overtaken =
+                  head.visible(tried.uuid())
+                          .filter(table -> table.definition() != tried.definition())
+                          .isPresent()
+                      && context.loop().nowMs() - startMs < Timeouts.HANDOFF_MS;
+              return overtaken || (request.commit().removesSnapshots() && tries < EXPIRY_TRIES)
+                  ? attempt(head)
+                  : failedFuture(conflict);
+            });
+  }
+
+  /** A write that follows the answer must not be taken by an owner that has the old definition. */
+  private CompletableFuture<Void> awaitOwners(Head head) {
+    Head.Table table = TableCalls.visible(name, head);
+    return request.commit().revises() && table.progress().buckets() > 0
+        ? context.owners().announceRevision(new TableRef(table.uuid(), name))
+        : Futures.done();
+  }
+
+  /** The commit stands however this ends, and the table's owners finish what is left. */
+  private CompletableFuture<Void> awaitDoubling(Head head) {
+    Head.Table table = TableCalls.visible(name, head);
+    if (!table.progress().doubling()) {
+      return Futures.done();
+    }
+    CompletableFuture<Void> doubled =
+        context.owners().finishDoubling(new TableRef(table.uuid(), name));
+    return Futures.within(context.loop(), DOUBLING_MS, "Doubling", doubled)
+        .exceptionally(_ -> null);
+  }
+}

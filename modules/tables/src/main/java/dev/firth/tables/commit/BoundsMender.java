@@ -1,0 +1,132 @@
+package dev.firth.tables.commit;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.firth.runtime.Futures;
+import dev.firth.tables.Definition;
+import dev.firth.tables.head.Head;
+import dev.firth.tables.head.Keys;
+import dev.firth.tables.head.Waves;
+import dev.firth.tables.manifest.EntryFormat;
+import dev.firth.tables.manifest.Manifest;
+import dev.firth.tables.manifest.SoundBounds;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import dev.firth.wire.TableName;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.types.Type;
+
+/**
+ * Gives a table of an earlier release a version with {@link SoundBounds}, before any engine plans a
+ * query or a delete by it. Each table's manifests are looked through once.
+ */
+public final class BoundsMender {
+  /** It starts again when another commit takes one of its manifests first. */
+  private static final int ATTEMPTS = 8;
+
+  private final Context context;
+  private final Commits commits;
+  private final Map<TableName, CompletableFuture<Void>> running = new HashMap<>();
+
+  public BoundsMender(Context context, Commits commits) {
+    this.context = context;
+    this.commits = commits;
+  }
+
+  /** Ends at once if this table, as a head has shown it, has been looked through. */
+  public CompletableFuture<Void> mend(TableName name, Head.Table table) {
+    if (table.soundFrom() != null) {
+      return Futures.done();
+    }
+    running.values().removeIf(CompletableFuture::isDone);
+    return running.computeIfAbsent(name, _ -> attempt(name, ATTEMPTS)).copy();
+  }
+
+  private CompletableFuture<Void> attempt(TableName name, int left) {
+    return context
+        .heads()
+        .read(name)
+        .thenCompose(stored -> attempt(name, stored.head()))
+        .exceptionallyCompose(
+            error ->
+                left > 1
+                        && Futures.cause(error) instanceof FirthException e
+                        && e.code() == ErrorCode.CONFLICT
+                    ? attempt(name, left - 1)
+                    : failedFuture(error));
+  }
+
+  private CompletableFuture<Void> attempt(TableName name, Head head) {
+    Head.Table table = head.listed().filter(found -> found.soundFrom() == null).orElse(null);
+    if (table == null) {
+      return Futures.done();
+    }
+    return context
+        .heads()
+        .contents(name, table)
+        .thenCompose(contents -> copy(head, contents.definition(), contents.manifests()))
+        .thenCompose(
+            copies -> {
+              CompletableFuture<Void> noted =
+                  commits
+                      .submit(name, new Change.Mend(table.uuid(), table.definition(), copies))
+                      .thenAccept(_ -> {});
+              // Readers of a table that has nothing to mend need not wait for a committer.
+              return copies.removed().isEmpty() ? Futures.done() : noted;
+            });
+  }
+
+  private CompletableFuture<Replacement> copy(Head head, Definition table, List<Manifest> all) {
+    long files = all.stream().mapToLong(Manifest::liveFiles).sum();
+    long snapshotId = context.loop().random().nextLong(1, Long.MAX_VALUE);
+    ManifestCopier copier =
+        new ManifestCopier(context, table, head.counter() + Keys.leaseFor(files), snapshotId);
+    return Waves.flatMap(
+            all,
+            Waves.FILES,
+            manifest ->
+                misleads(table, manifest)
+                    .thenApply(found -> found ? List.of(manifest) : List.<Manifest>of()))
+        .thenCompose(found -> copier.merge(ManifestCopier.split(found)));
+  }
+
+  private CompletableFuture<Boolean> misleads(Definition table, Manifest manifest) {
+    PartitionSpec spec = table.specWithItsColumns(manifest.specId());
+    // PyIceberg encodes such a partition in a way that Iceberg's Java library cannot read.
+    boolean mayBeUnreadable =
+        !Keys.isMeta(manifest.uri())
+            && spec.partitionType().fields().stream()
+                .anyMatch(field -> field.type().typeId() == Type.TypeID.FIXED);
+    if (manifest.deletes() || manifest.liveFiles() == 0) {
+      return completedFuture(false);
+    }
+    return context
+        .heads()
+        .bytes(manifest.uri())
+        .thenCompose(
+            file ->
+                context
+                    .loop()
+                    .background(() -> misleads(table, spec, manifest, file))
+                    .exceptionallyCompose(
+                        error -> mayBeUnreadable ? completedFuture(false) : failedFuture(error)));
+  }
+
+  private static boolean misleads(
+      Definition table, PartitionSpec spec, Manifest manifest, byte[] file) {
+    AtomicBoolean found = new AtomicBoolean();
+    EntryFormat.read(
+        file,
+        manifest,
+        spec,
+        entry ->
+            found.compareAndSet(false, !SoundBounds.of(entry, table.schema(), spec).equals(entry)));
+    return found.get();
+  }
+}

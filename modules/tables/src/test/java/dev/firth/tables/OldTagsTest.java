@@ -1,0 +1,99 @@
+package dev.firth.tables;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import org.apache.iceberg.Table;
+import org.junit.jupiter.api.Test;
+
+/** What becomes of branches and tags as they age, and of the history behind them. */
+final class OldTagsTest extends HistoryFixture {
+  private static final String[] SHORT = {
+    "firth.recent-snapshots", "4", "history.expire.max-snapshot-age-ms", "2000"
+  };
+
+  @Test
+  void theHistoryBehindAnOldTagLevelsOffThoughRetentionGoesOn() {
+    table = cluster.create(1, SHORT);
+    stream(1);
+    tag("old");
+    retain(40);
+    collect();
+
+    Table read = cluster.read();
+    assertThat(read.snapshots()).hasSizeLessThan(40);
+    assertThat(TestCluster.uris(TestCluster.files(read.newScan().useRef("old"))))
+        .isEqualTo(appended.get(1L));
+    assertThatThrownBy(() -> planned(read.newIncrementalAppendScan().fromSnapshotExclusive("old")))
+        .hasMessageContaining("not a parent ancestor");
+    Reachable.checkNothingIsMissing(cluster);
+    Reachable.checkNothingElseIsLeft(cluster);
+  }
+
+  @Test
+  void manyTagsHoldNoMoreOfThoseVersionsThanOne() {
+    table = cluster.create(1, SHORT);
+    for (int day = 0; day < 10; day++) {
+      stream(1);
+      tag("day" + day);
+      retain(3);
+    }
+    stream(1);
+    collect();
+
+    assertThat(cluster.read().snapshots())
+        .filteredOn(snapshot -> snapshot.operation().equals("delete"))
+        .hasSizeLessThanOrEqualTo(4);
+    Reachable.checkNothingIsMissing(cluster);
+  }
+
+  @Test
+  void anOldTagStaysAStartUpToTheLimit() {
+    table = cluster.create(1, SHORT);
+    stream(1);
+    tag("old");
+    retain(4);
+    stream(40);
+    collect();
+
+    assertThat(planned(cluster.read().newIncrementalAppendScan().fromSnapshotExclusive("old")))
+        .containsExactlyInAnyOrderElementsOf(appendedAfter(1));
+  }
+
+  @Test
+  void aTagIsRemovedOnceItIsPastItsAge() {
+    table = cluster.create(1, FEW_RECENT);
+    stream(1);
+    tag("brief");
+    tag("lasting");
+    engine().manageSnapshots().setMaxRefAgeMs("brief", 30_000).commit();
+    stream(10);
+    assertThat(cluster.read().refs()).containsKey("brief");
+
+    stream(20);
+
+    assertThat(cluster.read().refs()).doesNotContainKey("brief").containsKey("lasting");
+  }
+
+  @Test
+  void anIdleTablesOwnLimitEndsEveryNameButMainAndThoseThatHaveAnother() {
+    table = cluster.create(1, "history.expire.max-ref-age-ms", "30000");
+    stream(1);
+    tag("tag");
+    tag("lasting");
+    engine().manageSnapshots().createBranch("branch").setMaxRefAgeMs("lasting", 1L << 40).commit();
+
+    collect();
+
+    assertThat(cluster.read().refs().keySet())
+        .containsExactlyInAnyOrderElementsOf(List.of("main", "lasting"));
+  }
+
+  private void retain(int passes) {
+    for (int pass = 0; pass < passes; pass++) {
+      stream(1);
+      drop(UpkeepTest.live(cluster).subList(0, 1));
+    }
+  }
+}

@@ -1,0 +1,103 @@
+package dev.firth.tables;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.util.SnapshotUtil;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Reads by time in history that has been thinned. */
+final class TimeTravelTest extends HistoryFixture {
+  @Test
+  void aQueryByTimeGetsTheVersionOfThatTimeOrAnError() {
+    Map<Long, Long> versions = thinnedVersionsByTime();
+    long tagged = tag("late");
+    long taggedMs = cluster.loop.wallMs() - 1_000;
+    stream(30);
+    Table read = cluster.read();
+
+    checkQueries(read, versions);
+    assertThat(read.newScan().asOfTime(taggedMs).snapshot().snapshotId()).isEqualTo(tagged);
+  }
+
+  @Test
+  void theLogOfAnEarlierReleaseGetsItsGapsToo() {
+    Map<Long, Long> versions = thinnedVersionsByTime();
+    editCheckpoint(
+        metadata -> {
+          List<JsonNode> ids = metadata.get("snapshots").findValues("snapshot-id");
+          metadata.withArray("snapshot-log").removeIf(e -> !ids.contains(e.get("snapshot-id")));
+        });
+
+    checkQueries(engine(), versions);
+  }
+
+  @Test
+  void aQueryForTheTimeOfAVersionThatWasRolledBackAndExpiredFails() {
+    table = cluster.create(1);
+    recreateWithoutStreams(Map.of());
+    engine().newAppend().appendFile(newFile()).commit();
+    long first = engine().currentSnapshot().snapshotId();
+    cluster.loop.advance(2_000);
+    engine().newAppend().appendFile(newFile()).commit();
+    long undone = engine().currentSnapshot().snapshotId();
+    long thenMs = cluster.loop.wallMs() + 1_000;
+    cluster.loop.advance(2_000);
+    engine().manageSnapshots().rollbackTo(first).commit();
+    engine().expireSnapshots().expireOlderThan(0).expireSnapshotId(undone).commit();
+
+    assertThatThrownBy(() -> engine().newScan().asOfTime(thenMs))
+        .hasMessageContaining("Cannot find snapshot");
+  }
+
+  private static void checkQueries(Table read, Map<Long, Long> versions) {
+    List<String> errors = new ArrayList<>();
+    versions.forEach(
+        (thenMs, version) -> {
+          try {
+            assertThat(read.newScan().asOfTime(thenMs).snapshot().sequenceNumber())
+                .isEqualTo(version);
+          } catch (IllegalArgumentException e) {
+            errors.add(e.getMessage());
+          }
+        });
+    assertThat(errors).isNotEmpty().allMatch(error -> error.startsWith("Cannot find snapshot"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A joined snapshot appends the files from both sides of that time",
+      withExceptions = AssertionError.class)
+  void aStreamFromATimeGetsNoEarlierRows() {
+    Map<Long, Long> versions = thinnedVersionsByTime();
+    Table read = cluster.read();
+
+    versions.forEach(
+        (thenMs, version) -> {
+          long first = SnapshotUtil.oldestAncestorAfter(read, thenMs).snapshotId();
+          assertThat(planned(read.newIncrementalAppendScan().fromSnapshotInclusive(first)))
+              .hasSameSizeAs(appendedAfter(version));
+        });
+  }
+
+  /** Which version is retained depends on the time of day, so one moment would prove nothing. */
+  private Map<Long, Long> thinnedVersionsByTime() {
+    table = cluster.create(1, FEW_RECENT);
+    stream(1);
+    tag("early");
+    Map<Long, Long> versions = new TreeMap<>();
+    for (int i = 0; i < 15; i++) {
+      stream(1);
+      versions.put(cluster.loop.wallMs(), cluster.read().currentSnapshot().sequenceNumber());
+    }
+    stream(30);
+    return versions;
+  }
+}
