@@ -6,6 +6,7 @@ import dev.firth.runtime.Json;
 import dev.firth.runtime.api.Access;
 import dev.firth.runtime.api.ApiRequest;
 import dev.firth.runtime.api.ApiResponse;
+import dev.firth.tables.head.Keys;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -62,6 +63,17 @@ final class LateDropTest {
 
     assertThat(answer.status()).isEqualTo(409);
     assertThat(cluster.read().properties()).doesNotContainKey("late");
+  }
+
+  @Test
+  void aDropsMetadataFileSortsAfterAnyThatALostSwapMayHaveLeft() {
+    String folder = Keys.meta(cluster.create(1).ref().uuid());
+    long before = Keys.deadline(cluster.store.keys(folder).getLast());
+
+    assertThat(drop(cluster.node(0), Map.of(), false).status()).isEqualTo(204);
+
+    assertThat(cluster.store.keys(folder))
+        .anyMatch(key -> key.endsWith(Keys.METADATA) && Keys.deadline(key) > before);
   }
 
   private static ApiResponse drop(TestNode node, Map<String, String> query, boolean hungUp) {

@@ -144,12 +144,13 @@ final class TableDraft {
     progress = progress.beginDropping();
   }
 
-  /** Leaves a metadata file that names every version, for a table that will have no head. */
+  /**
+   * Leaves a metadata file that names every version, for a table that will have no head. Even if
+   * the checkpoint does, a swap that lost to it may have left an older file of the same number.
+   */
   void writeLastMetadata() {
-    mustCheckpoint |= !tail.isEmpty();
-    if (mustCheckpoint) {
-      writeCheckpoint();
-    }
+    mustCheckpoint = true;
+    writeCheckpoint();
   }
 
   /** Tells whether that doubling was still under way. */
