@@ -23,10 +23,7 @@ Writing these changed no product code, and no fix was tried for the purpose. "Re
 | A robot uses up another's IDs | Reading | An ID is stored as its writer's Murmur3 hash, with a fixed seed. The test's name was worked backwards from `r2` in seconds. | `OpenGuardsTest.aRobotCannotUseUpAnothersIdThroughItsHash` |
 | An `import` token makes a namespace | The test of the guards | The plan of a new table makes it, with no check of its own | `OpenGuardsTest.aTokenThatMayOnlyImportOneTableMakesNoNamespace` |
 | Any token learns whether an import's ID is in use | The same | 403 for one, and 404 for the other | `OpenGuardsTest.aTokenCannotTellAnothersImportFromAFreeId` |
-| A node's token outlives its expiry on an open stream | The same | By design its `Caller` has no expiry, against the manual. The test looks at that, and waits for no clock. | `OpenGuardsTest.aNodesTokenExpiresOnOpenStreamsToo` |
-| An ID past its limit gets 400, where the reference says 413 | The same | It is refused as invalid. So are too many partitions or `written` IDs, which have no test. | `OpenGuardsTest.anIdPastItsLimitIsTooLargeAsTheReferenceSays` |
 | A true repeat gets `conflict` after a double came back as a float | The work on revisions | It is rounded before it is compared | `OpenGuardsTest.aRepeatIsADuplicateThoughItsDoubleColumnHasComeBackAsAFloat` |
-| A signal handler that closes a Python writer hangs | The work on the clients, by reading | `close` waits for a write that the interrupted `write` has yet to hand over | `test_a_signal_handler_can_close_a_writer_during_a_write` |
 
 ## The 10 s and the 15 s
 

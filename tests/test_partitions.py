@@ -30,7 +30,7 @@ def test_a_write_past_the_limit_is_refused_by_every_way_in(cluster: DevCluster, 
     ]
     refused, taken = put(cluster.nodes[1].flight, table, [("w:1", many), ("w:1", rows(100))])
 
-    assert [status for status, _ in over_http] == [400, 400]
+    assert [status for status, _ in over_http] == [413, 413]
     for answer in [refused, *(answer for _, answer in over_http)]:
         assert not answer["error"]["retry"]
         assert f"more than {LIMIT} partitions" in answer["error"]["message"]

@@ -4,14 +4,11 @@ import contextlib
 import json
 import random
 import struct
-import subprocess
-import sys
 import threading
 import time
 from collections.abc import Callable, Iterator
 from concurrent import futures
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
-from pathlib import Path
 from typing import Any
 
 import pytest
@@ -170,33 +167,3 @@ def test_a_writer_behind_a_balancer_passes_a_paused_node_within_a_handoff(
         write.result()
 
     assert in_time, "The write was still waiting"
-
-
-CLOSED_BY_A_SIGNAL = f"""
-import signal, sys, firth
-from firth._pipeline import Pipeline
-
-writer = firth.Client([sys.argv[1]]).writer("{TABLE}")
-signal.signal(signal.SIGTERM, lambda *_: (print("closing", flush=True), writer.close(), sys.exit()))
-# The signal comes at the worst moment, just before the write is handed over.
-submit = Pipeline.submit
-Pipeline.submit = lambda *write: (signal.raise_signal(signal.SIGTERM), submit(*write))
-writer.write(dict(robot="r"))
-"""
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="It waits for a write that it holds up"
-)
-def test_a_signal_handler_can_close_a_writer_during_a_write(nodes: list[Node]) -> None:
-    command = [sys.executable, "-c", CLOSED_BY_A_SIGNAL, nodes[0].url]
-    source = {"PYTHONPATH": str(Path(firth.__file__).parents[1])}
-    with subprocess.Popen(command, env=source, stdout=subprocess.PIPE, text=True) as program:
-        assert program.stdout
-        assert program.stdout.readline() == "closing\n"
-        with contextlib.suppress(subprocess.TimeoutExpired):
-            program.wait(3)
-        ended = program.poll() is not None
-        program.kill()
-
-    assert ended, "The handler was still closing"

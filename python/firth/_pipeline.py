@@ -91,9 +91,11 @@ class Pipeline:
     def is_current_thread(self) -> bool:
         return threading.current_thread() is self._thread
 
-    def close(self) -> None:
+    def stop(self) -> None:
         self._events.put(None)
-        self._thread.join()
+
+    def is_running(self) -> bool:
+        return self._thread.is_alive()
 
     def _run(self) -> None:
         running = True

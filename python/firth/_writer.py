@@ -7,14 +7,14 @@ import secrets
 import threading
 import time
 from collections.abc import Sequence
-from concurrent.futures import Future, wait
+from concurrent.futures import Future
 from dataclasses import dataclass
 from typing import Any, Self
 
 import pyarrow as pa
 
 from firth import _exit, _messages
-from firth._errors import FirthError, invalid, unavailable
+from firth._errors import FirthError, unavailable
 from firth._frames import as_arrow
 from firth._pipeline import Pipeline, Write
 from firth._receipt import Receipt
@@ -27,6 +27,7 @@ _ID_BYTES = 256
 _OVERHEAD_BYTES = 2048
 _IDS_PER_REQUEST = 1000
 _POLL_S = 0.2
+_CLOSING_POLL_S = 0.005
 
 
 @dataclass(slots=True)
@@ -50,7 +51,9 @@ class Writer:
         self._id_prefix = f"{name}/{secrets.token_urlsafe(12)}:"
         self._numbers = itertools.count(1)
         self._max_bytes = max_in_flight_bytes
-        self._room = threading.Condition()
+        # A signal handler may interrupt a call that holds this lock, which the pipeline needs. So
+        # every wait is on this condition, which frees the lock however often it is held.
+        self._room = threading.Condition(threading.RLock())
         self._bytes = 0
         self._last: Future[Receipt] | None = None
         self._failures = _Failures()
@@ -79,7 +82,8 @@ class Writer:
         self._require_own_process()
         write_id = self.next_id() if id is None else id
         if not 0 < len(write_id.encode()) <= _ID_BYTES:
-            raise invalid(f"A write ID takes 1 to {_ID_BYTES} bytes")
+            code = "too_large" if write_id else "invalid"
+            raise FirthError(code, f"A write ID takes 1 to {_ID_BYTES} bytes")
         table, revision, kept = as_arrow(rows, self.schema), 0, None
         if table is None:
             dicts = listed(rows)
@@ -120,10 +124,10 @@ class Writer:
     def flush(self) -> None:
         """Waits for every earlier write to end, and raises if any failed since the last flush."""
         self._require_free_to_wait()
-        failures = self._failures
-        if last := self._last:
-            wait([last])
         with self._room:
+            failures = self._failures
+            if last := self._last:
+                self._room.wait_for(last.done)
             first, count = failures.first, failures.count
             if first and self._failures is failures:
                 self._failures = _Failures()
@@ -144,7 +148,10 @@ class Writer:
             self.flush()
         finally:
             _exit.forget(self.close)
-            self._pipeline.close()
+            self._pipeline.stop()
+            with self._room:
+                while self._pipeline.is_running():
+                    self._room.wait(_CLOSING_POLL_S)
 
     def __enter__(self) -> Self:
         return self
@@ -196,16 +203,18 @@ class Writer:
             if self._closed:
                 raise RuntimeError("The writer is closed")
             self._bytes += size
-            self._last = result
             end = functools.partial(self._end, write_id, size, result)
             self._pipeline.submit(Write(write_id, batch, row_bytes, revision, dicts, end))
+            self._last = result
+            if self._closed and not result.done():
+                # A signal handler closed the writer just before the write was handed over.
+                raise RuntimeError("The writer is closed")
 
     def _end(
         self, write_id: str, size: int, result: Future[Receipt], outcome: Receipt | FirthError
     ) -> None:
         with self._room:
             self._bytes -= size
-            self._room.notify_all()
             if isinstance(outcome, FirthError):
                 outcome = FirthError(outcome.code, f"Write {write_id}: {outcome}", outcome.retry)
                 self._failures.count += 1
@@ -218,6 +227,8 @@ class Writer:
         except BaseException:
             # A future lets a callback's SystemExit through, which must not end other writes.
             logging.getLogger("firth").exception("A callback of write %s failed", write_id)
+        with self._room:
+            self._room.notify_all()
 
 
 def _spelled(key: Any) -> str:

@@ -1,7 +1,6 @@
 package dev.firth.client;
 
 import dev.firth.client.schema.Snapshot;
-import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,7 +39,7 @@ public final class RowsBuilder {
     try {
       encoder.add(copy);
     } catch (FirthException misfit) {
-      TableLayout latest = misfit.code() == ErrorCode.INVALID ? first.latest() : first;
+      TableLayout latest = misfit.code().isMisfit() ? first.latest() : first;
       if (!latest.isAfter(encoder.layout)) {
         throw misfit;
       }

@@ -51,7 +51,7 @@ public final class PartitionLimits {
     return rowCount > partitions || (valuesCanBeLong && bytes > VALUE_BYTES);
   }
 
-  /** Throws INVALID if these checked rows are past a limit between them. */
+  /** Throws TOO_LARGE if these checked rows are past a limit between them. */
   void check(List<BucketRows> shares) {
     Partitioner partitioner = new Partitioner(row, current, spec);
     Set<Partition> seen = new HashSet<>();
@@ -79,7 +79,7 @@ public final class PartitionLimits {
           };
       if (bytes > VALUE_BYTES) {
         throw new FirthException(
-            ErrorCode.INVALID,
+            ErrorCode.TOO_LARGE,
             "Column '%s' gives a partition value of %d bytes, and the limit is %d"
                 .formatted(
                     current.findColumnName(spec.fields().get(i).sourceId()), bytes, VALUE_BYTES));
@@ -90,7 +90,7 @@ public final class PartitionLimits {
   private FirthException tooMany() {
     String reason = partitions < PARTITIONS ? " to a table of " + columns + " columns" : "";
     return new FirthException(
-        ErrorCode.INVALID,
+        ErrorCode.TOO_LARGE,
         ("The rows fall in more than %d partitions, which is the limit for one write%s."
                 + " Send them in several writes, each with the rows of fewer partitions.")
             .formatted(partitions, reason));

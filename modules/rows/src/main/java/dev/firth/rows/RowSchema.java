@@ -231,7 +231,8 @@ public final class RowSchema {
 
   private void checkCells(int rowCount) {
     if ((long) rowCount * columns > CELLS_PER_WRITE) {
-      throw invalid(
+      throw new FirthException(
+          ErrorCode.TOO_LARGE,
           "A write to a table of %d columns has at most %d rows, and this one has %d"
               .formatted(columns, CELLS_PER_WRITE / columns, rowCount));
     }

@@ -45,7 +45,7 @@ class WriteLimitsTest {
     RowSchema buckets = RowSchema.of(new StreamLayout(Map.of(0, schema), 0, spec, 1, 16), 0);
 
     assertThat(parse(buckets, rows(10_000, i -> "{'key': 'r" + i + "'}"))).hasSize(16);
-    assertInvalid(
+    assertTooLarge(
         () -> parse(buckets, rows(10_001, i -> "{'key': 'r" + i + "'}")), "10000 partitions");
   }
 
@@ -82,22 +82,22 @@ class WriteLimitsTest {
     ByteBuffer fewer = encoded.bytes().slice(0, encoded.bytes().remaining() / 100_001 * 100_000);
 
     wide.check(fewer, 100_000, 0);
-    assertInvalid(() -> wide.check(encoded.bytes(), 100_001, 0), "at most 100000 rows");
-    assertInvalid(() -> parse(wide, rows), "at most 100000 rows");
+    assertTooLarge(() -> wide.check(encoded.bytes(), 100_001, 0), "at most 100000 rows");
+    assertTooLarge(() -> parse(wide, rows), "at most 100000 rows");
   }
 
   private static void assertRefused(
       UnaryOperator<PartitionSpec.Builder> spec, byte[] rows, String why, NestedField... columns) {
     RowSchema partitioned = Layouts.of(spec, columns);
     BucketRows encoded = parse(Layouts.of(columns), rows).getFirst();
-    assertInvalid(() -> parse(partitioned, rows), why);
-    assertInvalid(() -> partitioned.check(encoded.bytes(), encoded.rowCount(), 0), why);
+    assertTooLarge(() -> parse(partitioned, rows), why);
+    assertTooLarge(() -> partitioned.check(encoded.bytes(), encoded.rowCount(), 0), why);
   }
 
-  private static void assertInvalid(ThrowingCallable write, String why) {
+  private static void assertTooLarge(ThrowingCallable write, String why) {
     assertThatThrownBy(write)
         .isInstanceOfSatisfying(
-            FirthException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.INVALID))
+            FirthException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.TOO_LARGE))
         .hasMessageContaining(why);
   }
 

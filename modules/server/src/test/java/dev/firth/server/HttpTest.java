@@ -156,7 +156,7 @@ class HttpTest {
     assertThat(cluster.write(0, "fleet.absent", "w:1", body).status()).isEqualTo(404);
     assertThat(cluster.write(0, "..%2F..%2Froster.x", "w:1", body).status()).isIn(400, 404);
     assertThat(cluster.write(0, "nodot", "w:1", body).status()).isEqualTo(400);
-    assertThat(cluster.write(0, table, "x".repeat(257), body).status()).isEqualTo(400);
+    assertThat(cluster.write(0, table, "x".repeat(257), body).status()).isEqualTo(413);
     assertThat(cluster.write(0, table, "w:1", body, "Content-Type", "text/csv").status())
         .isEqualTo(415);
     assertThat(cluster.write(0, table, "w:1", body, "Content-Encoding", "gzip").status())

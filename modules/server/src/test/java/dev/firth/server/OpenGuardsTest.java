@@ -12,8 +12,6 @@ import dev.firth.client.Rows;
 import dev.firth.client.TableWriter;
 import dev.firth.runtime.api.Access.Scope;
 import dev.firth.server.TestCluster.Reply;
-import dev.firth.server.auth.Caller;
-import dev.firth.server.auth.Gate;
 import dev.firth.server.auth.Tokens;
 import java.time.Instant;
 import java.util.Collections;
@@ -168,26 +166,6 @@ class OpenGuardsTest {
 
     assertThat(cluster.send(0, "GET", "/api/imports/taken", "", other).status())
         .isEqualTo(cluster.send(0, "GET", "/api/imports/free", "", other).status());
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "A node's caller, by which an open stream checks each write, has no expiry",
-      withExceptions = AssertionError.class)
-  void aNodesTokenExpiresOnOpenStreamsToo() {
-    Caller caller = new Gate(TOKENS, true).identify("Bearer " + TOKENS.forNode());
-
-    assertThat(caller.expiresAtMs()).isLessThan(Caller.NEVER);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "It is refused as invalid, with 400",
-      withExceptions = AssertionError.class)
-  void anIdPastItsLimitIsTooLargeAsTheReferenceSays() throws Exception {
-    cluster.createTable("t.ids", 1);
-
-    assertThat(write("t.ids", "r1", "r1/" + "x".repeat(256) + ":1").code()).isEqualTo("too_large");
   }
 
   private static void assertRefusedWhole(

@@ -244,14 +244,19 @@ final class TestCluster implements AutoCloseable {
 
   /** The status of a request to enter a protocol. The JDK's client cannot send one. */
   int upgrade(String protocol, String token) throws IOException {
-    try (Socket socket = trust.getSocketFactory().createSocket("127.0.0.1", port(0))) {
-      String request =
-          "GET %s HTTP/1.1\r\nUpgrade: %s\r\nAuthorization: Bearer %s\r\n%s: %s\r\n\r\n"
-              .formatted(Frames.PATH, protocol, token, Frames.NODE_HEADER, incarnation());
-      socket.getOutputStream().write(request.getBytes(UTF_8));
+    try (Socket socket = askToUpgrade(protocol, token)) {
       return Integer.parseInt(
           new String(socket.getInputStream().readNBytes(12), UTF_8).substring(9));
     }
+  }
+
+  Socket askToUpgrade(String protocol, String token) throws IOException {
+    Socket socket = trust.getSocketFactory().createSocket("127.0.0.1", port(0));
+    String request =
+        "GET %s HTTP/1.1\r\nUpgrade: %s\r\nAuthorization: Bearer %s\r\n%s: %s\r\n\r\n"
+            .formatted(Frames.PATH, protocol, token, Frames.NODE_HEADER, incarnation());
+    socket.getOutputStream().write(request.getBytes(UTF_8));
+    return socket;
   }
 
   /** Waits until the bodies that node 0 holds in memory meet a condition. */

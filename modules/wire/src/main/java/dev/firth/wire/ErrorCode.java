@@ -65,6 +65,11 @@ public enum ErrorCode {
     return retry;
   }
 
+  /** Whether rows that are refused so may fit another definition of their table. */
+  public boolean isMisfit() {
+    return this == INVALID || this == TOO_LARGE;
+  }
+
   /** The code as it appears in JSON. */
   public String text() {
     return name().toLowerCase(Locale.ROOT);

@@ -97,7 +97,9 @@ public final class Frames {
   public static void checkId(String id) {
     int bytes = RowWriter.utf8(id).length;
     if (bytes == 0 || bytes > Limits.WRITE_ID_BYTES) {
-      throw invalid("A write ID takes 1 to " + Limits.WRITE_ID_BYTES + " bytes, not " + bytes);
+      throw new FirthException(
+          bytes == 0 ? ErrorCode.INVALID : ErrorCode.TOO_LARGE,
+          "A write ID takes 1 to " + Limits.WRITE_ID_BYTES + " bytes, not " + bytes);
     }
   }
 
@@ -353,7 +355,9 @@ public final class Frames {
   private static int textBytes(ByteBuffer in, int maxBytes, String what) {
     int length = Counts.getInt(in);
     if (length > maxBytes) {
-      throw invalid("The " + what + " takes " + length + " bytes, and the limit is " + maxBytes);
+      throw new FirthException(
+          ErrorCode.TOO_LARGE,
+          "The " + what + " takes " + length + " bytes, and the limit is " + maxBytes);
     } else if (length > in.remaining()) {
       throw invalid("The frame is cut short in its " + what);
     }

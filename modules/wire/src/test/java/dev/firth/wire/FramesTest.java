@@ -117,7 +117,7 @@ class FramesTest {
       try {
         Frames.checkId(Frames.getShare(frame, uuid -> null).id());
       } catch (FirthException e) {
-        assertThat(e.code()).isEqualTo(ErrorCode.INVALID);
+        assertThat(e.code()).isIn(ErrorCode.INVALID, ErrorCode.TOO_LARGE);
         refused++;
       }
     }

@@ -7,10 +7,16 @@ import dev.firth.wire.FirthException;
 public final class Misfit extends RuntimeException {
   private static final long serialVersionUID = 1L;
 
+  private final ErrorCode code;
   private String path = "";
 
   Misfit(String problem) {
+    this(ErrorCode.INVALID, problem);
+  }
+
+  Misfit(ErrorCode code, String problem) {
     super(problem, null, false, false);
+    this.code = code;
   }
 
   static Misfit wrongType(String expected, Object value) {
@@ -25,6 +31,6 @@ public final class Misfit extends RuntimeException {
   /** The failure to show, where {@code place} is something like "Row 3". */
   public FirthException at(String place) {
     String column = path.isEmpty() ? "" : ", column '" + path + "'";
-    return new FirthException(ErrorCode.INVALID, place + column + ": " + getMessage());
+    return new FirthException(code, place + column + ": " + getMessage());
   }
 }

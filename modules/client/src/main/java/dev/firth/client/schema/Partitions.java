@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.firth.wire.BucketHash;
 import dev.firth.wire.Counts;
+import dev.firth.wire.ErrorCode;
 import dev.firth.wire.Limits;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
@@ -59,6 +60,7 @@ public final class Partitions {
     }
     if (seen.size() >= limit && !seen.contains(partition)) {
       throw new Misfit(
+          ErrorCode.TOO_LARGE,
           "the rows of one bucket fall in more than %d partitions. Send them in several writes"
               .formatted(limit));
     }
@@ -108,6 +110,7 @@ public final class Partitions {
   private static ByteBuffer kept(ByteBuffer value) {
     if (value.remaining() > Limits.PARTITION_VALUE_BYTES) {
       throw new Misfit(
+          ErrorCode.TOO_LARGE,
           "it gives a partition value of %d bytes, and the limit is %d"
               .formatted(value.remaining(), Limits.PARTITION_VALUE_BYTES));
     }

@@ -120,8 +120,12 @@ final class TableApi {
     TableName name = nameIn(request, caller);
     Question question = Json.readRequest(request.body(), Question.class);
     List<String> ids = question.ids();
-    if (ids == null || ids.size() > MAX_IDS || ids.contains(null)) {
-      throw invalid("'ids' must be a list of at most " + MAX_IDS + " write IDs");
+    if (ids == null || ids.contains(null)) {
+      throw invalid("'ids' must be a list of write IDs");
+    }
+    if (ids.size() > MAX_IDS) {
+      throw new FirthException(
+          ErrorCode.TOO_LARGE, "'ids' must be a list of at most " + MAX_IDS + " write IDs");
     }
     for (String id : ids) {
       Frames.checkId(id);

@@ -50,7 +50,11 @@ public final class WriteApi implements Router.Upload {
 
   private static final List<ErrorCode> MAY_BE_STALE =
       List.of(
-          ErrorCode.INVALID, ErrorCode.CONFLICT, ErrorCode.STALE_TABLE, ErrorCode.STALE_REVISION);
+          ErrorCode.INVALID,
+          ErrorCode.TOO_LARGE,
+          ErrorCode.CONFLICT,
+          ErrorCode.STALE_TABLE,
+          ErrorCode.STALE_REVISION);
 
   private final Intake intake;
   private final Crowds crowds;
@@ -228,11 +232,13 @@ public final class WriteApi implements Router.Upload {
     private CompletableFuture<Receipt> tryAgain(Target tried, Target fresh, Receipt refusal) {
       if (!tried.table().hasLayoutOf(fresh.table())) {
         return send(fresh);
-      } else if (!refusal.isRefused(ErrorCode.INVALID)) {
+      }
+      Receipt.Problem problem = requireNonNull(refusal.error());
+      FirthException misfit =
+          new FirthException(ErrorCode.parse(problem.code()), problem.message());
+      if (!misfit.code().isMisfit()) {
         return CompletableFuture.completedFuture(refusal);
       }
-      FirthException misfit =
-          new FirthException(ErrorCode.INVALID, requireNonNull(refusal.error()).message());
       return submit(() -> AcrossChanges.asRepeat(fresh, misfit, this::convert), refusal);
     }
 

@@ -27,12 +27,15 @@ public record Caller(
   public static final String ALL_TABLES = "*";
   public static final long NEVER = Long.MAX_VALUE;
 
-  /** A node; also everyone, where nodes run without tokens. */
-  public static final Caller UNRESTRICTED =
-      new Caller(EnumSet.of(Scope.ADMIN), List.of(ALL_TABLES), null, true, NEVER);
+  /** Everyone, where nodes run without tokens. */
+  public static final Caller UNRESTRICTED = node(NEVER);
 
   /** The sender of a request that needs no token. */
   public static final Caller NOBODY = new Caller(Set.of(), List.of(), null, false, NEVER);
+
+  static Caller node(long expiresAtMs) {
+    return new Caller(EnumSet.of(Scope.ADMIN), List.of(ALL_TABLES), null, true, expiresAtMs);
+  }
 
   @Override
   public boolean allows(Scope scope, @Nullable TableName table) {

@@ -33,7 +33,7 @@ public final class Gate {
     Caller caller = verified.find(authorization);
     if (caller == null) {
       caller = tokens.verify(authorization.substring(BEARER.length()).strip());
-      // A node's connection outlives its token, so a node's caller does not know when that expires.
+      // A node makes a new token for each connection.
       caller = caller.isNode() ? caller : verified.remember(authorization, caller);
     }
     caller.requireUnexpired();

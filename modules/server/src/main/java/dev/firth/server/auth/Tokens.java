@@ -68,7 +68,11 @@ public final class Tokens {
 
   /** A token with which this node opens a connection to another. */
   public String forNode() {
-    return sign(new JWTClaimsSet.Builder().claim(SCOPE, NODE_SCOPE), Instant.now().plus(NODE_LIFE));
+    return forNode(Instant.now().plus(NODE_LIFE));
+  }
+
+  public String forNode(Instant expiry) {
+    return sign(new JWTClaimsSet.Builder().claim(SCOPE, NODE_SCOPE), expiry);
   }
 
   /** Throws {@link ErrorCode#UNAUTHENTICATED}, with a message that quotes nothing of the token. */
@@ -88,7 +92,7 @@ public final class Tokens {
     List<String> words =
         List.of(Objects.requireNonNullElse(claims.getStringClaim(SCOPE), "").split(" "));
     if (words.equals(List.of(NODE_SCOPE))) {
-      return Caller.UNRESTRICTED;
+      return Caller.node(claims.getExpirationTime().getTime());
     }
     Set<Scope> scopes = EnumSet.allOf(Scope.class);
     scopes.removeIf(scope -> !words.contains(word(scope)));

@@ -92,7 +92,7 @@ final class Conversions {
                     : new Converted(write.as(Basis.Claim.REPEAT), outdated()))
         .exceptionallyCompose(
             error ->
-                Refusals.of(error).code() == ErrorCode.INVALID
+                Refusals.of(error).code().isMisfit()
                     ? readSinceArrival()
                         .thenCompose(
                             fresh ->

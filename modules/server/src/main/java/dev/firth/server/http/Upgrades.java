@@ -21,6 +21,8 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Takes connections out of HTTP and moves them to their protocol's threads. By then the costly
@@ -64,11 +66,32 @@ public record Upgrades(
               if (error == null) {
                 seat.giveUp();
                 response.headers().set(Frames.NODE_HEADER, own);
-                enter(channel, upgrade, response, caller);
+                closeAtExpiry(channel, caller);
+                enter(channel, upgrade, response, Caller.UNRESTRICTED);
               }
             },
             channel.eventLoop())
         .thenAccept(_ -> {});
+  }
+
+  /**
+   * A node would pass a refusal for its token on to its clients. When its connection is closed
+   * instead, it dials again with a new token.
+   */
+  private static void closeAtExpiry(Channel channel, Caller caller) {
+    if (caller.expiresAtMs() != Caller.NEVER) {
+      long leftMs = caller.expiresAtMs() - System.currentTimeMillis();
+      Future<?> closing =
+          channel
+              .eventLoop()
+              .schedule(
+                  () -> {
+                    var _ = channel.close();
+                  },
+                  leftMs,
+                  TimeUnit.MILLISECONDS);
+      channel.closeFuture().addListener(_ -> closing.cancel(false));
+    }
   }
 
   private static void enter(

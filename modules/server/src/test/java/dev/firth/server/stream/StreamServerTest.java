@@ -119,7 +119,7 @@ class StreamServerTest extends StreamFixture {
                 4,
                 "stale_table",
                 5,
-                "invalid",
+                "too_large",
                 6,
                 "ack"));
     assertThat(submitted).containsExactly("good");
