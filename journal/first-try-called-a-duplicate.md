@@ -1,10 +1,15 @@
 # A write that was sent once was called a duplicate
 
-The check of the record killed an owner under HTTP writers. The forwarding node sent their shares again, and passed on the new owner's "duplicate". It also showed in a doubling.
+The check of the record killed an owner under HTTP writers. The forwarding node sent their shares again, and passed on the new owner's "duplicate". It also showed in a doubling, on streams, and in the test of cuts, where a share can reach its owner twice by letter.
 
-After a lost answer the node cannot tell its own first try from its sender's, as the log does not say who sent a share. Calling it new could be as wrong. So it answers 503, and the sender's retry is a true duplicate.
-That costs such a write one more trip in a handoff. In a doubling the node has the first answers, and reports those rows as new; no test shows that part.
+The log did not say which sending of a write it held. The first fix had the forwarding node answer 503 whenever it had sent a share twice. That could not serve streams, where a refusal sends every later write back too, and it missed the copies that its route had not counted.
 
-Open: on a stream, `duplicate` can still stem from a node's own second try. A refusal there would send every later write back too, and both clients would retry and report the same.
+Now the log keeps half of each share's ticket, and a node gives a ticket to any share that it forwards without one. An owner that finds the same ticket gives the answer that was lost: the first epoch and offset, and no duplicate.
+The Java client keeps its tickets through retries, so its own retries are no duplicates either.
+
+An owner has those details for about a minute, and not from before a doubling. Without them a forwarding node still answers 503 to a lone write that it has sent twice, and a stream is still told "duplicate". That takes a lost answer, and then a doubling or a minute, within one write.
+In a doubling without a lost answer the node has the first answers, and reports those rows as new; no test shows that part.
+
+Cost: a log entry's epoch now has 32 bits, and a write's details take 48 bytes, not 40. One in four billion true duplicates is called new.
 
 Test: `FirstTryStoriesTest`.

@@ -12,7 +12,6 @@ Writing these changed no product code, and no fix was tried for the purpose. "Re
 | A worker overwrites a committed file | [Reading the guarantees](import-file-written-again.md) | The table names the worker's file, and has no copy | `CommitChecksTest.committedRowsOutlastAWorkerThatWritesItsFileAgain` |
 | An import that is run again under a new ID doubles its rows | Reading | A plan may append unless it says otherwise | `CommitChecksTest.aJobThatIsRunAgainUnderANewIdDoesNotAddItsRowsUnasked` |
 | A short part wins | The work on [partial parts](import-spark-partial-part.md) | `expected_rows` is optional | `CommitChecksTest.aPartThatIsCutShortDoesNotWinByLeavingOutItsCount` |
-| A stream's only try is called a duplicate | [The check of the record](first-try-called-a-duplicate.md), over HTTP | The node sends it again, and the log does not say who sent a share | `OpenAnswersStoriesTest.aWriteThatAStreamSendsOnceIsNoDuplicate` |
 | A refused Java write is taken in part | [The test of the clients](refused-but-written.md), in other cases | Only nodes check encoded rows, nested values and a token's key, share by share | The four `OpenGuardsTest.aJavaWriteWith...IsRefusedWhole` |
 | The age of the oldest invisible write is 0 while a dead node's rows are late | Reading | A node counts only its own writes | `OpenAnswersStoriesTest.someNodeReportsTheAgeOfADeadNodesInvisibleWrite` |
 
@@ -20,7 +19,6 @@ Writing these changed no product code, and no fix was tried for the purpose. "Re
 
 | Bug | Found by | Cause | Test |
 |---|---|---|---|
-| A robot uses up another's IDs | Reading | An ID is stored as its writer's Murmur3 hash, with a fixed seed. The test's name was worked backwards from `r2` in seconds. | `OpenGuardsTest.aRobotCannotUseUpAnothersIdThroughItsHash` |
 | An `import` token makes a namespace | The test of the guards | The plan of a new table makes it, with no check of its own | `OpenGuardsTest.aTokenThatMayOnlyImportOneTableMakesNoNamespace` |
 | Any token learns whether an import's ID is in use | The same | 403 for one, and 404 for the other | `OpenGuardsTest.aTokenCannotTellAnothersImportFromAFreeId` |
 | A true repeat gets `conflict` after a double came back as a float | The work on revisions | It is rounded before it is compared | `OpenGuardsTest.aRepeatIsADuplicateThoughItsDoubleColumnHasComeBackAsAFloat` |

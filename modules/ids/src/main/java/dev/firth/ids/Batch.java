@@ -1,6 +1,7 @@
 package dev.firth.ids;
 
 import java.nio.ByteBuffer;
+import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -16,7 +17,11 @@ final class Batch {
   private static final int NUMBER = 2;
   private static final int OFFSET = 3;
   private static final int SCHEMA_AND_DIGEST = 4;
-  private static final int STRIDE = 5;
+  private static final int EPOCH_AND_STUB = 5;
+  private static final int STRIDE = 6;
+
+  /** The bit of a stored count which says that entries are whole. Up to 0.2.0 they were shorter. */
+  private static final int WHOLE_ENTRIES = Integer.MIN_VALUE;
 
   private long[] entries;
 
@@ -38,7 +43,7 @@ final class Batch {
     ByteBuffer out =
         ByteBuffer.allocate(batches.stream().mapToInt(b -> 12 + 8 * STRIDE * b.size).sum());
     for (Batch batch : batches) {
-      out.putInt(batch.size).putLong(batch.endOffset);
+      out.putInt(batch.size | WHOLE_ENTRIES).putLong(batch.endOffset);
       out.asLongBuffer().put(batch.entries, 0, batch.size * STRIDE);
       out.position(out.position() + 8 * STRIDE * batch.size);
     }
@@ -48,12 +53,15 @@ final class Batch {
   static List<Batch> decode(byte[] bytes) {
     List<Batch> batches = new ArrayList<>();
     for (ByteBuffer in = ByteBuffer.wrap(bytes); in.hasRemaining(); ) {
-      int count = in.getInt();
+      int marked = in.getInt();
+      int count = marked & ~WHOLE_ENTRIES;
+      int stored = count == marked ? EPOCH_AND_STUB : STRIDE;
       Batch batch = new Batch(count);
       batch.endOffset = in.getLong();
-      in.asLongBuffer().get(batch.entries, 0, count * STRIDE);
-      in.position(in.position() + 8 * STRIDE * count);
+      LongBuffer longs = in.asLongBuffer();
+      in.position(in.position() + 8 * stored * count);
       while (batch.size < count) {
+        longs.get(batch.entries, batch.size * STRIDE, stored);
         batch.link(batch.size++);
       }
       batches.add(batch);
@@ -78,8 +86,8 @@ final class Batch {
     entries[at + LOW] = key.low();
     entries[at + NUMBER] = key.number();
     entries[at + OFFSET] = write.offset();
-    entries[at + SCHEMA_AND_DIGEST] =
-        ((long) write.schemaId() << 32) | Integer.toUnsignedLong(write.digest());
+    entries[at + SCHEMA_AND_DIGEST] = pair(write.schemaId(), write.digest());
+    entries[at + EPOCH_AND_STUB] = pair(write.epoch(), write.stub());
     endOffset = write.offset() + write.rowCount();
     link(size++);
   }
@@ -97,7 +105,14 @@ final class Batch {
         long offset = entries[at + OFFSET];
         long end = entry == size ? endOffset : entries[at + STRIDE + OFFSET];
         long both = entries[at + SCHEMA_AND_DIGEST];
-        return new Sighting.Recent(offset, (int) (end - offset), (int) (both >> 32), (int) both);
+        long origin = entries[at + EPOCH_AND_STUB];
+        return new Sighting.Recent(
+            offset,
+            (int) (end - offset),
+            (int) (both >> 32),
+            (int) both,
+            (int) (origin >> 32),
+            (int) origin);
       }
     }
     return null;
@@ -200,6 +215,10 @@ final class Batch {
     return IdKey.compare(
             e[a + HIGH], e[a + LOW], e[a + NUMBER], e[b + HIGH], e[b + LOW], e[b + NUMBER])
         < 0;
+  }
+
+  private static long pair(int high, int low) {
+    return ((long) high << 32) | Integer.toUnsignedLong(low);
   }
 
   private static int[] indexFor(long[] entries) {

@@ -6,7 +6,7 @@ public interface BucketIds {
 
   /**
    * Like {@link #find}, but reads an old write's digest, so that it never answers {@link
-   * Sighting#LONG_AGO}. It can answer {@link Sighting.Pending} twice.
+   * Sighting#LONG_AGO}. It can answer {@link Sighting.Pending} more than once.
    */
   Sighting recall(String id);
 

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,7 @@ final class HeldIds implements BucketIds, Runs {
       List<IdSnapshot.Run> stored,
       List<IdSnapshot.Details> recent,
       List<IdSnapshot.Digests> digests,
+      boolean sha256Only,
       List<Batch> batches) {}
 
   private final Loop loop;
@@ -28,6 +30,7 @@ final class HeldIds implements BucketIds, Runs {
   private final Memory memory;
   private final Ceilings ceilings;
   private final long salt;
+  private final boolean sha256Only;
   private final Inheritance inherited;
   private final HeldDigests digests;
   private final List<SortedRun> runs = new ArrayList<>();
@@ -69,6 +72,7 @@ final class HeldIds implements BucketIds, Runs {
     this.ceilings = memory.ceilings();
     this.salt = loop.random().nextLong();
     this.through = snapshot.through();
+    this.sha256Only = snapshot.sha256Only();
     this.details = snapshot.recent();
     this.inherited = new Inheritance(loop, reader, memory, details, recent);
     stored.forEach(this::addRun);
@@ -76,8 +80,27 @@ final class HeldIds implements BucketIds, Runs {
 
   @Override
   public Sighting find(String id) {
+    return underEitherKey(id, this::find);
+  }
+
+  @Override
+  public Sighting recall(String id) {
+    return underEitherKey(id, this::recall);
+  }
+
+  private Sighting underEitherKey(String id, Function<IdKey, Sighting> lookup) {
     requireOpen();
     IdKey key = IdKey.of(id);
+    Sighting sighting = lookup.apply(key);
+    if (!(sighting instanceof Sighting.Never)) {
+      return sighting;
+    }
+    newId = id;
+    newKey = key;
+    return sha256Only ? sighting : lookup.apply(IdKey.ofEarlierRelease(id));
+  }
+
+  private Sighting find(IdKey key) {
     Sighting sighting = filling == null ? null : filling.find(key);
     if (sighting == null) {
       sighting = findIn(unstored, key);
@@ -88,28 +111,22 @@ final class HeldIds implements BucketIds, Runs {
     if (sighting == null) {
       sighting = key.number() > ceiling(key) ? Sighting.NEVER : findStored(key);
     }
-    if (sighting instanceof Sighting.Never) {
-      newId = id;
-      newKey = key;
-    }
     return sighting instanceof Sighting.LongAgo ? withDetails(key) : sighting;
   }
 
-  @Override
-  public Sighting recall(String id) {
+  private Sighting recall(IdKey key) {
     requireOpen();
-    if (!recalled.isEmpty() && recalled.get(IdKey.of(id)) instanceof Sighting known) {
+    if (!recalled.isEmpty() && recalled.get(key) instanceof Sighting known) {
       return known;
     }
-    Sighting sighting = find(id);
+    Sighting sighting = find(key);
     if (sighting instanceof Sighting.Pending pending) {
       // The caller may be slow to ask again, if this write waits behind others.
-      var _ = pending.ready().thenRun(() -> recall(id));
+      var _ = pending.ready().thenRun(() -> recall(key));
     }
     if (!(sighting instanceof Sighting.LongAgo)) {
       return sighting;
     }
-    IdKey key = IdKey.of(id);
     return await(recalled, key, digests.find(key).thenApply(Sighting.Old::new));
   }
 
@@ -189,7 +206,7 @@ final class HeldIds implements BucketIds, Runs {
       filling = null;
     }
     details = Inheritance.current(details, loop.wallMs());
-    return new Cut(through, runNames, details, digests.names(), List.copyOf(unstored));
+    return new Cut(through, runNames, details, digests.names(), sha256Only, List.copyOf(unstored));
   }
 
   /** Takes the run that holds a cut's batches, unless another checkpoint stored them first. */
@@ -294,9 +311,12 @@ final class HeldIds implements BucketIds, Runs {
 
   @Override
   public Runnable keep(String id) {
-    IdKey key = IdKey.of(id);
-    kept.merge(key, 1, Integer::sum);
-    return () -> kept.computeIfPresent(key, (_, count) -> count == 1 ? null : count - 1);
+    List<IdKey> keys =
+        sha256Only ? List.of(IdKey.of(id)) : List.of(IdKey.of(id), IdKey.ofEarlierRelease(id));
+    keys.forEach(key -> kept.merge(key, 1, Integer::sum));
+    return () ->
+        keys.forEach(
+            key -> kept.computeIfPresent(key, (_, count) -> count == 1 ? null : count - 1));
   }
 
   private void forgetLater(Map<IdKey, Sighting> answers, IdKey key, Sighting verdict) {

@@ -2,6 +2,9 @@ package dev.firth.ids;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import org.apache.commons.codec.digest.DigestUtils;
 import org.apache.commons.codec.digest.MurmurHash3;
 
 /**
@@ -12,12 +15,36 @@ import org.apache.commons.codec.digest.MurmurHash3;
 record IdKey(long high, long low, long number) implements Comparable<IdKey> {
   static final IdKey FIRST = new IdKey(Long.MIN_VALUE, Long.MIN_VALUE, 0);
 
+  private static final ThreadLocal<MessageDigest> SHA_256 =
+      ThreadLocal.withInitial(DigestUtils::getSha256Digest);
+
+  /** Nobody can make an ID that has another's key. */
   static IdKey of(String id) {
+    return of(id, IdKey::sha256);
+  }
+
+  /** The key that releases up to 0.2.0 stored. Collisions are easily made, so it is only sought. */
+  static IdKey ofEarlierRelease(String id) {
+    return of(id, (text, length) -> MurmurHash3.hash128x64(text, 0, length, 0x46697274));
+  }
+
+  private interface Hash {
+    long[] of(byte[] text, int length);
+  }
+
+  private static long[] sha256(byte[] text, int length) {
+    MessageDigest digest = SHA_256.get();
+    digest.update(text, 0, length);
+    ByteBuffer hash = ByteBuffer.wrap(digest.digest());
+    return new long[] {hash.getLong(), hash.getLong()};
+  }
+
+  private static IdKey of(String id, Hash function) {
     byte[] text = id.getBytes(UTF_8);
     int colon = id.lastIndexOf(':');
     long number = colon < 0 ? -1 : canonicalNumber(id, colon + 1);
     int length = number < 0 ? text.length : text.length - (id.length() - colon);
-    long[] hash = MurmurHash3.hash128x64(text, 0, length, 0x46697274);
+    long[] hash = function.of(text, length);
     return number < 0
         ? new IdKey(hash[0] | Long.MIN_VALUE, hash[1], 0)
         : new IdKey(hash[0] & Long.MAX_VALUE, hash[1], number);

@@ -13,13 +13,19 @@ import java.util.stream.Stream;
  * @param through the first offset whose write is not included
  * @param recent where the offsets and digests of the last minute's writes are
  * @param digests those of all writes, except the ones that were stored before digests were
+ * @param sha256Only false if an earlier release may have stored some of the IDs, by its own hash
  */
 public record IdSnapshot(
     long through,
     List<Run> runs,
     @JsonSetter(nulls = Nulls.AS_EMPTY) List<Details> recent,
-    @JsonSetter(nulls = Nulls.AS_EMPTY) List<Digests> digests) {
-  public static final IdSnapshot EMPTY = new IdSnapshot(0, List.of(), List.of(), List.of());
+    @JsonSetter(nulls = Nulls.AS_EMPTY) List<Digests> digests,
+    boolean sha256Only) {
+  public static final IdSnapshot EMPTY = new IdSnapshot(0, List.of(), List.of(), List.of(), true);
+
+  public IdSnapshot {
+    sha256Only |= runs.isEmpty();
+  }
 
   /** The range of an object that holds the directory of one immutable set of IDs. */
   @JsonFormat(shape = JsonFormat.Shape.ARRAY)
@@ -43,7 +49,7 @@ public record IdSnapshot(
    */
   public IdSnapshot forHalves(int buckets) {
     List<Digests> inherited = digests.stream().map(run -> run.closedUnder(buckets)).toList();
-    return new IdSnapshot(through, runs, List.of(), inherited);
+    return new IdSnapshot(through, runs, List.of(), inherited, sha256Only);
   }
 
   /** Every object that the snapshot names. */

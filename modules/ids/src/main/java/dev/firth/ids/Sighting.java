@@ -17,12 +17,23 @@ public sealed interface Sighting {
   /** The same, with what the store has of it: no digest if it was stored without, and else one. */
   record Old(List<Digest> digests) implements Sighting {}
 
-  /** The bucket accepted it lately; {@code digest} is the CRC32C of its rows in that schema. */
-  record Recent(long offset, int rowCount, int schemaId, int digest) implements Sighting {}
+  /**
+   * The bucket accepted it lately.
+   *
+   * @param digest the CRC32C of its rows in that schema
+   * @param epoch the one in which it was logged
+   * @param stub tells which sending of the write was logged, or is 0
+   */
+  record Recent(long offset, int rowCount, int schemaId, int digest, int epoch, int stub)
+      implements Sighting {
+    public Recent(long offset, int rowCount, int schemaId, int digest) {
+      this(offset, rowCount, schemaId, digest, 0, 0);
+    }
+  }
 
   /**
    * The store must be read first. When {@code ready} completes, on the loop, asking again at once
-   * gives a final answer. It fails when the store does.
+   * gets further. It fails when the store does.
    */
   record Pending(CompletableFuture<Void> ready) implements Sighting {}
 }

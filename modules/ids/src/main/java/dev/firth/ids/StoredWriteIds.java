@@ -235,7 +235,7 @@ public final class StoredWriteIds implements WriteIds, AutoCloseable {
         recent.add(latest.details());
         digests.addAll(latest.digests());
       }
-      snapshots.add(new IdSnapshot(cut.through(), runs, recent, digests));
+      snapshots.add(new IdSnapshot(cut.through(), runs, recent, digests, cut.sha256Only()));
     }
     return snapshots;
   }
@@ -257,6 +257,7 @@ public final class StoredWriteIds implements WriteIds, AutoCloseable {
         tail.snapshot().runs(),
         tail.snapshot().recent(),
         tail.snapshot().digests(),
+        tail.snapshot().sha256Only(),
         batch.size() == 0 ? List.of() : List.of(batch));
   }
 

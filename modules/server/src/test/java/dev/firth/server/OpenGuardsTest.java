@@ -2,7 +2,6 @@ package dev.firth.server;
 
 import static dev.firth.runtime.api.Access.Scope.IMPORT;
 import static dev.firth.runtime.api.Access.Scope.WRITE;
-import static dev.firth.server.TestCluster.row;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -35,9 +34,6 @@ class OpenGuardsTest {
   private static final String GOOD = "r1";
 
   private static final String BAD = "r2";
-
-  /** A writer's name with the same 128-bit hash as {@code r2}. */
-  private static final String HASHES_LIKE_R2 = "r1/run--sdcoceiyVU_SW-`Ues+t0K]<";
 
   private static TestCluster cluster;
 
@@ -136,17 +132,6 @@ class OpenGuardsTest {
 
   @Test
   @ExpectedToFail(
-      value = "An ID is stored as a hash with a fixed seed, which can be worked backwards",
-      withExceptions = AssertionError.class)
-  void aRobotCannotUseUpAnothersIdThroughItsHash() throws Exception {
-    cluster.createTable("t.hashes", 1);
-    assertThat(write("t.hashes", "r1", HASHES_LIKE_R2 + ":1").status()).isEqualTo(200);
-
-    assertThat(write("t.hashes", "r2", "r2:1").text()).contains("\"duplicate\":false");
-  }
-
-  @Test
-  @ExpectedToFail(
       value = "An import of a new table makes its namespace without asking for a scope",
       withExceptions = AssertionError.class)
   void aTokenThatMayOnlyImportOneTableMakesNoNamespace() throws Exception {
@@ -184,10 +169,6 @@ class OpenGuardsTest {
       // Closing reports the refusal once more.
       var _ = catchThrowable(client::close);
     }
-  }
-
-  private static Reply write(String table, String robot, String id) throws Exception {
-    return cluster.write(0, table, id, row(robot, 1), bearer(token(WRITE, table, robot)));
   }
 
   private static Reply plan(String token, String id, String table) throws Exception {

@@ -10,6 +10,7 @@ import dev.firth.sim.load.Stream;
 import dev.firth.sim.world.Host;
 import dev.firth.sim.world.Network;
 import dev.firth.wire.Answer;
+import dev.firth.wire.Place;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -35,6 +36,26 @@ class FirstTryStoriesTest {
 
     assertThat(answers)
         .noneMatch(answer -> answer instanceof Answer.Ack ack && ack.duplicate())
-        .anyMatch(answer -> answer.toString().contains("changed hands"));
+        .anyMatch(Answer.Ack.class::isInstance);
+  }
+
+  @Test
+  void onAStreamItGetsTheAnswerThatItsDeadOwnerOwedIt() {
+    for (long seed = 0; seed < 6; seed++) {
+      Story story = new Story(seed, 1);
+      story.write(story.stream(0));
+      Host owner = story.owner(0);
+      Host other = story.rig.running().stream().filter(h -> h != owner).findAny().orElseThrow();
+      story.faults.trap(at(owner, Step.SEGMENT), Mishap.CRASH_AFTER, FOREVER);
+      Place place = Place.first(Place.newTicket(story.world.random()));
+
+      assertThat(OpenAnswersStoriesTest.submit(story, other, 0, place))
+          .isInstanceOfSatisfying(
+              Answer.Ack.class,
+              ack -> {
+                assertThat(ack.duplicate()).isFalse();
+                assertThat(ack.epoch()).isEqualTo(1);
+              });
+    }
   }
 }

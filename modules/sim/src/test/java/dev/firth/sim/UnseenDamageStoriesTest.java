@@ -250,7 +250,7 @@ class UnseenDamageStoriesTest {
     Story story = new Story(seed, 1);
     settle(story, story.stream(0));
     String upper = bucketKey(story).replaceFirst("0$", "1");
-    IdSnapshot later = new IdSnapshot(99, List.of(), List.of(), List.of());
+    IdSnapshot later = new IdSnapshot(99, List.of(), List.of(), List.of(), true);
     story
         .rig
         .store()

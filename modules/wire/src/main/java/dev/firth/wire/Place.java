@@ -24,6 +24,11 @@ public record Place(long ticket, @Nullable String after, long afterTicket) {
     return new Place(ticket, null, NO_TICKET);
   }
 
+  /** The half of the ticket that is logged, by which an owner knows the same sending again. */
+  public int stub() {
+    return (int) (ticket >>> Integer.SIZE);
+  }
+
   public static long newTicket(RandomGenerator random) {
     return random.nextLong() | 1;
   }

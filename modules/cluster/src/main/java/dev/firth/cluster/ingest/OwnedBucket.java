@@ -230,7 +230,10 @@ public final class OwnedBucket {
     int length = share.rows().remaining();
     try {
       int digest = table.append(share, epoch, offset, filesCost);
-      ids.add(share.id(), new Sighting.Recent(offset, rowCount, share.schemaId(), digest));
+      ids.add(
+          share.id(),
+          new Sighting.Recent(
+              offset, rowCount, share.schemaId(), digest, (int) epoch, share.place().stub()));
     } catch (RuntimeException | Error e) {
       // The log, the IDs and the offset may no longer agree. The store still does.
       table.context().life().end("a write could not be logged: " + e);
@@ -242,7 +245,7 @@ public final class OwnedBucket {
     long cost = length + FlowLimits.SHARE_COST + filesCost;
     load.add(cost);
     takenCost += cost;
-    table.log().answer(ack(offset, rowCount, false), callback);
+    table.log().answer(ack(epoch, offset, rowCount, false), callback);
   }
 
   private Answer repeat(Share share, Share sorted, Sighting first) {
@@ -252,16 +255,22 @@ public final class OwnedBucket {
       return Repeats.refusal(verdict, share.id(), this);
     }
     table.context().counters().add(Counters.Name.DUPLICATES, 1);
+    if (first instanceof Sighting.Recent logged
+        && logged.stub() != 0
+        && logged.stub() == share.place().stub()) {
+      // This very sending was logged and its answer lost, so it gets that answer.
+      return ack(logged.epoch(), logged.offset(), share.rowCount(), false);
+    }
     long offset = first instanceof Sighting.Recent recent ? recent.offset() : Answer.Ack.NO_OFFSET;
-    return ack(offset, share.rowCount(), true);
+    return ack(epoch, offset, share.rowCount(), true);
   }
 
-  private Answer ack(long offset, int rowCount, boolean duplicate) {
+  private Answer ack(long inEpoch, long offset, int rowCount, boolean duplicate) {
     boolean crowded = !table.admission().isCalm() && crowded(table.context().loop().nowMs());
     String url = table.context().self().url();
     int lingerMs = table.admission().backlog().lingerMs();
     return new Answer.Ack(
-        number, epoch, offset, rowCount, duplicate, url, crowded, false, lingerMs);
+        number, inEpoch, offset, rowCount, duplicate, url, crowded, false, lingerMs);
   }
 
   private boolean crowded(long nowMs) {

@@ -13,6 +13,7 @@ import java.util.function.Function;
  * @param specId the partition spec that the rows were checked against, or {@link Basis#NO_SPEC}
  * @param length of the rows, in bytes
  * @param digest the CRC32C of the rows
+ * @param stub see {@link dev.firth.wire.Place#stub}
  */
 public record Entry(
     int bucket,
@@ -23,6 +24,7 @@ public record Entry(
     int specId,
     int length,
     int digest,
+    int stub,
     String id) {
   /** The offset of a share in a segment that cannot be read. No head covers it. */
   public static final long UNKNOWN_OFFSET = Long.MAX_VALUE;
@@ -44,7 +46,7 @@ public record Entry(
   }
 
   void writeTo(ByteBuffer out) {
-    out.putShort((short) bucket).putLong(epoch).putLong(offset);
+    out.putShort((short) bucket).putInt(stub).putInt(Math.toIntExact(epoch)).putLong(offset);
     out.putInt(rowCount).putChar((char) (specId + 1)).putChar((char) schemaId);
     out.putInt(length).putInt(digest);
     Segment.putText(out, id);
@@ -64,7 +66,8 @@ public record Entry(
     List<Entry> entries = new ArrayList<>();
     while (in.hasRemaining()) {
       int bucket = in.getShort();
-      long epoch = in.getLong();
+      int stub = in.getInt();
+      long epoch = in.getInt();
       long offset = in.getLong();
       int rowCount = in.getInt();
       int specId = in.getChar() - 1;
@@ -78,6 +81,7 @@ public record Entry(
               specId,
               in.getInt(),
               in.getInt(),
+              stub,
               id.apply(in)));
     }
     return entries;

@@ -59,6 +59,7 @@ public final class Section {
             share.basis().specId(),
             length,
             digest,
+            share.place().stub(),
             share.id());
     int start = entries.position();
     entry.writeTo(entries);

@@ -129,7 +129,9 @@ record TableRecovery(
       }
       writes.add(
           new WriteIds.Logged(
-              e.id(), new Sighting.Recent(e.offset(), e.rowCount(), e.schemaId(), e.digest())));
+              e.id(),
+              new Sighting.Recent(
+                  e.offset(), e.rowCount(), e.schemaId(), e.digest(), (int) e.epoch(), e.stub())));
       next = e.endOffset();
     }
     return new WriteIds.Tail(ref, read.bucket(), snapshot, writes);

@@ -55,6 +55,10 @@ final class Route {
     final Consumer<Answer> callback;
     final boolean mayForward;
     final long arrivedMs;
+
+    /** For a share that came without one, so that its owner knows this node's later tries. */
+    long ticket = Place.NO_TICKET;
+
     int attempt;
 
     /** Its attempts that may have been logged. */
@@ -153,7 +157,7 @@ final class Route {
     pending.unrefused++;
     Request request =
         switch (pending.request) {
-          case Share share -> router.vouchedFor(share);
+          case Share share -> router.vouchedFor(withTicket(pending, share));
           case Ask ask -> ask.after(context.loop().nowMs() - pending.arrivedMs);
         };
     Consumer<Answer> callback = answer -> answered(pending, attempt, answer);
@@ -168,6 +172,16 @@ final class Route {
     } else {
       finish(pending, new Answer.Refusal(ErrorCode.NOT_OWNER, "it belongs to " + owner.name()));
     }
+  }
+
+  private Share withTicket(Pending pending, Share share) {
+    Place place = share.place();
+    if (place.ticket() != Place.NO_TICKET) {
+      return share;
+    } else if (pending.ticket == Place.NO_TICKET) {
+      pending.ticket = Place.newTicket(router.tickets);
+    }
+    return share.at(new Place(pending.ticket, place.after(), place.afterTicket()));
   }
 
   private void noteSentHere(Pending pending, boolean here) {
@@ -209,14 +223,14 @@ final class Route {
   }
 
   /**
-   * A share that this node has sent twice may be a duplicate of itself, and nothing tells that from
-   * a duplicate of its sender's earlier try. A sender that tries once must not be told the latter.
-   * Those that pipeline send shares again themselves, and so expect it.
+   * A share that this node has sent twice may be a duplicate of itself. An owner tells that by its
+   * ticket, unless it has no details of the first try. A sender that tries once must not be told of
+   * an earlier try that it may never have made.
    */
   private static Answer asForOneTry(Pending pending, Answer answer) {
     return pending.unrefused > 1
             && answer instanceof Answer.Ack ack
-            && ack.duplicate()
+            && ack.offset() == Answer.Ack.NO_OFFSET
             && pending.request instanceof Share share
             && share.place().equals(Place.ALONE)
         ? new Answer.Refusal(

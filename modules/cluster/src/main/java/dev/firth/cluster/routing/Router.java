@@ -31,8 +31,10 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,6 +59,8 @@ public final class Router {
 
   private final ForwardingMemory memory;
 
+  final RandomGenerator tickets;
+
   public Router(
       Context context,
       KnownTables tables,
@@ -69,6 +73,7 @@ public final class Router {
     this.ingest = ingest;
     this.settled = new Tickets(context);
     this.memory = new ForwardingMemory(context.bufferBytes() / 4);
+    this.tickets = new SplittableRandom(context.self().id().hashCode());
     this.directory = directory;
     this.detours =
         new Detours(context, owners, health, (request, answer) -> submit(request, false, answer));

@@ -212,7 +212,7 @@ class StreamServerTest extends StreamFixture {
 
     assertThat(seen)
         .contains("ack", "invalid", "stale_table")
-        .isSubsetOf("ack", "grant", "pong", "invalid", "stale_table");
+        .isSubsetOf("ack", "grant", "pong", "invalid", "too_large", "stale_table");
     assertThat(budget.used()).isZero();
   }
 

@@ -30,7 +30,8 @@ public final class SegmentView {
       int entryBytes = in.getInt();
       for (int end = in.position() + entryBytes; in.position() < end; ) {
         int bucket = in.getShort();
-        long epoch = in.getLong();
+        skip(in, Integer.BYTES);
+        long epoch = in.getInt();
         long offset = in.getLong();
         int rowCount = in.getInt();
         skip(in, 3 * Integer.BYTES);
