@@ -8,7 +8,7 @@ The cause was one. Six places kept a table's definition: `KnownTables`, `Targets
 - A table has a *revision*, the property `firth.revision`, which rises with each change of its schemas or specs. A schema's ID will not do: Iceberg gives an undone change its old ID again, and former names depend on all the schemas.
 - Each share has a `Basis`: the revision and spec that it was checked under, and a claim. The owner looks the ID up first, so a repeat is a duplicate under any revision. It turns a new share of an earlier revision back with `stale_revision`.
 - A change is answered once the owner in each bucket's record has read the head (`Revisions`). A later owner reads it as it adopts. Other nodes are told too, but nothing depends on that.
-- An owner that has seen no head for 10 s reads one before it takes rows. That bounds the harm if the node that made a change dies before it has told anyone.
+- An owner that has seen no head for 10 s reads one before it takes rows. That bounds how long [another node waits](change-seen-before-owners-knew.md) if the one that made a change dies before it has told anyone.
 - `KnownTable` is the node's one copy. It pushes changes to `Targets`, which HTTP, Flight and the stream protocol ask for each write. `Schemas` is gone.
 - Whoever has the caller's values converts them again: the node for HTTP, the sender for Flight, and both clients from a copy.
 - If one share of a write was taken and another turned back, the write began before the change. The rest are sent with the claim `BEGUN`, and are taken as they are. So no write is refused in part.

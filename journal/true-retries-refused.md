@@ -14,3 +14,6 @@ After a widening the owner tries both roundings. JSON that gets `id_reused` is c
 Open: JSON first and then a client, which sends only the float. It is refused and adds nothing (`aDoubleThatLiesBetweenTwoFloatsAfterItsJson`).
 
 Tests: `TrueRetriesTest`, `MapOrderTest`. My first test of the widening passed without the fix, as the node still parsed by its old schema.
+
+**A double that came back as a float.** The work on revisions found that such a repeat is rounded before it is compared, and gets `conflict`. Over HTTP the node now converts it under up to eight earlier schemas, and asks again with the claim `REPEAT`.
+Open: the clients and Flight do not (`aClientsRepeatAfterItsDoubleCameBackAsAFloat`).

@@ -84,7 +84,8 @@ def unreachable(cluster: DevCluster, table: Table) -> set[str]:
     """What is stored beyond the retained versions, the metadata log and the orphan search."""
     stored = {f"s3://{key}" for key in objects(cluster, table.location())}
     logged = {entry.metadata_file for entry in table.refresh().metadata.metadata_log}
-    kept = {table.metadata_location, table.location() + "/orphan-search.json", *logged}
+    kept = {table.metadata_location, *logged}
+    kept |= {f"{table.location()}/{name}" for name in ("orphan-search.json", "announced-revision")}
     return stored - kept - reached(table)
 
 

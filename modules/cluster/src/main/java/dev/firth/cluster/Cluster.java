@@ -178,7 +178,10 @@ public final class Cluster implements Writes, Owners {
 
   @Override
   public CompletableFuture<StreamTable> reload(TableName name) {
-    return inService().thenCompose(_ -> known.reload(name));
+    return inService()
+        .thenCompose(_ -> known.reload(name))
+        .thenCompose(
+            table -> awaitRevision(table.ref(), table.layout().revision()).thenApply(_ -> table));
   }
 
   @Override
@@ -308,6 +311,11 @@ public final class Cluster implements Writes, Owners {
   @Override
   public CompletableFuture<Void> announceRevision(TableRef table) {
     return current.revisions.announce(table);
+  }
+
+  @Override
+  public CompletableFuture<Void> awaitRevision(TableRef table, int revision) {
+    return current.revisions.await(table, revision);
   }
 
   @Override

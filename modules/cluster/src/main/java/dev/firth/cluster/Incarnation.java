@@ -155,7 +155,7 @@ final class Incarnation {
         context.self(),
         serving() && pulse.landing() && !ingest.draining(),
         roster.members(),
-        ingest.backlog().oldestInvisibleMs(),
+        Math.max(ingest.backlog().oldestInvisibleMs(), heir.oldestInvisibleMs()),
         ingest.backlog().bytes(),
         context.counters().totals(),
         tables,

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * What one node is doing now.
  *
  * @param ready whether it has joined, its heartbeats land, and it is not draining
- * @param oldestInvisibleMs the age of its oldest acknowledged write that is not yet committed
+ * @param oldestInvisibleMs the age of the oldest uncommitted write that it has acknowledged or is
+ *     rescuing
  * @param counters totals since the process started, by name
  * @param handoffs the latest changes of ownership that this node made
  */

@@ -12,6 +12,7 @@ import dev.firth.store.Storage;
 import dev.firth.tables.head.Head;
 import dev.firth.tables.head.Keys;
 import dev.firth.wire.Answer;
+import dev.firth.wire.ErrorCode;
 import dev.firth.wire.Place;
 import dev.firth.wire.Share;
 import java.io.IOException;
@@ -28,7 +29,6 @@ import org.apache.iceberg.data.Record;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A node must find everything in the {@link SampleStore} as each release wrote it. Never write a
@@ -67,18 +67,29 @@ final class EarlierStoresTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "That release stored no digests, so there is nothing to compare the rows with",
-      withExceptions = AssertionError.class)
   void otherRowsUnderAnIdOfTheFirstReleaseAreNoDuplicate() throws IOException {
     StoreDump dump = StoreDump.read(Path.of("src/test/resources/stores/0.1.0.jsonl"));
     ManualLoop loop = new ManualLoop(2, dump.lastModifiedMs() + 3_600_000);
     LoneNode node = new LoneNode("upgraded", loop, dump.restore(loop::wallMs));
     loop.advance(15_000);
-    // Rows 0 and 5 have the same key, and so the same bucket.
-    Share other = node.share("events", SampleStore.id(0), Place.ALONE, SampleStore.row(5));
+    // Rows 0 and 100 have the same key, and so the same bucket.
+    String first = SampleStore.row(0);
+    for (String row :
+        List.of(
+            SampleStore.row(100),
+            first.replace("0.25", "0.26"),
+            first.replace("[0.5, null]", "[null, 0.5]"),
+            first.replace("[0.5, null]", "[0.5]"),
+            first.replace("}", ", 'added': ''}"))) {
+      Share other = node.share("events", SampleStore.id(0), Place.ALONE, row);
 
-    assertThat(loop.await(node.submit(other))).isInstanceOf(Answer.Refusal.class);
+      assertThat(loop.await(node.submit(other)))
+          .as(row)
+          .isInstanceOfSatisfying(
+              Answer.Refusal.class,
+              refusal -> assertThat(refusal.code()).isEqualTo(ErrorCode.CONFLICT));
+    }
+    assertThat(node.write("events", SampleStore.id(0), first).duplicate()).isTrue();
   }
 
   private static void findEverything(StoreDump dump) {

@@ -34,7 +34,7 @@ public final class ParquetMerger {
     return EncodedFile.of(merged, layout, partition, allocator);
   }
 
-  private static Field rowOf(StreamLayout layout, StoredFile file) {
+  static Field rowOf(StreamLayout layout, StoredFile file) {
     return layout.schemas().values().stream()
         .sorted(Comparator.comparingInt(Schema::schemaId).reversed())
         .map(schema -> Field.row(schema.columns(), layout.spec()))

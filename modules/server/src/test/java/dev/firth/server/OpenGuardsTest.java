@@ -5,7 +5,6 @@ import static dev.firth.runtime.api.Access.Scope.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.firth.client.FirthClient;
 import dev.firth.client.Rows;
 import dev.firth.client.TableWriter;
@@ -108,26 +107,6 @@ class OpenGuardsTest {
     cluster.changeSchema("t", "dropped", schema -> schema.withArrayProperty("fields").remove(1));
 
     assertRefusedWhole("t.dropped", TOKENS.forNode(), _ -> Rows.encoded(old.layout(), old.parts()));
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "The repeat has been rounded to a float, so its first try cannot be made from it",
-      withExceptions = AssertionError.class)
-  void aRepeatIsADuplicateThoughItsDoubleColumnHasComeBackAsAFloat() throws Exception {
-    try (FirthClient client = cluster.client(0, TOKENS.forNode())) {
-      client.catalog().createTable("t.floats", "robot string not null, v double", "robot", 1);
-    }
-    String json = "{\"robot\": \"r1\", \"v\": 0.1}";
-    String[] robot = bearer(token(WRITE, "*", GOOD));
-    assertThat(cluster.write(0, "t.floats", "r1:1", json, robot).status()).isEqualTo(200);
-    cluster.changeSchema(
-        "t",
-        "floats",
-        schema -> ((ObjectNode) schema.at("/fields/1")).put("id", 100).put("type", "float"));
-
-    assertThat(cluster.write(0, "t.floats", "r1:1", json, robot).text())
-        .contains("\"duplicate\":true");
   }
 
   @Test

@@ -106,6 +106,36 @@ class TrueRetriesTest {
   }
 
   @Test
+  void theSameJsonAfterItsDoubleCameBackAsAFloat() throws Exception {
+    writeADoubleAndMakeItAFloat("narrowed");
+
+    assertThat(post("t.narrowed", "0.1")).isEqualTo("duplicate");
+    assertThat(post("t.narrowed", "0.10000000001")).isNotIn("duplicate", "new");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The client has rounded the repeat, and does not convert it again",
+      withExceptions = AssertionError.class)
+  void aClientsRepeatAfterItsDoubleCameBackAsAFloat() throws Exception {
+    writeADoubleAndMakeItAFloat("rounded");
+
+    try (FirthClient later = cluster.client(0, null)) {
+      assertThat(later.table("t.rounded").write("w:1", row(0.1)).handle((_, e) -> e).join())
+          .isNull();
+    }
+  }
+
+  private static void writeADoubleAndMakeItAFloat(String table) throws Exception {
+    create("t." + table, "v double");
+    assertThat(post("t." + table, "0.1")).isEqualTo("new");
+    cluster.changeSchema(
+        "t",
+        table,
+        schema -> ((ObjectNode) schema.at("/fields/1")).put("id", 100).put("type", "float"));
+  }
+
+  @Test
   void anIdThatHttpWouldTrimIsRefused() {
     TableWriter table = create("t.blanks", "v int");
 

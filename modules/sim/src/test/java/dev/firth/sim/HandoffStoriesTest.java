@@ -240,7 +240,7 @@ class HandoffStoriesTest {
     story.until(() -> unanswered.stream().allMatch(Write::durable));
     story.faults.crash(owner, FOREVER);
     story.until(() -> unanswered.stream().allMatch(Write::acknowledged));
-    assertThat(story.count("a successor knows an ID")).isGreaterThanOrEqualTo(3);
+    assertThat(story.count("a lost answer is given after a handoff")).isGreaterThanOrEqualTo(3);
 
     story.world.skip(30 * DAY_MS);
     story.writeFor(streams.get(1), 12_000);

@@ -63,6 +63,11 @@ public interface Owners {
     return CompletableFuture.completedFuture(null);
   }
 
+  /** Completes once a revision may be shown, as no owner will take new rows for an earlier one. */
+  default CompletableFuture<Void> awaitRevision(TableRef table, int revision) {
+    return CompletableFuture.completedFuture(null);
+  }
+
   /**
    * Whether the committer, an owner or an heir knows of damage that keeps a table's rows from being
    * committed.

@@ -1,5 +1,6 @@
 package dev.firth.tables;
 
+import dev.firth.rows.SoughtRows;
 import dev.firth.tables.head.Evidence;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.TableName;
@@ -56,6 +57,9 @@ public interface StreamTables {
    * every new one have its record. Can be repeated.
    */
   CompletableFuture<Optional<StreamTable>> finishDoubling(TableRef table, int buckets);
+
+  /** See {@link RowSearch#finds}. */
+  CompletableFuture<Boolean> finds(StreamTable table, SoughtRows rows);
 
   /** Reports a flush's files to compaction. See {@link CompactionPauses#ask}. */
   CompletableFuture<Long> pauseAfter(TableRef table, int files);

@@ -72,9 +72,9 @@ public final class Tables {
     BoundsMender mender = new BoundsMender(context, commits);
     catalog = new RestCatalog(context, commits, thinner, mender, readerConfig, answerBytes);
     pauses = new CompactionPauses(peers, owners);
-    streams = new Streams(context, commits, pauses);
-    imports = new ImportHeads(context, commits);
     files = new Rewrites(context, commits);
+    streams = new Streams(context, commits, pauses, new RowSearch(loop, storage, files));
+    imports = new ImportHeads(context, commits);
     damageNews = new DamageNews(context, peers);
     collector = new Collector(context, commits, thinner, mender, graceMs);
   }

@@ -187,6 +187,16 @@ public final class OwnedBucket {
       callback.accept(outOfOrder(share));
       return null;
     }
+    if (BareIds.isBare(seen)) {
+      CompletableFuture<Boolean> found = table.bareIds.hasRowsOf(share);
+      if (found.state() != CompletableFuture.State.SUCCESS) {
+        return found.thenAccept(_ -> {});
+      }
+      Repeats.Verdict verdict =
+          found.resultNow() ? Repeats.Verdict.RETRY : Repeats.Verdict.NOT_FOUND;
+      answerRepeat(share, verdict, seen, callback);
+      return null;
+    }
     CompletableFuture<Share> sorted =
         table.maps.sorted(share, table.known().current().layout(), table.context().loop());
     if (sorted.state() != CompletableFuture.State.SUCCESS) {
@@ -194,7 +204,9 @@ public final class OwnedBucket {
     } else if (seen instanceof Sighting.Never) {
       append(sorted.resultNow(), callback);
     } else {
-      answerRepeat(share, sorted.resultNow(), seen, callback);
+      Repeats.Verdict verdict =
+          table.repeats.compare(table.known().current().layout(), share, sorted.resultNow(), seen);
+      answerRepeat(share, verdict, seen, callback);
     }
     return null;
   }
@@ -207,9 +219,10 @@ public final class OwnedBucket {
     return place.after() == null ? Sighting.LONG_AGO : ids.find(place.after());
   }
 
-  private void answerRepeat(Share share, Share sorted, Sighting seen, Consumer<Answer> callback) {
+  private void answerRepeat(
+      Share share, Repeats.Verdict verdict, Sighting seen, Consumer<Answer> callback) {
     taken.add(share.place().ticket());
-    table.log().answer(repeat(share, sorted, seen), callback);
+    table.log().answer(repeat(share, verdict, seen), callback);
   }
 
   private Answer outOfOrder(Share share) {
@@ -248,9 +261,7 @@ public final class OwnedBucket {
     table.log().answer(ack(epoch, offset, rowCount, false), callback);
   }
 
-  private Answer repeat(Share share, Share sorted, Sighting first) {
-    Repeats.Verdict verdict =
-        table.repeats.compare(table.known().current().layout(), share, sorted, first);
+  private Answer repeat(Share share, Repeats.Verdict verdict, Sighting first) {
     if (verdict != Repeats.Verdict.RETRY) {
       return Repeats.refusal(verdict, share.id(), this);
     }

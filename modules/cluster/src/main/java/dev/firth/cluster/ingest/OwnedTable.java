@@ -24,7 +24,7 @@ public final class OwnedTable {
    * Whoever changes a table tells its owners, but may die first. Each commit shows an owner the
    * head, and one that has not seen it for so long reads it before it takes more rows.
    */
-  private static final long TRUSTED_MS = 10_000;
+  public static final long TRUSTED_MS = 10_000;
 
   private final Context context;
   private final KnownTable known;
@@ -38,6 +38,7 @@ public final class OwnedTable {
   private long[] spentEpochs;
 
   final Grants grants;
+  final BareIds bareIds;
   final Repeats repeats = new Repeats();
   final MapOrder maps = new MapOrder();
 
@@ -48,6 +49,7 @@ public final class OwnedTable {
     this.context = context;
     this.known = known;
     this.log = log;
+    this.bareIds = new BareIds(context, known);
     this.admission = admission;
     this.flusher = new TableFlusher(context, known, admission.backlog());
     this.grants = new Grants(flusher.account());

@@ -24,8 +24,8 @@ import org.apache.iceberg.types.TypeUtil;
 /**
  * Tells a retry from other rows under the same ID. Equal rows in one schema have equal bytes,
  * whatever format they were sent in, so a retry is encoded in its first try's schema and compared
- * with that one's checksum. What cannot be compared is refused, unless its ID was stored without a
- * checksum. Each table has its own.
+ * with that one's checksum. What cannot be compared is refused. {@link BareIds} judges where there
+ * is no checksum. Each table has its own.
  */
 final class Repeats {
   /** What a comparison shows. An ID may have several digests, and then the earliest here holds. */
@@ -39,7 +39,9 @@ final class Repeats {
     PERHAPS_PARTED,
     /** The rows differ, but perhaps only by what an older schema could not hold. */
     OLDER_SCHEMA,
-    OTHER_ROWS
+    OTHER_ROWS,
+    /** The ID has no digest, and the rows have not been found in the table. */
+    NOT_FOUND
   }
 
   /** So many pairs of schemas stay compiled. Repeats come in runs, from few of them. */
@@ -113,7 +115,7 @@ final class Repeats {
     return digests(first).stream()
         .map(digest -> compare(layout, share, digest))
         .min(Comparator.naturalOrder())
-        .orElse(Verdict.RETRY);
+        .orElse(Verdict.NOT_FOUND);
   }
 
   private Verdict compare(StreamLayout layout, Share share, Digest first) {
@@ -177,6 +179,11 @@ final class Repeats {
               ErrorCode.ID_REUSED,
               "The ID '%s' was used for other rows in %s. Each write needs its own ID."
                   .formatted(id, bucket));
+      case NOT_FOUND ->
+          new Answer.Refusal(
+              ErrorCode.CONFLICT,
+              used
+                  + " by release 0.1.0, and these rows were not found in the table. New rows need a new ID. If they are that write's, it was written: do not send it again.");
       case RETRY -> throw new IllegalArgumentException("A retry is not refused");
     };
   }

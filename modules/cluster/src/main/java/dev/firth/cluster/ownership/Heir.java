@@ -59,6 +59,11 @@ public final class Heir {
     context.life().repeat(2 * Timing.ROUND_MS, "Clearing away retired nodes", this::clearRetired);
   }
 
+  /** The age of the oldest row in a dead node's log that no version has yet, or 0. */
+  public long oldestInvisibleMs() {
+    return tools.rescue().oldestInvisibleMs();
+  }
+
   private void advance() {
     choose();
     takeovers.values().forEach(Takeover::advance);
@@ -77,6 +82,7 @@ public final class Heir {
       }
     }
     takeovers = next;
+    tools.rescue().forgetExcept(next.keySet().stream().map(w -> w.member().id()).toList());
     if (next.isEmpty()) {
       tools.memory().clear();
     }

@@ -18,7 +18,9 @@ import dev.firth.tables.StreamTable;
 import dev.firth.wire.Basis;
 import dev.firth.wire.TableRef;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -48,6 +50,10 @@ final class Rescue {
 
   private final BiConsumer<String, TableRef> advanced;
   private final Stage running;
+
+  /** By incarnation and table, when the oldest row that the head lacked was logged. */
+  private final Map<String, Map<TableRef, Long>> oldestWallMs = new HashMap<>();
+
   private long slowUntilMs = Long.MIN_VALUE;
 
   /**
@@ -106,8 +112,36 @@ final class Rescue {
     return nowMs < slowUntilMs;
   }
 
+  /** The age of the oldest row that is still to be rescued, or 0. */
+  long oldestInvisibleMs() {
+    long nowMs = context.loop().wallMs();
+    return oldestWallMs.values().stream()
+        .flatMap(tables -> tables.values().stream())
+        .reduce(0L, (most, loggedMs) -> Math.max(most, nowMs - loggedMs));
+  }
+
+  void recovered(String incarnation, TableRef table) {
+    oldestWallMs.getOrDefault(incarnation, new HashMap<>()).remove(table);
+  }
+
+  void forgetExcept(List<String> incarnations) {
+    oldestWallMs.keySet().retainAll(incarnations);
+  }
+
+  private void noteOldest(StreamTable head, DeadLog log, List<Part> parts) {
+    List<List<Part>> pieces = pieces(head, parts);
+    if (pieces.isEmpty()) {
+      recovered(log.incarnation(), head.ref());
+    } else {
+      oldestWallMs
+          .computeIfAbsent(log.incarnation(), _ -> new HashMap<>())
+          .put(head.ref(), pieces.getFirst().getFirst().loggedWallMs());
+    }
+  }
+
   private CompletableFuture<Begun> begin(
       DeadLog log, Optional<StreamTable> found, List<Part> parts) {
+    found.ifPresent(head -> noteOldest(head, log, parts));
     return found
         .map(head -> flushes(head, log, parts))
         .orElseGet(() -> completedFuture(List.of()))

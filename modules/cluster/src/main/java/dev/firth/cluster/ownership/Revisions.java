@@ -38,12 +38,14 @@ public final class Revisions {
   private final KnownTables tables;
   private final Owners owners;
   private final Directory directory;
+  private final Announcements announcements;
 
   public Revisions(Context context, KnownTables tables, Owners owners, Directory directory) {
     this.context = context;
     this.tables = tables;
     this.owners = owners;
     this.directory = directory;
+    this.announcements = new Announcements(context, this::tellOwners);
     context.peers().serve(LEARN, this::learnAsked);
   }
 
@@ -52,7 +54,8 @@ public final class Revisions {
     Round round = new Round(table);
     // Other nodes are told only to spare their writers from being turned back.
     CompletableFuture<Void> others =
-        Futures.each(owners.members(), peer -> round.tell(peer).exceptionally(_ -> null));
+        round.revision.thenCompose(
+            _ -> Futures.each(owners.members(), peer -> round.tell(peer).exceptionally(_ -> null)));
     CompletableFuture<Void> all =
         round
             .persist()
@@ -72,6 +75,18 @@ public final class Revisions {
             });
   }
 
+  /** See {@link Owners#awaitRevision}. */
+  public CompletableFuture<Void> await(TableRef table, int revision) {
+    return announcements.await(table, revision);
+  }
+
+  private CompletableFuture<Void> tellOwners(TableRef table) {
+    Round round = new Round(table);
+    return Futures.within(
+            context.loop(), Timeouts.HANDOFF_MS, "Telling the owners", round.persist())
+        .whenComplete((_, _) -> round.over = true);
+  }
+
   public CompletableFuture<byte[]> learnAsked(byte[] request) {
     Learn learn = Json.read(request, Learn.class);
     if (!learn.incarnation().equals(context.self().id())) {
@@ -85,6 +100,10 @@ public final class Revisions {
     private final TableRef table;
     private final Map<Peer, CompletableFuture<Void>> told = new HashMap<>();
     private final BitSet done = new BitSet();
+
+    /** From the first head that is read. Nobody is told before that, so all learn at least this. */
+    final CompletableFuture<Integer> revision = new CompletableFuture<>();
+
     boolean over;
 
     Round(TableRef table) {
@@ -109,16 +128,18 @@ public final class Revisions {
 
     private CompletableFuture<Void> attempt(KnownTable known, StreamTable head) {
       known.learn(Optional.of(head));
+      revision.complete(head.layout().revision());
       told.values().removeIf(CompletableFuture::isCompletedExceptionally);
       List<Integer> open =
           IntStream.range(0, head.layout().buckets()).filter(b -> !done.get(b)).boxed().toList();
       return Futures.each(
-          open,
-          bucket ->
-              directory
-                  .peek(known, bucket)
-                  .thenCompose(read -> tellOwner(known, read))
-                  .thenRun(() -> done.set(bucket)));
+              open,
+              bucket ->
+                  directory
+                      .peek(known, bucket)
+                      .thenCompose(read -> tellOwner(known, read))
+                      .thenRun(() -> done.set(bucket)))
+          .thenRun(() -> announcements.made(table, revision.join()));
     }
 
     /** Settling passes on a bucket whose owner is retired, which nothing else may ever do. */

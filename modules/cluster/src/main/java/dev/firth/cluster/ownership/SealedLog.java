@@ -91,6 +91,12 @@ final class SealedLog {
   void advance() {
     phases.replaceAll(
         (table, phase) -> phase != Phase.RUNNING && others.recovered(table) ? Phase.DONE : phase);
+    phases.forEach(
+        (table, phase) -> {
+          if (phase == Phase.DONE) {
+            tools.rescue().recovered(dead.id(), table);
+          }
+        });
     List<TableRecovery> due = waiting().stream().filter(table -> ourTurn(table.ref())).toList();
     others.tellTables(due.stream().map(TableRecovery::ref).toList(), List.copyOf(untold));
     untold.clear();

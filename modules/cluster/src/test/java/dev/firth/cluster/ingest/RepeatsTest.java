@@ -57,8 +57,8 @@ class RepeatsTest {
   }
 
   @Test
-  void anIdWithoutADigestIsADuplicate() {
-    assertThat(isRetry(split(rows(1, 1), 0, 1).getFirst(), new Sighting.Old(List.of()))).isTrue();
+  void anIdWithoutADigestProvesNoDuplicate() {
+    assertThat(isRetry(split(rows(1, 1), 0, 1).getFirst(), new Sighting.Old(List.of()))).isFalse();
   }
 
   /** A digest says nothing of the bucket, the offset or the number of buckets. */

@@ -32,6 +32,7 @@ import dev.firth.wire.TableName;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
@@ -55,6 +56,9 @@ public final class WriteApi implements Router.Upload {
           ErrorCode.CONFLICT,
           ErrorCode.STALE_TABLE,
           ErrorCode.STALE_REVISION);
+
+  /** Each costs a repeat that cannot be compared another trip to its owners. */
+  private static final int MOST_EARLIER = 8;
 
   private final Intake intake;
   private final Crowds crowds;
@@ -236,10 +240,26 @@ public final class WriteApi implements Router.Upload {
       Receipt.Problem problem = requireNonNull(refusal.error());
       FirthException misfit =
           new FirthException(ErrorCode.parse(problem.code()), problem.message());
-      if (!misfit.code().isMisfit()) {
+      if (misfit.code() == ErrorCode.CONFLICT) {
+        return compareAsEarlier(fresh.earlier().limit(MOST_EARLIER).iterator(), refusal);
+      } else if (!misfit.code().isMisfit()) {
         return CompletableFuture.completedFuture(refusal);
       }
       return submit(() -> AcrossChanges.asRepeat(fresh, misfit, this::convert), refusal);
+    }
+
+    /** The first try's schema may have held digits that today's has rounded away. */
+    private CompletableFuture<Receipt> compareAsEarlier(Iterator<Target> earlier, Receipt refusal) {
+      if (!earlier.hasNext()) {
+        return CompletableFuture.completedFuture(refusal);
+      }
+      Target target = earlier.next();
+      return submit(() -> convert(target).as(Basis.Claim.REPEAT), refusal)
+          .thenCompose(
+              receipt ->
+                  receipt.error() == null || receipt.asksForRetry()
+                      ? CompletableFuture.completedFuture(receipt)
+                      : compareAsEarlier(earlier, refusal));
     }
 
     private Write convert(Target target) {

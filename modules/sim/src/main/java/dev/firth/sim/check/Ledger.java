@@ -120,6 +120,8 @@ public final class Ledger {
       world.mark("a half knows an ID");
     } else if (ack.duplicate()) {
       world.mark(ack.epoch() > write.epoch ? "a successor knows an ID" : "an owner knows an ID");
+    } else if (write.history.epoch > write.epoch) {
+      world.mark("a lost answer is given after a handoff");
     }
     if (!write.acknowledged()) {
       write.ackedMs = world.nowMs();

@@ -3,6 +3,7 @@ package dev.firth.tables.catalog;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.firth.rows.StreamLayout;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
 import dev.firth.runtime.api.ApiRequest;
@@ -24,6 +25,7 @@ import dev.firth.tables.rules.Gap;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.TableName;
+import dev.firth.wire.TableRef;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
@@ -76,7 +78,7 @@ final class Loads {
   }
 
   /** An answer, and whether every branch and tag in it goes back to a snapshot without a parent. */
-  private record Rendered(ApiResponse response, boolean rooted) {}
+  private record Rendered(ApiResponse response, boolean rooted, int revision) {}
 
   /** What is kept of a table's latest version. */
   private static final class Loaded {
@@ -147,7 +149,8 @@ final class Loads {
               String etag = form.etag(table);
               return request.headers().getOrDefault("if-none-match", "").contains(etag)
                   ? completedFuture(
-                      new Rendered(new ApiResponse(304, Map.of("ETag", etag), new byte[0]), true))
+                      new Rendered(
+                          new ApiResponse(304, Map.of("ETag", etag), new byte[0]), true, 1))
                   : respond(name, table, form);
             });
   }
@@ -214,7 +217,8 @@ final class Loads {
                     200,
                     Map.of("ETag", form.etag(table)),
                     body(uri, form.refsOnly() ? metadata.outline() : metadata)),
-                form.refsOnly() || Gap.missingRoots(metadata).isEmpty());
+                form.refsOnly() || Gap.missingRoots(metadata).isEmpty(),
+                metadata.rest().path("properties").path(StreamLayout.REVISION_PROPERTY).asInt(1));
     return known
         .bodies
         .computeIfAbsent(form, _ -> new Latest<>())
@@ -224,7 +228,13 @@ final class Loads {
             (rendered, _) -> {
               loaded.weigh(name, known.bytes());
               return rendered;
-            });
+            })
+        .thenCompose(
+            rendered ->
+                context
+                    .owners()
+                    .awaitRevision(new TableRef(table.uuid(), name), rendered.revision())
+                    .thenApply(_ -> rendered));
   }
 
   /** Nodes that race to write the file write the same bytes. */

@@ -1,0 +1,61 @@
+package dev.firth.cluster.ingest;
+
+import dev.firth.cluster.Context;
+import dev.firth.cluster.KnownTable;
+import dev.firth.cluster.log.Entry;
+import dev.firth.ids.Sighting;
+import dev.firth.rows.SoughtRows;
+import dev.firth.runtime.Futures;
+import dev.firth.tables.StreamTable;
+import dev.firth.wire.Share;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Judges repeats under IDs that have no digest, as release 0.1.0 stored none. Such a repeat is a
+ * duplicate only if its rows are found in the table. Each table has its own.
+ */
+final class BareIds {
+  /** Long enough for the share that waits for an answer to come back for it. */
+  private static final long KEEP_MS = 5_000;
+
+  private record Question(String id, int schemaId, int length, int digest) {}
+
+  private final Context context;
+  private final KnownTable known;
+  private final Map<Question, CompletableFuture<Boolean>> asked = new HashMap<>();
+
+  BareIds(Context context, KnownTable known) {
+    this.context = context;
+    this.known = known;
+  }
+
+  static boolean isBare(Sighting first) {
+    return first instanceof Sighting.Old old && old.digests().isEmpty();
+  }
+
+  CompletableFuture<Boolean> hasRowsOf(Share share) {
+    Question question =
+        new Question(
+            share.id(), share.schemaId(), share.rows().remaining(), Entry.digestOf(share.rows()));
+    CompletableFuture<Boolean> answer = asked.get(question);
+    if (answer == null) {
+      answer = search(share.detached(), known.current());
+      asked.put(question, answer);
+      Futures.on(
+          answer,
+          _ -> context.loop().schedule(KEEP_MS, () -> asked.remove(question)),
+          _ -> asked.remove(question));
+    }
+    return answer;
+  }
+
+  private CompletableFuture<Boolean> search(Share share, StreamTable table) {
+    return context
+        .loop()
+        .compute(
+            () -> SoughtRows.of(table.layout(), share.schemaId(), share.rowCount(), share.rows()))
+        .thenCompose(rows -> context.streams().finds(table, rows));
+  }
+}

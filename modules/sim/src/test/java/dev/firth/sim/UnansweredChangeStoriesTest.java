@@ -1,0 +1,70 @@
+package dev.firth.sim;
+
+import static dev.firth.sim.Story.FOREVER;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.firth.runtime.Futures;
+import dev.firth.runtime.api.Access;
+import dev.firth.runtime.api.ApiRequest;
+import dev.firth.runtime.api.ApiResponse;
+import dev.firth.sim.load.Admin;
+import dev.firth.sim.world.Host;
+import dev.firth.tables.StreamTable;
+import dev.firth.wire.Answer;
+import dev.firth.wire.Place;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** The node that changes a table stops between its swap and telling the owners. */
+class UnansweredChangeStoriesTest {
+  @Test
+  void noOwnerTakesRowsForADefinitionThatReadersSeeReplaced() {
+    assertThat(
+            LongStream.range(0, 12)
+                .mapToObj(seed -> writeAfterAnUnansweredChange(seed / 2, seed % 2 == 0)))
+        .noneMatch(Answer.Ack.class::isInstance);
+  }
+
+  private static Answer writeAfterAnUnansweredChange(long seed, boolean byCatalog) {
+    Story story = new Story(seed, 16);
+    IntStream.range(0, 16).forEach(bucket -> story.write(story.stream(bucket)));
+    story.world.run(4_000);
+    Host committer = story.committer();
+    int bucket =
+        IntStream.range(0, 16).filter(b -> story.owner(b) != committer).findFirst().orElseThrow();
+    Host owner = story.owner(bucket);
+    Host other =
+        story.rig.running().stream()
+            .filter(h -> h != committer && h != owner)
+            .findAny()
+            .orElseThrow();
+    long before = story.head().table().definition();
+
+    new Admin(story.rig.clients()).changeSchema(Story.TABLE);
+    story.until(() -> story.head().table().definition() > before);
+    story.faults.pause(committer, FOREVER);
+    long pausedMs = story.world.nowMs();
+    if (byCatalog) {
+      List<String> path =
+          List.of("v1", "namespaces", Story.TABLE.namespace(), "tables", Story.TABLE.name());
+      ApiRequest load = new ApiRequest("GET", path, Map.of(), Map.of(), new byte[0], Access.OPEN);
+      CompletableFuture<ApiResponse> read =
+          Futures.enter(other.loop(), () -> other.node().catalog().handle(load));
+      story.until(read::isDone);
+      assertThat(new String(read.join().body(), UTF_8)).contains("firth.revision");
+    } else {
+      CompletableFuture<StreamTable> read =
+          Futures.enter(other.loop(), () -> other.node().writes().reload(Story.TABLE));
+      story.until(read::isDone);
+      assertThat(read.join().layout().revision()).isGreaterThan(story.table.layout().revision());
+    }
+    assertThat(story.world.nowMs() - pausedMs).isLessThan(8_000);
+
+    return OpenAnswersStoriesTest.submit(story, owner, bucket, Place.ALONE);
+  }
+}

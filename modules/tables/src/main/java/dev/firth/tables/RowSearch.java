@@ -1,0 +1,151 @@
+package dev.firth.tables;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.firth.rows.SoughtRows;
+import dev.firth.runtime.Gate;
+import dev.firth.runtime.Loop;
+import dev.firth.store.Storage;
+import dev.firth.tables.TableFiles.LiveFile;
+import dev.firth.tables.TableFiles.Version;
+import dev.firth.tables.manifest.Manifest;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+
+/** Looks for rows in the files that nodes have written, one search at a time. Used on the loop. */
+public final class RowSearch {
+  /** A search gives up once it has read so much, with each request counted as at least 1 MiB. */
+  private static final long MOST_BYTES = 256 << 20;
+
+  private static final long REQUEST_BYTES = 1 << 20;
+  private static final long FILE_BYTES = 32 << 20;
+
+  /** A writer's repeats come in runs, whose rows lie in the same few files. */
+  private static final int KEPT_FILES = 256;
+
+  private static final long KEPT_ROWS = 1 << 20;
+  private static final long KEEP_MS = 30_000;
+
+  private final Loop loop;
+  private final Storage storage;
+  private final TableFiles files;
+  private final Gate turns = new Gate(1);
+  private final SequencedMap<String, long[]> kept = new LinkedHashMap<>();
+
+  RowSearch(Loop loop, Storage storage, TableFiles files) {
+    this.loop = loop;
+    this.storage = storage;
+    this.files = files;
+  }
+
+  /** True if the table has all the rows. False proves nothing. Fails when the store does. */
+  public CompletableFuture<Boolean> finds(StreamTable table, SoughtRows rows) {
+    return turns.run(
+        1, () -> wereLatelySeen(table, rows) ? completedFuture(true) : scan(table, rows));
+  }
+
+  private boolean wereLatelySeen(StreamTable table, SoughtRows rows) {
+    return kept.entrySet().stream()
+        .anyMatch(
+            file ->
+                file.getKey().startsWith(table.dataPrefix())
+                    && rows.without(file.getValue()).isEmpty());
+  }
+
+  private CompletableFuture<Boolean> scan(StreamTable table, SoughtRows rows) {
+    return files
+        .current(table.ref().name())
+        .thenCompose(
+            found ->
+                found
+                    .filter(version -> version.table().ref().equals(table.ref()))
+                    .map(version -> new Scan(table, version, rows).next())
+                    .orElseGet(() -> completedFuture(false)));
+  }
+
+  private CompletableFuture<long[]> read(StreamTable table, String key) {
+    return storage
+        .get(key)
+        .thenCompose(
+            found ->
+                loop.compute(() -> SoughtRows.hashesOf(table.layout(), found.orElseThrow().bytes()))
+                    // A file that is gone or cannot be decoded shows no rows.
+                    .exceptionally(_ -> new long[0]))
+        .thenApply(hashes -> keep(key, hashes));
+  }
+
+  private long[] keep(String key, long[] hashes) {
+    kept.put(key, hashes);
+    while (kept.size() > KEPT_FILES
+        || kept.values().stream().mapToLong(all -> all.length).sum() > KEPT_ROWS) {
+      kept.pollFirstEntry();
+    }
+    loop.schedule(KEEP_MS, () -> kept.remove(key));
+    return hashes;
+  }
+
+  /** Goes from the newest manifest to the oldest. */
+  private final class Scan {
+    private final StreamTable table;
+    private final Version version;
+    private final Queue<Manifest> manifests;
+    private final Queue<LiveFile> candidates = new ArrayDeque<>();
+    private SoughtRows sought;
+    private long bytes;
+
+    Scan(StreamTable table, Version version, SoughtRows sought) {
+      this.table = table;
+      this.version = version;
+      this.sought = sought;
+      this.manifests =
+          version.manifests().stream()
+              .filter(manifest -> manifest.liveFiles() > 0)
+              .sorted(Comparator.comparingLong(Manifest::sequence).reversed())
+              .collect(Collectors.toCollection(ArrayDeque::new));
+    }
+
+    CompletableFuture<Boolean> next() {
+      if (sought.isEmpty() || bytes > MOST_BYTES || (candidates.isEmpty() && manifests.isEmpty())) {
+        return completedFuture(sought.isEmpty());
+      }
+      return (candidates.isEmpty() ? list(manifests.remove()) : search(candidates.remove()))
+          .thenComposeAsync(_ -> next(), loop);
+    }
+
+    private CompletableFuture<?> list(Manifest manifest) {
+      bytes += Math.max(manifest.length(), REQUEST_BYTES);
+      SoughtRows rows = sought;
+      return files
+          .read(
+              version,
+              manifest,
+              Collectors.filtering(
+                  (LiveFile live) ->
+                      live.file().fileSizeInBytes() <= FILE_BYTES && rows.mayBeIn(live.file()),
+                  Collectors.mapping(LiveFile::withoutMetrics, Collectors.toList())))
+          .thenAccept((List<LiveFile> found) -> candidates.addAll(found));
+    }
+
+    private CompletableFuture<?> search(LiveFile live) {
+      Optional<String> key =
+          storage.key(live.file().location()).filter(own -> own.startsWith(table.dataPrefix()));
+      CompletableFuture<long[]> hashes;
+      if (key.isEmpty()) {
+        hashes = completedFuture(new long[0]);
+      } else if (kept.get(key.get()) instanceof long[] known) {
+        hashes = completedFuture(known);
+      } else {
+        bytes += Math.max(live.file().fileSizeInBytes(), REQUEST_BYTES);
+        hashes = read(table, key.get());
+      }
+      return hashes.thenAccept(found -> sought = sought.without(found));
+    }
+  }
+}
