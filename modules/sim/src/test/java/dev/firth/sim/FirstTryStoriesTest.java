@@ -49,7 +49,7 @@ class FirstTryStoriesTest {
       story.faults.trap(at(owner, Step.SEGMENT), Mishap.CRASH_AFTER, FOREVER);
       Place place = Place.first(Place.newTicket(story.world.random()));
 
-      assertThat(OpenAnswersStoriesTest.submit(story, other, 0, place))
+      assertThat(OneTry.submit(story, other, 0, place))
           .isInstanceOfSatisfying(
               Answer.Ack.class,
               ack -> {

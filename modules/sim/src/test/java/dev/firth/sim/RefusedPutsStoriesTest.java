@@ -19,7 +19,7 @@ class RefusedPutsStoriesTest {
     Story story = new Story(seed, 1);
     Write first = refuseAllButEmptyFiles(story);
 
-    Answer answer = OpenAnswersStoriesTest.submit(story, story.owner(0), 0, Place.ALONE);
+    Answer answer = OneTry.submit(story, story.owner(0), 0, Place.ALONE);
 
     assertThat(answer.toString()).contains("The store takes no files");
     story.faults.heal();

@@ -65,6 +65,6 @@ class UnansweredChangeStoriesTest {
     }
     assertThat(story.world.nowMs() - pausedMs).isLessThan(8_000);
 
-    return OpenAnswersStoriesTest.submit(story, owner, bucket, Place.ALONE);
+    return OneTry.submit(story, owner, bucket, Place.ALONE);
   }
 }

@@ -214,7 +214,7 @@ class UnseenDamageStoriesTest {
     story.world.run(A_WHILE_MS);
 
     assertThat(story.rig.running())
-        .map(host -> OpenAnswersStoriesTest.submit(story, host, 0, Place.ALONE).toString())
+        .map(host -> OneTry.submit(story, host, 0, Place.ALONE).toString())
         .allMatch(answer -> answer.contains(segment));
   }
 
