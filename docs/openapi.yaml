@@ -254,6 +254,10 @@ paths:
               properties:
                 attempt: { type: string }
                 files: { type: array, items: { type: string } }
+                partitions: { type: object, description: "By file and then by partition field, the values that statistics cannot show" }
+                expected_rows: { type: integer, format: int64 }
+                schema_id: { type: integer }
+                check_pages: { type: boolean, default: true }
       responses:
         "200":
           description: Whether this attempt won

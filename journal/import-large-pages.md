@@ -7,8 +7,9 @@
 **Cause.** Every page was now decompressed, under a limit meant for conversions, and only compressed bytes were reserved.
 
 **Fix.** Pages have a memory budget of their own, a quarter of the pieces'. It is taken once their headers have been read, since a footer gives only a chunk's total. Conversions take it too.
-A chunk whose pages do not fit in it is copied with only its checksums and sizes checked, as in 0.2.0.
+A chunk whose pages do not fit in it is decoded in mapped temporary files, one such chunk at a time.
 
-**What stays open.** Damage in such a chunk goes unseen. Decoding it as a stream was not built: the Snappy and LZ4 decoders take whole blocks, and Parquet's reader holds a whole page. Refusing good files was judged worse.
+**A first fix fell short.** It copied such a chunk with only its checksums and sizes checked, so damage went unseen. Decoding as a stream is not possible: the Snappy and LZ4 decoders take whole blocks,
+and Parquet's reader holds a whole page. All of them take buffers off the heap, though.
 
-**Tests.** `LargePagesTest`, with the open case expected to fail. **Cost.** Pieces with large pages wait for each other, and a worker may hold an eighth more of its heap.
+**Tests.** `LargePagesTest`. **Cost.** Pieces with large pages wait for each other, and a worker may hold an eighth more of its heap. The largest need temporary disk, and are written to it twice.

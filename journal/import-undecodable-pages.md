@@ -8,8 +8,4 @@
 
 **What stays open.** Damage that decodes to other values cannot be seen without a checksum.
 
-A node still takes such a file from a worker of one's own, and one whose footer understates a chunk's length. To know, it would have to read every imported byte, 25 TB a night, on the links that carry the streams. That was not tried.
-`test_a_node_takes_no_page_that_cannot_be_decoded` is expected to fail.
-
-A node also takes the bounds of floats that stock writers give, which leave NaN out, as Parquet tells them to. PyIceberg's `is nan` then finds nothing, and no manifest can prevent that.
-Refusing such bounds would refuse pyarrow's and Spark's default output. The Python client and the Spark example now write none. `test_pyiceberg_finds_the_nan_in_a_reported_file` is expected to fail.
+For files that workers of one's own report, see [the node's check of pages](import-reported-pages.md).

@@ -8,16 +8,12 @@ Writing these changed no product code, and no fix was tried for the purpose. "Re
 | Bug | Found by | Cause | Test |
 |---|---|---|---|
 | A worker overwrites a committed file | [Reading the guarantees](import-file-written-again.md) | The table names the worker's file, and has no copy | `CommitChecksTest.committedRowsOutlastAWorkerThatWritesItsFileAgain` |
-| An import that is run again under a new ID doubles its rows | Reading | A plan may append unless it says otherwise | `CommitChecksTest.aJobThatIsRunAgainUnderANewIdDoesNotAddItsRowsUnasked` |
-| A short part wins | The work on [partial parts](import-spark-partial-part.md) | `expected_rows` is optional | `CommitChecksTest.aPartThatIsCutShortDoesNotWinByLeavingOutItsCount` |
 | A refused Java write is taken in part | [The test of the clients](refused-but-written.md), in other cases | Only nodes check encoded rows, nested values and a token's key, share by share | The four `OpenGuardsTest.aJavaWriteWith...IsRefusedWhole` |
 
 ## Tokens, refusals and hangs
 
 | Bug | Found by | Cause | Test |
 |---|---|---|---|
-| An `import` token makes a namespace | The test of the guards | The plan of a new table makes it, with no check of its own | `OpenGuardsTest.aTokenThatMayOnlyImportOneTableMakesNoNamespace` |
-| Any token learns whether an import's ID is in use | The same | 403 for one, and 404 for the other | `OpenGuardsTest.aTokenCannotTellAnothersImportFromAFreeId` |
 | A client's true repeat gets `conflict` after a double came back as a float | The work on revisions | It is rounded before it is compared | `TrueRetriesTest.aClientsRepeatAfterItsDoubleCameBackAsAFloat` |
 
 ## The 10 s and the 15 s

@@ -54,8 +54,8 @@ class Bulk:
                 out.write(content)
         return {"attempt": attempt["attempt"], "files": files}
 
-    def work(self, part: int, *contents: bytes) -> None:
-        assert self.must("PUT", f"/parts/{part}", self.upload(part, *contents))["accepted"]
+    def work(self, part: int, *contents: bytes, **more: Any) -> None:
+        assert self.must("PUT", f"/parts/{part}", self.upload(part, *contents) | more)["accepted"]
 
     def refusal(self, report: dict[str, Any]) -> str:
         """Why a report of part 0 is refused. The message must name its last file."""

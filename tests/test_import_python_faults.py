@@ -3,7 +3,6 @@
 import sys
 import uuid
 from collections.abc import Iterator
-from contextlib import suppress
 from itertools import islice
 from typing import Any
 from unittest import mock
@@ -118,9 +117,6 @@ def test_a_source_that_another_import_used_up_is_refused(
             again.write(0, source, cluster.filesystem())
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="Only expected_rows tells a list that is a remainder"
-)
 def test_the_rest_of_a_source_is_not_taken_as_a_list(cluster: DevCluster, job: Any) -> None:
     cursor = Cursor(1, 2)
 
@@ -130,7 +126,7 @@ def test_the_rest_of_a_source_is_not_taken_as_a_list(cluster: DevCluster, job: A
 
     with pytest.raises(TimeoutError):
         job.write(0, failing(), cluster.filesystem())
-    with suppress(firth.FirthError):
+    with pytest.raises(firth.FirthError, match="partly used up"):
         job.write(0, list(cursor), cluster.filesystem())
 
     assert job.status().missing == [0]

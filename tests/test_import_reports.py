@@ -141,7 +141,7 @@ def test_bounds_cover_every_row_group(cluster: DevCluster, table: str) -> None:
         }
     )
     bulk = Bulk(cluster, table, 1, rows.schema)
-    bulk.work(0, parquet(rows, row_group_size=2))
+    bulk.work(0, parquet(rows, row_group_size=2), check_pages=False)
     bulk.commit()
 
     metrics = cluster.catalog().load_table(table).inspect.files()["readable_metrics"][0].as_py()
@@ -244,7 +244,7 @@ def test_files_without_field_ids_stay_readable_after_columns_are_dropped(
 def test_a_delete_by_range_spares_rows_of_nan(cluster: DevCluster, table: str) -> None:
     rows = pa.table({"x": [1.0, math.nan, 2.0]})
     bulk = Bulk(cluster, table, 1, rows.schema)
-    bulk.work(0, parquet(rows))
+    bulk.work(0, parquet(rows), check_pages=False)
     bulk.commit()
 
     cluster.catalog().load_table(table).delete("x < 100")

@@ -9,7 +9,6 @@ from typing import Any
 
 import pyarrow as pa
 import pyarrow.parquet as pq
-import pytest
 from pyiceberg.schema import Schema
 from pyiceberg.transforms import BucketTransform
 
@@ -107,18 +106,17 @@ def test_the_import_command_copies_no_page_that_cannot_be_decoded(
     assert "column 'n' cannot be decoded" in done.stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A node reads no pages of a column")
 def test_a_node_takes_no_page_that_cannot_be_decoded(cluster: DevCluster, table: str) -> None:
     bulk = Bulk(cluster, table, 1, pa.schema([("n", pa.int64())]))
 
-    assert bulk.call("PUT", "/parts/0", bulk.upload(0, with_bad_page()))[0] == 400
+    assert "column 'n' cannot be decoded" in bulk.refusal(bulk.upload(0, with_bad_page()))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The footer's bounds hide the NaN")
 def test_pyiceberg_finds_the_nan_in_a_reported_file(cluster: DevCluster, table: str) -> None:
     rows = pa.table({"v": [1.5, math.nan]})
     bulk = Bulk(cluster, table, 1, rows.schema)
-    bulk.work(0, parquet(rows))
+    assert "a NaN that its bounds leave out" in bulk.refusal(bulk.upload(0, parquet(rows)))
+    bulk.work(0, parquet(rows, write_statistics=False), parquet(rows.slice(0, 1)))
     bulk.commit()
 
     assert cluster.catalog().load_table(table).scan("v is nan").to_arrow().num_rows == 1

@@ -15,7 +15,7 @@ from firth._schemas import to_arrow, to_iceberg
 from firth._sources import Source
 
 _TIMEOUT_S = 10
-# A report waits its turn behind the other workers' while the node reads their footers.
+# A report waits its turn behind the other workers' while the node reads their files.
 _REPORT_TIMEOUT_S = 60
 _ROW_GROUP_BYTES = 64 << 20
 _FILE_BYTES = 512 << 20
@@ -98,7 +98,7 @@ class BulkImport:
         attempt = self.attempt(attempt) if isinstance(attempt, int) else attempt
         status = self._call("GET", "")
         if _is_won(attempt.part, status):
-            return False
+            return self._lose(attempt, expected_rows)
         if status["state"] == "aborted":
             raise FirthError("conflict", f"Import {status['id']} has been aborted")
         # The folder above an attempt's is its part's, whatever the cluster and the client.
@@ -108,7 +108,7 @@ class BulkImport:
         try:
             groups = _row_groups(fit(table, schema) for table in source.tables(schema))
             files = _upload(groups, attempt.location, store)
-            won = self.report(attempt, files, expected_rows=expected_rows)
+            won = self.report(attempt, files, expected_rows=expected_rows, check_pages=False)
         except BaseException as error:
             # An earlier call with this attempt may have won meanwhile.
             conflict = isinstance(error, FirthError) and error.code == "conflict"
@@ -119,14 +119,25 @@ class BulkImport:
         return won
 
     def report(
-        self, attempt: Attempt, files: Sequence[str], *, expected_rows: int | None = None
+        self,
+        attempt: Attempt,
+        files: Sequence[str],
+        *,
+        expected_rows: int | None = None,
+        check_pages: bool = True,
     ) -> bool:
         """Reports the Parquet files that hold the part. False means that another attempt won.
 
         With `expected_rows`, files that have any other number are refused, and the part stays
         missing. Take it from the source, so that an input which ends early cannot pass for whole.
+        Without `check_pages`, you vouch that the pages can be decoded and no bounds hide a NaN.
         """
-        body = {"attempt": attempt.id, "files": list(files), "expected_rows": expected_rows}
+        body = {
+            "attempt": attempt.id,
+            "files": list(files),
+            "expected_rows": expected_rows,
+            "check_pages": check_pages,
+        }
         path = f"{self._path}/parts/{attempt.part}"
         return bool(self._cluster.call("PUT", path, body, _REPORT_TIMEOUT_S)["accepted"])
 
@@ -139,6 +150,17 @@ class BulkImport:
 
     def abort(self) -> ImportStatus:
         return _status(self._call("POST", "/abort"))
+
+    def _lose(self, attempt: Attempt, expected_rows: int | None) -> bool:
+        """Lets a node compare the count with that of the part as it was won."""
+        if expected_rows is not None:
+            try:
+                self.report(attempt, [], expected_rows=expected_rows)
+            except FirthError as error:
+                # That is the answer if this same attempt won, with the right count.
+                if error.code != "conflict":
+                    raise
+        return False
 
     def _call(self, method: str, below: str, body: object = None) -> Any:
         return self._cluster.call(method, self._path + below, body, _TIMEOUT_S)

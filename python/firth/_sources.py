@@ -33,8 +33,8 @@ class Source:
         self._data = data
         self._part = part
         self._in_memory = isinstance(data, Sequence) or hasattr(data, "shape")
-        self._checked = not counted and not self._in_memory
-        self._used = id(data) in _used
+        self._checked = not counted
+        self._used = not self._in_memory and id(data) in _used
         self._iterator = isinstance(data, Iterator | pa.RecordBatchReader)
         if self._iterator:
             if self._used:
@@ -48,19 +48,18 @@ class Source:
 
     def tables(self, target: pa.Schema) -> Iterator[pa.Table]:
         """Fails unless they start as those of a failed write of the part did, and go as far."""
-        if self._in_memory:
-            yield from _tables(self._data, target)
-            return
         earlier, reading = _unfinished.get(self._part, _Reading()), _Reading()
         if self._iterator:
             _note_use(self._data)
         for table in _tables(self._data, target):
             if len(table) and not reading.rows:
-                _note_use(self._data)
+                if not self._in_memory:
+                    _note_use(self._data)
                 reading.first_row = _first_row(table)
                 self._require(earlier.first_row in (None, reading.first_row))
             reading.rows += len(table)
-            if reading.rows > earlier.rows:
+            # A frame or a list loses nothing by being read, but may be the rest of what does.
+            if reading.rows > earlier.rows and not self._in_memory:
                 _unfinished[self._part] = reading
             yield table
         self._require(reading.rows >= max(earlier.rows, 1 if self._used else 0))

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * and throw {@link dev.firth.wire.FirthException} when they are refused.
  */
 public final class BulkImport {
-  /** A report waits its turn behind the other workers' while the node reads their footers. */
+  /** A report waits its turn behind the other workers' while the node reads their files. */
   private static final Duration REPORT_TIMEOUT = Duration.ofMinutes(1);
 
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
@@ -63,61 +63,21 @@ public final class BulkImport {
    * @return false if another attempt has won the part. Nothing need be cleaned up.
    */
   public boolean report(Attempt attempt, List<String> files) {
-    return report(attempt, files, Map.of());
+    return report(attempt, PartReport.of(files));
   }
 
-  /**
-   * As the other, with partition values by file and then by partition field. They are needed only
-   * where a file's statistics cannot show them, as for {@code bucket}.
-   */
+  /** As the first, with {@link PartReport#withPartitions partition values}. */
   public boolean report(
       Attempt attempt, List<String> files, Map<String, ? extends Map<String, ?>> partitions) {
-    return send(attempt, Map.of("attempt", attempt.id(), "files", files, "partitions", partitions));
+    return report(attempt, PartReport.of(files).withPartitions(partitions));
   }
 
-  /**
-   * As the others, but fails with INVALID, and leaves the part missing, unless the files have
-   * exactly so many rows. Take that number from the source: an input that ends early with no error,
-   * as that of a stopped Spark task does, would otherwise pass for the whole part.
-   */
-  public boolean report(
-      Attempt attempt,
-      List<String> files,
-      Map<String, ? extends Map<String, ?>> partitions,
-      long expectedRows) {
-    return send(
-        attempt,
-        Map.of(
-            "attempt",
-            attempt.id(),
-            "files",
-            files,
-            "partitions",
-            partitions,
-            "expected_rows",
-            expectedRows));
-  }
-
-  /**
-   * As {@link #report(Attempt, List, Map)}, for files with the field IDs of one of the table's
-   * schemas, which need not be its current one.
-   */
-  public boolean reportForSchema(
-      Attempt attempt,
-      List<String> files,
-      Map<String, ? extends Map<String, ?>> partitions,
-      int schemaId) {
-    return send(
-        attempt,
-        Map.of(
-            "attempt",
-            attempt.id(),
-            "files",
-            files,
-            "partitions",
-            partitions,
-            "schema_id",
-            schemaId));
+  /** As the first, with all that a report can say. */
+  public boolean report(Attempt attempt, PartReport report) {
+    String part = path + "/parts/" + attempt.part();
+    return api.call("PUT", part, report.body(attempt.id()), REPORT_TIMEOUT)
+        .path("accepted")
+        .asBoolean();
   }
 
   /** Adds every part in one version. Fails with CONFLICT if one is missing, or after an abort. */
@@ -138,12 +98,6 @@ public final class BulkImport {
   /** Fails with CONFLICT if the import has committed. */
   public ImportStatus abort() {
     return new ImportStatus(call("POST", "/abort", null));
-  }
-
-  private boolean send(Attempt attempt, Object report) {
-    return api.call("PUT", path + "/parts/" + attempt.part(), report, REPORT_TIMEOUT)
-        .path("accepted")
-        .asBoolean();
   }
 
   private JsonNode call(String method, String below, @Nullable Object body) {

@@ -5,6 +5,7 @@ import dev.firth.client.BulkImport;
 import dev.firth.client.BulkImport.Attempt;
 import dev.firth.client.FirthClient;
 import dev.firth.client.ImportStatus;
+import dev.firth.client.PartReport;
 import dev.firth.importer.input.Inputs;
 import dev.firth.importer.input.ObjectStores;
 import dev.firth.importer.input.Range;
@@ -125,11 +126,12 @@ public final class Worker {
             });
         files = writer.finish();
       }
-      bulk.reportForSchema(
+      bulk.report(
           attempt,
-          new ArrayList<>(files.keySet()),
-          spec.fields().isEmpty() ? Map.of() : files,
-          spec.schema().schemaId());
+          PartReport.of(new ArrayList<>(files.keySet()))
+              .withPartitions(spec.fields().isEmpty() ? Map.of() : files)
+              .withSchemaId(spec.schema().schemaId())
+              .withoutPageCheck());
     } catch (FirthException e) {
       // Others may have finished the whole import meanwhile, and its inputs may be gone.
       if (e.code() != ErrorCode.CONFLICT || bulk.status().state() != ImportStatus.State.COMMITTED) {

@@ -3,11 +3,10 @@ package dev.firth.imports;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import dev.firth.imports.footer.ClaimCheck;
 import dev.firth.imports.footer.FileCheck;
 import dev.firth.imports.footer.Footers;
 import dev.firth.imports.footer.Misfit;
-import dev.firth.imports.footer.PartitionClaim;
+import dev.firth.imports.footer.PageCheck;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Gate;
 import dev.firth.runtime.Loop;
@@ -20,12 +19,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.PartitionSpec;
-import org.apache.parquet.format.ColumnMetaData;
 
 /**
- * Reads and checks the footers of reported files, and the columns that decide their partitions
- * where the footers do not. Reports take their turns in the order they came, so only the few at the
- * front hold manifest entries, however many wait.
+ * Reads and checks the footers of reported files, and then their pages, or only those that decide
+ * their partitions where the footers do not. Reports take their turns in the order they came, so
+ * only the few at the front hold manifest entries, however many wait.
  */
 final class Inspector {
   private static final int MAX_WAITING_FILES = 100_000;
@@ -39,11 +37,7 @@ final class Inspector {
   private static final long CHUNK_BYTES_AT_ONCE = 32 << 20;
 
   /** A file that fits. */
-  record Checked(FileCheck.Entry entry, String etag) {
-    DataFile file() {
-      return entry.file();
-    }
-  }
+  record Checked(DataFile file, boolean byName, String etag) {}
 
   private final Loop loop;
   private final Storage storage;
@@ -75,7 +69,7 @@ final class Inspector {
                     () ->
                         result.isDone()
                             ? failedFuture(result.exceptionNow())
-                            : entry(file, report, spec).thenCompose(this::withClaimsChecked))
+                            : check(file, report, spec))
                 .whenComplete(
                     (_, error) -> {
                       waitingFiles--;
@@ -89,64 +83,66 @@ final class Inspector {
     return result;
   }
 
-  private CompletableFuture<Checked> entry(String file, Report report, PartitionSpec spec) {
+  private CompletableFuture<Checked> check(String file, Report report, PartitionSpec spec) {
     String key = storage.key(file).orElseThrow();
-    Function<Blob, Checked> check =
+    Function<Blob, FileCheck.Entry> judge =
         tail ->
-            new Checked(
-                FileCheck.entry(
-                    file,
-                    tail.objectSize(),
-                    Footers.parse(tail.bytes(), tail.objectSize()),
-                    spec,
-                    report.partition(file)),
-                tail.etag());
+            FileCheck.entry(
+                file,
+                tail.objectSize(),
+                Footers.parse(tail.bytes(), tail.objectSize()),
+                spec,
+                report.partition(file));
     return tail(key, Footers.FIRST_READ_BYTES)
         .thenCompose(
             first -> {
               int needed = Footers.tailBytes(first.bytes(), first.objectSize());
+              String etag = first.etag();
               if (needed > SMALL_BYTES) {
                 return largeReads.run(
                     1,
                     () ->
                         reread(key, needed, first)
-                            .thenCompose(tail -> loop.background(() -> check.apply(tail))));
+                            .thenCompose(tail -> loop.background(() -> judge.apply(tail)))
+                            .thenCompose(entry -> checkPages(key, etag, entry, report)));
               }
               return reread(key, needed, first)
-                  .thenCompose(tail -> loop.compute(() -> check.apply(tail)));
+                  .thenCompose(tail -> loop.compute(() -> judge.apply(tail)))
+                  .thenCompose(entry -> checkPages(key, etag, entry, report));
             });
   }
 
-  /** One chunk of a file is read at a time, so that a false claim ends the reading. */
-  private CompletableFuture<Checked> withClaimsChecked(Checked file) {
-    CompletableFuture<Void> checked = Futures.done();
-    for (PartitionClaim claim : file.entry().claims()) {
-      checked = checked.thenCompose(_ -> check(file, claim));
-    }
-    return checked.thenApply(_ -> file);
+  /** One window of a file is read at a time, so that a false claim ends the reading. */
+  private CompletableFuture<Checked> checkPages(
+      String key, String etag, FileCheck.Entry entry, Report report) {
+    PageCheck check =
+        new PageCheck(
+            entry.claims().stream()
+                .filter(claim -> report.checksPages() || !claim.partitions().isEmpty())
+                .toList());
+    Checked checked = new Checked(entry.file(), entry.byName(), etag);
+    return readOn(key, etag, check).thenApply(_ -> checked);
   }
 
-  private CompletableFuture<Void> check(Checked file, PartitionClaim claim) {
-    ColumnMetaData chunk = claim.chunk();
-    long bytes = Math.max(chunk.getTotal_compressed_size(), chunk.getTotal_uncompressed_size());
-    return chunkReads.run(bytes, () -> readOn(file, new ClaimCheck(claim)));
-  }
-
-  private CompletableFuture<Void> readOn(Checked file, ClaimCheck check) {
+  private CompletableFuture<Void> readOn(String key, String etag, PageCheck check) {
     if (check.isDone()) {
       return Futures.done();
     }
-    String key = storage.key(file.file().location()).orElseThrow();
-    return read(key, check.offset(), check.length())
-        .thenApply(blob -> unchanged(blob, file.etag()))
-        .thenCompose(
-            blob ->
-                loop.background(
-                    () -> {
-                      check.accept(blob.bytes());
-                      return null;
-                    }))
-        .thenCompose(_ -> readOn(file, check));
+    int length = check.length();
+    return chunkReads
+        .run(
+            length,
+            () ->
+                read(key, check.offset(), length)
+                    .thenApply(blob -> unchanged(blob, etag))
+                    .thenCompose(
+                        blob ->
+                            loop.background(
+                                () -> {
+                                  check.accept(blob.bytes());
+                                  return null;
+                                })))
+        .thenCompose(_ -> readOn(key, etag, check));
   }
 
   private CompletableFuture<Blob> reread(String key, int needed, Blob first) {

@@ -21,13 +21,16 @@ import org.jspecify.annotations.Nullable;
  * @param partitions by file and then by partition field, the values that statistics cannot show
  * @param expectedRows how many rows the part should have, if the worker knows it from its source
  * @param schemaId the schema that the files were written for, if not the current one
+ * @param checkPages false if the worker has encoded or decoded every page itself, and vouches for
+ *     it
  */
 record Report(
     String attempt,
     List<String> files,
     Map<String, Map<String, JsonNode>> partitions,
     @Nullable Long expectedRows,
-    @Nullable Integer schemaId) {
+    @Nullable Integer schemaId,
+    @Nullable Boolean checkPages) {
   static final int MAX_FILES = 10_000;
 
   private static final Pattern ATTEMPT = Pattern.compile("[0-9a-f]{16}");
@@ -87,6 +90,20 @@ record Report(
           "The part should have %d rows, and these files have %d. It is still missing"
               .formatted(expectedRows, rows));
     }
+  }
+
+  /** A worker that knows the part's length must not be told that a shorter one will do. */
+  void checkWinner(long rows) {
+    if (expectedRows != null && expectedRows != rows) {
+      throw new FirthException(
+          ErrorCode.INVALID,
+          "The part should have %d rows, and the report that won it has %d. Abort the import"
+              .formatted(expectedRows, rows));
+    }
+  }
+
+  boolean checksPages() {
+    return requireNonNullElse(checkPages, true);
   }
 
   Map<String, JsonNode> partition(String file) {

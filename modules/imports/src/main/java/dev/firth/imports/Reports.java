@@ -37,7 +37,11 @@ final class Reports {
   private final Storage storage;
   private final Records records;
   private final ImportTables tables;
-  private final Inspector inspector;
+
+  /** Reading every page is slow, so reports that do not need it have a queue of their own. */
+  private final Inspector ofFooters;
+
+  private final Inspector ofPages;
 
   /** A worker that gives up waiting and reports again joins its first report. */
   private final Map<Key, CompletableFuture<PartRecord>> inFlight = new HashMap<>();
@@ -47,7 +51,8 @@ final class Reports {
     this.storage = storage;
     this.records = records;
     this.tables = tables;
-    this.inspector = new Inspector(loop, storage);
+    this.ofFooters = new Inspector(loop, storage);
+    this.ofPages = new Inspector(loop, storage);
   }
 
   /** Whether this attempt is the one that won the part. The answer never changes. */
@@ -70,6 +75,7 @@ final class Reports {
   }
 
   private static boolean won(Report report, PartRecord winner) {
+    report.checkWinner(winner.rows());
     boolean won = winner.attempt().equals(report.attempt());
     if (won && !winner.digest().equals(report.digest())) {
       throw new FirthException(
@@ -87,7 +93,7 @@ final class Reports {
     Definition current = requireNonNull(open.table());
     Definition table = asOf(current, report.schemaId());
     CompletableFuture<PartRecord> started =
-        inspector
+        (report.checksPages() ? ofPages : ofFooters)
             .inspect(report, table.spec())
             .thenApply(files -> table.schemaId() == current.schemaId() ? files : withIds(files))
             .thenCompose(files -> describe(open.plan(), table, key.folder(), report, files))
@@ -124,7 +130,7 @@ final class Reports {
   /** Readers would look for the columns of a file without IDs under their present names. */
   private static List<Checked> withIds(List<Checked> files) {
     for (Checked file : files) {
-      if (file.entry().byName()) {
+      if (file.byName()) {
         throw new Misfit("it is for an earlier schema, and so needs field IDs")
             .of(file.file().location());
       }
@@ -140,7 +146,7 @@ final class Reports {
     List<DataFile> files = filled.stream().map(Checked::file).toList();
     long rows = files.stream().mapToLong(DataFile::recordCount).sum();
     report.checkRows(rows);
-    boolean byName = reported.stream().anyMatch(one -> one.entry().byName());
+    boolean byName = reported.stream().anyMatch(one -> one.byName());
     List<String> versions = filled.stream().map(Checked::etag).toList();
     Map<String, String> etags =
         reported.stream().collect(toMap(one -> one.file().location(), Checked::etag));

@@ -327,10 +327,17 @@ class CommitChecksTest {
     ObjectNode cutShort = upload("night", 0, 2);
     var _ = catchThrowable(() -> node.ask("PUT night/parts/0", cutShort));
 
-    node.ask("PUT night/parts/0", upload("night", 0, 3).put("expected_rows", 3));
-    node.ask("POST night/commit");
+    assertThat(node.ask("GET night").path("missing")).hasSize(1);
+  }
 
-    assertThat(rows()).isEqualTo(3);
+  @Test
+  void aWorkerThatKnowsTheCountIsToldThatAShortPartHasWon() {
+    node.ask("PUT night", PLAN);
+    work("night", 2);
+    ObjectNode whole = upload("night", 0, 3);
+
+    assertThat(node.ask("PUT night/parts/0", whole).path("accepted").asBoolean()).isFalse();
+    refused(() -> node.ask("PUT night/parts/0", whole.put("expected_rows", 3)), "won it has 2");
   }
 
   private void setColumns(String columns) {

@@ -83,7 +83,8 @@ class ImportsTest {
     assertThat(b.ask("PUT night", creating(3))).isEqualTo(committed);
     assertThat(accepted(b, "night", 0, first)).isTrue();
     assertThat(accepted(a, "night", 0, second)).isFalse();
-    Report shorter = new Report(first.attempt(), first.files().subList(0, 1), Map.of(), null, null);
+    Report shorter =
+        new Report(first.attempt(), first.files().subList(0, 1), Map.of(), null, null, null);
     refused(() -> accepted(a, "night", 0, shorter), ErrorCode.CONFLICT, "other files");
     refused(() -> a.ask("POST night/abort"), ErrorCode.CONFLICT, "has been committed");
   }
@@ -183,7 +184,7 @@ class ImportsTest {
     Report loser = upload("night", 0, 2);
     Report written = upload("night", 0, 3);
     Report winner =
-        new Report(written.attempt(), written.files().subList(0, 2), Map.of(), null, null);
+        new Report(written.attempt(), written.files().subList(0, 2), Map.of(), null, null, null);
     accepted(a, "night", 0, winner);
     loop.advance(3 * DAY_MS);
     assertThat(dataFiles()).containsAll(loser.files()).containsAll(written.files());
@@ -315,7 +316,7 @@ class ImportsTest {
             .mapToObj(n -> attempt.path("location").asText() + "/" + n + ".parquet")
             .toList();
     uris.forEach(this::put);
-    return new Report(attempt.path("attempt").asText(), uris, Map.of(), null, null);
+    return new Report(attempt.path("attempt").asText(), uris, Map.of(), null, null, null);
   }
 
   private void put(String uri) {

@@ -12,6 +12,7 @@ import dev.firth.bench.model.ImportModel;
 import dev.firth.bench.model.Shape;
 import dev.firth.client.BulkImport;
 import dev.firth.client.FirthClient;
+import dev.firth.client.PartReport;
 import dev.firth.wire.FirthException;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
@@ -88,7 +89,9 @@ public final class Workers {
           Parallel.map(
               load.retried(part) ? List.of(files, files + 1) : List.of(files),
               count -> write(load, schema, calls.attempt(part), count));
-      List<Boolean> accepted = Parallel.map(attempts, a -> calls.report(a.attempt, a.files));
+      List<Boolean> accepted =
+          Parallel.map(
+              attempts, a -> calls.report(a.attempt, PartReport.of(a.files).withoutPageCheck()));
       if (Collections.frequency(accepted, true) != 1) {
         violations.add(
             Breach.SPLIT_IMPORT, load.table(), "part " + part + " was accepted " + accepted);

@@ -88,7 +88,7 @@ final class ChunkConverter {
 
   /** Refuses a chunk that would make its table unreadable if it were copied. */
   void requireDecodable(Column column, PageReader pages, long rows) {
-    decoder(column).forEachValue(pages, rows, _ -> {});
+    decoder(column).requireDecodable(pages, rows);
   }
 
   private ChunkDecoder decoder(Column column) {

@@ -135,7 +135,6 @@ public final class StandardFile {
       file.append(converted.bytes());
       dictionaryBytes = converted.dictionaryBytes();
     } else {
-      // A chunk that there is no room to decode is still good to copy, unless its sizes are false.
       if (pages.bytesToDecode() <= forPages.bytes()) {
         try (var _ = forPages.reserve(pages.bytesToDecode())) {
           ChunkReader reader = new ChunkReader(input, from, pages, forPages.bytes());
@@ -143,6 +142,12 @@ public final class StandardFile {
         }
       } else if (pages.largestBytes() > from.getTotal_uncompressed_size()) {
         throw new Misfit("column '%s' is corrupt: a page is larger than its chunk", column.name());
+      } else {
+        try (var _ = forPages.reserve(forPages.bytes());
+            MappedMemory memory = new MappedMemory()) {
+          var reader = new ChunkReader(input, from, pages, Integer.MAX_VALUE, memory::allocate);
+          converter.requireDecodable(column, reader, group.getNum_rows());
+        }
       }
       file.append(List.of(input.nioBuffers(pages.start(), pages.length())));
       dictionaryBytes = pages.dictionaryBytes();

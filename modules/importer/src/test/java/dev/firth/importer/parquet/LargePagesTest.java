@@ -14,7 +14,6 @@ import org.apache.parquet.hadoop.metadata.CompressionCodecName;
 import org.apache.parquet.io.api.Binary;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Checking the pages that are copied takes no more memory than a worker has for it. */
 final class LargePagesTest {
@@ -23,7 +22,7 @@ final class LargePagesTest {
   @TempDir Path folder;
 
   @Test
-  void aPageThatThereIsNoRoomToDecodeIsCopied() throws IOException {
+  void aPageThatTheHeapHasNoRoomForIsCopied() throws IOException {
     ParquetSample sample = sample();
     assertThat(sample.imported("v binary", small)).isEqualTo(sample.imported("v binary"));
   }
@@ -50,9 +49,6 @@ final class LargePagesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A page is decoded whole, so one that does not fit in memory is not checked",
-      withExceptions = AssertionError.class)
   void aDamagedPageIsRefusedWhateverItsSize() throws IOException {
     ParquetSample sample = sample().patch(footer -> chunk(footer).setCodec(CompressionCodec.GZIP));
     assertThatThrownBy(() -> sample.imported("v binary", small))

@@ -1,6 +1,8 @@
 package dev.firth.imports.footer;
 
 import dev.firth.rows.parquet.ParquetFile;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.Objects;
 import org.apache.iceberg.types.Types;
@@ -10,6 +12,7 @@ import org.apache.parquet.format.LogicalType;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Statistics;
 import org.apache.parquet.format.Type;
+import org.jspecify.annotations.Nullable;
 
 /** Which of a footer's bounds can be believed. */
 public final class BoundsOrder {
@@ -44,6 +47,27 @@ public final class BoundsOrder {
    */
   public static boolean coversNan(FileMetaData footer) {
     return ParquetFile.CREATED_BY.equals(footer.getCreated_by());
+  }
+
+  /** Whether a chunk of floats has bounds that readers use, as they do unless one is NaN. */
+  static boolean deniesNan(ColumnMetaData chunk) {
+    Statistics stats = chunk.getStatistics();
+    return stats != null
+        && (chunk.getType() == Type.FLOAT || chunk.getType() == Type.DOUBLE)
+        && ((isNumber(stats.getMin_value()) && isNumber(stats.getMax_value()))
+            || (isNumber(stats.getMin()) && isNumber(stats.getMax())));
+  }
+
+  private static boolean isNumber(byte @Nullable [] bound) {
+    if (bound == null) {
+      return false;
+    }
+    ByteBuffer plain = ByteBuffer.wrap(bound).order(ByteOrder.LITTLE_ENDIAN);
+    return switch (bound.length) {
+      case Float.BYTES -> !Float.isNaN(plain.getFloat());
+      case Double.BYTES -> !Double.isNaN(plain.getDouble());
+      default -> false;
+    };
   }
 
   /**

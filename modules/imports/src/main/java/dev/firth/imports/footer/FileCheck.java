@@ -5,6 +5,7 @@ import static dev.firth.rows.StreamLayout.OFFSET_COLUMN;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.firth.imports.pages.ChunkDecoder;
+import dev.firth.rows.PartitionTransform;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,9 +42,9 @@ public final class FileCheck {
    * A file that fits.
    *
    * @param byName whether it lacks field IDs, so that readers find its columns by their names
-   * @param claims what its partition takes on its writer's word, until the rows have been read
+   * @param claims what it takes on its writer's word, until the pages have been read
    */
-  public record Entry(DataFile file, boolean byName, List<PartitionClaim> claims) {}
+  public record Entry(DataFile file, boolean byName, List<ChunkClaim> claims) {}
 
   private FileCheck(FileMetaData footer, PartitionSpec spec) {
     this.spec = spec;
@@ -82,31 +83,32 @@ public final class FileCheck {
               spec,
               check.columns,
               partition,
-              (field, value) -> claims.addAll(check.claims(field, value))));
+              (field, value) -> claims.add(check.claim(field, value))));
     }
-    return new Entry(entry.build(), !check.match.hasIds(), claims);
+    return new Entry(entry.build(), !check.match.hasIds(), check.chunkClaims(claims));
   }
 
-  private List<PartitionClaim> claims(PartitionField field, @Nullable Object value) {
-    int index =
-        match.leaves().stream()
-            .map(leaf -> leaf.field().fieldId())
-            .toList()
-            .indexOf(field.sourceId());
-    SchemaMatch.Leaf leaf = match.leaves().get(index);
-    ChunkDecoder decoder =
-        new ChunkDecoder(leaf.path(), leaf.element(), leaf.level(), 0, footer.getCreated_by());
-    return groups.stream()
-        .map(
-            group ->
-                new PartitionClaim(
-                    field,
-                    value,
-                    leaf.field().type(),
-                    decoder,
-                    group.getColumns().get(index).getMeta_data(),
-                    group.getNum_rows()))
-        .toList();
+  private PartitionClaim claim(PartitionField field, @Nullable Object value) {
+    Type source = spec.schema().findType(field.sourceId());
+    return new PartitionClaim(field, value, source, new PartitionTransform(field, source));
+  }
+
+  private List<ChunkClaim> chunkClaims(List<PartitionClaim> partitions) {
+    List<ChunkClaim> claims = new ArrayList<>();
+    for (int i = 0; i < match.leaves().size(); i++) {
+      SchemaMatch.Leaf leaf = match.leaves().get(i);
+      ChunkDecoder decoder =
+          new ChunkDecoder(
+              leaf.path(), leaf.element(), leaf.level(), leaf.repetition(), footer.getCreated_by());
+      List<PartitionClaim> own =
+          partitions.stream().filter(p -> p.field().sourceId() == leaf.field().fieldId()).toList();
+      for (RowGroup group : groups) {
+        ColumnMetaData chunk = group.getColumns().get(i).getMeta_data();
+        boolean deniesNan = !leaf.repeated() && BoundsOrder.deniesNan(chunk);
+        claims.add(new ChunkClaim(decoder, chunk, group.getNum_rows(), deniesNan, own));
+      }
+    }
+    return claims;
   }
 
   private void summarize() {

@@ -84,7 +84,8 @@ public final class Footers {
     }
     ColumnMetaData column = chunk.getMeta_data();
     long start = start(column);
-    if (start < MAGIC.length() || column.getTotal_compressed_size() > dataEnd - start) {
+    long length = column.getTotal_compressed_size();
+    if (start < MAGIC.length() || length <= 0 || length > dataEnd - start) {
       throw new Misfit(
           "it is truncated: column '%s' lies outside it",
           String.join(".", column.getPath_in_schema()));

@@ -1,6 +1,5 @@
 package dev.firth.imports.footer;
 
-import dev.firth.imports.pages.ChunkDecoder;
 import dev.firth.rows.PartitionTransform;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -10,39 +9,25 @@ import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.util.UUIDUtil;
-import org.apache.parquet.column.page.PageReader;
-import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.io.api.Binary;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A worker's word that all the rows of a row group have one value of a partition field. Engines
- * skip files and drop them whole by that value, so it is checked against the field's column.
+ * A worker's word that all the rows of a file have one value of a partition field. Engines skip
+ * files and drop them whole by that value, so it is checked against the field's column.
  *
  * @param source the column's type in the table
  */
 public record PartitionClaim(
-    PartitionField field,
-    @Nullable Object stated,
-    Type source,
-    ChunkDecoder decoder,
-    ColumnMetaData chunk,
-    long rows) {
+    PartitionField field, @Nullable Object stated, Type source, PartitionTransform transform) {
 
-  /** Throws {@link Misfit} unless it is true of these pages of the chunk. */
-  void check(PageReader pages) {
-    PartitionTransform transform = new PartitionTransform(field, source);
-    // A partition's column is in no list or map, so each of its values is a row.
-    decoder.forEachValue(
-        pages,
-        pages.getTotalValueCount(),
-        value -> {
-          if (!Objects.equals(stated, value == null ? null : transform.apply(internal(value)))) {
-            throw new Misfit(
-                "its partition is given as %s=%s, but it has rows of another. Write a file for each",
-                field.name(), stated);
-          }
-        });
+  /** Throws {@link Misfit} unless it is true of this stored value. */
+  void check(@Nullable Object value) {
+    if (!Objects.equals(stated, value == null ? null : transform.apply(internal(value)))) {
+      throw new Misfit(
+          "its partition is given as %s=%s, but it has rows of another. Write a file for each",
+          field.name(), stated);
+    }
   }
 
   /** A stored value in the form that Iceberg's transforms take. */

@@ -21,10 +21,14 @@ import org.apache.parquet.format.SchemaElement;
  */
 final class SchemaMatch {
   /**
-   * A column of values. {@code repeated} is true inside a list or a map, and {@code level} is the
-   * definition level of a value that is present.
+   * A column of values. {@code repetition} counts the lists and maps around it, and {@code level}
+   * is the definition level of a value that is present.
    */
-  record Leaf(NestedField field, SchemaElement element, String path, boolean repeated, int level) {}
+  record Leaf(NestedField field, SchemaElement element, String path, int repetition, int level) {
+    boolean repeated() {
+      return repetition > 0;
+    }
+  }
 
   /**
    * A field that the table requires and the file declares optional, so that statistics must show it
@@ -36,7 +40,7 @@ final class SchemaMatch {
   record Unproven(String path, int level, int firstLeaf, int endLeaf) {}
 
   /** Where in the file's schema a field's parent lies. */
-  private record Place(String prefix, int level, boolean repeated) {}
+  private record Place(String prefix, int level, int repetition) {}
 
   private final Iterator<SchemaElement> elements;
   private final boolean hasIds;
@@ -47,7 +51,7 @@ final class SchemaMatch {
   SchemaMatch(List<SchemaElement> file, Schema table) {
     hasIds = file.stream().skip(1).anyMatch(SchemaElement::isSetField_id);
     elements = file.iterator();
-    struct(next(), table.asStruct(), new Place("", 0, false));
+    struct(next(), table.asStruct(), new Place("", 0, 0));
   }
 
   boolean hasIds() {
@@ -95,14 +99,14 @@ final class SchemaMatch {
       throw legacy(path);
     }
     boolean optional = element.getRepetition_type() == OPTIONAL;
-    Place place = new Place(path + ".", parent.level() + (optional ? 1 : 0), parent.repeated());
+    Place place = new Place(path + ".", parent.level() + (optional ? 1 : 0), parent.repetition());
     int firstLeaf = leaves.size();
     Type type = field.type();
     if (!fits(element, type)) {
       throw new Misfit(
           "column '%s' is %s, but the table's is %s", path, ParquetTypes.describe(element), type);
     } else if (type.isPrimitiveType()) {
-      leaves.add(new Leaf(field, element, path, place.repeated(), place.level()));
+      leaves.add(new Leaf(field, element, path, place.repetition(), place.level()));
     } else if (type.isStructType()) {
       struct(element, type.asStructType(), place);
     } else {
@@ -130,7 +134,7 @@ final class SchemaMatch {
       if (key && child.getRepetition_type() == OPTIONAL) {
         throw legacy(path);
       }
-      field(child, field, new Place(place.prefix(), place.level() + 1, true));
+      field(child, field, new Place(place.prefix(), place.level() + 1, place.repetition() + 1));
     }
   }
 

@@ -36,23 +36,32 @@ public record ChunkDecoder(
 
   /**
    * Hands over each value as it is stored: a number, a boolean, Parquet's {@code Binary} or null.
-   * Throws {@link Misfit} unless the pages decode to so many rows.
+   * Returns how many rows start in the pages, and throws {@link Misfit} if they cannot be decoded.
    */
-  public void forEachValue(PageReader pages, long rows, Consumer<@Nullable Object> action) {
-    forEach(
+  public long forEachValue(PageReader pages, Consumer<@Nullable Object> action) {
+    return forEach(
         pages,
-        rows,
         reader ->
             action.accept(reader.getCurrentDefinitionLevel() == definition ? value(reader) : null));
   }
 
-  /** As the other, but hands over the reader, at each value in turn. */
+  /** Throws {@link Misfit} unless the pages decode to so many rows. */
+  public void requireDecodable(PageReader pages, long rows) {
+    requireRows(forEachValue(pages, _ -> {}), rows);
+  }
+
+  /** As {@link #requireDecodable}, and hands over the reader, at each value in turn. */
   public void forEach(PageReader pages, long rows, Consumer<ColumnReader> action) {
+    requireRows(forEach(pages, action), rows);
+  }
+
+  private long forEach(PageReader pages, Consumer<ColumnReader> action) {
     var column = new ColumnDescriptor(new String[] {name}, physical(leaf), repetition, definition);
     long found = 0;
     try {
       ColumnReader reader =
-          new ColumnReaderImpl(column, pages, new PrimitiveConverter() {}, writer());
+          new ColumnReaderImpl(
+              column, new BoundedPages(pages, column), new PrimitiveConverter() {}, writer());
       for (long left = pages.getTotalValueCount(); left > 0; left--) {
         found += reader.getCurrentRepetitionLevel() == 0 ? 1 : 0;
         action.accept(reader);
@@ -63,6 +72,10 @@ public record ChunkDecoder(
     } catch (RuntimeException e) {
       throw new Misfit("column '%s' cannot be decoded (%s)", name, e.getMessage());
     }
+    return found;
+  }
+
+  private void requireRows(long found, long rows) {
     if (found != rows) {
       throw new Misfit("column '%s' is corrupt: it has %d rows, not %d", name, found, rows);
     }

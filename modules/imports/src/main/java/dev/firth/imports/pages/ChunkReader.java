@@ -1,10 +1,13 @@
 package dev.firth.imports.pages;
 
+import dev.firth.imports.footer.Misfit;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.Iterator;
+import java.util.Objects;
+import java.util.function.IntFunction;
 import org.apache.parquet.bytes.BytesInput;
 import org.apache.parquet.column.Encoding;
 import org.apache.parquet.column.page.DataPage;
@@ -13,6 +16,7 @@ import org.apache.parquet.column.page.DataPageV2;
 import org.apache.parquet.column.page.DictionaryPage;
 import org.apache.parquet.column.page.PageReader;
 import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.DataPageHeader;
 import org.apache.parquet.format.DataPageHeaderV2;
 import org.apache.parquet.format.DictionaryPageHeader;
@@ -24,11 +28,23 @@ public final class ChunkReader implements PageReader {
   private final ColumnMetaData chunk;
   private final long values;
   private final long maxPageBytes;
+  private final IntFunction<ByteBuffer> memory;
   private final Pages.Page first;
   private final Iterator<Pages.Page> data;
 
   /** Refuses to decompress a page to more than {@code maxPageBytes}. */
   public ChunkReader(ByteBuf bytes, ColumnMetaData chunk, Pages pages, long maxPageBytes) {
+    this(bytes, chunk, pages, maxPageBytes, ByteBuffer::allocate);
+  }
+
+  /** As the other, with pages in buffers that {@code memory} makes of a given size. */
+  public ChunkReader(
+      ByteBuf bytes,
+      ColumnMetaData chunk,
+      Pages pages,
+      long maxPageBytes,
+      IntFunction<ByteBuffer> memory) {
+    this.memory = memory;
     this.values = pages.values();
     this.maxPageBytes = maxPageBytes;
     this.bytes = bytes;
@@ -91,20 +107,29 @@ public final class ChunkReader implements PageReader {
   }
 
   private BytesInput decompressed(Pages.Page page, int skipped) {
+    ByteBuffer stored = stored(page.body() + skipped, page.end());
+    int length = page.header().getUncompressed_page_size() - skipped;
+    if (chunk.getCodec() == CompressionCodec.UNCOMPRESSED) {
+      return BytesInput.from(stored);
+    } else if (length > maxPageBytes) {
+      throw new Misfit("it has a page of %d bytes. The limit is %d", length, maxPageBytes);
+    }
+    ByteBuffer plain = memory.apply(length);
     try {
-      return BytesInput.from(
-          Codecs.decompress(
-              chunk.getCodec(),
-              stored(page.body() + skipped, page.end()),
-              page.header().getUncompressed_page_size() - skipped,
-              maxPageBytes));
+      Codecs.decompress(chunk.getCodec(), stored, plain);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+    return BytesInput.from(plain.flip());
   }
 
-  private byte[] stored(int start, int end) {
-    return ByteBufUtil.getBytes(bytes, start, end - start);
+  private ByteBuffer stored(int start, int end) {
+    Objects.checkFromToIndex(start, end, bytes.writerIndex());
+    ByteBuffer copy = memory.apply(end - start);
+    for (ByteBuffer part : bytes.nioBuffers(start, end - start)) {
+      copy.put(part);
+    }
+    return copy.flip();
   }
 
   private static Encoding encoding(org.apache.parquet.format.Encoding stored) {

@@ -5,11 +5,13 @@ import dev.firth.imports.footer.Misfit;
 import io.airlift.compress.MalformedInputException;
 import io.airlift.compress.lz4.Lz4Decompressor;
 import io.airlift.compress.snappy.SnappyDecompressor;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.ReadableByteChannel;
 import java.util.zip.GZIPInputStream;
+import org.apache.parquet.bytes.ByteBufferInputStream;
 import org.apache.parquet.format.CompressionCodec;
 import org.brotli.dec.BrotliInputStream;
 
@@ -17,64 +19,69 @@ import org.brotli.dec.BrotliInputStream;
 final class Codecs {
   private Codecs() {}
 
-  static byte[] decompress(CompressionCodec codec, byte[] page, int length, long limit)
+  /** Both buffers are on the heap, or both off it. The first is read, and the second filled. */
+  static void decompress(CompressionCodec codec, ByteBuffer page, ByteBuffer plain)
       throws IOException {
-    if (codec == CompressionCodec.UNCOMPRESSED) {
-      return page;
-    } else if (length > limit) {
-      throw new Misfit("it has a page of %d bytes. The limit is %d", length, limit);
-    }
-    byte[] plain = new byte[length];
     // Some writers store nothing at all for a page of nulls.
-    if (length > 0 && fill(codec, page, plain) != length) {
+    if (plain.hasRemaining()) {
+      fill(codec, page, plain);
+    }
+    if (plain.hasRemaining()) {
       throw new IOException("a page does not have the length that its header gives");
     }
-    return plain;
   }
 
-  private static long fill(CompressionCodec codec, byte[] page, byte[] plain) throws IOException {
-    return switch (codec) {
-      case SNAPPY ->
-          new SnappyDecompressor().decompress(page, 0, page.length, plain, 0, plain.length);
-      case ZSTD -> Zstd.decompress(plain, page);
-      case GZIP -> fill(new GZIPInputStream(new ByteArrayInputStream(page)), plain);
-      case BROTLI -> fill(new BrotliInputStream(new ByteArrayInputStream(page)), plain);
-      case LZ4_RAW -> lz4(page, 0, page.length, plain, 0);
+  private static void fill(CompressionCodec codec, ByteBuffer page, ByteBuffer plain)
+      throws IOException {
+    switch (codec) {
+      case SNAPPY -> new SnappyDecompressor().decompress(page, plain);
+      case ZSTD -> zstd(page, plain);
+      case GZIP -> fill(new GZIPInputStream(ByteBufferInputStream.wrap(page)), plain);
+      case BROTLI -> fill(new BrotliInputStream(ByteBufferInputStream.wrap(page)), plain);
+      case LZ4_RAW -> new Lz4Decompressor().decompress(page, plain);
       // Hadoop puts lengths before the blocks. Early versions of Arrow wrote one bare block.
-      case LZ4 -> isHadoopLz4(page, plain) ? plain.length : lz4(page, 0, page.length, plain, 0);
+      case LZ4 -> {
+        if (!isHadoopLz4(page.duplicate(), plain)) {
+          new Lz4Decompressor().decompress(page, plain.clear());
+        }
+      }
       default -> throw new Misfit("it is compressed with %s. Write it with snappy or zstd", codec);
-    };
+    }
   }
 
-  private static int fill(InputStream stream, byte[] plain) throws IOException {
-    try (stream) {
-      return stream.readNBytes(plain, 0, plain.length);
+  private static void zstd(ByteBuffer page, ByteBuffer plain) {
+    if (plain.isDirect()) {
+      Zstd.decompress(plain, page);
+    } else {
+      plain.position((int) Zstd.decompress(plain.array(), page.array()));
+    }
+  }
+
+  private static void fill(InputStream stream, ByteBuffer plain) throws IOException {
+    try (ReadableByteChannel channel = Channels.newChannel(stream)) {
+      for (int count = 0; count >= 0 && plain.hasRemaining(); ) {
+        count = channel.read(plain);
+      }
     }
   }
 
   /** Decompresses the page if it is frames, each its plain length and then blocks with theirs. */
-  private static boolean isHadoopLz4(byte[] page, byte[] plain) {
-    ByteBuffer frames = ByteBuffer.wrap(page);
-    int filled = 0;
+  private static boolean isHadoopLz4(ByteBuffer frames, ByteBuffer plain) {
     try {
       while (frames.remaining() >= Integer.BYTES) {
-        long frameEnd = filled + Integer.toUnsignedLong(frames.getInt());
-        while (filled < frameEnd) {
+        long frameEnd = plain.position() + Integer.toUnsignedLong(frames.getInt());
+        while (plain.position() < frameEnd) {
           int length = frames.remaining() < Integer.BYTES ? -1 : frames.getInt();
           if (length <= 0 || length > frames.remaining()) {
             return false;
           }
-          filled += lz4(page, frames.position(), length, plain, filled);
+          new Lz4Decompressor().decompress(frames.slice(frames.position(), length), plain);
           frames.position(frames.position() + length);
         }
       }
     } catch (MalformedInputException _) {
       return false;
     }
-    return filled == plain.length && !frames.hasRemaining();
-  }
-
-  private static int lz4(byte[] page, int at, int length, byte[] plain, int filled) {
-    return new Lz4Decompressor().decompress(page, at, length, plain, filled, plain.length - filled);
+    return !plain.hasRemaining() && !frames.hasRemaining();
   }
 }

@@ -1,0 +1,59 @@
+package dev.firth.client;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** What a worker says of a part. Immutable: each {@code with} method returns a new report. */
+public final class PartReport {
+  private final Map<String, Object> fields;
+
+  private PartReport(Map<String, Object> fields) {
+    this.fields = fields;
+  }
+
+  /** The Parquet files, by URI, that hold all of the part's rows. */
+  public static PartReport of(List<String> files) {
+    return new PartReport(Map.of("files", List.copyOf(files)));
+  }
+
+  /**
+   * Gives partition values by file and then by partition field. They are needed only where a file's
+   * statistics cannot show them, as for {@code bucket}.
+   */
+  public PartReport withPartitions(Map<String, ? extends Map<String, ?>> partitions) {
+    return with("partitions", partitions);
+  }
+
+  /**
+   * Makes the report fail with INVALID unless the part has exactly so many rows. Take that number
+   * from the source: an input that ends early with no error, as that of a stopped Spark task does,
+   * would otherwise pass for the whole part.
+   */
+  public PartReport withExpectedRows(long rows) {
+    return with("expected_rows", rows);
+  }
+
+  /** Says which of the table's schemas the files' field IDs are of, if not the current one. */
+  public PartReport withSchemaId(int schemaId) {
+    return with("schema_id", schemaId);
+  }
+
+  /**
+   * Spares the node from reading the files whole. The worker vouches that every page can be
+   * decoded, and that no bounds of floats leave out a NaN.
+   */
+  public PartReport withoutPageCheck() {
+    return with("check_pages", false);
+  }
+
+  Map<String, Object> body(String attempt) {
+    return with("attempt", attempt).fields;
+  }
+
+  private PartReport with(String field, Object value) {
+    Map<String, Object> copy = new HashMap<>(fields);
+    copy.put(field, value);
+    return new PartReport(copy);
+  }
+}
