@@ -99,7 +99,7 @@ record BoundedPages(PageReader pages, ColumnDescriptor column) implements PageRe
   private static void runs(ByteBufferInputStream in, int bits, int count) throws IOException {
     for (long seen = 0; seen < count && in.available() > 0; ) {
       int header = BytesUtils.readUnsignedVarInt(in);
-      long length = header >>> 1;
+      long length = Integer.toUnsignedLong(header) / 2;
       boolean packed = (header & 1) == 1;
       if (packed) {
         require(length * Byte.SIZE, count + PADDING);
