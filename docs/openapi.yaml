@@ -200,6 +200,7 @@ paths:
                 partition_spec: { type: object }
                 properties: { type: object, additionalProperties: { type: string } }
                 expected_rows: { type: integer, format: int64 }
+                append: { type: boolean, description: Whether the table may have been loaded before }
                 inputs: { type: array, items: {}, description: Any JSON for the worker of each part }
                 options: { description: Any JSON for all workers }
       responses:

@@ -8,7 +8,6 @@
 
 **Fix.** A plan may say `"append": false`, as that of `firth import` does, and the commit's swap checks it. The commit can be told to append after all, or a second, different load would have to be done again from the start.
 
-**What stays open.** Over the API the default is still to append, since programs that follow the manual of 0.2.0 add to tables in that way. A node cannot tell a job that is run again under a new ID from tonight's job:
-both may have the same plan, down to the inputs. A plan that 0.2.0 made does not record whether it had `--append`, and commits as it did.
+Over the API the default is still to append, unless the job is [seen to be run again](import-run-again.md).
 
 **Tests.** `CommitChecksTest.ofTwoFirstLoadsOnlyOneCommitsUnlessToldToAppend` and `test_a_second_load_needs_append_if_its_plan_says_so`. **Cost.** None.

@@ -37,7 +37,6 @@ def test_a_unit_holds_under_a_former_name(cluster: DevCluster, table: str, tmp_p
     cluster.firth("write", table, same)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Each file is judged alone")
 def test_an_index_that_is_only_in_several_footers(
     cluster: DevCluster, table: str, tmp_path: Path
 ) -> None:
@@ -47,7 +46,8 @@ def test_an_index_that_is_only_in_several_footers(
         pq.write_table(rows.slice(start, 3), tmp_path / f"{start}.parquet")
 
     done = cluster.firth("import", table, str(tmp_path), check=False)
-    assert done.returncode != 0 or "parcel" in cluster.read(table, 6).column_names
+    assert "pandas index 'parcel' is only a range" in done.stderr
+    cluster.firth("import", table, str(tmp_path / "0.parquet"), "--expect-rows=3")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only imports read the property")

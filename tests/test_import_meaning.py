@@ -113,14 +113,12 @@ def test_good_files_are_split_into_partitions(
     assert cluster.read(table, len(values)).sort_by("n").to_pylist() == rows.to_pylist()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Nothing tells totals from a row")
 def test_totals_are_not_added_to_the_rows(cluster: DevCluster, table: str, tmp_path: Path) -> None:
     (tmp_path / "a.csv").write_text("item,n\nbolt,2\nnut,3\nTotal,5\n")
-    done = cluster.firth("import", table, str(tmp_path), check=False)
-    assert done.returncode != 0 or cluster.read(table, 2).num_rows == 2
+    assert "looks like totals" in refusal(cluster, table, tmp_path)
+    cluster.firth("import", table, str(tmp_path), "--keep-totals", "--expect-rows=3")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Text is rounded, as in JSON writes")
 def test_a_chosen_double_refuses_text_that_it_would_round(
     cluster: DevCluster, table: str, tmp_path: Path
 ) -> None:

@@ -3,7 +3,7 @@
 from pathlib import Path
 
 import pyarrow as pa
-import pytest
+from pyiceberg.types import DoubleType
 
 from bulk import Bulk, parquet
 from dev_cluster import DevCluster
@@ -56,9 +56,6 @@ def test_a_column_may_be_renamed_to_suit_the_inputs(
     assert cluster.read(table, 0).to_pylist() == [{"north": 52}]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="An earlier release's plan names no schema"
-)
 def test_a_plan_that_pins_no_schema_outlasts_a_rename(
     cluster: DevCluster, table: str, tmp_path: Path
 ) -> None:
@@ -71,9 +68,22 @@ def test_a_plan_that_pins_no_schema_outlasts_a_rename(
     old = Bulk(cluster, table, 1, options=options, inputs=inputs)
 
     live.update_schema().rename_column("lat", "north").commit()
-    done = cluster.firth("import", "work", old.status["id"], check=False)
+    cluster.firth("import", "work", old.status["id"])
+    old.commit()
 
-    assert done.returncode == 0, done.stderr
+    assert cluster.read(table, 0).to_pylist() == [{"north": 52}]
+
+
+def test_a_widening_counts_beside_a_rename(cluster: DevCluster, table: str, tmp_path: Path) -> None:
+    columns = pa.schema({"lat": pa.float32(), "old": pa.int32()})
+    live = cluster.catalog().create_table(table, columns)
+    (tmp_path / "0.csv").write_text("lat,old\n52.520008,1\n")
+    cluster.firth("import", "plan", table, str(tmp_path))
+
+    live.update_schema().update_column("lat", DoubleType()).rename_column("old", "new").commit()
+    cluster.firth("import", table, str(tmp_path))
+
+    assert cluster.read(table, 0).to_pylist() == [{"lat": 52.520008, "new": 1}]
 
 
 def test_a_plan_of_an_earlier_release_appends_only_if_told_to(

@@ -56,12 +56,13 @@ class BulkImport:
         *,
         properties: Mapping[str, str] | None = None,
         expected_rows: int | None = None,
-        append: bool = True,
+        append: bool | None = None,
     ) -> ImportStatus:
         """Opens the import, or resumes it. With a schema, its commit creates the table.
 
         `parts` is their number, or a JSON value for each, such as a file name, to pin in the plan.
-        Without `append`, the commit is refused if by then the table has been loaded.
+        With `append=False`, the commit is refused if by then the table has been loaded. Unless it
+        is True, the commit is refused if another import has loaded these same parts.
         """
         body = {
             "table": table,
@@ -70,7 +71,7 @@ class BulkImport:
             "schema": None if schema is None else to_iceberg(schema),
             "properties": None if properties is None else dict(properties),
             "expected_rows": expected_rows,
-            "append": None if append else False,
+            "append": append,
         }
         return _status(self._call("PUT", "", {k: v for k, v in body.items() if v is not None}))
 
@@ -144,7 +145,7 @@ class BulkImport:
     def commit(self, *, append: bool = False) -> ImportStatus:
         """Adds every part in one version. Raises a `conflict` while one is missing.
 
-        `append` allows a table that has been loaded before, even if the plan does not.
+        `append` does what `append=True` does in the plan.
         """
         return _status(self._call("POST", "/commit?append=true" if append else "/commit"))
 

@@ -28,6 +28,9 @@ final class TextOptions {
       description = "Rows under a CSV header that are not data, such as units (0).")
   int skipRows;
 
+  @Option(names = "--keep-totals", description = "A last CSV line that looks like totals is a row.")
+  boolean keepTotals;
+
   @Option(
       names = "--null-text",
       paramLabel = "TEXT",
@@ -63,6 +66,7 @@ final class TextOptions {
         nullText,
         dateOrder,
         decimalMark,
+        keepTotals,
         false);
   }
 }

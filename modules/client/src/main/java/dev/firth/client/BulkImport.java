@@ -85,7 +85,7 @@ public final class BulkImport {
     return new ImportStatus(call("POST", "/commit", null));
   }
 
-  /** Commits into a table that has been loaded before, despite {@link ImportPlan#withoutAppend}. */
+  /** Commits as if the plan had been made {@link ImportPlan#withAppend}. */
   public ImportStatus commitAppending() {
     return new ImportStatus(call("POST", "/commit?append=true", null));
   }

@@ -50,6 +50,11 @@ public final class ImportPlan {
     return with("append", body.booleanNode(false));
   }
 
+  /** Lets the commit add inputs that another import has already added to the table. */
+  public ImportPlan withAppend() {
+    return with("append", body.booleanNode(true));
+  }
+
   /** Pins one value for each part, which every attempt at that part is handed. */
   public ImportPlan withInputs(List<? extends JsonNode> inputs) {
     return with("inputs", body.arrayNode().addAll(inputs));

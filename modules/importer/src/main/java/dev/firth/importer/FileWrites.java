@@ -88,6 +88,7 @@ public final class FileWrites {
     List<InputFile> files = inputs.find(places);
     Readers quiet = new Readers(inputs, options, _ -> {});
     FolderColumns.requireInFiles(places, files, quiet);
+    SplitFrames.requireIndexInColumns(files, quiet);
     Trial trial = new Trial();
     RowFeed tried = new RowFeed(schema, new WriteCuts(), trial);
     Units.requireAlike(

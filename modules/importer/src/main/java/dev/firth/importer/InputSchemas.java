@@ -2,9 +2,14 @@ package dev.firth.importer;
 
 import dev.firth.client.FirthClient;
 import dev.firth.client.ImportStatus;
+import dev.firth.imports.footer.EarlierSchema;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.SchemaParser;
 
@@ -19,7 +24,10 @@ final class InputSchemas {
    */
   static List<Schema> of(FirthClient client, ImportStatus status, JobOptions options) {
     Schema now = SchemaParser.fromJson(status.schema());
-    Schema planned = planned(client, status, options, now).orElse(now);
+    if (options.schemaId() == null && now.schemaId() != 0 && !options.read().noHeader()) {
+      return underFormerNames(all(client, status), now);
+    }
+    Schema planned = EarlierSchema.widened(planned(client, status, options, now).orElse(now), now);
     Map<Integer, String> names = planned.idToName();
     if (now.idToName().entrySet().containsAll(names.entrySet())) {
       return List.of(now);
@@ -32,11 +40,38 @@ final class InputSchemas {
     Integer id = options.schemaId();
     return id == null || id == now.schemaId()
         ? Optional.empty()
-        : Planner.metadata(client, status.table())
-            .path("schemas")
-            .valueStream()
-            .filter(schema -> schema.path("schema-id").asInt() == id)
-            .findFirst()
-            .map(SchemaParser::fromJson);
+        : all(client, status).stream().filter(schema -> schema.schemaId() == id).findFirst();
+  }
+
+  /**
+   * For a plan that pins no schema: the current one, and then earlier ones in which each name means
+   * the column that had it last. Nothing shows whether a drop came after the plan, so a schema with
+   * a dropped column is left out, and that column's values are refused.
+   */
+  private static List<Schema> underFormerNames(List<Schema> newestFirst, Schema now) {
+    Map<String, Integer> meanings = new HashMap<>();
+    List<Schema> usable = new ArrayList<>();
+    for (Schema schema : Stream.concat(Stream.of(now), newestFirst.stream()).toList()) {
+      Map<Integer, String> names = schema.idToName();
+      names.forEach((id, name) -> meanings.putIfAbsent(name, id));
+      boolean meansTheSame =
+          names.entrySet().stream().allMatch(e -> e.getKey().equals(meanings.get(e.getValue())));
+      if (meansTheSame
+          && now.idToName().keySet().containsAll(names.keySet())
+          && usable.stream()
+              .noneMatch(s -> s.idToName().entrySet().containsAll(names.entrySet()))) {
+        usable.add(EarlierSchema.widened(schema, now));
+      }
+    }
+    return usable;
+  }
+
+  private static List<Schema> all(FirthClient client, ImportStatus status) {
+    return Planner.metadata(client, status.table())
+        .path("schemas")
+        .valueStream()
+        .map(SchemaParser::fromJson)
+        .sorted(Comparator.comparingInt(Schema::schemaId).reversed())
+        .toList();
   }
 }

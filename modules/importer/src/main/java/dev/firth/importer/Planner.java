@@ -126,6 +126,7 @@ public final class Planner {
       throws IOException {
     Readers readers = new Readers(inputs, job.read(), _ -> {});
     FolderColumns.requireInFiles(job.places(), files, readers);
+    SplitFrames.requireIndexInColumns(files, readers);
     if (existing.isPresent()) {
       if (job.schema() != null || !job.partitionBy().isEmpty() || !job.properties().isEmpty()) {
         throw new FirthException(
@@ -139,7 +140,8 @@ public final class Planner {
       readers.tryOut(files, existing.get());
       ImportPlan into = ImportPlan.into(job.table(), parts);
       return new Target(
-          job.append() ? into : into.withoutAppend(), Units.of(existing.get(), files, readers));
+          job.append() ? into.withAppend() : into.withoutAppend(),
+          Units.of(existing.get(), files, readers));
     }
     Schema schema =
         job.schema() == null

@@ -54,9 +54,7 @@ record Readers(Inputs inputs, ReadOptions options, Consumer<String> notes) {
   }
 
   private RowFeed screened(RowFeed feed) {
-    if (options.inferred()) {
-      feed.screenWith(Lossless::check);
-    }
+    feed.screenWith(Lossless.screen(options.inferred()));
     return feed;
   }
 

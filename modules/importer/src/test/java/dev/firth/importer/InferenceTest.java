@@ -9,6 +9,7 @@ import dev.firth.runtime.Json;
 import dev.firth.wire.FirthException;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -72,24 +73,17 @@ class InferenceTest {
           %s | 7 | ` 01234`
           %s | 7 | +4915112345678
           %s | 0.5 | 007.5
-          %s | 0.5 | -9007199254740993
-          %s | 0.5 | +9007199254740993
           %s | 0.5 | 9'007'199'254'740'993
-          %s | 0.5 | 1700000000123000001
           %s | 0.5 | 123456789012345.678
           %s | true | 1
           %s | true | N
           %s | 2027-01-05 10:00 | 2027-01-05 10:00+02
           %s | 2027-01-05 10:00 | 5 Jan 2027 10:00 -0330
-          {"v": %s} | 0.5 | 9007199254740993
-          {"v": %s} | 0.5 | 123456789012345678901234567891
           {"v": %s} | 0.5 | 9.007199254740993e15
-          {"v": %s} | 0.5 | "9007199254740993"
           {"v": %s} | 7 | "01234"
           {"v": %s} | true | "yes"
           {"v": %s} | "2027-01-05T10:00" | "2027-01-05T10:00:00+02:00"
           {"v": %s} | "2027-01-05T10:00" | 1700000000000000
-          {"v": [{"w": %s}]} | 0.5 | 9007199254740993
           """)
   void aLateValueIsChangedOnlyByATypeThatTheUserGave(String row, String usual, String late)
       throws IOException {
@@ -124,6 +118,38 @@ class InferenceTest {
     assertThat(inferred.rows(columns)).isEqualTo(sample(content, ReadOptions.NONE).rows(columns));
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          %s | 0.5 | -9007199254740993
+          %s | 0.5 | +9007199254740993
+          %s | 0.5 | 1700000000123000001
+          {"v": %s} | 0.5 | 9007199254740993
+          {"v": %s} | 0.5 | 123456789012345678901234567891
+          {"v": %s} | 0.5 | "9007199254740993"
+          {"v": [{"w": %s}]} | 0.5 | 9007199254740993
+          """)
+  void aWholeNumberIsChangedByNoType(String row, String usual, String late) throws IOException {
+    String content = beyondTheSample(row, usual, late);
+    Sample inferred = sample(content, ReadOptions.NONE.forInferredColumns());
+    String columns = inferred.inferred();
+    for (Sample sample : List.of(inferred, sample(content, ReadOptions.NONE))) {
+      assertThatThrownBy(() -> sample.rows(columns))
+          .hasMessageContaining("line %d, column 'v".formatted(content.split("/").length))
+          .hasMessageContaining("'%s' would be changed".formatted(late.replace("\"", "")));
+    }
+  }
+
+  @Test
+  void aChosenTypeTakesWholeNumbersThatProgramsPrintFromIt() throws IOException {
+    String printed = "v/9007199254740992/12345678901234567000/1180591620717411303424/";
+    assertThat(sample(printed, ReadOptions.NONE).rows("v double")).isNotEmpty();
+    assertThatThrownBy(() -> sample("v/16777216/16777217/", ReadOptions.NONE).rows("v float"))
+        .hasMessageContaining("'16777217' would be changed");
+  }
+
   @Test
   void aLateCommaIsNotGuessedAt() {
     String content = beyondTheSample("%s", "7", "\"1,234\"");
@@ -152,7 +178,7 @@ class InferenceTest {
 
   @Test
   void rowsUnderTheHeaderCanBeLeftOut() throws IOException {
-    ReadOptions skipTwo = new ReadOptions(null, null, false, 2, null, null, null, false);
+    ReadOptions skipTwo = new ReadOptions(null, null, false, 2, null, null, null, false, false);
     Sample sample = sample("at,load//s,kg/\"two/lines\",Avg/1,2.5", skipTwo);
 
     assertThat(sample.inferred()).isEqualTo("at long, load double");
@@ -164,10 +190,14 @@ class InferenceTest {
   }
 
   @Test
-  void aLastRowOfTotalsIsMentioned() throws IOException {
-    Sample sample = sample("item,n/a,1/Total,1/", ReadOptions.NONE);
-    sample.rows("item string, n long");
-    assertThat(sample.notes).singleElement().asString().endsWith("taken as a row: Total,1");
+  void aLastRowOfTotalsIsTakenOnlyIfAskedFor() throws IOException {
+    String content = "item,n/a,1/Total,1/";
+    assertThatThrownBy(() -> sample(content, ReadOptions.NONE).rows("item string, n long"))
+        .hasMessageContaining("--keep-totals");
+
+    ReadOptions keep = new ReadOptions(null, null, false, 0, null, null, null, true, false);
+    assertThat(sample(content, keep).rows("item string, n long"))
+        .isEqualTo(sample("n,item/1,a/1,Total/", ReadOptions.NONE).rows("item string, n long"));
   }
 
   private Sample sample(String content, ReadOptions options) throws IOException {

@@ -69,7 +69,7 @@ class OddInputsTest {
   @ParameterizedTest
   @ValueSource(strings = {"a long, b string", "a long, b long"})
   void quotedEmptyCellsAreBlankIfTheyStandForNull(String columns) throws IOException {
-    ReadOptions emptyIsNull = new ReadOptions(null, null, false, 0, "", null, null, false);
+    ReadOptions emptyIsNull = new ReadOptions(null, null, false, 0, "", null, null, false, false);
     assertThat(sample("a,b/1,2/\"\",\"\"/", emptyIsNull).rows(columns))
         .isEqualTo(sample("a,b/1,2/", ReadOptions.NONE).rows(columns));
   }
@@ -92,7 +92,8 @@ class OddInputsTest {
             new ByteArrayInputStream(all, 0, cut),
             new Stall(),
             new ByteArrayInputStream(all, cut, all.length - cut));
-    ReadOptions options = new ReadOptions(null, null, false, skipped, null, null, null, false);
+    ReadOptions options =
+        new ReadOptions(null, null, false, skipped, null, null, null, false, false);
     RowFeed feed = feed();
 
     TextPipe.read(

@@ -20,9 +20,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A text that can be read in two ways is refused. In these files, / stands for a line end. */
 class TwoReadingsTest {
   private static final ReadOptions SKIP_ONE =
-      new ReadOptions(null, null, false, 1, null, null, null, false);
+      new ReadOptions(null, null, false, 1, null, null, null, false, false);
   private static final ReadOptions COMMA =
-      new ReadOptions(null, null, false, 0, null, null, DecimalMark.COMMA, false);
+      new ReadOptions(null, null, false, 0, null, null, DecimalMark.COMMA, false, false);
 
   @TempDir Path folder;
 
@@ -130,10 +130,10 @@ class TwoReadingsTest {
   }
 
   @Test
-  void totalsAreMentionedAtTheEndOfALargeFile() throws IOException {
+  void totalsAreRefusedAtTheEndOfALargeFile() throws IOException {
     Sample sample = sample("item,n/" + "bolt,1/".repeat(200_000) + "Total,200000/");
-    sample.rows("item string, n long", 600_000);
-    assertThat(sample.notes).singleElement().asString().endsWith("taken as a row: Total,200000");
+    assertThatThrownBy(() -> sample.rows("item string, n long", 600_000))
+        .hasMessageContaining("looks like totals: 'Total,200000'");
   }
 
   private Sample sample(String content) throws IOException {

@@ -18,7 +18,7 @@ public final class Imports {
    */
   public Imports(Loop loop, Storage storage, Tables tables, Owners owners, long graceMs) {
     Records records = new Records(storage);
-    Lifecycle lifecycle = new Lifecycle(loop, records, tables.imports(), new PartCheck(storage));
+    Lifecycle lifecycle = new Lifecycle(loop, storage, records, tables.imports());
     Reports reports = new Reports(loop, storage, records, tables.imports());
     api = new ImportsApi(loop, storage, records, lifecycle, reports);
     collector = new Collector(loop, storage, records, lifecycle, owners, graceMs);

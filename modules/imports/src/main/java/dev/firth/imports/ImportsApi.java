@@ -18,6 +18,7 @@ import dev.firth.store.Storage;
 import dev.firth.tables.ImportTables.State;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
+import dev.firth.wire.TableName;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -77,21 +78,25 @@ final class ImportsApi implements ApiHandler {
 
   private CompletableFuture<ObjectNode> onPlan(
       ApiRequest request, Function<Plan, CompletableFuture<ObjectNode>> action) {
-    return records
-        .plan(id(request))
+    request.access().requireAnywhere(Scope.IMPORT);
+    return visiblePlan(request)
         .thenCompose(
             plan -> {
-              requireScope(request, plan);
+              request.access().require(Scope.IMPORT, plan.request().tableName());
               return action.apply(plan);
             });
   }
 
-  /** The refusal does not name the table, of which the caller may know nothing. */
-  private static void requireScope(ApiRequest request, Plan plan) {
-    if (!request.access().allows(Scope.IMPORT, plan.request().tableName())) {
-      throw new FirthException(
-          ErrorCode.FORBIDDEN, "The token lacks the scope 'import' on this import's table");
-    }
+  /** An import that the caller may not see gets the answer of one that does not exist. */
+  private CompletableFuture<Plan> visiblePlan(ApiRequest request) {
+    String id = id(request);
+    return records
+        .findPlan(id)
+        .thenApply(
+            found ->
+                found
+                    .filter(plan -> plan.visibleTo(request.access()))
+                    .orElseThrow(() -> Records.noImport(id)));
   }
 
   private CompletableFuture<ObjectNode> open(ApiRequest request) {
@@ -100,8 +105,12 @@ final class ImportsApi implements ApiHandler {
     return loop.compute(() -> parsePlan(request.body()))
         .thenCompose(
             body -> {
-              request.access().require(Scope.IMPORT, body.request().tableName());
-              return lifecycle.open(id, body.request(), body.inputs());
+              TableName table = body.request().tableName();
+              request.access().require(Scope.IMPORT, table);
+              // Only a token for the whole namespace covers a name that nobody has chosen.
+              TableName any = new TableName(table.namespace(), "t" + loop.nonce());
+              boolean ownsNamespace = request.access().allows(Scope.IMPORT, any);
+              return lifecycle.open(id, body.request(), body.inputs(), ownsNamespace);
             })
         .thenCompose(this::withProgress);
   }
@@ -132,16 +141,7 @@ final class ImportsApi implements ApiHandler {
   }
 
   private CompletableFuture<ObjectNode> status(ApiRequest request) {
-    return records
-        .plan(id(request))
-        .thenCompose(
-            plan -> {
-              if (!plan.visibleTo(request.access())) {
-                requireScope(request, plan);
-              }
-              return lifecycle.standing(plan);
-            })
-        .thenCompose(this::withProgress);
+    return visiblePlan(request).thenCompose(lifecycle::standing).thenCompose(this::withProgress);
   }
 
   /** Parts are read after the state, so that a committed import is never shown with one missing. */

@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Loop;
+import dev.firth.store.Storage;
 import dev.firth.tables.Definition;
 import dev.firth.tables.ImportTables;
 import dev.firth.tables.ImportTables.Mark;
@@ -42,17 +43,26 @@ final class Lifecycle {
   private final Records records;
   private final ImportTables tables;
   private final PartCheck parts;
+  private final Loads loads;
 
-  Lifecycle(Loop loop, Records records, ImportTables tables, PartCheck parts) {
-    this.parts = parts;
+  Lifecycle(Loop loop, Storage storage, Records records, ImportTables tables) {
+    this.parts = new PartCheck(storage);
+    this.loads = new Loads(storage, records, this::find);
     this.loop = loop;
     this.records = records;
     this.tables = tables;
   }
 
-  /** Stores the plan and opens it, or does what is left of that. */
+  /**
+   * Stores the plan and opens it, or does what is left of that.
+   *
+   * @param ownsNamespace whether the caller may have a new table's namespace made
+   */
   CompletableFuture<Standing> open(
-      String id, PlanRequest request, PinnedInputs.@Nullable Encoded inputs) {
+      String id,
+      PlanRequest request,
+      PinnedInputs.@Nullable Encoded inputs,
+      boolean ownsNamespace) {
     PinnedInputs pinned = inputs == null ? null : inputs.pinned();
     Plan wanted = new Plan(Versioned.FORMAT, id, loop.nonce(), loop.wallMs(), request, pinned);
     // The head is read first: a table that this very import has made then comes with its plan.
@@ -66,7 +76,7 @@ final class Lifecycle {
                         found ->
                             found.isPresent()
                                 ? completedFuture(found.get())
-                                : store(wanted, inputs, head))
+                                : store(wanted, inputs, head, ownsNamespace))
                     .thenCompose(plan -> open(sameAs(wanted, plan), head, OPEN_TRIES)))
         .thenApply(Standing::requireTableIfCommitted);
   }
@@ -95,10 +105,11 @@ final class Lifecycle {
     Plan plan = now.plan();
     TableName name = plan.request().tableName();
     List<ImportTables.Part> manifests = progress.manifests();
-    boolean appends =
-        plan.newTable() != null || requireNonNullElse(append, plan.request().appends());
+    Boolean said = append == null ? plan.request().append() : append;
+    boolean appends = plan.newTable() != null || requireNonNullElse(said, true);
     return parts
         .requireWhole(now, progress)
+        .thenCompose(_ -> loads.claim(now, progress, requireNonNullElse(said, false)))
         .thenCompose(_ -> close(plan, tables.commit(name, plan.id(), manifests, appends)))
         // If another call has closed the import meanwhile, its objects may rightly be gone.
         .exceptionallyCompose(
@@ -131,7 +142,7 @@ final class Lifecycle {
 
   /** Refuses what could not be opened before it takes the ID, so that the planner can mend it. */
   private CompletableFuture<Plan> store(
-      Plan plan, PinnedInputs.@Nullable Encoded inputs, Target head) {
+      Plan plan, PinnedInputs.@Nullable Encoded inputs, Target head, boolean ownsNamespace) {
     ImportTables.NewTable create = plan.newTable();
     if (create != null && head.table() != null) {
       throw new FirthException(
@@ -146,8 +157,24 @@ final class Lifecycle {
           "There is no table %s. Give a schema to create it".formatted(head.name()));
     }
     return (create == null ? Futures.done() : tables.checkNew(head.name(), create))
+        .thenCompose(
+            _ -> create == null || ownsNamespace ? Futures.done() : requireNamespace(head.name()))
         .thenCompose(_ -> inputs == null ? Futures.done() : records.putInputs(inputs))
         .thenCompose(_ -> records.createPlan(plan));
+  }
+
+  private CompletableFuture<Void> requireNamespace(TableName name) {
+    return tables
+        .hasNamespace(name)
+        .thenAccept(
+            exists -> {
+              if (!exists) {
+                throw new FirthException(
+                    ErrorCode.FORBIDDEN,
+                    "There is no namespace %1$s. Making it needs the scope 'import' on %1$s.*"
+                        .formatted(name.namespace()));
+              }
+            });
   }
 
   private static List<String> openOn(Target head) {

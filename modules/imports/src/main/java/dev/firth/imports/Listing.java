@@ -60,7 +60,9 @@ final class Listing {
       return completedFuture(found);
     }
     int count = Math.min(ids.size(), Math.max(READS, enough));
-    return Futures.map(ids.subList(0, count), id -> reads.run(1, () -> records.plan(id)))
+    return Futures.map(
+            ids.subList(0, count),
+            id -> reads.run(1, () -> records.plan(id).thenApply(Plan::brief)))
         .thenCompose(
             plans -> {
               plans.stream().filter(plan -> plan.visibleTo(access)).forEach(found::add);

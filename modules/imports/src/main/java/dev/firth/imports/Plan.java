@@ -54,6 +54,11 @@ record Plan(
     return new NewTable(asked.schema(), asked.spec(), properties);
   }
 
+  /** Enough to find and show where the import stands, and small whatever was planned. */
+  Plan brief() {
+    return new Plan(format, id, nonce, createdMs, request.brief(), null);
+  }
+
   boolean visibleTo(Access access) {
     return access.allows(Access.Scope.IMPORT, request.tableName())
         || access.allows(Access.Scope.READ, request.tableName());

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * What a planner asks for, apart from the parts' inputs. JSON that is absent is a JSON null.
  *
  * @param schema of the table to create; absent when the table exists
- * @param append false if the commit is to be refused when the table has been loaded before
+ * @param append false if the commit is to be refused when the table has been loaded before, and
+ *     true if even the same inputs may be added again
  * @param options whatever the planner wants its workers to know. Nodes do not look inside.
  */
 record PlanRequest(
@@ -64,8 +65,10 @@ record PlanRequest(
     }
   }
 
-  boolean appends() {
-    return requireNonNullElse(append, true);
+  /** Without the fields that may be large. */
+  PlanRequest brief() {
+    JsonNode none = NullNode.instance;
+    return new PlanRequest(table, parts, none, none, Map.of(), expectedRows, append, none);
   }
 
   TableName tableName() {

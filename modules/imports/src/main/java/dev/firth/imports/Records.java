@@ -61,11 +61,11 @@ final class Records {
   }
 
   CompletableFuture<Plan> plan(String id) {
-    return findPlan(id)
-        .thenApply(
-            plan ->
-                plan.orElseThrow(
-                    () -> new FirthException(ErrorCode.NOT_FOUND, "There is no import " + id)));
+    return findPlan(id).thenApply(plan -> plan.orElseThrow(() -> noImport(id)));
+  }
+
+  static FirthException noImport(String id) {
+    return new FirthException(ErrorCode.NOT_FOUND, "There is no import " + id);
   }
 
   /** Answers with the plan that was first, which may be another. So do the other creates. */

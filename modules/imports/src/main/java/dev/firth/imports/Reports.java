@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.toMap;
 
 import dev.firth.imports.Inspector.Checked;
+import dev.firth.imports.footer.EarlierSchema;
 import dev.firth.imports.footer.Misfit;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
@@ -107,15 +108,16 @@ final class Reports {
    * does one that was reported before the schema changed.
    */
   private static Definition asOf(Definition table, @Nullable Integer schemaId) {
-    Schema schema = schemaId == null ? null : table.schemas().get(schemaId);
-    if (schema == null || schema.schemaId() == table.schemaId()) {
+    Schema earlier = schemaId == null ? null : table.schemas().get(schemaId);
+    if (earlier == null || earlier.schemaId() == table.schemaId()) {
       return table;
     }
+    Schema schema = EarlierSchema.widened(earlier, table.schema());
     try {
       PartitionSpec spec = table.spec().toUnbound().bind(schema);
       return new Definition(
           table.ref(),
-          table.schemas(),
+          Map.of(schema.schemaId(), schema),
           schema.schemaId(),
           Map.of(table.specId(), spec),
           table.specId(),

@@ -25,7 +25,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
@@ -300,22 +300,42 @@ class CommitChecksTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A plan that does not mention append may add to any table",
-      withExceptions = AssertionError.class)
   void aJobThatIsRunAgainUnderANewIdDoesNotAddItsRowsUnasked() {
-    Consumer<String> job =
-        id -> {
+    BiConsumer<String, String> job =
+        (id, input) -> {
           node.ask(
-              "PUT " + id, Map.of("table", "fleet.history", "parts", 1, "inputs", List.of("a")));
+              "PUT " + id, Map.of("table", "fleet.history", "parts", 1, "inputs", List.of(input)));
           work(id, 1);
-          node.ask("POST " + id + "/commit");
         };
-    job.accept("first");
+    job.accept("given-up", "monday");
+    node.ask("POST given-up/abort");
+    job.accept("first", "monday");
+    job.accept("again", "monday");
+    job.accept("next", "tuesday");
+    node.ask("POST first/commit");
 
-    Throwable refusal = catchThrowable(() -> job.accept("again"));
+    refused(() -> node.ask("POST again/commit"), "import first, which is committed, loads the");
+    node.ask("POST next/commit");
+    assertThat(rows()).isEqualTo(2);
+    node.ask("POST again/commit?append=true");
+    assertThat(rows()).isEqualTo(3);
+  }
 
-    assertThat(rows()).as("the rows after a second run, refused with %s", refusal).isOne();
+  @Test
+  void anAbortStopsACommitThatIsStillOnItsWay() {
+    TestNode other = new TestNode(loop, store);
+    node.ask("PUT night", PLAN);
+    work("night", 1);
+    CompletableFuture<Void> pause = node.store.holdWrites("");
+    CompletableFuture<JsonNode> late = node.start("POST night/commit", "");
+    loop.advance(5_000);
+    assertThat(late).isNotDone();
+
+    other.ask("POST night/abort");
+    pause.complete(null);
+
+    refused(() -> loop.await(late), "has been aborted");
+    assertThat(rows()).isZero();
   }
 
   @Test

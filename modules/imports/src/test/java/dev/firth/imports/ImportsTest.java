@@ -290,12 +290,25 @@ class ImportsTest {
             "POST night/abort",
             "POST night/parts/0/attempts",
             "GET night/inputs")) {
-      refused(() -> b.ask(call), ErrorCode.FORBIDDEN, "'import' on this import's table");
+      refused(() -> b.ask(call), ErrorCode.FORBIDDEN, "'import' on fleet.history");
     }
 
-    b.access = (scope, _) -> scope == Scope.WRITE;
-    refused(() -> b.ask("GET night"), ErrorCode.FORBIDDEN, "import");
+    b.access =
+        (scope, table) -> scope == Scope.WRITE || table == null || !table.name().equals("history");
+    for (String call : List.of("GET night", "GET night/inputs", "POST night/abort")) {
+      refused(() -> b.ask(call), ErrorCode.NOT_FOUND, "There is no import night");
+    }
     assertThat(b.ask("GET").path("imports")).isEmpty();
+  }
+
+  @Test
+  void onlyATokenForAWholeNamespaceMakesIt() {
+    b.access = (_, table) -> table == null || table.name().equals("history");
+    refused(() -> b.ask("PUT night", creating(1)), ErrorCode.FORBIDDEN, "no namespace fleet");
+    assertThat(a.catalog("GET", "", "").path("namespaces")).isEmpty();
+
+    a.catalog("POST", "", Map.of("namespace", List.of("fleet")));
+    assertThat(b.ask("PUT night", creating(1)).path("state").asText()).isEqualTo("open");
   }
 
   private static Map<String, Object> creating(int parts) {

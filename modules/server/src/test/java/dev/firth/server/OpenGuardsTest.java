@@ -1,6 +1,5 @@
 package dev.firth.server;
 
-import static dev.firth.runtime.api.Access.Scope.IMPORT;
 import static dev.firth.runtime.api.Access.Scope.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -9,7 +8,6 @@ import dev.firth.client.FirthClient;
 import dev.firth.client.Rows;
 import dev.firth.client.TableWriter;
 import dev.firth.runtime.api.Access.Scope;
-import dev.firth.server.TestCluster.Reply;
 import dev.firth.server.auth.Tokens;
 import java.time.Instant;
 import java.util.Collections;
@@ -109,29 +107,6 @@ class OpenGuardsTest {
     assertRefusedWhole("t.dropped", TOKENS.forNode(), _ -> Rows.encoded(old.layout(), old.parts()));
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "An import of a new table makes its namespace without asking for a scope",
-      withExceptions = AssertionError.class)
-  void aTokenThatMayOnlyImportOneTableMakesNoNamespace() throws Exception {
-    plan(token(IMPORT, "fresh.t", null), "fresh", "fresh.t");
-
-    assertThat(cluster.sendAsNode("GET", "/iceberg/v1/namespaces", "").text())
-        .doesNotContain("fresh");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "Another's import gets 403, and a free ID 404",
-      withExceptions = AssertionError.class)
-  void aTokenCannotTellAnothersImportFromAFreeId() throws Exception {
-    assertThat(plan(TOKENS.forNode(), "taken", "t.imported").status()).isLessThan(300);
-    String[] other = bearer(token(IMPORT, "t.other", null));
-
-    assertThat(cluster.send(0, "GET", "/api/imports/taken", "", other).status())
-        .isEqualTo(cluster.send(0, "GET", "/api/imports/free", "", other).status());
-  }
-
   private static void assertRefusedWhole(
       String table, String token, Function<TableWriter, Rows> rows) {
     String id = GOOD + ":1";
@@ -148,19 +123,6 @@ class OpenGuardsTest {
       // Closing reports the refusal once more.
       var _ = catchThrowable(client::close);
     }
-  }
-
-  private static Reply plan(String token, String id, String table) throws Exception {
-    String plan =
-        """
-        {"table": "%s", "parts": 1, "schema": {"type": "struct", "fields": [
-          {"id": 1, "name": "n", "type": "long", "required": false}]}}"""
-            .formatted(table);
-    return cluster.send(0, "PUT", "/api/imports/" + id, plan, bearer(token));
-  }
-
-  private static String[] bearer(String token) {
-    return new String[] {"Authorization", "Bearer " + token};
   }
 
   private static String token(Scope scope, String tables, @Nullable String key) {

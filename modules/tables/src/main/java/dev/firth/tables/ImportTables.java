@@ -28,6 +28,8 @@ public interface ImportTables {
   /** Reads the head of a name from the store, after this call. */
   CompletableFuture<Target> read(TableName name);
 
+  CompletableFuture<Boolean> hasNamespace(TableName name);
+
   /** Fails with INVALID if no table could be made so, whether or not the name is free. */
   CompletableFuture<Void> checkNew(TableName name, NewTable table);
 

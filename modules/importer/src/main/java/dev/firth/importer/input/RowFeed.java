@@ -33,6 +33,7 @@ public final class RowFeed {
   private TextRows rows;
   private final Predicate<TextRows> isFull;
   private final Drain drain;
+  private RowParser.Screen screen = (_, _) -> {};
   private long count;
   private boolean midRow;
 
@@ -52,6 +53,7 @@ public final class RowFeed {
   }
 
   public void screenWith(RowParser.Screen screen) {
+    this.screen = screen;
     rows.screenWith(screen);
   }
 
@@ -105,6 +107,7 @@ public final class RowFeed {
     Optional<RowSchema> newer =
         drain instanceof LiveDrain live ? live.newerSchema() : Optional.empty();
     newer.ifPresent(schema -> rows = new TextRows(schema));
+    rows.screenWith(screen);
     return newer.isPresent();
   }
 

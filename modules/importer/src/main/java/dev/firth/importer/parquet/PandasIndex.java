@@ -14,29 +14,33 @@ import org.apache.parquet.format.KeyValue;
 /**
  * pandas keeps an index of evenly spaced integers as a range in the footer, and not as a column.
  */
-final class PandasIndex {
-  private PandasIndex() {}
-
-  /** Throws {@link Misfit} for such an index that has a name. One without only numbers the rows. */
-  static void requireInColumns(FileMetaData footer) {
-    for (KeyValue entry : requireNonNullElse(footer.getKey_value_metadata(), List.<KeyValue>of())) {
-      if (entry.getKey().equals("pandas") && entry.isSetValue()) {
-        parse(entry.getValue()).path("index_columns").forEach(index -> check(index, footer));
-      }
-    }
+public record PandasIndex(String name, long start, long stop, long step) {
+  /** Those that have a name and are in no column. One without a name only numbers the rows. */
+  static List<PandasIndex> onlyIn(FileMetaData footer) {
+    return requireNonNullElse(footer.getKey_value_metadata(), List.<KeyValue>of()).stream()
+        .filter(entry -> entry.getKey().equals("pandas") && entry.isSetValue())
+        .flatMap(entry -> parse(entry.getValue()).path("index_columns").valueStream())
+        .filter(index -> index.hasNonNull("name") && index.path("step").asLong() != 0)
+        .map(
+            index ->
+                new PandasIndex(
+                    index.path("name").asText(),
+                    index.path("start").asLong(),
+                    index.path("stop").asLong(),
+                    index.path("step").asLong()))
+        .filter(
+            index ->
+                SchemaTree.of(footer.getSchema()).children().stream()
+                    .noneMatch(column -> column.name().equals(index.name())))
+        .toList();
   }
 
-  private static void check(JsonNode index, FileMetaData footer) {
-    String name = index.path("name").asText();
-    double steps =
-        (index.path("stop").asLong() - index.path("start").asLong())
-            / index.path("step").asDouble();
-    // A range of another length was left by the frame that these rows were picked from.
-    if (index.hasNonNull("name")
-        && footer.getNum_rows() > 0
-        && Math.ceil(steps) == footer.getNum_rows()
-        && SchemaTree.of(footer.getSchema()).children().stream()
-            .noneMatch(column -> column.name().equals(name))) {
+  /**
+   * Throws {@link Misfit} if it is the index of these rows. A range of another length was left by
+   * the frame that they were picked from.
+   */
+  public void requireNotOf(long rows) {
+    if (rows > 0 && Math.ceilDiv(stop - start, step) == rows) {
       throw new Misfit(
           "its pandas index '%s' is only a range in its footer, and would be lost. Save it with index=True, or with index=False to do without it",
           name);

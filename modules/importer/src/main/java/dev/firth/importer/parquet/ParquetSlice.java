@@ -65,11 +65,19 @@ public final class ParquetSlice {
       int needed = Footers.tailBytes(tail, file.size());
       FileMetaData footer =
           Footers.parse(needed > tail.length ? tail(inputs, file, needed) : tail, file.size());
-      PandasIndex.requireInColumns(footer);
+      PandasIndex.onlyIn(footer).forEach(index -> index.requireNotOf(footer.getNum_rows()));
       return footer;
     } catch (Misfit e) {
       throw e.of(file.uri());
     }
+  }
+
+  public List<PandasIndex> rangeIndexes() {
+    return PandasIndex.onlyIn(footer);
+  }
+
+  public long rows() {
+    return footer.getNum_rows();
   }
 
   public InputFile file() {

@@ -2,9 +2,7 @@ package dev.firth.importer.text;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import de.siegmar.fastcsv.reader.CsvCallbackHandler;
 import de.siegmar.fastcsv.reader.CsvParseException;
-import de.siegmar.fastcsv.reader.RecordType;
 import dev.firth.rows.format.Bytes;
 import java.io.IOException;
 import java.io.InputStream;
@@ -20,7 +18,7 @@ import java.util.Arrays;
  * parser, with a character for each byte, and takes its cells. So it knows which byte each index of
  * the parser's buffer stands for, and need copy no cell.
  */
-final class CsvBatch extends CsvCallbackHandler<CsvBatch> {
+final class CsvBatch extends CsvHandler<CsvBatch> {
   /** Small enough to stay in a core's cache. */
   private static final int FULL_BYTES = 64 << 10;
 
@@ -196,24 +194,5 @@ final class CsvBatch extends CsvCallbackHandler<CsvBatch> {
       cell++;
     }
     return cell == cells;
-  }
-
-  @Override
-  protected void setComment(char[] buffer, int offset, int length) {
-    throw new IllegalStateException("Comments are not turned on");
-  }
-
-  @Override
-  protected void setEmpty() {}
-
-  @Override
-  protected RecordType getRecordType() {
-    return RecordType.DATA;
-  }
-
-  /** The parser is told to ignore it. */
-  @Override
-  protected int getFieldCount() {
-    return 0;
   }
 }

@@ -6,6 +6,8 @@ import dev.firth.importer.input.RowFeed;
 import dev.firth.importer.schema.Widening;
 import dev.firth.rows.format.BadValue;
 import dev.firth.rows.format.Field;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
 import java.io.IOException;
 import java.io.Reader;
 import java.io.UncheckedIOException;
@@ -237,21 +239,23 @@ final class CsvDialect implements Dialect {
                   BadValue.shorten(header.titles().getFirst().getField(0))));
     }
     if (head.whole()) {
-      notes.addAll(notesOnEnd(head.sample()));
+      checkEnd(head.sample());
     }
     return notes;
   }
 
   @Override
-  public List<String> notesOnEnd(String tail) {
+  public void checkEnd(String tail) {
     String text = tail.stripTrailing();
     String lastLine = text.substring(text.lastIndexOf('\n') + 1);
-    if (TOTALS.matcher(lastLine).lookingAt() && lastLine.length() < text.length()) {
-      return List.of(
-          "%s: the last line looks like totals, and is taken as a row: %s"
+    if (!options.keepTotals()
+        && TOTALS.matcher(lastLine).lookingAt()
+        && lastLine.length() < text.length()) {
+      throw new FirthException(
+          ErrorCode.INVALID,
+          "%s: the last line looks like totals: '%s'. Remove it, or give --keep-totals if it is a row"
               .formatted(head.name(), BadValue.shorten(lastLine)));
     }
-    return List.of();
   }
 
   private @Nullable Field[] columns(Field row) {

@@ -1,7 +1,5 @@
 package dev.firth.importer.text;
 
-import de.siegmar.fastcsv.reader.CsvCallbackHandler;
-import de.siegmar.fastcsv.reader.RecordType;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -9,7 +7,7 @@ import java.util.List;
 /**
  * Keeps a copy of the last record's cells, so that they can be encoded for more than one schema.
  */
-final class CsvReplay extends CsvCallbackHandler<CsvReplay> {
+final class CsvReplay extends CsvHandler<CsvReplay> {
   private final List<char[]> cells = new ArrayList<>();
   private final List<Boolean> quoted = new ArrayList<>();
   private long line = 1;
@@ -38,24 +36,6 @@ final class CsvReplay extends CsvCallbackHandler<CsvReplay> {
   protected void addField(char[] buffer, int offset, int length, boolean inQuotes) {
     cells.add(Arrays.copyOfRange(buffer, offset, offset + length));
     quoted.add(inQuotes);
-  }
-
-  @Override
-  protected void setComment(char[] buffer, int offset, int length) {
-    throw new IllegalStateException("Comments are not turned on");
-  }
-
-  @Override
-  protected void setEmpty() {}
-
-  @Override
-  protected RecordType getRecordType() {
-    return RecordType.DATA;
-  }
-
-  @Override
-  protected int getFieldCount() {
-    return cells.size();
   }
 
   @Override

@@ -1,7 +1,5 @@
 package dev.firth.importer.text;
 
-import de.siegmar.fastcsv.reader.CsvCallbackHandler;
-import de.siegmar.fastcsv.reader.RecordType;
 import dev.firth.rows.TextRows;
 import dev.firth.rows.format.BadValue;
 import dev.firth.rows.format.Bytes;
@@ -21,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * The record that the CSV parser has just read. One instance is filled again and again. Each cell
  * is encoded from the parser's buffer as it is found, and plain values never become strings.
  */
-final class CsvRows extends CsvCallbackHandler<CsvRows> implements TextRows.Encoder<IOException> {
+final class CsvRows extends CsvHandler<CsvRows> implements TextRows.Encoder<IOException> {
   private final Field row;
   private final boolean inferred;
   private final @Nullable Field[] columns;
@@ -97,9 +95,7 @@ final class CsvRows extends CsvCallbackHandler<CsvRows> implements TextRows.Enco
         IntStream.range(0, cellOf.length).anyMatch(i -> cellOf[i] < 0 && row.children[i].required);
     this.width = Arrays.stream(used).max().orElse(-1) + 1;
     this.parser = new RowParser(row, values);
-    if (inferred) {
-      parser.screenWith(Lossless::check);
-    }
+    parser.screenWith(Lossless.screen(inferred));
     this.starts = new int[width + 1];
     this.literal = !padded && nullText == null;
     starts[0] = RowBytes.bitmapBytes(cellOf.length);
@@ -266,6 +262,8 @@ final class CsvRows extends CsvCallbackHandler<CsvRows> implements TextRows.Enco
         addOtherForm(cell, field, text, from, to);
       } else if (inferred) {
         Lossless.checkPlain(field, text, from, to, true);
+      } else {
+        Lossless.checkChosen(field, text, from, to);
       }
     } catch (BadValue bad) {
       // It counts only if the record turns out to be a row, and to have the right shape.
@@ -292,6 +290,8 @@ final class CsvRows extends CsvCallbackHandler<CsvRows> implements TextRows.Enco
     }
     if (inferred) {
       Lossless.check(field, value, standard);
+    } else {
+      Lossless.checkChosen(field, standard.toCharArray(), 0, standard.length());
     }
   }
 
@@ -316,24 +316,6 @@ final class CsvRows extends CsvCallbackHandler<CsvRows> implements TextRows.Enco
       }
     }
     return true;
-  }
-
-  @Override
-  protected void setComment(char[] buffer, int offset, int length) {
-    throw new IllegalStateException("Comments are not turned on");
-  }
-
-  @Override
-  protected void setEmpty() {}
-
-  @Override
-  protected RecordType getRecordType() {
-    return RecordType.DATA;
-  }
-
-  @Override
-  protected int getFieldCount() {
-    return cells;
   }
 
   @Override

@@ -37,11 +37,12 @@ interface Dialect {
   /** Fails if the body ends within a record. Lines are counted from the body's start. */
   void read(Body body, RowFeed feed) throws IOException;
 
-  /** What the user should be told was left out, or was taken though it may not be meant. */
+  /**
+   * What the user should be told was left out. If the head is the whole text, its end is checked
+   * too.
+   */
   List<String> notes();
 
-  /** As {@link #notes}, for the text's last lines. */
-  default List<String> notesOnEnd(String tail) {
-    return List.of();
-  }
+  /** Refuses a text whose last line may not be meant as a row. */
+  default void checkEnd(String tail) {}
 }

@@ -5,6 +5,7 @@ import dev.firth.importer.text.ReadOptions.DateOrder;
 import dev.firth.rows.format.BadValue;
 import dev.firth.rows.format.Field;
 import dev.firth.rows.format.Kind;
+import dev.firth.rows.text.RowParser;
 import java.io.IOException;
 import java.time.ZoneOffset;
 import java.util.stream.Stream;
@@ -13,7 +14,8 @@ import org.apache.iceberg.types.Types;
 
 /**
  * Refuses a value that its column would take, but not as it is written. This is for inferred
- * columns, whose types the user never chose, and which were fitted only to a sample.
+ * columns, whose types the user never chose, and which were fitted only to a sample. A type that
+ * the user chose may round a fraction, but no whole number.
  */
 public final class Lossless {
   /** A table has this property, as "true", if an import inferred its columns. */
@@ -21,7 +23,39 @@ public final class Lossless {
 
   private static final int DATE_CHARS = "2027-01-05".length();
 
+  /** A float holds every whole number of this many digits. */
+  private static final int FLOAT_DIGITS = 7;
+
   private Lossless() {}
+
+  /** What checks the strings and numbers of JSON. */
+  public static RowParser.Screen screen(boolean inferred) {
+    return inferred ? Lossless::check : Lossless::checkChosen;
+  }
+
+  private static void checkChosen(Field column, JsonParser json) throws IOException {
+    if (column.kind == Kind.DOUBLE || column.kind == Kind.FLOAT) {
+      char[] text = json.getTextCharacters();
+      checkChosen(column, text, json.getTextOffset(), json.getTextOffset() + json.getTextLength());
+    }
+  }
+
+  /** Checks a number in its standard form, for a type that the user chose. */
+  static void checkChosen(Field column, char[] text, int from, int to) {
+    if ((column.kind != Kind.DOUBLE && column.kind != Kind.FLOAT) || to - from <= FLOAT_DIGITS) {
+      return;
+    }
+    for (int at = isSign(text[from]) ? from + 1 : from; at < to; at++) {
+      if (text[at] < '0' || text[at] > '9') {
+        return;
+      }
+    }
+    String whole = new String(text, from, to - from);
+    // Judged as a fraction, it may end in zeros where a program has printed too few digits.
+    if (Rounding.changes(whole + ".0", column.kind)) {
+      throw changed(column, whole);
+    }
+  }
 
   /** Checks the string or number at a parser's token. */
   public static void check(Field column, JsonParser json) throws IOException {

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param noHeader whether CSV rows start at once, with the table's columns in order
  * @param skipRows how many rows under a CSV header are not data, such as a row of units
  * @param nullText a CSV cell that stands for null in every column, strings included
+ * @param keepTotals whether a last CSV line that looks like totals is a row
  * @param inferred whether the columns came from a sample of the files, and not from the user
  */
 public record ReadOptions(
@@ -21,13 +22,22 @@ public record ReadOptions(
     @Nullable String nullText,
     @Nullable DateOrder dateOrder,
     @Nullable DecimalMark decimalMark,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean keepTotals,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean inferred) {
   public static final ReadOptions NONE =
-      new ReadOptions(null, null, false, 0, null, null, null, false);
+      new ReadOptions(null, null, false, 0, null, null, null, false, false);
 
   public ReadOptions forInferredColumns() {
     return new ReadOptions(
-        encoding, delimiter, noHeader, skipRows, nullText, dateOrder, decimalMark, true);
+        encoding,
+        delimiter,
+        noHeader,
+        skipRows,
+        nullText,
+        dateOrder,
+        decimalMark,
+        keepTotals,
+        true);
   }
 
   /** Whether 01/02/2024 is in February or in January. */

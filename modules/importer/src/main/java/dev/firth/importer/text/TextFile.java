@@ -87,7 +87,7 @@ public final class TextFile {
     try (Records records = new Records(new Range(file, from, to))) {
       dialect.read(records, feed);
       if (to == file.size() && !head.whole()) {
-        dialect.notesOnEnd(records.content.tail(head.charset())).forEach(notes);
+        dialect.checkEnd(records.content.tail(head.charset()));
       }
     } catch (BadLine bad) {
       FirthException refusal = bad.in(file.uri(), linesBefore(from));

@@ -40,6 +40,7 @@ public final class TextPipe {
           new SequenceInputStream(
               new ByteArrayInputStream(sample.toByteArray()), flushingWhenDry(content, feed));
       again.skipNBytes(head.markBytes());
+      feed.screenWith(Lossless.screen(options.inferred()));
       dialect.read(once(again), feed);
     } catch (BadLine bad) {
       throw bad.in(name, 0);

@@ -107,7 +107,8 @@ abstract class WordValues {
       if (digits < 0) {
         return NONE;
       }
-      double value = Rounding.nearest(digits, exponent - places(point, end), inferred);
+      double value =
+          Rounding.nearest(digits, exponent - places(point, end), inferred || point == to);
       return Double.isNaN(value) ? NONE : Double.doubleToRawLongBits(value) | (long) sign << 63;
     }
   }

@@ -25,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.SortOrder;
+import org.apache.iceberg.exceptions.NoSuchNamespaceException;
 import org.jspecify.annotations.Nullable;
 
 /** Tables as imports see them. */
@@ -47,6 +48,18 @@ public final class ImportHeads implements ImportTables {
   @Override
   public CompletableFuture<Target> read(TableName name) {
     return context.heads().read(name).thenCompose(stored -> target(name, stored.head()));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> hasNamespace(TableName name) {
+    return namespaces
+        .load(name.namespace())
+        .thenApply(_ -> true)
+        .exceptionallyCompose(
+            error ->
+                Futures.cause(error) instanceof NoSuchNamespaceException
+                    ? completedFuture(false)
+                    : failedFuture(error));
   }
 
   @Override

@@ -1,0 +1,92 @@
+package dev.firth.imports;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.firth.runtime.Futures;
+import dev.firth.runtime.Json;
+import dev.firth.store.DamagedException;
+import dev.firth.store.Storage;
+import dev.firth.tables.ImportTables.State;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells a job that is run again under a new ID: it has the same table, inputs and options, and as
+ * many rows in each part. An import claims that load before its commit, so of two only one passes.
+ */
+final class Loads {
+  private static final String LOADS = "imports/loads/";
+
+  private record Claim(int format, String id) implements Versioned {}
+
+  private final Storage storage;
+  private final Records records;
+  private final Function<Plan, CompletableFuture<Optional<Standing>>> standings;
+
+  Loads(
+      Storage storage,
+      Records records,
+      Function<Plan, CompletableFuture<Optional<Standing>>> standings) {
+    this.storage = storage;
+    this.records = records;
+    this.standings = standings;
+  }
+
+  /** Fails with CONFLICT if another import has the load, unless it is meant to be repeated. */
+  CompletableFuture<Void> claim(Standing open, Progress progress, boolean meant) {
+    Plan plan = open.plan();
+    PinnedInputs inputs = plan.inputs();
+    if (inputs == null || progress.sum(PartRecord::rows) == 0) {
+      return Futures.done();
+    }
+    List<Long> rows = progress.parts().values().stream().map(PartRecord::rows).toList();
+    byte[] load = Json.write(List.of(inputs.digest(), plan.request().options(), rows));
+    return claim(LOADS + open.mark().table() + "/" + UUID.nameUUIDFromBytes(load), null, plan.id())
+        .thenAccept(
+            holder -> {
+              if (holder.isPresent() && !meant) {
+                throw new FirthException(
+                    ErrorCode.CONFLICT,
+                    "Import %s cannot commit: import %s, which is %s, loads the same inputs into table %s. To add them once more, commit with append (firth import --append). Otherwise abort the import"
+                        .formatted(
+                            plan.id(),
+                            holder.get().plan().id(),
+                            holder.get().stateText(),
+                            plan.request().table()));
+              }
+            });
+  }
+
+  /** Answers with the other import that has the load. One that was aborted gives it up. */
+  private CompletableFuture<Optional<Standing>> claim(
+      String key, @Nullable String etag, String id) {
+    return storage
+        .swap(key, etag, Json.write(new Claim(Versioned.FORMAT, id)))
+        .thenApply(swap -> swap.current().orElseThrow(() -> DamagedException.missing(key)))
+        .thenCompose(
+            stored -> {
+              String holder = Versioned.parse(stored, Claim.class).id();
+              return holder.equals(id)
+                  ? completedFuture(Optional.empty())
+                  : unlessAborted(holder)
+                      .thenCompose(
+                          other ->
+                              other.isPresent()
+                                  ? completedFuture(other)
+                                  : claim(key, stored.etag(), id));
+            });
+  }
+
+  private CompletableFuture<Optional<Standing>> unlessAborted(String id) {
+    return records
+        .findPlan(id)
+        .thenCompose(plan -> plan.map(standings).orElse(completedFuture(Optional.empty())))
+        .thenApply(found -> found.filter(other -> !other.is(State.ABORTED)));
+  }
+}
