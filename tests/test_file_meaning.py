@@ -7,6 +7,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+import firth
 from dev_cluster import DevCluster
 
 
@@ -60,3 +61,30 @@ def test_a_write_does_not_change_a_value_of_an_inferred_column(
 
     done = cluster.firth("write", table, str(tmp_path / "b.csv"), check=False)
     assert "'0043' would be changed" in done.stderr
+
+
+def test_a_unit_belongs_to_its_member(cluster: DevCluster, table: str, tmp_path: Path) -> None:
+    def save(name: str, **units: str) -> None:
+        kind = pa.struct([(member, pa.duration(unit)) for member, unit in units.items()])
+        pq.write_table(
+            pa.table({"leg": pa.array([dict.fromkeys(units, 5)], kind)}), tmp_path / name
+        )
+
+    save("a.parquet", wait="ms", drive="us")
+    save("b.parquet", drive="ms", wait="us")
+    done = cluster.firth("import", table, str(tmp_path), check=False)
+    assert "would lose their meaning" in done.stderr
+
+    save("b.parquet", drive="us", wait="ms")
+    cluster.firth("import", table, str(tmp_path), "--expect-rows=2")
+
+
+@pytest.mark.parametrize("kind", [pa.duration("s"), pa.timestamp("ms")], ids=str)
+def test_python_does_not_take_a_time_for_a_number(
+    cluster: DevCluster, table: str, kind: pa.DataType
+) -> None:
+    with firth.Client(cluster.url) as client:
+        job = client.bulk_import(table)
+        job.plan(table, 1, pa.schema({"v": pa.int64()}))
+        with pytest.raises(firth.FirthError, match="would lose its unit"):
+            job.write(0, pa.table({"v": pa.array([5], kind)}), cluster.filesystem())

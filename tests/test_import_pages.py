@@ -2,6 +2,7 @@
 
 import io
 import random
+from pathlib import Path
 from typing import Any
 
 import polars as pl
@@ -88,3 +89,15 @@ def test_a_worker_is_told_that_a_shorter_part_has_won(cluster: DevCluster, table
         assert not job.write(first, rows.slice(0, 2), cluster.filesystem(), expected_rows=2)
         with pytest.raises(firth.FirthError, match="the report that won it has 2"):
             job.write(0, rows, cluster.filesystem(), expected_rows=3)
+
+
+def test_text_that_is_not_utf8_is_refused(cluster: DevCluster, table: str, tmp_path: Path) -> None:
+    rows = pa.table({"city": ["Zürich, in Switzerland", None, "Malmo"]})
+    sound = parquet(rows, compression="none", write_statistics=False)
+    latin = sound.replace(b"Malmo", "Malmö".encode("latin-1"))
+    (tmp_path / "a.parquet").write_bytes(latin)
+
+    assert "not UTF-8" in cluster.firth("import", table, str(tmp_path), check=False).stderr
+    bulk = Bulk(cluster, f"{table}_own", 1, rows.schema)
+    assert "not UTF-8" in bulk.refusal(bulk.upload(0, latin))
+    bulk.work(0, sound)

@@ -64,7 +64,7 @@ def test_a_plan_that_pins_no_schema_outlasts_a_rename(
     cluster.firth("import", "plan", table, str(tmp_path), "--id", table)
     options = cluster.request("GET", f"/api/imports/{table}")[1]["options"]
     inputs = cluster.request("GET", f"/api/imports/{table}/inputs")[1]["inputs"]
-    del options["schema_id"]
+    del options["schema_id"], options["units"]
     old = Bulk(cluster, table, 1, options=options, inputs=inputs)
 
     live.update_schema().rename_column("lat", "north").commit()

@@ -77,6 +77,8 @@ def _check(values: pa.ChunkedArray, wanted: pa.DataType, path: str) -> None:
         _check(pc.list_flatten(items), wanted.field(0).type, path)
     elif _is_number(given) and pa.types.is_temporal(wanted):
         raise invalid(f"Column '{path}': a number has no unit, so it cannot fill a {wanted}")
+    elif _is_number(wanted) and hasattr(given, "unit"):
+        raise invalid(f"Column '{path}': a {given} would lose its unit. Cast it to {wanted} first")
     elif _is_number(wanted) and _is_text(given):
         _check_spelled(values.cast(pa.large_string()), wanted, path)
     elif _is_number(given) or pa.types.is_temporal(given):

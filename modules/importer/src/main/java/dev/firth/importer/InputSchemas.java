@@ -24,8 +24,10 @@ final class InputSchemas {
    */
   static List<Schema> of(FirthClient client, ImportStatus status, JobOptions options) {
     Schema now = SchemaParser.fromJson(status.schema());
-    if (options.schemaId() == null && now.schemaId() != 0 && !options.read().noHeader()) {
-      return underFormerNames(all(client, status), now);
+    if (JobOptions.isOfEarlierRelease(status) && !options.read().noHeader()) {
+      // A table that the import itself is to make cannot be loaded, and has not changed.
+      return underFormerNames(
+          Planner.unlessMissing(() -> all(client, status)).orElse(List.of()), now);
     }
     Schema planned = EarlierSchema.widened(planned(client, status, options, now).orElse(now), now);
     Map<Integer, String> names = planned.idToName();

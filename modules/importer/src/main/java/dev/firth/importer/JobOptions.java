@@ -44,8 +44,11 @@ record JobOptions(
     return Json.MAPPER.convertValue(status.options(), JobOptions.class);
   }
 
-  /** Whether an earlier release planned the import. Its plans are the same with --append. */
-  static boolean leavesAppendUnsaid(ImportStatus status) {
+  /**
+   * Whether an earlier release planned the import. Its plans pin no schema, and are the same with
+   * --append.
+   */
+  static boolean isOfEarlierRelease(ImportStatus status) {
     return status.options().has("importer_format") && !status.options().hasNonNull("units");
   }
 

@@ -79,7 +79,7 @@ public final class Planner {
     if (append) {
       return bulk.commitAppending();
     }
-    return JobOptions.leavesAppendUnsaid(bulk.status())
+    return JobOptions.isOfEarlierRelease(bulk.status())
         ? bulk.commitWithoutAppend()
         : bulk.commit();
   }
@@ -267,7 +267,7 @@ public final class Planner {
     return hex.substring(0, DIGEST_CHARS);
   }
 
-  private static <T> Optional<T> unlessMissing(Supplier<T> call) {
+  static <T> Optional<T> unlessMissing(Supplier<T> call) {
     try {
       return Optional.of(call.get());
     } catch (FirthException e) {

@@ -136,6 +136,17 @@ class TwoReadingsTest {
         .hasMessageContaining("looks like totals: 'Total,200000'");
   }
 
+  @Test
+  void aLineThatCouldBeTheHeaderIsNotSkipped() throws IOException {
+    String routes = "route/north|dock/south|gate/";
+    assertThatThrownBy(() -> sample(routes).inferred()).hasMessageContaining("the only column");
+    ReadOptions commas = new ReadOptions(null, ',', false, 0, null, null, null, false, false);
+    assertThat(sample(routes, commas).inferred()).isEqualTo("route string");
+
+    assertThatThrownBy(() -> sample("# robot,km/r1,far/r2,1.5/").inferred())
+        .hasMessageContaining("a comment, or the header");
+  }
+
   private Sample sample(String content) throws IOException {
     return sample(content, ReadOptions.NONE);
   }

@@ -36,6 +36,9 @@ final class Inspector {
 
   private static final long CHUNK_BYTES_AT_ONCE = 32 << 20;
 
+  /** A column's statistics in a manifest entry take about this much of the heap. */
+  private static final int COLUMN_BYTES = 500;
+
   /** A file that fits. */
   record Checked(DataFile file, boolean byName, String etag) {}
 
@@ -44,9 +47,13 @@ final class Inspector {
   private final Gate reads = new Gate(SMALL_READS);
   private final Gate largeReads = new Gate(LARGE_READS);
   private final Gate chunkReads = new Gate(CHUNK_BYTES_AT_ONCE);
+  private final long maxColumns;
   private int waitingFiles;
+  private long heldColumns;
 
-  Inspector(Loop loop, Storage storage) {
+  /** The entries of reports that are being checked may take {@code entryBytes} between them. */
+  Inspector(Loop loop, Storage storage, long entryBytes) {
+    this.maxColumns = entryBytes / COLUMN_BYTES;
     this.loop = loop;
     this.storage = storage;
   }
@@ -61,6 +68,7 @@ final class Inspector {
     }
     waitingFiles += count;
     CompletableFuture<List<Checked>> result = new CompletableFuture<>();
+    Room room = new Room();
     Function<String, CompletableFuture<Checked>> checkInTurn =
         file ->
             reads
@@ -69,7 +77,7 @@ final class Inspector {
                     () ->
                         result.isDone()
                             ? failedFuture(result.exceptionNow())
-                            : check(file, report, spec))
+                            : check(file, report, spec).thenApply(room::hold))
                 .whenComplete(
                     (_, error) -> {
                       waitingFiles--;
@@ -80,7 +88,34 @@ final class Inspector {
                       }
                     });
     Futures.pipe(Futures.map(report.files(), checkInTurn), result);
-    return result;
+    return result.whenComplete((_, _) -> room.free());
+  }
+
+  /** What one report's entries hold. */
+  private final class Room {
+    private long columns;
+    private boolean freed;
+
+    Checked hold(Checked file) {
+      int more = freed ? 0 : file.file().valueCounts().size();
+      columns += more;
+      heldColumns += more;
+      if (columns > maxColumns) {
+        throw new FirthException(
+            ErrorCode.TOO_LARGE,
+            "On this node a part's files may have %d columns between them. Plan more parts, or write fewer files"
+                .formatted(maxColumns));
+      } else if (heldColumns > maxColumns) {
+        throw new FirthException(
+            ErrorCode.OVERLOADED, "This node is full of reports. Report again, here or on another");
+      }
+      return file;
+    }
+
+    void free() {
+      freed = true;
+      heldColumns -= columns;
+    }
   }
 
   private CompletableFuture<Checked> check(String file, Report report, PartitionSpec spec) {

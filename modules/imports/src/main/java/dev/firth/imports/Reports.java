@@ -52,8 +52,9 @@ final class Reports {
     this.storage = storage;
     this.records = records;
     this.tables = tables;
-    this.ofFooters = new Inspector(loop, storage);
-    this.ofPages = new Inspector(loop, storage);
+    long entryBytes = Runtime.getRuntime().maxMemory() / 6;
+    this.ofFooters = new Inspector(loop, storage, entryBytes);
+    this.ofPages = new Inspector(loop, storage, entryBytes);
   }
 
   /** Whether this attempt is the one that won the part. The answer never changes. */

@@ -1,5 +1,7 @@
 package dev.firth.importer.parquet;
 
+import static org.apache.parquet.format.Type.BYTE_ARRAY;
+
 import dev.firth.importer.parquet.StandardSchema.Column;
 import dev.firth.imports.footer.OldCalendar;
 import dev.firth.imports.pages.ChunkDecoder;
@@ -97,6 +99,7 @@ final class ChunkConverter {
         column.source(),
         column.place().definition(),
         column.place().repetition(),
+        column.type() instanceof Types.StringType && column.source().getType() == BYTE_ARRAY,
         createdBy);
   }
 

@@ -77,6 +77,15 @@ final class CsvDialect implements Dialect {
   public Type rowType() {
     List<CsvRecord> rows = sampledRows().toList();
     if (header != null) {
+      // A comma within a single column's cells would be in quotes, and the other delimiters not.
+      if (options.delimiter() == null
+          && syntax.delimiter() != ','
+          && header.couldBeOfOneColumn(rows)) {
+        throw new BadLine(
+            1,
+            "this could be a title, or the name of the only column. Give --delimiter '%s' for the first, or --delimiter , for the second"
+                .formatted(syntax.delimiter()));
+      }
       header.requireFitToInferFrom(rows, column -> roughType(rows, column));
       HeaderRows.requireNone(header.names(), rows, this::roughType, options.skipRows());
     }

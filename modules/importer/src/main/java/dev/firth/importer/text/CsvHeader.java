@@ -8,6 +8,7 @@ import dev.firth.rows.format.Field;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 record CsvHeader(List<CsvRecord> titles, CsvRecord record) {
   static final String REPEATED =
       "this repeats the header. Import files that were joined as they were before";
+
+  /** As numpy writes a header. A comment in words has spaces. */
+  private static final Pattern NAMES_IN_COMMENT = Pattern.compile("# ?\\S+");
 
   /** A title fills a cell or two. The header is the first record to fill most of what rows do. */
   static CsvHeader among(List<CsvRecord> first) {
@@ -89,11 +93,27 @@ record CsvHeader(List<CsvRecord> titles, CsvRecord record) {
           above.getStartingLineNumber(),
           "this could be a title, or a header with nameless columns. Remove a title, or give a --schema for the names under it. In a header, name every column");
     }
+    if (above != null
+        && NAMES_IN_COMMENT.matcher(String.join(",", above.getFields())).matches()
+        && names.size() > 1
+        && above.getFieldCount() == names.size()
+        && CsvSyntax.filled(above) >= CsvSyntax.filled(record)) {
+      throw new BadLine(
+          above.getStartingLineNumber(),
+          "this could be a comment, or the header. Remove a comment, or give a --schema for the names under it. From a header, remove the #");
+    }
     for (CsvRecord row : rows) {
       if (names.size() > 1 && row.getFields().equals(record.getFields())) {
         throw new BadLine(row.getStartingLineNumber(), REPEATED);
       }
     }
+  }
+
+  /** Whether the first title could as well name the only column, and all else be its text. */
+  boolean couldBeOfOneColumn(List<CsvRecord> rows) {
+    return !titles.isEmpty()
+        && titles.stream().allMatch(title -> title.getFieldCount() == 1)
+        && rows.stream().noneMatch(CsvHeader::hasData);
   }
 
   /** Lines that start with #, if what follows them is plainly names and then values. */

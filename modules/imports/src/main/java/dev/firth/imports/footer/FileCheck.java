@@ -99,7 +99,12 @@ public final class FileCheck {
       SchemaMatch.Leaf leaf = match.leaves().get(i);
       ChunkDecoder decoder =
           new ChunkDecoder(
-              leaf.path(), leaf.element(), leaf.level(), leaf.repetition(), footer.getCreated_by());
+              leaf.path(),
+              leaf.element(),
+              leaf.level(),
+              leaf.repetition(),
+              leaf.field().type().typeId() == Type.TypeID.STRING,
+              footer.getCreated_by());
       List<PartitionClaim> own =
           partitions.stream().filter(p -> p.field().sourceId() == leaf.field().fieldId()).toList();
       for (RowGroup group : groups) {

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.apache.arrow.flatbuf.Decimal;
 import org.apache.arrow.flatbuf.Duration;
@@ -61,9 +62,13 @@ public final class StoredArrowSchema {
     try {
       eachColumn(
           footer,
-          column ->
-              stored.findUnits(
-                  column, 0, unit -> units.merge(column.name(), unit, (a, b) -> a + ", " + b)));
+          column -> {
+            Set<String> found = new TreeSet<>();
+            stored.findUnits(column, 0, "", found::add);
+            if (!found.isEmpty()) {
+              units.put(column.name(), String.join(", ", found));
+            }
+          });
     } catch (Misfit _) {
       // A schema that is corrupt, or is that of another file, says nothing about this one.
       units.clear();
@@ -71,18 +76,29 @@ public final class StoredArrowSchema {
     return units;
   }
 
-  private void findUnits(Field field, int depth, Consumer<String> found) {
+  /** Each unit is followed by the members that lead to it, whose order may differ between files. */
+  private void findUnits(Field field, int depth, String place, Consumer<String> found) {
     count(depth);
     if (field.typeType() == Type.Duration) {
       Duration type = new Duration();
       field.type(type);
-      found.accept("duration in " + TimeUnit.name(type.unit()).toLowerCase(Locale.ROOT) + "s");
+      String unit = TimeUnit.name(type.unit()).toLowerCase(Locale.ROOT);
+      found.accept("duration in " + unit + "s" + place);
     }
     if (metadata(field, "ARROW:extension:name").equals("pandas.period")) {
-      found.accept("period " + metadata(field, "ARROW:extension:metadata"));
+      found.accept("period " + metadata(field, "ARROW:extension:metadata") + place);
     }
-    for (int i = 0; i < field.childrenLength(); i++) {
-      findUnits(field.children(i), depth + 1, found);
+    // Writers differ in what they call the parts of a list or a map.
+    Field parent = field.typeType() == Type.Map ? field.children(0) : field;
+    for (int i = 0; i < parent.childrenLength(); i++) {
+      Field child = parent.children(i);
+      String step =
+          switch (field.typeType()) {
+            case Type.Struct_ -> " at " + String.valueOf(child.name()).toLowerCase(Locale.ROOT);
+            case Type.Map -> i == 0 ? " at key" : " at value";
+            default -> "";
+          };
+      findUnits(child, depth + 1, place + step, found);
     }
   }
 

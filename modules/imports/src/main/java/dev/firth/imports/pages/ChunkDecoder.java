@@ -1,7 +1,10 @@
 package dev.firth.imports.pages;
 
 import dev.firth.imports.footer.Misfit;
+import dev.firth.rows.format.Utf8;
 import dev.firth.wire.FirthException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.apache.parquet.VersionParser;
@@ -20,10 +23,16 @@ import org.jspecify.annotations.Nullable;
  * Decodes the chunks of one column, without the others of its file.
  *
  * @param definition the column's greatest level, as is {@code repetition}
+ * @param text whether its values must be UTF-8
  * @param createdBy Parquet's reader works around the faults of some writers, if it knows which
  */
 public record ChunkDecoder(
-    String name, SchemaElement leaf, int definition, int repetition, @Nullable String createdBy) {
+    String name,
+    SchemaElement leaf,
+    int definition,
+    int repetition,
+    boolean text,
+    @Nullable String createdBy) {
 
   public static PrimitiveType physical(SchemaElement leaf) {
     String name = leaf.getType().name();
@@ -65,6 +74,9 @@ public record ChunkDecoder(
       for (long left = pages.getTotalValueCount(); left > 0; left--) {
         found += reader.getCurrentRepetitionLevel() == 0 ? 1 : 0;
         action.accept(reader);
+        if (text && reader.getCurrentDefinitionLevel() == definition) {
+          requireUtf8(reader.getBinary().toByteBuffer().order(ByteOrder.LITTLE_ENDIAN));
+        }
         reader.consume();
       }
     } catch (Misfit | FirthException e) {
@@ -73,6 +85,12 @@ public record ChunkDecoder(
       throw new Misfit("column '%s' cannot be decoded (%s)", name, e.getMessage());
     }
     return found;
+  }
+
+  private void requireUtf8(ByteBuffer value) {
+    if (Utf8.firstError(value, value.position(), value.limit()) >= 0) {
+      throw new Misfit("column '%s' has a string that is not UTF-8", name);
+    }
   }
 
   private void requireRows(long found, long rows) {

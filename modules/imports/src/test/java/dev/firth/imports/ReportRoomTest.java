@@ -1,0 +1,48 @@
+package dev.firth.imports;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.firth.rows.RowSchema;
+import dev.firth.rows.TextRows;
+import dev.firth.runtime.ManualLoop;
+import dev.firth.store.MemoryStore;
+import dev.firth.store.Storage;
+import io.netty.buffer.UnpooledByteBufAllocator;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.types.Types;
+import org.junit.jupiter.api.Test;
+
+/** The manifest entries of a report have a bounded share of a node's heap. */
+class ReportRoomTest {
+  private static final Schema SCHEMA =
+      new Schema(Types.NestedField.optional(1, "n", Types.IntegerType.get()));
+
+  private final ManualLoop loop = new ManualLoop(0);
+  private final MemoryStore store = new MemoryStore(loop::wallMs);
+  private final Inspector inspector = new Inspector(loop, new Storage(loop, store), 5_000);
+
+  @Test
+  void aReportThatWouldNotFitIsRefusedAndLeavesItsRoomFree() {
+    assertThatThrownBy(() -> inspect(30)).hasMessageContaining("may have 10 columns between them");
+
+    assertThat(inspect(10)).hasSize(10);
+    assertThat(inspect(10)).hasSize(10);
+  }
+
+  private List<Inspector.Checked> inspect(int count) {
+    PartitionSpec spec = PartitionSpec.builderFor(SCHEMA).build();
+    List<String> files = new ArrayList<>();
+    for (int i = 0; i < count; i++) {
+      TextRows rows = new TextRows(RowSchema.unkeyed(SCHEMA, spec));
+      rows.addCells(List.of("n"), List.of("7"), 1);
+      store.put("f" + i, rows.encode(UnpooledByteBufAllocator.DEFAULT).getFirst().bytes()).join();
+      files.add(store.root() + "f" + i);
+    }
+    return loop.await(inspector.inspect(new Report("a", files, Map.of(), null, null, null), spec));
+  }
+}
