@@ -48,6 +48,7 @@ public final class Router {
 
   private final Context context;
   private final KnownTables tables;
+  private final Owners owners;
   private final Ingest ingest;
   private final Directory directory;
   private final Detours detours;
@@ -70,6 +71,7 @@ public final class Router {
       Health health) {
     this.context = context;
     this.tables = tables;
+    this.owners = owners;
     this.ingest = ingest;
     this.settled = new Tickets(context);
     this.memory = new ForwardingMemory(context.bufferBytes() / 4);
@@ -79,6 +81,7 @@ public final class Router {
         new Detours(context, owners, health, (request, answer) -> submit(request, false, answer));
     this.quiet = new QuietOwners(context, this);
     context.peers().serve(WRITTEN, this::writtenAsked);
+    owners.serveLetters(WRITTEN, this::writtenAsked);
     directory.news().listen(this::heard);
     context
         .life()
@@ -175,7 +178,7 @@ public final class Router {
               Member owner = requireNonNull(read.record().owner());
               return context.isSelf(owner)
                   ? writtenAsked(request)
-                  : context.peers().call(owner.url(), WRITTEN, request, CALL_TIMEOUT_MS);
+                  : askPeer(owner, request);
             })
         .exceptionallyCompose(
             error ->
@@ -187,6 +190,17 @@ public final class Router {
                         .sleep(Timing.ROUND_MS)
                         .thenCompose(_ -> askUntil(untilMs, table, bucket, request))
                     : CompletableFuture.failedFuture(error));
+  }
+
+  private CompletableFuture<byte[]> askPeer(Member owner, byte[] request) {
+    if (owners.condition(owner.id()) == Owners.Condition.OUT_OF_REACH) {
+      owners.doubt(owner.id());
+      return owners.callByLetter(owner.id(), WRITTEN, request);
+    }
+    CompletableFuture<byte[]> answer =
+        context.peers().call(owner.url(), WRITTEN, request, CALL_TIMEOUT_MS);
+    Futures.on(answer, _ -> {}, _ -> owners.doubt(owner.id()));
+    return answer;
   }
 
   private static boolean mayPass(Throwable error) {
