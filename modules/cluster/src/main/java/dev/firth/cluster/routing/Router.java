@@ -176,9 +176,7 @@ public final class Router {
         .thenCompose(
             read -> {
               Member owner = requireNonNull(read.record().owner());
-              return context.isSelf(owner)
-                  ? writtenAsked(request)
-                  : askPeer(owner, request);
+              return context.isSelf(owner) ? writtenAsked(request) : askPeer(owner, request);
             })
         .exceptionallyCompose(
             error ->
