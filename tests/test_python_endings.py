@@ -58,13 +58,13 @@ def test_every_close_waits_and_reports(
     writer = client.writer(table)
     writer.write(pa.table({"robot": ["r"], "n": ["one"]}))
     waiting: list[object] = []
-    wait = firth._writer.wait  # type: ignore[attr-defined]
+    wait_for = writer._room.wait_for
 
-    def counted(futures: Any) -> None:
-        waiting.append(futures)
-        wait(futures)
+    def counted(condition: Any) -> None:
+        waiting.append(condition)
+        wait_for(condition)
 
-    monkeypatch.setattr("firth._writer.wait", counted)
+    monkeypatch.setattr(writer._room, "wait_for", counted)
     with ThreadPoolExecutor(3) as threads:
         closes = [threads.submit(c) for c in (writer.close, client.close, client.close)]
         eventually(lambda: len(waiting) + sum(c.done() for c in closes) == 3 or None, "the closes")
