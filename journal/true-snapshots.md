@@ -25,8 +25,7 @@ Joins that 0.2.0 made cannot be parted again. They are known by their successor,
 ## The test
 
 `HistoryModelTest` drives deletes, overwrites, compactions, staged writes, rollbacks and expiry beside streams and thinning, and after each step checks every synthetic ancestor and the changelog against a model.
+It also makes tags, lets versions age out behind them, and checks each synthetic snapshot against the version of its own number, each query by time, and each incremental read.
 Its first run found a way to publish twice that the fix had missed. It does not model delete files, as the library's changelog refuses those.
 
-## Not fixed
-
-[An expiry by the Java library still fails the readers of the version that it keeps](expiry-fails-readers.md).
+Later work dealt with [an expiry that failed readers](expiry-fails-readers.md).

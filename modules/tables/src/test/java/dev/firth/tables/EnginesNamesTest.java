@@ -25,7 +25,6 @@ import org.apache.iceberg.types.Types.NestedField;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Engines' tags, branches and staged writes, beside expiry and thinning. */
 final class EnginesNamesTest extends HistoryFixture {
@@ -163,9 +162,6 @@ final class EnginesNamesTest extends HistoryFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The library deletes the manifest list of a snapshot whose parent has changed",
-      withExceptions = AssertionError.class)
   void aJavaEnginesExpiryLeavesTheReadersOfTheCurrentVersionAlone() {
     table = cluster.create(1);
     stream(1);
@@ -176,6 +172,11 @@ final class EnginesNamesTest extends HistoryFixture {
     engine().expireSnapshots().expireOlderThan(Long.MAX_VALUE).commit();
 
     assertThatCode(() -> files(reader.newScan())).doesNotThrowAnyException();
+    assertThat(planned(cluster.read().newIncrementalAppendScan())).hasSize(3);
+    collect();
+    assertThat(cluster.read().snapshot(reader.currentSnapshot().parentId())).isNull();
+    assertThat(planned(cluster.read().newIncrementalAppendScan())).hasSize(3);
+    Reachable.checkNothingIsMissing(cluster);
   }
 
   private long stage(String job) {

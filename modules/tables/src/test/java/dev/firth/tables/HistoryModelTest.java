@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.apache.iceberg.BaseTable;
@@ -17,7 +18,9 @@ import org.apache.iceberg.ChangelogScanTask;
 import org.apache.iceberg.ContentScanTask;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.Table;
+import org.apache.iceberg.exceptions.BadRequestException;
 import org.apache.iceberg.exceptions.CherrypickAncestorCommitException;
 import org.apache.iceberg.exceptions.DuplicateWAPCommitException;
 import org.apache.iceberg.util.SnapshotUtil;
@@ -36,19 +39,45 @@ final class HistoryModelTest extends HistoryFixture {
   private final Set<String> rows = new TreeSet<>();
   private final List<Long> staged = new ArrayList<>();
   private final Map<Long, String> unpublished = new HashMap<>();
+
+  /** The rows of each version by its number, and what was current at some times. */
+  private final Map<Long, Set<String>> byNumber = new HashMap<>();
+
+  private final Map<Long, Set<String>> byTime = new TreeMap<>();
+
+  /** The rows that each append added, by its number. */
+  private final TreeMap<Long, String> addedRows = new TreeMap<>();
+
+  /** By manifest list, which never changes. */
+  private final Map<String, Set<String>> scanned = new HashMap<>();
+
   private SplittableRandom random;
   private int syntheticSeen;
 
   @ParameterizedTest
-  @CsvSource({"1,true", "2,true", "3,true", "4,false", "5,false", "6,false"})
-  void everySnapshotHasTheRowsOfAVersionAndEveryChangelogSumsUp(long seed, boolean streams) {
+  @CsvSource({
+    "1,true,1000",
+    "2,true,1000",
+    "3,true,40",
+    "7,true,20",
+    "4,false,1000",
+    "5,false,1000",
+    "6,false,40",
+    "8,false,20"
+  })
+  void everySnapshotHasTheRowsOfAVersionAndEveryChangelogSumsUp(
+      long seed, boolean streams, int maxAgeS) {
     random = new SplittableRandom(seed);
-    table = cluster.create(1, FEW_RECENT);
+    String[] settings = {
+      FEW_RECENT[0], FEW_RECENT[1], "history.expire.max-snapshot-age-ms", maxAgeS + "000"
+    };
+    table = cluster.create(1, settings);
     if (!streams) {
-      recreateWithoutStreams(Map.of(FEW_RECENT[0], FEW_RECENT[1]));
+      recreateWithoutStreams(Map.of(settings[0], settings[1], settings[2], settings[3]));
     }
     for (int step = 0; step < 90; step++) {
-      switch (rows.isEmpty() ? 0 : random.nextInt(16)) {
+      Set<String> before = Set.copyOf(rows);
+      switch (rows.isEmpty() ? 0 : random.nextInt(17)) {
         case 7, 8 -> compact();
         case 9 -> takeAway(false);
         case 10 -> takeAway(true);
@@ -56,19 +85,69 @@ final class HistoryModelTest extends HistoryFixture {
         case 12, 13 -> publish();
         case 14 -> expire();
         case 15 -> rollBack(streams);
+        case 16 -> tag("tag" + step);
         default -> append(streams);
       }
       versions.add(Set.copyOf(rows));
+      noteVersion(cluster.read().currentSnapshot(), before);
       cluster.loop.advance(2_000);
-      check(cluster.read());
+      BaseTable read = cluster.read();
+      check(read);
+      if (step % 30 == 29) {
+        checkTimes(read);
+        checkStarts(read);
+      }
     }
     assertThat(syntheticSeen).isPositive();
     Reachable.checkNothingIsMissing(cluster);
   }
 
+  private void noteVersion(Snapshot current, Set<String> before) {
+    long number = current.sequenceNumber();
+    boolean isNew =
+        !current.summary().containsKey("firth.synthetic")
+            && byNumber.putIfAbsent(number, Set.copyOf(rows)) == null;
+    if (isNew && current.operation().equals("append")) {
+      rows.stream().filter(row -> !before.contains(row)).forEach(row -> addedRows.put(number, row));
+    }
+    byTime.put(cluster.loop.wallMs() + 1_500, Set.copyOf(rows));
+  }
+
+  /** A time whose snapshot is missing is an error in every engine. */
+  private void checkTimes(BaseTable read) {
+    byTime.forEach(
+        (thenMs, expected) -> {
+          Long id = SnapshotUtil.nullableSnapshotIdAsOfTime(read, thenMs);
+          if (id != null && read.snapshot(id) instanceof Snapshot found) {
+            assertThat(rowsOf(read, found)).as("as of %d", thenMs).isEqualTo(expected);
+          }
+        });
+  }
+
+  /** A rollback leaves appends aside, so only a table with streams has all the later ones. */
+  private void checkStarts(BaseTable read) {
+    if (!read.properties().containsKey("firth.bucket-key")) {
+      return;
+    }
+    for (Snapshot start : SnapshotUtil.currentAncestors(read)) {
+      if (!start.equals(read.currentSnapshot())
+          && !start.summary().containsKey("firth.synthetic")) {
+        assertThat(
+                planned(read.newIncrementalAppendScan().fromSnapshotExclusive(start.snapshotId())))
+            .containsExactlyInAnyOrderElementsOf(
+                addedRows.tailMap(start.sequenceNumber(), false).values());
+      }
+    }
+  }
+
   private void check(BaseTable read) {
     assertThat(rowsOf(read, read.currentSnapshot())).isEqualTo(rows);
     for (Snapshot snapshot : SnapshotUtil.currentAncestors(read)) {
+      if (!"root".equals(snapshot.summary().get("firth.synthetic"))) {
+        assertThat(rowsOf(read, snapshot))
+            .as("%s", snapshot)
+            .isEqualTo(byNumber.get(snapshot.sequenceNumber()));
+      }
       if (snapshot.summary().containsKey("firth.synthetic")) {
         syntheticSeen++;
         assertThat(versions).as("the versions, for %s", snapshot).contains(rowsOf(read, snapshot));
@@ -137,15 +216,20 @@ final class HistoryModelTest extends HistoryFixture {
       return;
     }
     long id = pick(staged);
+    if (engine().snapshot(id) == null) {
+      return;
+    }
     String file = unpublished.remove(id);
     if (file != null) {
       engine().manageSnapshots().cherrypick(id).commit();
       rows.add(file);
-    } else if (engine().snapshot(id) != null) {
+    } else {
       try {
         engine().manageSnapshots().cherrypick(id).commit();
       } catch (DuplicateWAPCommitException | CherrypickAncestorCommitException refused) {
         assertThat(refused).hasMessageNotContaining("unknown");
+      } catch (BadRequestException refused) {
+        assertThat(refused).hasMessageContaining("has been published");
       }
     }
   }
@@ -155,7 +239,11 @@ final class HistoryModelTest extends HistoryFixture {
     Table engine = engine();
     List<Long> main = SnapshotUtil.currentAncestorIds(engine);
     var expiry = engine.expireSnapshots().expireOlderThan(0);
-    main.subList(1 + random.nextInt(main.size()), main.size()).forEach(expiry::expireSnapshotId);
+    Set<Long> named =
+        engine.refs().values().stream().map(SnapshotRef::snapshotId).collect(Collectors.toSet());
+    main.subList(1 + random.nextInt(main.size()), main.size()).stream()
+        .takeWhile(id -> !named.contains(id))
+        .forEach(expiry::expireSnapshotId);
     expiry.commit();
   }
 
@@ -175,6 +263,10 @@ final class HistoryModelTest extends HistoryFixture {
   }
 
   private Set<String> rowsOf(Table read, Snapshot snapshot) {
+    return scanned.computeIfAbsent(snapshot.manifestListLocation(), _ -> scan(read, snapshot));
+  }
+
+  private Set<String> scan(Table read, Snapshot snapshot) {
     List<String> found = new ArrayList<>();
     TestCluster.uris(TestCluster.files(read.newScan().useSnapshot(snapshot.snapshotId())))
         .forEach(file -> found.addAll(rowsOf(file)));

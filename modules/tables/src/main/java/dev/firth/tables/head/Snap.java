@@ -11,6 +11,7 @@ import com.fasterxml.jackson.databind.node.TextNode;
 import com.fasterxml.jackson.databind.util.RawValue;
 import dev.firth.runtime.Json;
 import java.util.Map;
+import java.util.OptionalLong;
 import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.SnapshotSummary;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,9 @@ public record Snap(
 
   /** The field that says what a version did, once a root has taken that over. */
   private static final String FIRST_OPERATION = "firth.first-operation";
+
+  /** The field that says when an engine expired a snapshot that is still here. */
+  private static final String EXPIRED = "firth.expired-ms";
 
   /** What a snapshot keeps of its parent, each more than the last. */
   public enum Keeps {
@@ -113,6 +117,17 @@ public record Snap(
     return changesRows()
         ? withSummary(Map.of("operation", DataOperations.REPLACE, FIRST_OPERATION, operation))
         : this;
+  }
+
+  /** As one that an engine has expired, and that stays a moment for its child's sake. */
+  public Snap expiredAt(long ms) {
+    return withSummary(Map.of(EXPIRED, Long.toString(ms)));
+  }
+
+  public OptionalLong expiredMs() {
+    return json.contains(EXPIRED) && summary().has(EXPIRED)
+        ? OptionalLong.of(summary().path(EXPIRED).asLong())
+        : OptionalLong.empty();
   }
 
   /** Whether it may take rows away. An append only adds, and a compaction changes no row. */

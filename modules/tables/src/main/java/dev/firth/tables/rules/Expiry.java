@@ -30,6 +30,9 @@ public final class Expiry {
   private static final long MINUTE_MS = 60_000;
   private static final long HOUR_MS = 60 * MINUTE_MS;
 
+  /** Time for an engine to load the table once more after its expiry. */
+  private static final long SPARED_MS = MINUTE_MS;
+
   private record Slots(long widthMs, long fromAgeMs) {}
 
   /**
@@ -113,7 +116,8 @@ public final class Expiry {
     for (Metadata.Became entry : metadata.log()) {
       main.add(entry.snapshotId());
       if (entry.timestampMs() >= oldestMs
-          && ancestry.get(entry.snapshotId()) != null
+          && ancestry.get(entry.snapshotId()) instanceof Snap snap
+          && snap.expiredMs().isEmpty()
           && !cutOff.contains(entry.snapshotId())
           && slots.add(slot(entry.timestampMs(), nowMs))) {
         lasting.add(entry.snapshotId());
@@ -124,6 +128,12 @@ public final class Expiry {
     int recent = recent(properties);
     int newer = 0;
     for (Snap snap : metadata.snapshots().reversed()) {
+      if (snap.expiredMs().isPresent()) {
+        if (nowMs - snap.expiredMs().getAsLong() < SPARED_MS) {
+          lasting.add(snap.id());
+        }
+        continue;
+      }
       boolean onMain = main.contains(snap.id());
       if (snap.synthetic()
           || cutOff.contains(snap.id())

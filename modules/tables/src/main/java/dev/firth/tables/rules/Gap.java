@@ -42,7 +42,7 @@ public record Gap(@Nullable Snap before, List<Snap> snapshots, Snap after) {
       List<Snap> run = ancestry.before(snap, kept.all());
       Snap first = run.isEmpty() ? snap : run.getFirst();
       if (ancestry.get(first.parent()) == null
-          || run.stream().map(Snap::id).anyMatch(surplus::contains)) {
+          || run.stream().anyMatch(s -> surplus.contains(s.id()) || s.expiredMs().isPresent())) {
         if (!isRooted(run)) {
           gaps.add(new Gap(null, run, snap));
         }

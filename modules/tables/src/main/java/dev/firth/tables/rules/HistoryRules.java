@@ -1,13 +1,17 @@
 package dev.firth.tables.rules;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.firth.tables.head.Ancestry;
 import dev.firth.tables.head.Metadata;
 import dev.firth.tables.head.Snap;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.iceberg.MetadataUpdate;
 
 /** What an engine's commit may not do to a table's snapshots, branches and tags. */
@@ -18,6 +22,7 @@ final class HistoryRules {
     refuseLostNames(before, updates, after);
     refuseCutOff(before, after);
     refuseUntrueStates(before, after);
+    refuseRepublishing(before, after);
   }
 
   /**
@@ -35,6 +40,24 @@ final class HistoryRules {
     }
     spent.removeAll(new Ancestry(after).withAncestors(after.referenced()));
     return retained.removeAll(spent) ? after.retain(retained) : after;
+  }
+
+  /**
+   * Keeps the parent of each oldest snapshot that an expiry leaves. In a table with more than one
+   * name, Iceberg's Java library would take a snapshot with another parent for expired, and delete
+   * the manifest list that its readers have.
+   */
+  static Metadata withParentsSpared(Metadata before, Metadata after, long nowMs) {
+    Ancestry earlier = new Ancestry(before);
+    Stream<Snap> spared =
+        Gap.rootsLost(before, after).stream()
+            .map(gap -> requireNonNull(earlier.get(gap.after().parent())))
+            .distinct()
+            .map(parent -> parent.expiredAt(nowMs));
+    return after.withSnapshots(
+        Stream.concat(spared, after.snapshots().stream())
+            .sorted(Comparator.comparingLong(Snap::sequence))
+            .toList());
   }
 
   /**
@@ -69,6 +92,36 @@ final class HistoryRules {
             ErrorCode.INVALID,
             "This would cut snapshot %d off from its branch. Expire the older snapshots too, or tag the newest of them."
                 .formatted(snap.id()));
+      }
+    }
+  }
+
+  /**
+   * An engine looks among the ancestors to see whether a staged write has been published. A tag can
+   * keep one that was, after a root has taken its place there.
+   */
+  private static void refuseRepublishing(Metadata before, Metadata after) {
+    Ancestry ancestry = new Ancestry(before);
+    Set<Long> lineage = before.lineage();
+    long rootSequence =
+        before.snapshots().stream()
+            .filter(snap -> snap.isRoot() && lineage.contains(snap.id()))
+            .mapToLong(Snap::sequence)
+            .max()
+            .orElse(0);
+    Set<Long> published = new HashSet<>();
+    for (Metadata.Became entry : before.log()) {
+      if (ancestry.get(entry.snapshotId()) instanceof Snap snap
+          && snap.sequence() <= rootSequence) {
+        published.add(snap.id());
+        Writers.source(snap).ifPresent(published::add);
+      }
+    }
+    for (Snap snap : after.snapshots()) {
+      if (snap.sequence() > before.sequence()
+          && Writers.source(snap).filter(published::contains).isPresent()) {
+        throw new FirthException(
+            ErrorCode.INVALID, "That snapshot has been published, in a version that has expired");
       }
     }
   }

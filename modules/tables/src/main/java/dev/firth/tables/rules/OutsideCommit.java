@@ -100,7 +100,19 @@ public final class OutsideCommit {
                         ? progress.stamp(snap)
                         : snap)
             .toList();
-    return withLogs(before, after.withSnapshots(snapshots), nowMs);
+    Metadata next = withLogs(before, after.withSnapshots(snapshots), nowMs);
+    return next.refs().size() > 1 && !removesDefinitions()
+        ? HistoryRules.withParentsSpared(before, next, nowMs)
+        : next;
+  }
+
+  /** An expired snapshot may have used the schemas and specs that go with it. */
+  private boolean removesDefinitions() {
+    return request.updates().stream()
+        .anyMatch(
+            update ->
+                update instanceof MetadataUpdate.RemoveSchemas
+                    || update instanceof MetadataUpdate.RemovePartitionSpecs);
   }
 
   /** An engine's fast clock would hold all later versions in the future too. */
