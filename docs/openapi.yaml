@@ -42,6 +42,7 @@ paths:
                   uuid: { type: string, format: uuid }
                   buckets: { type: integer }
                   key_field_id: { type: integer }
+                  inferred_columns: { type: boolean, description: Whether an import chose the types from a sample }
                   schema_id: { type: integer }
                   revision: { type: integer, description: Rises with each change of the schema or the partition spec }
                   schema:

@@ -14,4 +14,4 @@ A report with `"check_pages": false` skips this, as those of `firth import`, Pyt
 **Tests.** `test_import_pages.py`, `test_a_node_takes_no_page_that_cannot_be_decoded`, `test_pyiceberg_finds_the_nan_in_a_reported_file`, `DamagedCountsTest`.
 
 **Cost.** Every byte from one's own workers crosses a node's link, and is decoded on the half core that compaction also uses. A report of many GB outlasts the clients' two minutes.
-Such a program needs more parts or `check_pages`, and one that writes NaN under bounds must leave the bounds out. Pages of over 128 MB are refused.
+Such a program needs more parts or `check_pages`, and one that writes NaN under bounds must leave the bounds out. Pages of over 128 MB, or a sixteenth of the heap, are refused.

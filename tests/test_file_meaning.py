@@ -51,7 +51,6 @@ def test_an_index_that_is_only_in_several_footers(
     cluster.firth("import", table, str(tmp_path / "0.parquet"), "--expect-rows=3")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only imports read the property")
 def test_a_write_does_not_change_a_value_of_an_inferred_column(
     cluster: DevCluster, table: str, tmp_path: Path
 ) -> None:
@@ -61,6 +60,10 @@ def test_a_write_does_not_change_a_value_of_an_inferred_column(
 
     done = cluster.firth("write", table, str(tmp_path / "b.csv"), check=False)
     assert "'0043' would be changed" in done.stderr
+
+    with cluster.catalog().load_table(table).transaction() as change:
+        change.remove_properties("firth.inferred-columns")
+    cluster.firth("write", table, str(tmp_path / "b.csv"))
 
 
 def test_a_unit_belongs_to_its_member(cluster: DevCluster, table: str, tmp_path: Path) -> None:

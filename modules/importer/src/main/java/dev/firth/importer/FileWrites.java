@@ -82,8 +82,9 @@ public final class FileWrites {
 
   /** Reads the files through once, so that a bad row anywhere means that nothing is written. */
   public Written files(
-      List<String> places, ObjectStores stores, ReadOptions options, Consumer<String> notes)
+      List<String> places, ObjectStores stores, ReadOptions given, Consumer<String> notes)
       throws IOException {
+    ReadOptions options = forTable(given);
     Inputs inputs = new Inputs(stores).checkingEachRead();
     List<InputFile> files = inputs.find(places);
     Readers quiet = new Readers(inputs, options, _ -> {});
@@ -115,13 +116,18 @@ public final class FileWrites {
     return finish(
         () -> {
           try {
-            TextPipe.read("Standard input", pipe, options, feed, notes);
+            TextPipe.read("Standard input", pipe, forTable(options), feed, notes);
           } finally {
             if (!failed) {
               feed.flush();
             }
           }
         });
+  }
+
+  private ReadOptions forTable(ReadOptions given) {
+    boolean inferred = layout.description().path("inferred_columns").asBoolean();
+    return inferred ? given.forInferredColumns() : given;
   }
 
   private static void read(Readers readers, List<InputFile> files, RowFeed feed)

@@ -14,7 +14,6 @@ import dev.firth.importer.input.ObjectStores;
 import dev.firth.importer.input.Range;
 import dev.firth.importer.schema.Partitioning;
 import dev.firth.importer.schema.TypeText;
-import dev.firth.importer.text.Lossless;
 import dev.firth.importer.text.ReadOptions;
 import dev.firth.rows.StreamLayout;
 import dev.firth.runtime.Json;
@@ -152,7 +151,7 @@ public final class Planner {
     Units units = Units.of(schema, files, readers);
     Map<String, String> properties = new TreeMap<>(job.properties());
     if (job.schema() == null) {
-      properties.putIfAbsent(Lossless.INFERRED_PROPERTY, "true");
+      properties.putIfAbsent(ImportTables.INFERRED_PROPERTY, "true");
       notes.accept("Columns: " + TypeText.fields(schema.asStruct()));
     }
     return new Target(
@@ -163,7 +162,10 @@ public final class Planner {
   }
 
   private boolean wasInferred(String table) {
-    return metadata(client, table).path("properties").path(Lossless.INFERRED_PROPERTY).asBoolean();
+    return metadata(client, table)
+        .path("properties")
+        .path(ImportTables.INFERRED_PROPERTY)
+        .asBoolean();
   }
 
   static JsonNode metadata(FirthClient client, String table) {

@@ -180,7 +180,11 @@ final class ImportsApi implements ApiHandler {
         inputs == null
             ? completedFuture(answer)
             : records
-                .inputs(inputs, inputs.start(part), inputs.length(part))
+                .inputs(
+                    inputs,
+                    inputs.start(part),
+                    inputs.length(part),
+                    read -> inputs.isValue(part, read))
                 .thenApply(input -> answer.putRawValue("input", raw(input)));
     return lifecycle
         .standing(plan)
@@ -207,7 +211,7 @@ final class ImportsApi implements ApiHandler {
     return inputs == null
         ? completedFuture(answer.putNull("inputs"))
         : records
-            .inputs(inputs, 0, inputs.wholeLength())
+            .inputs(inputs, 0, inputs.wholeLength(), inputs::isWhole)
             .thenApply(all -> answer.putRawValue("inputs", raw(all)));
   }
 

@@ -47,13 +47,19 @@ final class Inspector {
   private final Gate reads = new Gate(SMALL_READS);
   private final Gate largeReads = new Gate(LARGE_READS);
   private final Gate chunkReads = new Gate(CHUNK_BYTES_AT_ONCE);
+
+  /** Between its reads a file holds a dictionary, so only a few large ones are begun at once. */
+  private final Gate openFiles = new Gate(CHUNK_BYTES_AT_ONCE);
+
+  private final long heapBytes;
   private final long maxColumns;
   private int waitingFiles;
   private long heldColumns;
 
-  /** The entries of reports that are being checked may take {@code entryBytes} between them. */
-  Inspector(Loop loop, Storage storage, long entryBytes) {
-    this.maxColumns = entryBytes / COLUMN_BYTES;
+  /** The entries of reports that are being checked may take a sixth of the heap between them. */
+  Inspector(Loop loop, Storage storage, long heapBytes) {
+    this.heapBytes = heapBytes;
+    this.maxColumns = heapBytes / 6 / COLUMN_BYTES;
     this.loop = loop;
     this.storage = storage;
   }
@@ -154,9 +160,12 @@ final class Inspector {
         new PageCheck(
             entry.claims().stream()
                 .filter(claim -> report.checksPages() || !claim.partitions().isEmpty())
-                .toList());
+                .toList(),
+            heapBytes);
     Checked checked = new Checked(entry.file(), entry.byName(), etag);
-    return readOn(key, etag, check).thenApply(_ -> checked);
+    return check.isDone()
+        ? completedFuture(checked)
+        : openFiles.run(check.length(), () -> readOn(key, etag, check)).thenApply(_ -> checked);
   }
 
   private CompletableFuture<Void> readOn(String key, String etag, PageCheck check) {

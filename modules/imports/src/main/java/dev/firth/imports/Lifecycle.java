@@ -17,7 +17,6 @@ import dev.firth.wire.FirthException;
 import dev.firth.wire.TableName;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -71,7 +70,7 @@ final class Lifecycle {
         .thenCompose(
             head ->
                 records
-                    .findPlan(id)
+                    .findPlanWarily(id, head.marks().containsKey(id))
                     .thenCompose(
                         found ->
                             found.isPresent()
@@ -184,9 +183,13 @@ final class Lifecycle {
         .toList();
   }
 
+  private static Optional<String> inputsOf(Plan plan) {
+    return Optional.ofNullable(plan.inputs()).map(PinnedInputs::digest);
+  }
+
   private static Plan sameAs(Plan wanted, Plan stored) {
     boolean sameRequest = stored.request().equals(wanted.request());
-    if (!sameRequest || !Objects.equals(stored.inputs(), wanted.inputs())) {
+    if (!sameRequest || !inputsOf(stored).equals(inputsOf(wanted))) {
       throw new FirthException(
           ErrorCode.CONFLICT,
           "Import %s was planned with %s. Repeat that plan, or use another ID"

@@ -62,10 +62,13 @@ final class Listing {
     int count = Math.min(ids.size(), Math.max(READS, enough));
     return Futures.map(
             ids.subList(0, count),
-            id -> reads.run(1, () -> records.plan(id).thenApply(Plan::brief)))
+            id -> reads.run(1, () -> records.findPlan(id).thenApply(plan -> plan.map(Plan::brief))))
         .thenCompose(
             plans -> {
-              plans.stream().filter(plan -> plan.visibleTo(access)).forEach(found::add);
+              plans.stream()
+                  .flatMap(Optional::stream)
+                  .filter(plan -> plan.visibleTo(access))
+                  .forEach(found::add);
               return visible(ids.subList(count, ids.size()), access, enough, found);
             });
   }

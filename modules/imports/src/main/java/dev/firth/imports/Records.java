@@ -21,6 +21,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,6 +65,26 @@ final class Records {
     return findPlan(id).thenApply(plan -> plan.orElseThrow(() -> noImport(id)));
   }
 
+  /**
+   * As {@link #findPlan}, but fails if the plan is lost. A new plan under its ID would be told of
+   * the old one's commit.
+   *
+   * @param marked whether a head that was read before this call has the import's mark
+   */
+  CompletableFuture<Optional<Plan>> findPlanWarily(String id, boolean marked) {
+    return read(OUTCOMES + id, Outcome.class, storage::get)
+        .thenCompose(
+            outcome ->
+                findPlan(id)
+                    .thenApply(
+                        plan -> {
+                          if (plan.isEmpty() && (marked || outcome.isPresent())) {
+                            throw DamagedException.missing(PLANS + id);
+                          }
+                          return plan;
+                        }));
+  }
+
   static FirthException noImport(String id) {
     return new FirthException(ErrorCode.NOT_FOUND, "There is no import " + id);
   }
@@ -79,7 +100,8 @@ final class Records {
   }
 
   /** A read that finds no room is refused, since it would keep others waiting behind it. */
-  CompletableFuture<byte[]> inputs(PinnedInputs inputs, int start, int length) {
+  CompletableFuture<byte[]> inputs(
+      PinnedInputs inputs, int start, int length, Predicate<byte[]> isSound) {
     if (inputBytes > 0 && inputBytes + length > INPUT_BYTES_AT_ONCE) {
       throw new FirthException(
           ErrorCode.OVERLOADED, "This node is busy reading inputs. Ask again, here or on another");
@@ -90,7 +112,15 @@ final class Records {
         .whenComplete((_, _) -> inputBytes -= length)
         .thenApply(
             blob ->
-                blob.orElseThrow(() -> DamagedException.missing(INPUTS + inputs.digest())).bytes());
+                blob.orElseThrow(() -> DamagedException.missing(INPUTS + inputs.digest())).bytes())
+        .thenApply(
+            read -> {
+              if (!isSound.test(read)) {
+                throw DamagedException.corrupt(
+                    INPUTS + inputs.digest(), "it is not what was planned");
+              }
+              return read;
+            });
   }
 
   CompletableFuture<Optional<PartRecord>> part(Plan plan, int part) {

@@ -52,9 +52,9 @@ final class Reports {
     this.storage = storage;
     this.records = records;
     this.tables = tables;
-    long entryBytes = Runtime.getRuntime().maxMemory() / 6;
-    this.ofFooters = new Inspector(loop, storage, entryBytes);
-    this.ofPages = new Inspector(loop, storage, entryBytes);
+    long heapBytes = Runtime.getRuntime().maxMemory();
+    this.ofFooters = new Inspector(loop, storage, heapBytes);
+    this.ofPages = new Inspector(loop, storage, heapBytes);
   }
 
   /** Whether this attempt is the one that won the part. The answer never changes. */

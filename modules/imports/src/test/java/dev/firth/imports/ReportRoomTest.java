@@ -17,14 +17,14 @@ import org.apache.iceberg.Schema;
 import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Test;
 
-/** The manifest entries of a report have a bounded share of a node's heap. */
+/** The manifest entries and the pages of a report have a bounded share of a node's heap. */
 class ReportRoomTest {
   private static final Schema SCHEMA =
       new Schema(Types.NestedField.optional(1, "n", Types.IntegerType.get()));
 
   private final ManualLoop loop = new ManualLoop(0);
   private final MemoryStore store = new MemoryStore(loop::wallMs);
-  private final Inspector inspector = new Inspector(loop, new Storage(loop, store), 5_000);
+  private final Inspector inspector = new Inspector(loop, new Storage(loop, store), 30_000);
 
   @Test
   void aReportThatWouldNotFitIsRefusedAndLeavesItsRoomFree() {
@@ -34,12 +34,23 @@ class ReportRoomTest {
     assertThat(inspect(10)).hasSize(10);
   }
 
+  @Test
+  void pagesThatWouldNotFitAreNotDecoded() {
+    assertThatThrownBy(() -> inspect(1, 10_000)).hasMessageContaining("no room to decode");
+  }
+
   private List<Inspector.Checked> inspect(int count) {
+    return inspect(count, 1);
+  }
+
+  private List<Inspector.Checked> inspect(int count, int rowsEach) {
     PartitionSpec spec = PartitionSpec.builderFor(SCHEMA).build();
     List<String> files = new ArrayList<>();
     for (int i = 0; i < count; i++) {
       TextRows rows = new TextRows(RowSchema.unkeyed(SCHEMA, spec));
-      rows.addCells(List.of("n"), List.of("7"), 1);
+      for (int row = 0; row < rowsEach; row++) {
+        rows.addCells(List.of("n"), List.of("" + row * row), 1);
+      }
       store.put("f" + i, rows.encode(UnpooledByteBufAllocator.DEFAULT).getFirst().bytes()).join();
       files.add(store.root() + "f" + i);
     }

@@ -25,6 +25,9 @@ public interface ImportTables {
   /** The property that names the import which created a table. */
   String CREATED_BY_PROPERTY = "firth.created-by-import";
 
+  /** A table has this property, as "true", if an import inferred its columns. */
+  String INFERRED_PROPERTY = "firth.inferred-columns";
+
   /** Reads the head of a name from the store, after this call. */
   CompletableFuture<Target> read(TableName name);
 

@@ -11,6 +11,7 @@ import java.util.List;
  * @param committed for each bucket, the first offset that the head does not hold
  * @param firstBuckets how many buckets it had before any doubling
  * @param doubling whether its buckets are being closed, to be doubled
+ * @param inferredColumns whether an import chose its columns' types from a sample
  */
 public record StreamTable(
     TableRef ref,
@@ -18,12 +19,13 @@ public record StreamTable(
     String dataPrefix,
     List<Long> committed,
     int firstBuckets,
-    boolean doubling) {
+    boolean doubling,
+    boolean inferredColumns) {
   /** A table with fewer buckets is taken to be quiet, and starts on one node. */
   public static final int SPREAD_FROM_BUCKETS = 16;
 
   public StreamTable(TableRef ref, StreamLayout layout, String dataPrefix, List<Long> committed) {
-    this(ref, layout, dataPrefix, committed, layout.buckets(), false);
+    this(ref, layout, dataPrefix, committed, layout.buckets(), false, false);
   }
 
   /** A head from before a doubling holds nothing of the buckets that it lacks. */
@@ -39,7 +41,8 @@ public record StreamTable(
   }
 
   public StreamTable with(StreamLayout other) {
-    return new StreamTable(ref, other, dataPrefix, committed, firstBuckets, doubling);
+    return new StreamTable(
+        ref, other, dataPrefix, committed, firstBuckets, doubling, inferredColumns);
   }
 
   public boolean doubled() {

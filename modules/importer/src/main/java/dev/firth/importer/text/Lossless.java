@@ -18,9 +18,6 @@ import org.apache.iceberg.types.Types;
  * the user chose may round a fraction, but no whole number.
  */
 public final class Lossless {
-  /** A table has this property, as "true", if an import inferred its columns. */
-  public static final String INFERRED_PROPERTY = "firth.inferred-columns";
-
   private static final int DATE_CHARS = "2027-01-05".length();
 
   /** A float holds every whole number of this many digits. */

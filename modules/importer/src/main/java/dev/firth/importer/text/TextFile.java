@@ -6,6 +6,7 @@ import dev.firth.importer.input.InputFile;
 import dev.firth.importer.input.Inputs;
 import dev.firth.importer.input.Range;
 import dev.firth.importer.input.RowFeed;
+import dev.firth.tables.ImportTables;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import java.io.BufferedInputStream;
@@ -114,8 +115,8 @@ public final class TextFile {
       return ". If this line is within a quoted cell, plan with --no-split";
     }
     return inferred && message.contains(", column '") && !message.contains(" --")
-        ? ". The columns were inferred from the first rows, so abort the import. If the table exists, alter it, or unset "
-            + Lossless.INFERRED_PROPERTY
+        ? ". The columns were inferred from the first rows, so abort any import. If the table exists, alter it, or unset "
+            + ImportTables.INFERRED_PROPERTY
             + " to accept its types; otherwise give a --schema"
         : "";
   }

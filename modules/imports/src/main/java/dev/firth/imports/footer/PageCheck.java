@@ -18,14 +18,22 @@ public final class PageCheck {
   private static final int WINDOW_BYTES = 8 << 20;
   private static final int MAX_PAGE_BYTES = 128 << 20;
 
+  /** A decoder makes an object of each value in a dictionary. */
+  private static final int DICTIONARY_VALUE_BYTES = 64;
+
   private final Queue<ChunkClaim> left;
+  private final int maxPageBytes;
+  private final long maxDecodingBytes;
   private long offset;
   private long values;
   private long rows;
   private int window = WINDOW_BYTES;
   private byte[] dictionary = {};
 
-  public PageCheck(List<ChunkClaim> claims) {
+  /** Refuses pages that a heap of this size has no room to decode. */
+  public PageCheck(List<ChunkClaim> claims, long heapBytes) {
+    maxPageBytes = Math.clamp(heapBytes / 16, WINDOW_BYTES, MAX_PAGE_BYTES);
+    maxDecodingBytes = heapBytes / 4;
     left =
         new ArrayDeque<>(
             claims.stream().sorted(Comparator.comparingLong(ChunkClaim::start)).toList());
@@ -76,15 +84,21 @@ public final class PageCheck {
     ByteBuf bytes = Unpooled.wrappedBuffer(Unpooled.wrappedBuffer(dictionary), read);
     Pages pages = last ? Pages.at(bytes, 0, valuesLeft, column) : Pages.leading(bytes, valuesLeft);
     if (pages.values() == 0) {
-      if (last || window >= MAX_PAGE_BYTES - dictionary.length) {
+      if (last || window >= maxPageBytes - dictionary.length) {
         throw new Misfit(
             "column '%s' must be read, and has a page that is corrupt or over %d bytes",
-            column, MAX_PAGE_BYTES);
+            column, maxPageBytes);
       }
-      window = Math.min(2 * window, MAX_PAGE_BYTES - dictionary.length);
+      window = Math.min(2 * window, maxPageBytes - dictionary.length);
       return false;
     }
-    rows += claim.check(new ChunkReader(bytes, claim.chunk(), pages, MAX_PAGE_BYTES));
+    long entries = pages.dictionaryValues();
+    if (pages.bytesToDecode() + entries * DICTIONARY_VALUE_BYTES > maxDecodingBytes) {
+      throw new Misfit(
+          "column '%s' has pages or a dictionary that this node has no room to decode. Write smaller ones",
+          column);
+    }
+    rows += claim.check(new ChunkReader(bytes, claim.chunk(), pages, maxPageBytes));
     offset += pages.length() - dictionary.length;
     values += pages.values();
     if (pages.values() < valuesLeft) {

@@ -53,7 +53,15 @@ final class Codecs {
     if (plain.isDirect()) {
       Zstd.decompress(plain, page);
     } else {
-      plain.position((int) Zstd.decompress(plain.array(), page.array()));
+      plain.position(
+          (int)
+              Zstd.decompressByteArray(
+                  plain.array(),
+                  plain.arrayOffset(),
+                  plain.limit(),
+                  page.array(),
+                  page.arrayOffset(),
+                  page.limit()));
     }
   }
 

@@ -118,6 +118,13 @@ public record Pages(List<Page> all) {
     return first.header().isSetDictionary_page_header() ? first.end() - first.start() : 0;
   }
 
+  public int dictionaryValues() {
+    PageHeader first = all.getFirst().header();
+    return first.isSetDictionary_page_header()
+        ? first.getDictionary_page_header().getNum_values()
+        : 0;
+  }
+
   private static PageHeader header(ByteBuf rest, String column) {
     try {
       return Util.readPageHeader(new ByteBufInputStream(rest));

@@ -45,6 +45,7 @@ final class TableApi {
       int revision,
       JsonNode schema,
       JsonNode partitionSpec,
+      boolean inferredColumns,
       List<Address> nodes) {}
 
   record Address(String url, String flightUrl) {}
@@ -88,6 +89,7 @@ final class TableApi {
         layout.revision(),
         withFormerNames(SchemaParser.toJson(layout.schema()), target.schema().formerNames()),
         Json.read(PartitionSpecParser.toJson(layout.spec()).getBytes(UTF_8), JsonNode.class),
+        table.inferredColumns(),
         someNodes());
   }
 

@@ -7,6 +7,7 @@ import dev.firth.runtime.Futures;
 import dev.firth.tables.CompactionPauses;
 import dev.firth.tables.Definition;
 import dev.firth.tables.Flush;
+import dev.firth.tables.ImportTables;
 import dev.firth.tables.Owners;
 import dev.firth.tables.RowSearch;
 import dev.firth.tables.StreamTable;
@@ -241,6 +242,7 @@ public final class Streams implements StreamTables {
                     found.dataPrefix(),
                     progress.offsets(),
                     progress.buckets() >> progress.doublings(),
-                    progress.doubling()));
+                    progress.doubling(),
+                    Boolean.parseBoolean(found.properties().get(ImportTables.INFERRED_PROPERTY))));
   }
 }
