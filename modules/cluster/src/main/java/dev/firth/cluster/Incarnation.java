@@ -79,7 +79,7 @@ final class Incarnation {
     storedRoster = new StoredRoster(context, roster);
     health = new Health(context, roster, pulse, stalls, clock);
     ingest = new Ingest(context, ids, pulse::landing);
-    ingest.log().onAdvance(new LogEnds(context, health, pulse)::tell);
+    ingest.log().guardBy(new LogEnds(context, health, pulse));
     directory = new Directory(context, tables, ingest, roster, health);
     directory.onUnlisted(storedRoster::enroll);
     checkpointer = new Checkpointer(context, ingest, pulse);

@@ -297,12 +297,9 @@ class UnseenDamageStoriesTest {
     assertThat(damage(story)).isNotEmpty();
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "Only a heartbeat shows that the store has changed its disk",
-      withExceptions = AssertionError.class)
-  void nothingIsAcknowledgedOnADiskThatWasSwappedWithoutAPause() {
-    Story story = new Story(1, 1, 600_000);
+  @Stories
+  void nothingIsAcknowledgedOnADiskThatWasSwappedWithoutAPause(long seed) {
+    Story story = new Story(seed, 1, 600_000);
     story.until(story.write(story.stream(0))::visible);
     Stream stream = story.stream(0).via(story.owner(0).name()).patient();
     story.faults.hold(at(story.owner(0), Step.HEARTBEAT), FOREVER);

@@ -25,7 +25,6 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 
 /**
@@ -84,7 +83,7 @@ public final class LogWriter {
   /** For each slot that has not been trimmed, {@link #replayBytes} as it was when that opened. */
   private final NavigableMap<Long, Long> replayBytesBefore = new TreeMap<>(Map.of(0L, 0L));
 
-  private LongConsumer advanced = _ -> {};
+  private LogGuard guard = LogGuard.NONE;
   private long replayBytes;
   private int putting;
   private Batch open = new Batch(0);
@@ -112,9 +111,8 @@ public final class LogWriter {
     context.life().onEnd(this::abandon);
   }
 
-  /** The listener hears of each new {@link #position} before anything is answered on its word. */
-  public void onAdvance(LongConsumer listener) {
-    advanced = listener;
+  public void guardBy(LogGuard next) {
+    guard = next;
   }
 
   /**
@@ -284,7 +282,8 @@ public final class LogWriter {
                   putting--;
                   body.release();
                 })
-            .thenCompose(won -> won ? completedFuture(true) : holdsOurSegment(key)),
+            .thenCompose(won -> won ? completedFuture(true) : holdsOurSegment(key))
+            .thenCombine(guard.checkStore(), (ours, _) -> ours),
         ours -> {
           if (ours) {
             batch.stored = true;
@@ -322,7 +321,7 @@ public final class LogWriter {
     while (!context.life().over() && !inFlight.isEmpty() && inFlight.peekFirst().stored) {
       Batch batch = inFlight.peekFirst();
       position = batch.slot + 1;
-      advanced.accept(position);
+      guard.reached(position);
       batch.sections.values().forEach(durable);
       // The batch stays queued meanwhile, so an answer added by a callback takes its turn.
       for (int i = 0; i < batch.answers.size(); i++) {

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.cluster.Context;
 import dev.firth.cluster.Member;
+import dev.firth.cluster.log.LogGuard;
 import dev.firth.runtime.Json;
 import java.util.concurrent.CompletableFuture;
 
@@ -12,7 +13,7 @@ import java.util.concurrent.CompletableFuture;
  * freezes the record writes that into it. Otherwise a segment that is lost after the last heartbeat
  * would pass for the log's end. Nothing waits for the word to arrive.
  */
-public final class LogEnds {
+public final class LogEnds implements LogGuard {
   private static final String TELL = "log-end";
 
   record Word(String incarnation, long position) {}
@@ -28,8 +29,14 @@ public final class LogEnds {
     context.peers().serve(TELL, body -> hear(Json.read(body, Word.class)));
   }
 
-  /** The log is durable below this slot. */
-  public void tell(long position) {
+  /** The last heartbeat is the one recent object that is never deleted. */
+  @Override
+  public CompletableFuture<?> checkStore() {
+    return NodeRecord.read(context.storage(), context.self().id(), pulse.beats());
+  }
+
+  @Override
+  public void reached(long position) {
     pulse.logReached(position);
     byte[] word = Json.write(new Word(context.self().id(), position));
     for (Member heir : health.heirs(context.self())) {
