@@ -1,7 +1,8 @@
-# A drop took any internal error for damage
+# Does a drop take any internal error for damage?
 
-**Found** by reading. A damaged table is dropped without its last rows. `Lifecycle.drop` went that way after any internal error, such as one refused put, so a sound table could lose acknowledged rows in a drop that keeps its files.
+A lead from reading, which **did not show**. A damaged table is dropped without its last rows, and `Lifecycle.drop` goes that way after any error with the code `INTERNAL`.
 
-**Fix.** It goes that way only for damage that it has met itself, or that the committer, an owner or an heir names.
+On that path only damage and a record that does not parse have the code. A put that the store refuses is `UNAVAILABLE`, and a committer that fails in any way is passed over.
+We had narrowed the check before we saw that our test passed without the change, and took the change out again.
 
-**Test.** `DamagedHeadTest.aStoreThatRefusesAWriteIsNoReasonToDropATableAsDamaged`.
+`DamagedHeadTest.aStoreThatRefusesAWriteIsNoReasonToDropATableAsDamaged` stays, to keep it so.

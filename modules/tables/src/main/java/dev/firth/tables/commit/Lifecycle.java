@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.firth.runtime.Futures;
-import dev.firth.store.DamagedException;
 import dev.firth.tables.ImportTables;
 import dev.firth.tables.Owners;
 import dev.firth.tables.head.Evidence;
@@ -140,7 +139,7 @@ public final class Lifecycle {
                     "The drop was held up, and %s may be another table by now. Send it again"
                         .formatted(name));
               }
-              return drop(name, head, table, purge);
+              return drop(name, head, table.uuid(), purge);
             });
   }
 
@@ -159,13 +158,14 @@ public final class Lifecycle {
         .thenCompose(
             stored -> {
               Head head = stored.head();
-              if (droppable(head, purge).orElse(null) instanceof Head.Table found
-                  && found.uuid().equals(table.uuid())) {
+              if (droppable(head, purge)
+                  .filter(found -> found.uuid().equals(table.uuid()))
+                  .isPresent()) {
                 if (mayBeGivenUp(abandoned, startMs)) {
                   throw new FirthException(
                       ErrorCode.UNAVAILABLE, "The drop of " + name + " was held up. Send it again");
                 }
-                return drop(name, head, found, purge);
+                return drop(name, head, table.uuid(), purge);
               }
               return Evidence.of(table).fits(head)
                   ? finishDrop(name, head).thenAccept(_ -> {})
@@ -178,30 +178,17 @@ public final class Lifecycle {
     return purge ? head.visible() : head.listed();
   }
 
-  private CompletableFuture<Void> drop(TableName name, Head head, Head.Table table, boolean purge) {
-    TableRef ref = new TableRef(table.uuid(), name);
+  private CompletableFuture<Void> drop(TableName name, Head head, UUID table, boolean purge) {
     return commits
-        .submit(name, new Change.Drop(Change.Once.after(head, context.loop()), table.uuid(), purge))
+        .submit(name, new Change.Drop(Change.Once.after(head, context.loop()), table, purge))
+        // Damage that the committer met comes back as an internal error.
         .exceptionallyCompose(
             error ->
-                isDamage(Futures.cause(error), ref, table)
-                    .thenCompose(
-                        damaged ->
-                            damaged
-                                ? new DamagedDrop(context, ref, purge).run()
-                                : failedFuture(error)))
+                Futures.cause(error) instanceof FirthException e && e.code() == ErrorCode.INTERNAL
+                    ? new DamagedDrop(context, new TableRef(table, name), purge).run()
+                    : failedFuture(error))
         .thenCompose(next -> finishDrop(name, next))
         .thenAccept(_ -> {});
-  }
-
-  /** Damage that another node met comes back as an internal error, but so do other failures. */
-  private CompletableFuture<Boolean> isDamage(Throwable error, TableRef ref, Head.Table table) {
-    if (error instanceof DamagedException) {
-      return completedFuture(true);
-    }
-    return error instanceof FirthException e && e.code() == ErrorCode.INTERNAL
-        ? context.owners().stoppedByDamage(ref, table.progress().buckets(), table.committer())
-        : completedFuture(false);
   }
 
   /** Does what is left of any drop that the head shows, and answers with the head after it. */
