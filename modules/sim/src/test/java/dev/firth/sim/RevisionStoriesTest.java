@@ -140,8 +140,11 @@ final class RevisionStoriesTest {
     story.end();
   }
 
+  /** A node that was paused with the request in hand asks for it again. */
   private static Api.Reply change(Story story) {
-    return story.await(then -> story.rig.clients().api().catalog("POST", PATH, BY_VALUE, then));
+    Api.Reply reply =
+        story.await(then -> story.rig.clients().api().catalog("POST", PATH, BY_VALUE, then));
+    return reply.body().toString().contains("was held up") ? change(story) : reply;
   }
 
   private static long files(Story story) {
