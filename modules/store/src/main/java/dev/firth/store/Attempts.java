@@ -11,13 +11,14 @@ import java.util.function.Supplier;
 final class Attempts<T> {
   private static final long DEADLINE_MS = 30_000;
   private static final long MAX_BACKOFF_MS = 400;
-  private static final int MAX_IN_FLIGHT = 3;
+  private static final int MAX_IN_FLIGHT = 6;
   private static final long HEDGE_RETRY_MS = 200;
 
   private final Loop loop;
   private final String what;
   private final long bytes;
   private final Hedges hedges;
+  private final Losses losses;
   private final Supplier<CompletableFuture<T>> request;
   private final long startMs;
   private final CompletableFuture<T> result = new CompletableFuture<>();
@@ -29,8 +30,14 @@ final class Attempts<T> {
   private String lastProblem = "no answer";
 
   Attempts(
-      Loop loop, String what, long bytes, Hedges hedges, Supplier<CompletableFuture<T>> request) {
+      Loop loop,
+      String what,
+      long bytes,
+      Hedges hedges,
+      Losses losses,
+      Supplier<CompletableFuture<T>> request) {
     this.hedges = hedges;
+    this.losses = losses;
     this.loop = loop;
     this.what = what;
     this.bytes = bytes;
@@ -71,13 +78,16 @@ final class Attempts<T> {
       next = loop.schedule(HEDGE_RETRY_MS, this::send);
       return;
     }
-    next = loop.schedule(Hedges.slowAfterMs(bytes) << Math.min(inFlight, 2), this::send);
+    next = loop.schedule(Hedges.slowAfterMs(bytes), this::send);
     if (inFlight < MAX_IN_FLIGHT) {
+      boolean copy = inFlight > 0;
+      boolean first = sent == 0;
+      long sentMs = loop.nowMs();
       sent++;
       inFlight++;
       Futures.on(
           request.get(),
-          value -> loop.execute(() -> succeeded(value)),
+          value -> loop.execute(() -> succeeded(value, first, copy, sentMs)),
           error -> loop.execute(() -> failed(error)));
     }
   }
@@ -90,10 +100,14 @@ final class Attempts<T> {
     return loop.nowMs() - startMs > DEADLINE_MS;
   }
 
-  private void succeeded(T value) {
+  private void succeeded(T value, boolean first, boolean copy, long sentMs) {
     next.cancel();
     if (!result.isDone()) {
       hedges.succeeded(loop.nowMs() - startMs, bytes);
+      losses.succeeded(first);
+      if (copy) {
+        hedges.overtook(loop.nowMs() - sentMs, bytes);
+      }
     }
     result.complete(value);
   }

@@ -3,7 +3,8 @@ package dev.firth.store;
 /**
  * The budget for sending a slow request again while it is still out. One that is slow has met a
  * slow server, and a copy will overtake it. When all are slow the link or the CPU is full, and
- * copies make that worse. So only requests that end on time earn copies: one for every ten.
+ * copies make that worse. So only requests that end on time earn copies: one for every ten. A copy
+ * that ends on time has shown that copies help, and earns two.
  */
 final class Hedges {
   private static final long HEDGE_MS = 450;
@@ -42,6 +43,13 @@ final class Hedges {
   void succeeded(long tookMs, long bytes) {
     if (tookMs <= slowAfterMs(bytes)) {
       balance = Math.min(most, balance + units(bytes) * EARNED_SHARE);
+    }
+  }
+
+  /** Takes note of a copy that has overtaken its request, and of how long it took by itself. */
+  void overtook(long tookMs, long bytes) {
+    if (tookMs <= slowAfterMs(bytes)) {
+      balance = Math.min(most, balance + 2.0 * units(bytes));
     }
   }
 

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -39,6 +40,7 @@ public final class Storage {
   private final Store store;
   private final Hedges smallHedges;
   private final Hedges largeHedges;
+  private final Losses losses;
   private final Damage damage;
   private final StuckPuts stuckPuts;
   private final Marks marks;
@@ -49,6 +51,7 @@ public final class Storage {
     this.store = store;
     this.smallHedges = new Hedges(64);
     this.largeHedges = new Hedges(3);
+    this.losses = new Losses(loop);
     this.damage = new Damage(loop);
     this.stuckPuts = new StuckPuts(loop);
     this.marks = new Marks(loop, this);
@@ -60,6 +63,11 @@ public final class Storage {
 
   public Marks marks() {
     return marks;
+  }
+
+  /** Whether the store has lately lost or refused many requests that it then took. */
+  public boolean lossy() {
+    return losses.many();
   }
 
   public Damage damage() {
@@ -168,13 +176,13 @@ public final class Storage {
   }
 
   /**
-   * As {@link #swap}, but it reads the object before it repeats the put. On a full link it is
-   * mostly the answer that is late, and a second put would only lose to the first.
+   * As {@link #swap}, but it reads the object before it repeats a put that is still out. On a full
+   * link it is mostly the answer that is late, and a second put would only lose to the first.
    */
   public CompletableFuture<Swap> swapSparingly(String key, @Nullable String etag, byte[] record) {
     byte[] bytes = Checksums.add(record);
     ByteBuf body = Unpooled.wrappedBuffer(bytes);
-    AtomicBoolean sent = new AtomicBoolean();
+    AtomicInteger unanswered = new AtomicInteger();
     AtomicBoolean overtaken = new AtomicBoolean();
     Function<Optional<Blob>, CompletableFuture<PutResult>> putIfUnchanged =
         found -> {
@@ -186,9 +194,10 @@ public final class Storage {
         };
     Supplier<CompletableFuture<PutResult>> attempt =
         () ->
-            sent.getAndSet(true)
-                ? store.get(key).thenComposeAsync(putIfUnchanged, loop)
-                : store.putIf(key, etag, body);
+            (unanswered.getAndIncrement() > 0
+                    ? store.get(key).thenComposeAsync(putIfUnchanged, loop)
+                    : store.putIf(key, etag, body))
+                .whenComplete((_, _) -> unanswered.decrementAndGet());
     return swap(key, bytes, writing(key, bytes.length, attempt, () -> !overtaken.get()));
   }
 
@@ -307,7 +316,7 @@ public final class Storage {
 
   private <T> Attempts<T> attempts(
       String what, long bytes, Supplier<CompletableFuture<T>> request) {
-    return new Attempts<>(loop, what, bytes, smallHedges, request);
+    return new Attempts<>(loop, what, bytes, smallHedges, losses, request);
   }
 
   /** A request that is known to move this many bytes. */
@@ -315,6 +324,6 @@ public final class Storage {
       String what, long bytes, Supplier<CompletableFuture<T>> request) {
     long scaled = bytes * loop.scale();
     Hedges hedges = scaled > LARGE_BYTES ? largeHedges : smallHedges;
-    return new Attempts<>(loop, what, scaled, hedges, request);
+    return new Attempts<>(loop, what, scaled, hedges, losses, request);
   }
 }

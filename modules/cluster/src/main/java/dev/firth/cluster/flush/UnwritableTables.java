@@ -126,13 +126,17 @@ public final class UnwritableTables {
   }
 
   /**
-   * A witness that does not answer proves nothing, and nor does a store that takes no heartbeat.
+   * A witness that does not answer proves nothing, and nor does a store that takes no heartbeat or
+   * loses requests of all kinds.
    */
   private CompletableFuture<Boolean> inquire(String folder) {
     return tryPut(folder)
         .thenCompose(
             here -> {
-              if (here || !(health instanceof Health judge) || !judge.inTouch()) {
+              if (here
+                  || context.storage().lossy()
+                  || !(health instanceof Health judge)
+                  || !judge.inTouch()) {
                 return completedFuture(false);
               }
               return askWitness(judge, folder)

@@ -31,7 +31,13 @@ public final class Comeback {
     return loop.sleep(Math.min(stayMs, Timing.TURN_MS) + Math.min(jitterMs, Timing.LATE_MS))
         .thenCompose(_ -> last.selfCheck().cleared())
         .thenCompose(_ -> whileNotNeeded(last, endedMs + stayMs))
+        .thenCompose(_ -> whileCutOff(last))
         .thenRun(() -> returnedMs = loop.nowMs());
+  }
+
+  /** It would be given buckets again, whose writes would wait for a second takeover. */
+  private CompletableFuture<Void> whileCutOff(Health last) {
+    return last.cutOff().thenCompose(cut -> cut ? whileCutOff(last) : Futures.done());
   }
 
   private CompletableFuture<Void> whileNotNeeded(Health last, long untilMs) {

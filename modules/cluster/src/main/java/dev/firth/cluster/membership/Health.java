@@ -100,7 +100,8 @@ public final class Health {
     boolean weAreHeard = pulse.provenMs() >= watch.aliveMs() + Timing.BEAT_MS;
     // A store that throttles can refuse one node several times in a row, as when many start at
     // once.
-    long patienceMs = watch.holdsNothingUp(context.loop().nowMs()) ? Timing.SPARE_BEAT_MS : 0;
+    boolean excused = watch.answers(context.loop().nowMs()) && !watch.owns();
+    long patienceMs = excused ? Timing.EXCUSED_MS : 0;
     return watch.state() != NodeRecord.State.LIVE
         || watch.died()
         || (weAreHeard && silentFor(watch, Timing.SILENT_MS + patienceMs));
@@ -179,6 +180,42 @@ public final class Health {
             });
   }
 
+  /** Whether no witness answers this node, though the store shows that one of them is alive. */
+  CompletableFuture<Boolean> cutOff() {
+    CompletableFuture<Boolean> cut = new CompletableFuture<>();
+    List<Member> witnesses = witnesses(context.self(), Timing.WITNESSES);
+    Futures.pipe(
+        Futures.map(witnesses, witness -> aliveButSilent(witness, cut))
+            .thenApply(found -> found.contains(true)),
+        cut);
+    return cut;
+  }
+
+  private CompletableFuture<Boolean> aliveButSilent(
+      Member witness, CompletableFuture<Boolean> cut) {
+    CompletableFuture<Boolean> beats =
+        NodeRecord.read(context.storage(), witness.id())
+            .thenCombine(context.loop().sleep(Timing.LATE_MS), (before, _) -> before.value())
+            .thenCompose(
+                before ->
+                    NodeRecord.read(context.storage(), witness.id())
+                        .thenApply(Stored::value)
+                        .thenApply(
+                            now -> now.state() == NodeRecord.State.LIVE && !now.equals(before)))
+            .exceptionally(_ -> false);
+    return Futures.within(context.loop(), Timing.LATE_MS, "A probe", probes.probe(witness))
+        .exceptionally(_ -> new Outcome.Silent())
+        .thenCompose(
+            outcome -> {
+              if (outcome instanceof Outcome.Answered) {
+                cut.complete(false);
+              }
+              return outcome instanceof Outcome.Silent
+                  ? beats
+                  : CompletableFuture.completedFuture(false);
+            });
+  }
+
   /** The nodes of which this one may be an heir. */
   public List<Watch> watches() {
     return watcher.watches().stream().filter(watch -> watch.near).toList();
@@ -245,13 +282,15 @@ public final class Health {
 
   /**
    * Silence counts only while this node's own heartbeats land, and its own slowness is taken off.
-   * So neither an outage of the store nor a watcher that is slow itself gets anybody accused.
+   * So neither an outage of the store nor a watcher that is slow itself gets anybody accused. While
+   * the store loses this node's requests too, one that answers gets longer.
    */
   private boolean silentFor(Watch watch, long ms) {
     if (watch.state() != NodeRecord.State.LIVE) {
       return true;
     }
-    long silenceMs = watch.silenceMs(pulse.landingSinceMs());
+    boolean excused = context.storage().lossy() && watch.answers(context.loop().nowMs());
+    long silenceMs = watch.silenceMs(pulse.landingSinceMs()) - (excused ? Timing.EXCUSED_MS : 0);
     return silenceMs >= ms && silenceMs >= ms + stalls.lostMs() + pulse.slownessMs();
   }
 

@@ -43,7 +43,8 @@ final class Probes {
    * @param quiet whether it is a spare that is leaving heartbeats out
    * @param owns whether it has any bucket
    * @param well whether its heartbeats land, and nothing hinders it
-   * @param passed whether the trial succeeded
+   * @param passed whether the trial succeeded, or with none, whether the store serves it without
+   *     losses
    */
   record Answer(
       @Nullable Stored<NodeRecord> record,
@@ -205,6 +206,10 @@ final class Probes {
   private CompletableFuture<Boolean> trial(Request request) {
     if (request.reach() instanceof Member member) {
       return reaches(member);
+    }
+    if (context.storage().lossy()) {
+      // What gets through here is then luck, and shows no fault of the caller's.
+      return completedFuture(false);
     }
     if (request.read() instanceof String key) {
       // One read goes ahead, since each would hold a connection to a store machine that has

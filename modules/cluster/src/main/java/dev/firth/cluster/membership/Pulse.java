@@ -184,7 +184,8 @@ public final class Pulse {
   }
 
   private boolean unbroken(Landed last, long nowMs) {
-    return nowMs - Math.max(last.atMs(), skippedMs) <= GAP_MS;
+    long excusedMs = context.storage().lossy() ? Timing.EXCUSED_MS : 0;
+    return nowMs - Math.max(last.atMs(), skippedMs) <= GAP_MS + excusedMs;
   }
 
   private void landed(Stored<NodeRecord> record, long startMs) {

@@ -122,7 +122,10 @@ final class SelfCheck {
               .probe(witness)
               .thenAccept(
                   outcome -> {
-                    if (outcome instanceof Outcome.Answered it && it.well() && --needed[0] == 0) {
+                    if (outcome instanceof Outcome.Answered it
+                        && it.well()
+                        && it.passed()
+                        && --needed[0] == 0) {
                       enough.complete(null);
                     }
                   }),

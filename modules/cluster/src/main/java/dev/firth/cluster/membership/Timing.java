@@ -21,6 +21,9 @@ public final class Timing {
   /** A node without buckets holds nothing up, so its heartbeats only have to be cheap. */
   static final long SPARE_BEAT_MS = 10 * BEAT_MS;
 
+  /** How much longer a heartbeat may take where no other node would do better. */
+  static final long EXCUSED_MS = SPARE_BEAT_MS;
+
   /** Longer than the silence that gets a node frozen, so that a probe condemns none sooner. */
   static final long PROBE_TIMEOUT_MS = 2_000;
 

@@ -110,9 +110,12 @@ public final class Watch {
     return seemsGone() && goneMs - answeredMs < Timing.SILENT_MS;
   }
 
-  /** Whether it has just said that it has no bucket, so that nobody waits for it. */
-  boolean holdsNothingUp(long nowMs) {
-    return !owns && nowMs - answeredMs < Timing.BEAT_MS;
+  boolean answers(long nowMs) {
+    return nowMs - answeredMs < Timing.BEAT_MS;
+  }
+
+  boolean owns() {
+    return owns;
   }
 
   long aliveMs() {

@@ -153,7 +153,8 @@ final class Delivery {
     byte[] request = Json.write(offer);
     return request.length > MAX_CALL_BYTES
         ? offer(owners.self(), Offer.idOf(role.head().committer()))
-        : ask(to, offer, request, loop.nowMs() + Timing.HOLD_MS + patienceMs + role.ownCommitMs());
+        : ask(
+            to, offer, request, loop.nowMs() + Timing.HOLD_MS + patienceMs() + role.ownCommitMs());
   }
 
   /**
@@ -180,8 +181,13 @@ final class Delivery {
                         .thenCompose(stalls -> stalls ? leaveSelf() : awaitOwn(offer, own)));
   }
 
+  /** While the store loses requests, a successor would begin again and fare no better. */
+  private long patienceMs() {
+    return patienceMs + (context.storage().lossy() ? Timing.HOLD_MS : 0);
+  }
+
   private boolean ownSwapStalls() {
-    return role.swappingMs() > Math.max(patienceMs + Timing.REPLY_MS, role.ownCommitMs())
+    return role.swappingMs() > Math.max(patienceMs() + Timing.REPLY_MS, role.ownCommitMs())
         && inTouch()
         && owners.members().size() > 1;
   }
@@ -209,7 +215,7 @@ final class Delivery {
           if (reply.outcome() != null) {
             return answered(to, offer, reply.outcome());
           }
-          if (reply.swappingMs() > Math.max(patienceMs, role.ownCommitMs())
+          if (reply.swappingMs() > Math.max(patienceMs(), role.ownCommitMs())
               || loop.nowMs() > limitMs) {
             patienceMs *= 2;
             return failed(to, offer, head -> head.counter() > offer.counter(), "it is too slow");

@@ -13,19 +13,25 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Open bugs by which the 10 s or the 15 s are missed. All of a test's seeds must keep to them. */
-class MissedLimitsStoriesTest {
+/**
+ * Faults that leave the 10 s or the 15 s little to spare. All of a test's seeds must keep to them.
+ */
+class TimeLimitStoriesTest {
   private static final int SEEDS = 30;
+
+  /** For a rare miss, which must not go unseen by luck. A test stops at its first. */
+  private static final int MANY_SEEDS = 1_000;
+
   private static final long VISIBLE_MS = 10_000;
   private static final long ACKNOWLEDGED_MS = 15_000;
 
   @Test
-  @ExpectedToFail(
-      value = "A node that is replaced rejoins while it is still cut off, and is given buckets",
-      withExceptions = AssertionError.class)
   void writesWaitOnlyOnceForANodeThatIsCutFromItsPeers() {
     assertWithin(
         ACKNOWLEDGED_MS,
@@ -49,33 +55,33 @@ class MissedLimitsStoriesTest {
         });
   }
 
+  /** Every seed once missed the limit. The two tests after this show that a few still do. */
+  @ParameterizedTest
+  @CsvSource({"0.25, 5000", "0.7, 100"})
+  void mostRunsKeepTheirTimeThoughTheStoreFailsRequests(double share, long afterMs) {
+    long[] lagsMs =
+        LongStream.range(0, SEEDS)
+            .map(seed -> longestLagMsWhileRequestsFail(seed, share, afterMs))
+            .sorted()
+            .toArray();
+
+    assertThat(lagsMs[SEEDS * 2 / 3]).isLessThanOrEqualTo(VISIBLE_MS);
+  }
+
   @Test
   @ExpectedToFail(
-      value = "Few requests earn a second copy, so the rest wait out their timeouts",
+      value = "In one run of a hundred, too many of one commit's requests are lost",
       withExceptions = AssertionError.class)
   void rowsAreVisibleInTimeThoughTheStoreLeavesAQuarterOfAllRequestsUnanswered() {
-    assertWithin(
-        VISIBLE_MS,
-        seed -> {
-          Story story = new Story(seed, 16);
-          Writers writers = new Writers(story, 16);
-          story.world.run(5_000);
-          Runnable heal =
-              story
-                  .rig
-                  .store()
-                  .intercept(
-                      exchange -> {
-                        boolean lost = story.world.chance(0.25);
-                        if (lost) {
-                          exchange.failAfter(5_000);
-                        }
-                        return lost;
-                      });
-          story.world.run(30_000);
-          heal.run();
-          return writers.stop().longestLagMs;
-        });
+    assertWithin(VISIBLE_MS, MANY_SEEDS, seed -> longestLagMsWhileRequestsFail(seed, 0.25, 5_000));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A commit takes many requests in turn, and each backs off before every further try",
+      withExceptions = AssertionError.class)
+  void rowsAreVisibleInTimeThoughTheStoreRefusesMostRequests() {
+    assertWithin(VISIBLE_MS, MANY_SEEDS, seed -> longestLagMsWhileRequestsFail(seed, 0.7, 100));
   }
 
   @Test
@@ -117,9 +123,33 @@ class MissedLimitsStoriesTest {
         });
   }
 
-  /** At least half of all seeds miss their limits today, so this seldom runs more than a few. */
+  private static long longestLagMsWhileRequestsFail(long seed, double share, long afterMs) {
+    Story story = new Story(seed, 16);
+    Writers writers = new Writers(story, 16);
+    story.world.run(5_000);
+    Runnable heal =
+        story
+            .rig
+            .store()
+            .intercept(
+                exchange -> {
+                  boolean lost = story.world.chance(share);
+                  if (lost) {
+                    exchange.failAfter(afterMs);
+                  }
+                  return lost;
+                });
+    story.world.run(30_000);
+    heal.run();
+    return writers.stop().longestLagMs;
+  }
+
   private static void assertWithin(long limitMs, LongUnaryOperator story) {
-    for (long seed = 0; seed < SEEDS; seed++) {
+    assertWithin(limitMs, SEEDS, story);
+  }
+
+  private static void assertWithin(long limitMs, int seeds, LongUnaryOperator story) {
+    for (long seed = 0; seed < seeds; seed++) {
       assertThat(story.applyAsLong(seed))
           .as("the longest delay in ms, with seed %d", seed)
           .isLessThanOrEqualTo(limitMs);

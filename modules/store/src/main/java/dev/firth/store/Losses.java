@@ -1,0 +1,38 @@
+package dev.firth.store;
+
+import dev.firth.runtime.Loop;
+
+/**
+ * Tells a store that loses or refuses requests at random from one that is slow or down. Only in the
+ * first does a later try often succeed ahead of the first.
+ */
+final class Losses {
+  /** About so many of the latest requests count. */
+  private static final int REQUESTS = 20;
+
+  /** A slow tail stays well under this share. */
+  private static final double MANY = 0.12;
+
+  /** Losses come at random, so a few good requests do not show that they are over. */
+  private static final long MEMORY_MS = 5_000;
+
+  private final Loop loop;
+  private double share;
+  private volatile long untilMs = Long.MIN_VALUE;
+
+  Losses(Loop loop) {
+    this.loop = loop;
+  }
+
+  void succeeded(boolean atFirstTry) {
+    share += ((atFirstTry ? 0 : 1) - share) / REQUESTS;
+    if (share > MANY) {
+      untilMs = loop.nowMs() + MEMORY_MS;
+    }
+  }
+
+  /** This may be asked on any thread. */
+  boolean many() {
+    return loop.nowMs() < untilMs;
+  }
+}
