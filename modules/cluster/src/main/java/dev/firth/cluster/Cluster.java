@@ -14,6 +14,7 @@ import dev.firth.cluster.membership.StallMeter;
 import dev.firth.cluster.membership.Upgrade;
 import dev.firth.cluster.ownership.Doubler;
 import dev.firth.cluster.ownership.Revisions;
+import dev.firth.cluster.rounds.Rounds;
 import dev.firth.cluster.time.ClusterClock;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Loop;
@@ -105,6 +106,7 @@ public final class Cluster implements Writes, Owners {
     this.kin = new Kin(world.storage());
     this.current = incarnate();
     serveLetters(Doubler.CLOSE, request -> current.doubler.closeAsked(request));
+    serveLetters(Rounds.OPERATION, request -> current.rounds.asked(request));
     serveLetters(Revisions.LEARN, request -> current.revisions.learnAsked(request));
   }
 

@@ -19,6 +19,7 @@ import dev.firth.cluster.ownership.Heir;
 import dev.firth.cluster.ownership.IdCollector;
 import dev.firth.cluster.ownership.Mover;
 import dev.firth.cluster.ownership.Revisions;
+import dev.firth.cluster.rounds.Rounds;
 import dev.firth.cluster.routing.Atlas;
 import dev.firth.cluster.routing.Router;
 import dev.firth.cluster.routing.StreamEnds;
@@ -46,6 +47,7 @@ final class Incarnation {
   final Closer closer;
   final Doubler doubler;
   final Revisions revisions;
+  final Rounds rounds;
   final Health health;
   private final StoredRoster storedRoster;
 
@@ -90,6 +92,7 @@ final class Incarnation {
     closer = new Closer(context, tables, ingest, directory, health);
     doubler = new Doubler(context, tables, owners, directory, mover);
     revisions = new Revisions(context, tables, owners, directory);
+    rounds = new Rounds(context, owners, ingest, directory);
     router = new Router(context, tables, owners, ingest, directory, health);
     ends = new StreamEnds(context, ingest, directory, pulse::provenMs);
     atlas = new Atlas(context, directory);

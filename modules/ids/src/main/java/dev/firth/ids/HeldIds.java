@@ -298,12 +298,13 @@ final class HeldIds implements BucketIds, Runs {
     Futures.on(
         answer,
         verdict -> {
-          answers.put(key, verdict);
+          // The ID may have been added meanwhile, by a write that was found to be new before.
+          answers.replace(key, pending, verdict);
           forgetLater(answers, key, verdict);
           ready.complete(null);
         },
         error -> {
-          answers.remove(key);
+          answers.remove(key, pending);
           ready.completeExceptionally(error);
         });
     return pending;

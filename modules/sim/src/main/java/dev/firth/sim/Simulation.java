@@ -54,6 +54,9 @@ public final class Simulation {
    */
   private final boolean doubles;
 
+  /** Whether writes have several keys. That is so for the seeds below 0. */
+  private final boolean manyKeys;
+
   private final Rig rig;
   private final Nemesis nemesis;
   private final Admin admin;
@@ -69,7 +72,8 @@ public final class Simulation {
             ? Weather.STORM
             : world.oneOf(Weather.ONE_FAULT, Weather.ONE_FAULT, Weather.SECOND_FAULT);
     busy = world.chance(0.08);
-    doubles = Boolean.getBoolean("firth.sim.double") || seed % 5 == 4;
+    doubles = Boolean.getBoolean("firth.sim.double") || Math.floorMod(seed, 5) == 4;
+    manyKeys = seed < 0;
     boolean cramped = weather == Weather.STORM && !busy && world.chance(0.15);
     Rig.Budgets budgets =
         new Rig.Budgets(
@@ -117,14 +121,15 @@ public final class Simulation {
   }
 
   private int buckets() {
-    return world.oneOf(1, 2, 2, 4, 4, 16);
+    return manyKeys ? world.oneOf(2, 4, 16, 16, 16, 16) : world.oneOf(1, 2, 2, 4, 4, 16);
   }
 
   private void startLoad() {
     long meanGapMs = busy ? 15 : world.oneOf(150, 500, 2_500);
     for (TableName table : tables) {
       for (int i = busy ? 2 : world.oneOf(1, 2, 3); i > 0; i--) {
-        robots.add(new Robot(rig.clients(), "robot-" + robots.size(), table, meanGapMs));
+        boolean many = manyKeys && i != 2;
+        robots.add(new Robot(rig.clients(), "robot-" + robots.size(), table, meanGapMs, many));
       }
     }
     readers.add(new Reader(rig.clients(), world.pick(tables)));

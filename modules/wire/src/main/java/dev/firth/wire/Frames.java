@@ -51,6 +51,11 @@ public final class Frames {
   /** Added to a share's type when its {@link Basis} comes last before its rows. */
   private static final int SAYS_BASIS = 32;
 
+  /** Added to a share's type when its {@link Siblings} come first of all that it may add. */
+  private static final int SAYS_SIBLINGS = 16;
+
+  private static final int SAYS_ANY = SAYS_WHOLE | SAYS_BASIS | SAYS_SIBLINGS;
+
   private static final List<Basis.Claim> CLAIMS = List.of(Basis.Claim.values());
 
   /** Senders of the {@link #FIRST_PROTOCOL} use tickets if the upgrade's answer has this header. */
@@ -117,7 +122,7 @@ public final class Frames {
   }
 
   public static boolean isShare(byte type) {
-    int kind = type & ~(SAYS_WHOLE | SAYS_BASIS);
+    int kind = type & ~SAYS_ANY;
     return kind == SHARE || kind == TICKETED_SHARE || kind == GRANTED_SHARE;
   }
 
@@ -146,6 +151,7 @@ public final class Frames {
     byte type = share.granted() ? GRANTED_SHARE : tickets ? TICKETED_SHARE : SHARE;
     Basis basis = share.basis();
     int says = (share.wholeFrom() == 0 ? 0 : SAYS_WHOLE) | (basis.revision() == 0 ? 0 : SAYS_BASIS);
+    says |= share.siblings().any() ? SAYS_SIBLINGS : 0;
     int start = begin(out, (byte) (type | says), tag);
     if (type != SHARE) {
       out.putLong(place.ticket()).putLong(place.afterTicket());
@@ -155,6 +161,10 @@ public final class Frames {
     putText(out, place.after() == null ? "" : place.after());
     Counts.put(out, share.schemaId());
     Counts.put(out, share.rowCount());
+    if (share.siblings().any()) {
+      Counts.put(out, share.siblings().count());
+      out.putLong(share.siblings().token());
+    }
     if (share.wholeFrom() != 0) {
       Counts.put(out, share.wholeFrom());
     }
@@ -172,7 +182,7 @@ public final class Frames {
    * @param known finds a table that the reader knows, which saves decoding its name
    */
   public static Share getShare(ByteBuffer frame, Function<UUID, @Nullable TableRef> known) {
-    int kind = type(frame) & ~(SAYS_WHOLE | SAYS_BASIS);
+    int kind = type(frame) & ~SAYS_ANY;
     boolean tickets = kind != SHARE;
     if (frame.position(MIN_BYTES).remaining() < (tickets ? 4 : 2) * Long.BYTES) {
       throw invalid("The frame is cut short");
@@ -185,6 +195,7 @@ public final class Frames {
     String after = getText(frame, Limits.WRITE_ID_BYTES, "preceding write ID");
     int schemaId = Counts.getInt(frame);
     int rowCount = Counts.getInt(frame);
+    Siblings siblings = (type(frame) & SAYS_SIBLINGS) == 0 ? Siblings.NONE : getSiblings(frame);
     int wholeFrom = (type(frame) & SAYS_WHOLE) == 0 ? 0 : Counts.getInt(frame);
     Basis basis = (type(frame) & SAYS_BASIS) == 0 ? Basis.NONE : getBasis(frame);
     if (id.isEmpty() || rowCount == 0) {
@@ -205,7 +216,18 @@ public final class Frames {
         frame.slice(),
         kind == GRANTED_SHARE,
         wholeFrom,
-        basis);
+        basis,
+        siblings);
+  }
+
+  private static Siblings getSiblings(ByteBuffer frame) {
+    int count = Counts.getInt(frame);
+    if (count < 2 || count > Limits.BUCKETS) {
+      throw invalid("A share with siblings cannot be one of " + count);
+    } else if (frame.remaining() < Long.BYTES) {
+      throw invalid("The frame is cut short");
+    }
+    return new Siblings(frame.getLong(), count);
   }
 
   private static Basis getBasis(ByteBuffer frame) {

@@ -15,6 +15,7 @@ import java.util.function.ToIntFunction;
  * @param wholeFrom the least N under which its bucket would get these rows of the write and no
  *     others, or 0 if the sender does not say
  * @param basis the definition of the table that the rows were made for
+ * @param siblings the shares that it is taken with, or not at all
  */
 public record Share(
     TableRef table,
@@ -26,7 +27,8 @@ public record Share(
     ByteBuffer rows,
     boolean granted,
     int wholeFrom,
-    Basis basis)
+    Basis basis,
+    Siblings siblings)
     implements Request {
 
   /**
@@ -74,22 +76,55 @@ public record Share(
     this(table, bucket, id, place, schemaId, rowCount, rows, granted, wholeFrom, Basis.NONE);
   }
 
+  public Share(
+      TableRef table,
+      int bucket,
+      String id,
+      Place place,
+      int schemaId,
+      int rowCount,
+      ByteBuffer rows,
+      boolean granted,
+      int wholeFrom,
+      Basis basis) {
+    this(
+        table,
+        bucket,
+        id,
+        place,
+        schemaId,
+        rowCount,
+        rows,
+        granted,
+        wholeFrom,
+        basis,
+        Siblings.NONE);
+  }
+
+  public Share among(Siblings other) {
+    return new Share(
+        table, bucket, id, place, schemaId, rowCount, rows, granted, wholeFrom, basis, other);
+  }
+
   public Share on(Basis other) {
-    return new Share(table, bucket, id, place, schemaId, rowCount, rows, granted, wholeFrom, other);
+    return new Share(
+        table, bucket, id, place, schemaId, rowCount, rows, granted, wholeFrom, other, siblings);
   }
 
   /** The same rows, in other bytes. */
   public Share with(ByteBuffer other) {
     return new Share(
-        table, bucket, id, place, schemaId, rowCount, other, granted, wholeFrom, basis);
+        table, bucket, id, place, schemaId, rowCount, other, granted, wholeFrom, basis, siblings);
   }
 
   public Share asGranted() {
-    return new Share(table, bucket, id, place, schemaId, rowCount, rows, true, wholeFrom, basis);
+    return new Share(
+        table, bucket, id, place, schemaId, rowCount, rows, true, wholeFrom, basis, siblings);
   }
 
   public Share at(Place other) {
-    return new Share(table, bucket, id, other, schemaId, rowCount, rows, granted, wholeFrom, basis);
+    return new Share(
+        table, bucket, id, other, schemaId, rowCount, rows, granted, wholeFrom, basis, siblings);
   }
 
   /** This share with rows that outlive the network buffer it was read from. */

@@ -83,6 +83,7 @@ final class Part extends Attempt {
         rows,
         granted,
         wholeFrom,
-        write.basis());
+        write.basis(),
+        write.siblings());
   }
 }

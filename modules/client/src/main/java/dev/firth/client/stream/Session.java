@@ -251,6 +251,9 @@ public final class Session {
         // The connection's token has expired. A new connection asks for a new one.
         attempt.lane().retry(attempt, refusal, nowMs, transport.random());
         drop(connection);
+      } else if (code.retry() && attempt instanceof Part part && part.write.veto().isPresent()) {
+        part.inDoubt |= code == ErrorCode.UNAVAILABLE || code == ErrorCode.INTERNAL;
+        part.lane().refused(part, part.write.veto().get());
       } else if (code == ErrorCode.STALE_REVISION && attempt instanceof Part part) {
         turnedBack(part, refusal, nowMs);
       } else if (code.retry() && code != ErrorCode.STALE_TABLE) {

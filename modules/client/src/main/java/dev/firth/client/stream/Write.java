@@ -6,9 +6,11 @@ import dev.firth.wire.Basis;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.Share;
+import dev.firth.wire.Siblings;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** A write on its way. Once submitted, it belongs to the session's I/O thread. */
@@ -80,6 +82,25 @@ public final class Write {
     return reviser == null
         ? Basis.NONE
         : new Basis(reviser.revision(), Basis.NO_SPEC, begun ? Basis.Claim.BEGUN : Basis.Claim.NEW);
+  }
+
+  /**
+   * What ties its parts together. Tickets are drawn anew whenever the parts change. Once any part
+   * is known to be in the table, that is not sent again, and the others must not wait for it.
+   */
+  Siblings siblings() {
+    return parts.size() < 2 || begun || anyParted
+        ? Siblings.NONE
+        : new Siblings(parts.get(0).ticket, parts.size());
+  }
+
+  /** A last refusal of one part, for which owners would keep the others waiting for ever. */
+  Optional<Answer.Refusal> veto() {
+    return parts.stream()
+        .map(part -> part.outcome)
+        .filter(outcome -> outcome instanceof Answer.Refusal && siblings().any())
+        .map(Answer.Refusal.class::cast)
+        .findFirst();
   }
 
   /** Whether it could be encoded for a later revision, with none of its parts answered. */

@@ -86,6 +86,11 @@ public final class Backlog {
           : files.stopReason();
     }
 
+    /** Whether shares that have been given room must wait all the same, as they could be late. */
+    public boolean isHeldBack() {
+      return late || files.stopReason() != null;
+    }
+
     /**
      * Whether the table owes so little that it need not wait for room. All such tables together owe
      * at most half of what the node has lately paid, and hold a quarter of its memory.

@@ -31,6 +31,7 @@ import org.slf4j.LoggerFactory;
  * <p>A share's time is that at which it became durable, and was acknowledged. All owners cut on the
  * table's {@link Ticks}, and no flush reaches across one, so a version can hold exactly the shares
  * before a tick. A flush cut early for its size is uploaded at once, and offered with the tick's.
+ * The shares of a round have its time, for which this clock {@linkplain #holdAt stands still}.
  */
 public final class TableFlusher {
   private static final Logger LOG = LoggerFactory.getLogger(TableFlusher.class);
@@ -104,6 +105,12 @@ public final class TableFlusher {
   /** The last time of day at which the committer has asked for a cut. */
   private long askedWallMs = Long.MIN_VALUE;
 
+  /** While a round is undecided, the time that its shares will be later than. */
+  private long heldWallMs = Long.MAX_VALUE;
+
+  /** Whether the time of the next cut has come, and it waits for the round. */
+  private boolean cutIsHeld;
+
   private Loop.Timer timer = () -> {};
 
   /** Failed flushes are written again one at a time, in order. */
@@ -140,20 +147,46 @@ public final class TableFlusher {
 
   /** Takes over a section that has become durable. */
   public void add(Section section) {
+    add(section, wallMs(), wallMs());
+  }
+
+  /** Dates no rows, and speaks for no time, after this one until {@link #resume}. */
+  public void holdAt(long wallMs) {
+    heldWallMs = wallMs;
+  }
+
+  /**
+   * Takes over a committed round's section, if any. Other nodes must put theirs on the same side of
+   * a cut at its very time, so nothing here is called complete through that without it.
+   */
+  public void resume(@Nullable Section section, long roundWallMs) {
+    heldWallMs = Long.MAX_VALUE;
+    if (section != null) {
+      add(section, roundWallMs - 1, roundWallMs);
+    }
+    if (cutIsHeld && !closed) {
+      tick();
+    }
+  }
+
+  private long wallMs() {
+    return Math.min(context.loop().wallMs(), heldWallMs);
+  }
+
+  private void add(Section section, long earliestMs, long wallMs) {
     if (closed) {
       section.release();
       account.hold(-section.memoryBytes());
       account.owe(-section.cost());
       return;
     }
-    long wallMs = context.loop().wallMs();
     if (wallMs > cutWallMs) {
       // The timer is late, and this section belongs to the next version.
       tick();
     }
     Job job = filling;
     if (job == null) {
-      job = new Job(context.loop().nowMs(), wallMs, account.files.openDebt());
+      job = new Job(context.loop().nowMs(), earliestMs, account.files.openDebt());
       filling = job;
       jobs.addLast(job);
       backlog.setActive(this, true);
@@ -195,7 +228,7 @@ public final class TableFlusher {
         jobs.stream()
             .filter(job -> !job.offered)
             .mapToLong(job -> Math.min(job.oldestAckWallMs, job.sinceMs + leadMs))
-            .reduce(latestWallMs, Math::min);
+            .reduce(Math.min(latestWallMs, heldWallMs), Math::min);
     return new Owners.Ends(offers.ends(), throughMs, !jobs.isEmpty());
   }
 
@@ -203,7 +236,7 @@ public final class TableFlusher {
   public CompletableFuture<Void> flushNow() {
     CompletableFuture<Void> all = jobs.isEmpty() ? Futures.done() : jobs.getLast().committed;
     jobs.forEach(job -> job.urgent = true);
-    flush(context.loop().wallMs());
+    flush(wallMs());
     return all;
   }
 
@@ -302,6 +335,10 @@ public final class TableFlusher {
   }
 
   private void tick() {
+    if (heldWallMs < cutWallMs) {
+      cutIsHeld = true;
+      return;
+    }
     long nowMs = context.loop().nowMs();
     busy = bytesSinceTick * context.loop().scale() > BUSY_BYTES_PER_MS * (nowMs - lastTickMs);
     bytesSinceTick = 0;
@@ -313,6 +350,7 @@ public final class TableFlusher {
   private void flush(long throughMs) {
     timer.cancel();
     cutWallMs = NO_CUT;
+    cutIsHeld = false;
     cut(throughMs);
     if (jobs.peekLast() instanceof Job last && !last.due) {
       last.throughMs = throughMs;

@@ -69,9 +69,10 @@ final class Admission {
       serveSoon();
     }
     boolean first = isCalm() || bucket.shares.isEmpty();
-    boolean inTurn =
-        hasGrant ? first || bucket.tookPrevious(share) : first && mayPass(bucket.table());
-    if (inTurn && account.stopReason() == null) {
+    boolean inTurn = hasGrant ? first || bucket.mayFollow(share) : first && mayPass(bucket.table());
+    // Its siblings keep their room until it comes, so it must not wait for that.
+    boolean awaited = bucket.table().gathering().awaits(share) && bucket.mayFollow(share);
+    if (awaited || (inTurn && account.stopReason() == null)) {
       bucket.take(share, callback);
       return;
     }

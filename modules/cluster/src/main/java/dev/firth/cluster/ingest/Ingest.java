@@ -18,10 +18,12 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +44,7 @@ public final class Ingest {
 
   private final Map<TableRef, OwnedTable> tables = new LinkedHashMap<>();
   private final Set<TableRef> dropped = new HashSet<>();
+  private Consumer<OwnedTable> gathered = _ -> {};
   private long lastSampleMs;
   private long load;
   private Usage usage = Usage.NONE;
@@ -102,7 +105,7 @@ public final class Ingest {
               if (mayAdopt(known, number, epoch)) {
                 OwnedTable table =
                     tables.computeIfAbsent(
-                        known.ref(), _ -> new OwnedTable(context, known, log, admission));
+                        known.ref(), _ -> new OwnedTable(context, known, log, admission, gathered));
                 table.add(
                     new OwnedBucket(
                         table,
@@ -152,8 +155,26 @@ public final class Ingest {
     return draining;
   }
 
+  /** Sets who is told when a table's gathered shares have changed, before any is adopted. */
+  public void onGathered(Consumer<OwnedTable> listener) {
+    gathered = listener;
+  }
+
+  /** The write IDs of all that counts in the log below this slot are in the buckets' memory. */
+  public long firstUnsettledSlot() {
+    return tables.values().stream()
+        .map(OwnedTable::vote)
+        .filter(Objects::nonNull)
+        .mapToLong(Vote::slot)
+        .reduce(log.openSlot(), Math::min);
+  }
+
+  public Optional<OwnedTable> table(TableRef ref) {
+    return Optional.ofNullable(tables.get(ref));
+  }
+
   public Optional<TableFlusher> flusher(TableRef ref) {
-    return Optional.ofNullable(tables.get(ref)).map(OwnedTable::flusher);
+    return table(ref).map(OwnedTable::flusher);
   }
 
   public List<OwnedTable> tables() {
@@ -208,7 +229,9 @@ public final class Ingest {
   }
 
   private void durable(Section section) {
-    requireNonNull(tables.get(section.table())).flusher().add(section);
+    if (section.round() == null) {
+      requireNonNull(tables.get(section.table())).flusher().add(section);
+    }
   }
 
   private void sample() {

@@ -16,6 +16,7 @@ import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.Place;
 import dev.firth.wire.Share;
+import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class OwnedBucket {
   private static final int MAX_HELD = 10_000;
+  private static final ByteBuffer NO_ROWS = ByteBuffer.allocate(0);
 
   private final OwnedTable table;
   private final int number;
@@ -102,6 +104,23 @@ public final class OwnedBucket {
     return share.place().after() == null || taken.contains(share.place().afterTicket());
   }
 
+  /** As {@link #tookPrevious}, or else that other has been gathered. */
+  boolean mayFollow(Share share) {
+    return tookPrevious(share) || followsGathered(share);
+  }
+
+  private boolean followsGathered(Share share) {
+    return table.gathering().has(share.place().afterTicket()) && !tookPrevious(share);
+  }
+
+  /** Whether a gathered share would be judged as it was. */
+  boolean stillHolds(Share share, boolean fresh) {
+    return accepting
+        && damage().stopping(share.table().name()) == null
+        && (share.place().afterTicket() == Place.NO_TICKET || mayFollow(share))
+        && (!fresh || (ids.recall(share.id()) instanceof Sighting.Never && table.takes(share)));
+  }
+
   /** Takes a share that has been given room. */
   void take(Share share, Consumer<Answer> callback) {
     if (table.maps.maySortAside(share, table.known().current().layout())) {
@@ -150,6 +169,9 @@ public final class OwnedBucket {
     if (firstWrite != null && firstWrite.check() instanceof CompletableFuture<Void> checking) {
       return checking;
     }
+    if (table.vote() instanceof Vote vote && vote.involves(share.id())) {
+      return vote.over();
+    }
     Sighting seen = ids.recall(share.id());
     if (seen instanceof Sighting.Pending pending) {
       return pending.ready();
@@ -161,7 +183,9 @@ public final class OwnedBucket {
     if (half != null
         && !half.hasAll(table.known().current().layout(), share)
         && !Repeats.fitsEarlierBucket(table.known().current().layout(), share, seen)) {
-      callback.accept(
+      turnBack(
+          share,
+          callback,
           new Answer.Refusal(
               ErrorCode.STALE_BUCKETS,
               "%s now has %d buckets. Open the table again, and send the write again under its ID."
@@ -172,14 +196,17 @@ public final class OwnedBucket {
       return table.reload();
     }
     if (seen instanceof Sighting.Never && !table.takes(share)) {
-      callback.accept(
+      turnBack(
+          share,
+          callback,
           new Answer.Refusal(
               ErrorCode.STALE_REVISION,
               "%s has changed, and now has revision %d. Send the write again under its ID."
                   .formatted(table.known(), table.known().revision())));
       return null;
     }
-    Sighting previous = previous(share.place());
+    boolean follows = followsGathered(share);
+    Sighting previous = follows ? Sighting.LONG_AGO : previous(share.place());
     if (previous instanceof Sighting.Pending pending) {
       return pending.ready();
     }
@@ -194,21 +221,47 @@ public final class OwnedBucket {
       }
       Repeats.Verdict verdict =
           found.resultNow() ? Repeats.Verdict.RETRY : Repeats.Verdict.NOT_FOUND;
-      answerRepeat(share, verdict, seen, callback);
+      answerRepeat(share, repeat(share, verdict, seen), follows, callback);
       return null;
     }
     CompletableFuture<Share> sorted =
         table.maps.sorted(share, table.known().current().layout(), table.context().loop());
     if (sorted.state() != CompletableFuture.State.SUCCESS) {
       return sorted.thenAccept(_ -> {});
-    } else if (seen instanceof Sighting.Never) {
-      append(sorted.resultNow(), callback);
-    } else {
+    } else if (!(seen instanceof Sighting.Never)) {
       Repeats.Verdict verdict =
           table.repeats.compare(table.known().current().layout(), share, sorted.resultNow(), seen);
-      answerRepeat(share, verdict, seen, callback);
+      answerRepeat(share, repeat(share, verdict, seen), follows, callback);
+    } else if (follows || share.siblings().any()) {
+      gather(share, sorted.resultNow(), callback);
+    } else if (table.isVoting()) {
+      return table.afterVote();
+    } else {
+      append(sorted.resultNow(), callback);
     }
     return null;
+  }
+
+  private void gather(Share share, Share sorted, Consumer<Answer> callback) {
+    long filesCost = table.chargeFiles(sorted);
+    if (filesCost == FileAccount.NO_ROOM) {
+      callback.accept(noRoomForFiles());
+      return;
+    }
+    Share kept = share.detached();
+    Share fresh = sorted.rows().equals(share.rows()) ? kept : sorted.detached();
+    table.gathering().add(new Gathered(this, kept, fresh, filesCost, null, callback));
+  }
+
+  private void turnBack(Share share, Consumer<Answer> callback, Answer refusal) {
+    tellSiblings(share, refusal);
+    callback.accept(refusal);
+  }
+
+  private void tellSiblings(Share share, Answer answer) {
+    if (share.siblings().any()) {
+      table.gathering().add(new Gathered(this, share.with(NO_ROWS), null, 0, answer, null));
+    }
   }
 
   /** Whether the share that this place follows has been taken. */
@@ -220,9 +273,18 @@ public final class OwnedBucket {
   }
 
   private void answerRepeat(
-      Share share, Repeats.Verdict verdict, Sighting seen, Consumer<Answer> callback) {
-    taken.add(share.place().ticket());
-    table.log().answer(repeat(share, verdict, seen), callback);
+      Share share, Answer answer, boolean follows, Consumer<Answer> callback) {
+    if (follows) {
+      table.gathering().add(new Gathered(this, share.detached(), null, 0, answer, callback));
+    } else {
+      pass(share);
+      tellSiblings(share, answer);
+      table.log().answer(answer, callback);
+    }
+  }
+
+  private Answer noRoomForFiles() {
+    return overloaded("the node has no room yet for the files of so many partitions");
   }
 
   private Answer outOfOrder(Share share) {
@@ -235,30 +297,38 @@ public final class OwnedBucket {
   private void append(Share share, Consumer<Answer> callback) {
     long filesCost = table.chargeFiles(share);
     if (filesCost == FileAccount.NO_ROOM) {
-      callback.accept(overloaded("the node has no room yet for the files of so many partitions"));
+      callback.accept(noRoomForFiles());
       return;
     }
-    long offset = nextOffset;
+    table.log().answer(confirm(table.append(share, epoch, nextOffset), filesCost), callback);
+  }
+
+  /** Makes a logged share count, and returns its acknowledgement. */
+  Answer confirm(OwnedTable.Logged logged, long filesCost) {
+    Share share = logged.share();
     int rowCount = share.rowCount();
     int length = share.rows().remaining();
     try {
-      int digest = table.append(share, epoch, offset, filesCost);
+      table.owe(logged, filesCost);
       ids.add(
           share.id(),
-          new Sighting.Recent(
-              offset, rowCount, share.schemaId(), digest, (int) epoch, share.place().stub()));
+          new Sighting.Recent(logged.offset(), rowCount, share.schemaId(), logged.digest(), (int) epoch, share.place().stub()));
     } catch (RuntimeException | Error e) {
-      // The log, the IDs and the offset may no longer agree. The store still does.
-      table.context().life().end("a write could not be logged: " + e);
+      table.context().life().end("a write's ID could not be kept: " + e);
     }
-    taken.add(share.place().ticket());
+    pass(share);
     nextOffset += rowCount;
     firstWrite = null;
     bytes.add(length);
     long cost = length + FlowLimits.SHARE_COST + filesCost;
     load.add(cost);
     takenCost += cost;
-    table.log().answer(ack(epoch, offset, rowCount, false), callback);
+    return ack(epoch, logged.offset(), rowCount, false);
+  }
+
+  /** Lets in the share that follows this one. */
+  void pass(Share share) {
+    taken.add(share.place().ticket());
   }
 
   private Answer repeat(Share share, Repeats.Verdict verdict, Sighting first) {
@@ -357,6 +427,7 @@ public final class OwnedBucket {
 
   public void stopAccepting() {
     accepting = false;
+    table.gathering().settleSoon();
     // Through the loop, as the answers may come back to whoever is stopping this bucket.
     table.context().loop().execute(() -> table.admission().close(this));
   }

@@ -8,6 +8,7 @@ import dev.firth.cluster.flush.Backlog;
 import dev.firth.cluster.flush.FileAccount;
 import dev.firth.cluster.flush.TableFlusher;
 import dev.firth.cluster.log.LogWriter;
+import dev.firth.cluster.log.Round;
 import dev.firth.rows.NestedValues;
 import dev.firth.runtime.Futures;
 import dev.firth.wire.Basis;
@@ -16,6 +17,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A table of which this incarnation owns, or has owned, some buckets. */
@@ -25,6 +27,9 @@ public final class OwnedTable {
    * head, and one that has not seen it for so long reads it before it takes more rows.
    */
   public static final long TRUSTED_MS = 10_000;
+
+  /** A share in the log. */
+  record Logged(Share share, long offset, int digest, long cost, long slot) {}
 
   private final Context context;
   private final KnownTable known;
@@ -43,9 +48,17 @@ public final class OwnedTable {
   final MapOrder maps = new MapOrder();
 
   private CompletableFuture<Void> reloading = Futures.done();
+  private final Gathering gathering;
+  private @Nullable Vote vote;
   private boolean closed;
 
-  OwnedTable(Context context, KnownTable known, LogWriter log, Admission admission) {
+  OwnedTable(
+      Context context,
+      KnownTable known,
+      LogWriter log,
+      Admission admission,
+      Consumer<OwnedTable> gathered) {
+    this.gathering = new Gathering(this, context, gathered);
     this.context = context;
     this.known = known;
     this.log = log;
@@ -108,6 +121,10 @@ public final class OwnedTable {
     closed = true;
     buckets().forEach(this::remove);
     flusher.close();
+    if (vote instanceof Vote open) {
+      // Through the loop, as the answers may come back to whoever is closing the table.
+      context.loop().execute(open::abort);
+    }
   }
 
   /** See {@link FileAccount#charge}. */
@@ -130,20 +147,57 @@ public final class OwnedTable {
     };
   }
 
-  /** Logs a share, and returns its digest. */
-  int append(Share share, long epoch, long offset, long filesCost) {
-    int length = share.rows().remaining();
-    long cells =
-        (long) share.rowCount() * known.columns()
-            + nested.count(known.current().layout(), share.schemaId(), share.rows());
-    long cost = Math.max(length, cells / FlowLimits.CELLS_PER_BYTE) + FlowLimits.SHARE_COST;
-    LogWriter.Appended appended = log.append(known.ref(), share, epoch, offset, cost);
-    account().hold(appended.memoryBytes());
-    account().owe(cost);
-    account().files.logged(log.openSlot(), filesCost);
+  /** Puts a share in the log. It counts once it has been {@linkplain #owe owed}. */
+  Logged append(Share share, long epoch, long offset) {
+    try {
+      long cells =
+          (long) share.rowCount() * known.columns()
+              + nested.count(known.current().layout(), share.schemaId(), share.rows());
+      long cost =
+          Math.max(share.rows().remaining(), cells / FlowLimits.CELLS_PER_BYTE)
+              + FlowLimits.SHARE_COST;
+      LogWriter.Appended appended = log.append(known.ref(), share, epoch, offset, cost);
+      account().hold(appended.memoryBytes());
+      return new Logged(share, offset, appended.digest(), cost, log.openSlot());
+    } catch (RuntimeException | Error e) {
+      // The log, the IDs and the offset may no longer agree. The store still does.
+      context.life().end("a write could not be logged: " + e);
+      return new Logged(share, offset, 0, 0, log.openSlot());
+    }
+  }
+
+  void owe(Logged logged, long filesCost) {
+    account().owe(logged.cost());
+    account().files.logged(logged.slot(), filesCost);
     context.counters().add(Counters.Name.WRITES, 1);
-    context.counters().add(Counters.Name.WRITE_BYTES, length);
-    return appended.digest();
+    context.counters().add(Counters.Name.WRITE_BYTES, logged.share().rows().remaining());
+  }
+
+  public Gathering gathering() {
+    return gathering;
+  }
+
+  /** The vote that is under way, if any. Until it is over, nothing else of the table is logged. */
+  public @Nullable Vote vote() {
+    return vote;
+  }
+
+  boolean isVoting() {
+    return vote != null;
+  }
+
+  public CompletableFuture<Void> afterVote() {
+    return vote == null ? Futures.done() : vote.over();
+  }
+
+  /** Begins to vote for a round, unless its shares have changed since they were reported. */
+  public @Nullable Vote beginVote(Round round, List<Gathering.Verdict> writes) {
+    vote = gathering.take(writes).map(shares -> new Vote(this, round, shares)).orElse(null);
+    return vote;
+  }
+
+  void voted() {
+    vote = null;
   }
 
   Backlog.Account account() {

@@ -26,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * This incarnation's log: numbered segments, each put if absent, several at a time. Only the
@@ -65,6 +66,7 @@ public final class LogWriter {
     final Map<TableRef, Section> sections = new LinkedHashMap<>();
     final List<Answer> answers = new ArrayList<>();
     final List<Consumer<Answer>> callbacks = new ArrayList<>();
+    final CompletableFuture<Void> closed = new CompletableFuture<>();
     long bytes;
     long firstShareMs;
     boolean stored;
@@ -86,6 +88,7 @@ public final class LogWriter {
   private LogGuard guard = LogGuard.NONE;
   private long replayBytes;
   private int putting;
+  private boolean keepOpen;
   private Batch open = new Batch(0);
   private byte[] lastTrailer = new byte[0];
   private long lastCloseMs;
@@ -126,9 +129,7 @@ public final class LogWriter {
 
   /** Logs a share at the place that its owner gives it. Follow it with {@link #answer}. */
   public Appended append(TableRef table, Share share, long epoch, long offset, long cost) {
-    if (isFull(open)) {
-      closeIfAllowed(open);
-    }
+    closeIfFull();
     if (open.sections.isEmpty()) {
       open.firstShareMs = context.loop().nowMs();
       scheduleClose(open, Math.max(LINGER_MS, nextCloseMs() - context.loop().nowMs()));
@@ -144,6 +145,43 @@ public final class LogWriter {
     replayBytes += entry.replayBytes();
     section.addCost(cost);
     return new Appended(entry.digest(), section.memoryBytes() - memoryBefore);
+  }
+
+  /** Puts all that the action appends in one segment, which is durable whole or not at all. */
+  public void together(Runnable appends) {
+    closeIfFull();
+    keepOpen = true;
+    try {
+      appends.run();
+    } finally {
+      keepOpen = false;
+    }
+  }
+
+  /**
+   * Completes once the open segment has nothing of a table. The caller appends nothing of it
+   * meanwhile.
+   */
+  public CompletableFuture<Void> clearOf(TableRef table) {
+    if (!open.sections.containsKey(table)) {
+      return Futures.done();
+    }
+    open.urgent = true;
+    return open.closed.thenRunAsync(() -> {}, context.loop());
+  }
+
+  /**
+   * As {@link #together}, for shares of a table that the log is {@link #clearOf}, and that count
+   * only if a round is committed. Returns their section, if any, which the caller takes over once
+   * it is durable. It appends nothing of the table until then.
+   */
+  public @Nullable Section tentatively(TableRef table, Round round, long wallMs, Runnable appends) {
+    together(appends);
+    Section section = open.sections.get(table);
+    if (section != null) {
+      section.makeTentative(round, wallMs);
+    }
+    return section;
   }
 
   /**
@@ -268,6 +306,7 @@ public final class LogWriter {
     open = new Batch(batch.slot + 1);
     replayBytesBefore.put(open.slot, replayBytes);
     inFlight.addLast(batch);
+    batch.closed.complete(null);
     lastCloseMs = context.loop().nowMs();
     lastBeatMs = lastCloseMs;
     context.counters().add(Counters.Name.SEGMENTS, 1);
@@ -294,6 +333,12 @@ public final class LogWriter {
           }
         },
         error -> context.life().end("its log could not be written: " + error.getMessage()));
+  }
+
+  private void closeIfFull() {
+    if (isFull(open) && !keepOpen) {
+      closeIfAllowed(open);
+    }
   }
 
   private boolean isFull(Batch batch) {
@@ -339,6 +384,7 @@ public final class LogWriter {
         .execute(
             () -> {
               inFlight.addLast(open);
+              open.closed.complete(null);
               for (Batch batch : inFlight) {
                 batch.sections.values().forEach(Section::release);
                 batch.callbacks.forEach(callback -> callback.accept(refusal));

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One table's shares within one segment of this node's log. Rows are copied once, into these
@@ -29,6 +30,8 @@ public final class Section {
   private int rowsCrc;
   private int memoryBytes;
   private long cost;
+  private @Nullable Round round;
+  private long votedWallMs;
 
   Section(TableRef table, long slot) {
     this.table = table;
@@ -112,6 +115,21 @@ public final class Section {
 
   public long slot() {
     return slot;
+  }
+
+  /** Makes its shares count only if the round is committed, at some time after this one. */
+  void makeTentative(Round itsRound, long wallMs) {
+    round = itsRound;
+    votedWallMs = wallMs;
+  }
+
+  public @Nullable Round round() {
+    return round;
+  }
+
+  /** The time to store with it, in a segment that closes at this one. */
+  long wallMs(long closedWallMs) {
+    return round == null ? closedWallMs : votedWallMs;
   }
 
   void addCost(long more) {

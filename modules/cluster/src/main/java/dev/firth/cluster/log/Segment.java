@@ -1,5 +1,7 @@
 package dev.firth.cluster.log;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.firth.runtime.Crc;
 import dev.firth.runtime.SummedBody;
 import dev.firth.store.Blob;
@@ -33,6 +35,12 @@ public record Segment(boolean seal, List<Part> parts) {
 
   private static final int MAGIC = 0x46544c47;
   private static final short FORMAT = 1;
+
+  /** That of a segment with a tentative part. Each of its parts has room for a {@link Round}. */
+  private static final short FORMAT_WITH_ROUNDS = 2;
+
+  private static final int ROUND_BYTES = 2 * Long.BYTES;
+  private static final Round NO_ROUND = new Round(0, 0);
   private static final short DATA = 0;
   private static final short SEAL = 1;
   private static final int SLOT_AT = 8;
@@ -54,7 +62,7 @@ public record Segment(boolean seal, List<Part> parts) {
   }
 
   static ByteBuf encodeSeal(long slot) {
-    return Unpooled.wrappedBuffer(finish(header(SEAL, slot, 0)));
+    return Unpooled.wrappedBuffer(finish(header(FORMAT, SEAL, slot, 0)));
   }
 
   /**
@@ -72,17 +80,22 @@ public record Segment(boolean seal, List<Part> parts) {
     // Small sections go first and together, so that an heir reads them all in one request.
     List<Section> bySize =
         sections.stream().sorted(Comparator.comparingInt(Section::rowBytes)).toList();
-    int indexBytes = 0;
+    boolean rounds = sections.stream().anyMatch(section -> section.round() != null);
+    int indexBytes = rounds ? ROUND_BYTES * sections.size() : 0;
     for (Section section : bySize) {
       int nameBytes = section.table().name().toString().getBytes(StandardCharsets.UTF_8).length;
       indexBytes += PART_FIXED_BYTES + nameBytes + section.entries().remaining();
     }
-    ByteBuffer front = header(DATA, slot, indexBytes);
+    ByteBuffer front = header(rounds ? FORMAT_WITH_ROUNDS : FORMAT, DATA, slot, indexBytes);
     for (Section section : bySize) {
       UUID uuid = section.table().uuid();
       front.putLong(uuid.getMostSignificantBits()).putLong(uuid.getLeastSignificantBits());
       putText(front, section.table().name().toString());
-      front.putLong(wallMs).putInt(section.rowBytes());
+      if (rounds) {
+        Round round = requireNonNullElse(section.round(), NO_ROUND);
+        front.putLong(round.term()).putLong(round.number());
+      }
+      front.putLong(section.wallMs(wallMs)).putInt(section.rowBytes());
       front.putInt(section.entries().remaining()).put(section.entries());
     }
     SummedBody body = new SummedBody(allocator);
@@ -155,12 +168,21 @@ public record Segment(boolean seal, List<Part> parts) {
   private static Part readPart(ByteBuffer in, long slot, long position) {
     TableRef table =
         new TableRef(new UUID(in.getLong(), in.getLong()), TableName.parse(getText(in)));
+    Round round = in.getShort(4) == FORMAT ? NO_ROUND : new Round(in.getLong(), in.getLong());
     long loggedWallMs = in.getLong();
     int rowBytes = in.getInt();
     int entryBytes = in.getInt();
     ByteBuffer entries = in.slice(in.position(), entryBytes);
     in.position(in.position() + entryBytes);
-    return new Part(table, slot, loggedWallMs, position, rowBytes, Entry.readAll(entries));
+    return new Part(
+        table,
+        slot,
+        loggedWallMs,
+        loggedWallMs,
+        round.number() == 0 ? null : round,
+        position,
+        rowBytes,
+        Entry.readAll(entries));
   }
 
   private static ByteBuffer checkHeader(String key, byte[] start) {
@@ -168,16 +190,16 @@ public record Segment(boolean seal, List<Part> parts) {
     if (start.length < HEADER_BYTES || in.getInt(0) != MAGIC) {
       throw corrupt(key, "it does not start as a segment does");
     }
-    if (in.getShort(4) != FORMAT) {
+    if (in.getShort(4) != FORMAT && in.getShort(4) != FORMAT_WITH_ROUNDS) {
       throw corrupt(key, "it has format " + in.getShort(4) + ", which this release cannot read");
     }
     return in;
   }
 
-  private static ByteBuffer header(short kind, long slot, int indexBytes) {
+  private static ByteBuffer header(short format, short kind, long slot, int indexBytes) {
     return ByteBuffer.allocate(HEADER_BYTES + indexBytes)
         .putInt(MAGIC)
-        .putShort(FORMAT)
+        .putShort(format)
         .putShort(kind)
         .putLong(slot)
         .putInt(indexBytes)

@@ -111,7 +111,7 @@ final class SegmentTrailer {
                   bucket ->
                       new Entry(bucket, 1, Entry.UNKNOWN_OFFSET, 0, 0, Basis.NO_SPEC, 0, 0, 0, ""))
               .toList();
-      parts.add(new Part(table, slot, 0, 0, 0, unknown));
+      parts.add(new Part(table, slot, 0, 0, null, 0, 0, unknown));
     }
     return Optional.of(parts);
   }

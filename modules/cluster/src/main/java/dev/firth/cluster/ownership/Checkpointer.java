@@ -115,7 +115,7 @@ public final class Checkpointer {
 
   private CompletableFuture<Void> checkpoint() {
     List<OwnedBucket> buckets = ingest.buckets();
-    long slot = ingest.log().openSlot();
+    long slot = ingest.firstUnsettledSlot();
     // The swap that hands a bucket on may name packs that have been merged away since.
     boolean moving = !buckets.stream().allMatch(OwnedBucket::accepting);
     long settledPacks = moving ? 0 : ingest.ids().settledPacks();

@@ -94,7 +94,10 @@ public final class Mover {
     }
     long startMs = context.loop().nowMs();
     buckets.forEach(OwnedBucket::stopAccepting);
-    CompletableFuture<List<IdSnapshot>> ids = Checkpointer.snapshots(ingest, buckets);
+    // A vote that is under way may still add rows and IDs to the buckets.
+    CompletableFuture<Void> voted = Futures.each(buckets, bucket -> bucket.table().afterVote());
+    CompletableFuture<List<IdSnapshot>> ids =
+        voted.thenCompose(_ -> Checkpointer.snapshots(ingest, buckets));
     Map<OwnedTable, List<Integer>> byTable = new LinkedHashMap<>();
     for (int i = 0; i < buckets.size(); i++) {
       byTable.computeIfAbsent(buckets.get(i).table(), _ -> new ArrayList<>()).add(i);
@@ -103,7 +106,8 @@ public final class Mover {
         Futures.each(
             byTable.entrySet(),
             table ->
-                committed(table.getKey())
+                voted
+                    .thenCompose(_ -> committed(table.getKey()))
                     .thenCompose(_ -> ids)
                     .thenCompose(
                         all ->

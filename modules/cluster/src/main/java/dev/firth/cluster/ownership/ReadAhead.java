@@ -47,6 +47,7 @@ final class ReadAhead {
   private final CoHeirs others;
   private final Member suspect;
   private final DeadLog log;
+  private final Outcomes outcomes;
   private final Map<TableRef, CompletableFuture<Rescue.Begun>> begun = new HashMap<>();
 
   /** The tables of which this reading may lack rows, each with the reason. */
@@ -61,6 +62,7 @@ final class ReadAhead {
     this.context = tools.context();
     this.others = others;
     this.suspect = suspect;
+    this.outcomes = new Outcomes(context, suspect.id());
     this.log =
         new DeadLog(
             context.loop(), context.storage(), suspect.id(), tools.memory(), this::spentAmong);
@@ -103,11 +105,29 @@ final class ReadAhead {
             from.held().exceptionallyCompose(_ -> held(progress, holdings(progress))),
             (found, held) -> {
               sealed = true;
-              return new Contents(
-                  progress,
-                  found.end(),
-                  TableRecovery.of(held.holdings(), held.before(found.parts())));
-            });
+              return counted(held.before(found.parts()))
+                  .thenApply(
+                      parts ->
+                          new Contents(
+                              progress, found.end(), TableRecovery.of(held.holdings(), parts)));
+            })
+        .thenCompose(contents -> contents);
+  }
+
+  /** Without the parts of aborted rounds. A table for which those are unknown is not rescued. */
+  private CompletableFuture<List<Part>> counted(List<Part> parts) {
+    return Futures.map(
+            byTable(parts).entrySet(),
+            table ->
+                outcomes
+                    .counted(table.getKey(), table.getValue(), true)
+                    .exceptionally(
+                        error -> {
+                          incomplete.put(table.getKey(), error);
+                          begun.remove(table.getKey());
+                          return table.getValue();
+                        }))
+        .thenApply(tables -> tables.stream().flatMap(List::stream).toList());
   }
 
   boolean hasBegun(TableRef table) {
@@ -174,7 +194,11 @@ final class ReadAhead {
     Map<TableRef, List<Part>> ours = ours(parts);
     ours.keySet().removeAll(begun.keySet());
     others.tellTables(List.copyOf(ours.keySet()), List.of());
-    ours.forEach((table, its) -> begun.put(table, beginRescue(table, its)));
+    ours.forEach(
+        (table, its) ->
+            begun.put(
+                table,
+                outcomes.counted(table, its, false).thenCompose(some -> beginRescue(table, some))));
   }
 
   private CompletableFuture<Predicate<Part>> spentAmong(List<Part> parts) {
@@ -221,9 +245,12 @@ final class ReadAhead {
 
   /** The parts of the tables for which this heir comes first. */
   private Map<TableRef, List<Part>> ours(List<Part> parts) {
-    Map<TableRef, List<Part>> byTable =
-        parts.stream().collect(groupingBy(Part::table, LinkedHashMap::new, toList()));
+    Map<TableRef, List<Part>> byTable = byTable(parts);
     byTable.keySet().removeIf(table -> others.rank(table) > 0);
     return byTable;
+  }
+
+  private static Map<TableRef, List<Part>> byTable(List<Part> parts) {
+    return parts.stream().collect(groupingBy(Part::table, LinkedHashMap::new, toList()));
   }
 }

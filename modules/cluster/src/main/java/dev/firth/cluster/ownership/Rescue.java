@@ -85,7 +85,9 @@ final class Rescue {
   /** A spread table's other owners must flush too before its rescue can be committed. */
   private void giveNotice(StreamTable head, DeadLog log, List<Part> parts) {
     if (Placement.spreads(head.layout().buckets()) && !pieces(head, parts).isEmpty()) {
-      context.streams().expectRescue(head.ref(), parts.getLast().loggedWallMs(), log.incarnation());
+      context
+          .streams()
+          .expectRescue(head.ref(), parts.getLast().throughWallMs(), log.incarnation());
     }
   }
 
@@ -231,7 +233,7 @@ final class Rescue {
                 piece.stream().map(Part::slot).toList(),
                 piece.stream().mapToLong(Part::length).sum(),
                 piece.getFirst().loggedWallMs(),
-                piece.getLast().loggedWallMs()))
+                piece.getLast().throughWallMs()))
         .thenCompose(
             helped ->
                 helped
@@ -258,7 +260,7 @@ final class Rescue {
 
   private CompletableFuture<Flush> flush(StreamTable head, DeadLog log, List<Part> piece) {
     long oldestMs = piece.getFirst().loggedWallMs();
-    long throughMs = piece.getLast().loggedWallMs();
+    long throughMs = piece.getLast().throughWallMs();
     return memory.run(
         piece.stream().mapToLong(Part::length).sum(),
         () ->

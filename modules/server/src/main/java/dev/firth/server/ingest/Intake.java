@@ -1,5 +1,7 @@
 package dev.firth.server.ingest;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.firth.cluster.Writes;
 import dev.firth.rows.format.Swelling;
 import dev.firth.runtime.Futures;
@@ -8,13 +10,18 @@ import dev.firth.server.net.BodyBudget;
 import dev.firth.server.net.Refusals;
 import dev.firth.wire.Answer;
 import dev.firth.wire.Ask;
+import dev.firth.wire.ErrorCode;
 import dev.firth.wire.Limits;
 import dev.firth.wire.Request;
+import dev.firth.wire.Share;
+import dev.firth.wire.Siblings;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 
@@ -156,6 +163,17 @@ public final class Intake {
     return batch.getLast().result;
   }
 
+  /**
+   * As {@link #submit}, for all the shares of one write, which are taken together or not at all.
+   */
+  public CompletableFuture<List<Answer>> submitWhole(List<Share> shares, Executor io) {
+    if (shares.size() < 2) {
+      return submit(shares, io);
+    }
+    Siblings siblings = new Siblings(ThreadLocalRandom.current().nextLong(), shares.size());
+    return submit(shares.stream().map(share -> share.among(siblings)).toList(), io);
+  }
+
   /** Runs once the thread has read every connection that was ready. */
   private void endTurn(long startMs) {
     List<Submission> batch = turn.get().submissions();
@@ -186,6 +204,7 @@ public final class Intake {
     final CompletableFuture<List<Answer>> result = new CompletableFuture<>();
     private final Executor io;
     private final Answer[] answers;
+    private final boolean whole;
     List<? extends Request> shares;
     private int missing;
 
@@ -194,6 +213,7 @@ public final class Intake {
       this.io = io;
       answers = new Answer[shares.size()];
       missing = answers.length;
+      whole = shares.getFirst() instanceof Share share && share.siblings().any();
     }
 
     void handIn() {
@@ -210,10 +230,25 @@ public final class Intake {
     }
 
     private void answered(int index, Answer answer) {
+      if (answers[index] != null) {
+        return;
+      }
       answers[index] = answer;
-      if (--missing == 0) {
+      missing--;
+      if (whole && strandsSiblings(answer)) {
+        Arrays.setAll(answers, i -> requireNonNullElse(answers[i], answer));
+        missing = 0;
+      }
+      if (missing == 0) {
         io.execute(() -> result.complete(List.of(answers)));
       }
+    }
+
+    /** The others would wait for this share in vain. Owners tell each other of a new revision. */
+    private static boolean strandsSiblings(Answer answer) {
+      return answer instanceof Answer.Refusal refusal
+          && refusal.code().retry()
+          && refusal.code() != ErrorCode.STALE_REVISION;
     }
   }
 }

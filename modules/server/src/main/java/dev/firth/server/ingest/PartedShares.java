@@ -24,10 +24,10 @@ import java.util.stream.IntStream;
 public final class PartedShares {
   private PartedShares() {}
 
-  /** As {@link Intake#submit}, for one share of each of the write's parts. */
+  /** As {@link Intake#submitWhole}, for one share of each of the write's parts. */
   public static CompletableFuture<List<Answer>> submit(
       Intake intake, Write write, List<Share> shares, Executor io) {
-    CompletableFuture<List<Answer>> answers = intake.submit(shares, io);
+    CompletableFuture<List<Answer>> answers = intake.submitWhole(shares, io);
     int buckets = write.target().table().layout().buckets();
     // Any other write's rows are garbage as soon as they are logged.
     return shares.size() < 2 || buckets == write.target().table().firstBuckets()

@@ -1,7 +1,9 @@
 package dev.firth.sim.check;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.firth.cluster.Member;
 import dev.firth.cluster.NodeStatus;
+import dev.firth.runtime.Json;
 import dev.firth.sim.world.Host;
 import dev.firth.sim.world.Network;
 import dev.firth.sim.world.Request;
@@ -136,6 +138,8 @@ public final class Checks {
       deleted(path, key);
     } else if (path[0].equals("nodes")) {
       records.nodeChanged(cause, path[1], bytes);
+    } else if (path[0].equals("rounds")) {
+      logs.termChanged(Long.parseUnsignedLong(path[2], 16), Json.read(bytes, JsonNode.class));
     } else if (key.equals("roster")) {
       records.rosterChanged(bytes);
     } else if (path[0].equals("buckets")) {
@@ -151,6 +155,7 @@ public final class Checks {
     boolean importRecord = path[0].equals("imports") && !path[1].equals("pending");
     if (path[0].equals("nodes")
         || path[0].equals("buckets")
+        || path[0].equals("rounds")
         || HeadView.isHead(key)
         || importRecord) {
       world.fail("fences stay", key + " was deleted");

@@ -52,6 +52,7 @@ final class CutChecker {
       for (long row = table.seen.getOrDefault(bucket, 0L); row < history.rows.size(); row++) {
         Write write = history.rows.get((int) row);
         if (row < history.committed) {
+          requireSiblings(write);
           if (table.lastSent == null || write.sentWallMs > table.lastSent.sentWallMs) {
             table.lastSent = write;
           }
@@ -63,6 +64,14 @@ final class CutChecker {
     }
     if (table.lastSent instanceof Write last && last.sentWallMs > throughMs + clockErrorMs) {
       fail(throughMs, "holds " + last + ", sent at " + last.sentWallMs);
+    }
+  }
+
+  private void requireSiblings(Write write) {
+    for (Write sibling : write.siblings) {
+      if (!sibling.visible()) {
+        world.fail("P5 whole write", "a version holds " + write + ", and lacks " + sibling);
+      }
     }
   }
 

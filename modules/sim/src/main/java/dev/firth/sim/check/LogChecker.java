@@ -1,14 +1,18 @@
 package dev.firth.sim.check;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.firth.sim.world.World;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Follows every log's unbroken prefix, which is what makes a write real. Each share that enters one
- * must be new, in order, at its bucket's next offset, and from the owner that the record names.
+ * must be new, in order, at its bucket's next offset, and from the owner that the record names. A
+ * tentative share becomes real, and is judged, when its round is committed.
  */
 final class LogChecker {
   private static final class Log {
@@ -19,9 +23,18 @@ final class LogChecker {
     boolean sealed;
   }
 
+  private record Tentative(String incarnation, SegmentView.Share share) {}
+
+  private static final class Term {
+    final List<Tentative> undecided = new ArrayList<>();
+    long committed;
+    boolean closed;
+  }
+
   private final World world;
   private final Ledger ledger;
   private final Map<String, Log> logs = new HashMap<>();
+  private final Map<Long, Term> terms = new HashMap<>();
 
   LogChecker(World world, Ledger ledger) {
     this.world = world;
@@ -46,7 +59,7 @@ final class LogChecker {
         log.sealed = true;
         world.mark(log.slots.size() > log.end + 1 ? "a seal fills a hole" : "a log is sealed");
       } else {
-        SegmentView.shares(next).forEach(share -> durable(incarnation, share));
+        SegmentView.shares(next).forEach(share -> logged(incarnation, share));
         log.end++;
       }
     }
@@ -54,6 +67,36 @@ final class LogChecker {
 
   long end(String incarnation) {
     return logs.get(incarnation) instanceof Log log ? log.end : 0;
+  }
+
+  void termChanged(long id, JsonNode record) {
+    Term term = terms.computeIfAbsent(id, _ -> new Term());
+    boolean closes = record.required("closed").asBoolean();
+    long committed = record.required("committed").asLong();
+    if (term.closed || committed != term.committed + (closes ? 0 : 1)) {
+      world.fail("fences stay", "a term at round " + term.committed + " became " + record);
+    }
+    term.committed = committed;
+    term.closed = closes;
+    if (!term.undecided.isEmpty()) {
+      world.mark(closes ? "a logged round is aborted" : "a round is committed");
+    }
+    if (!closes) {
+      term.undecided.forEach(tentative -> durable(tentative.incarnation(), tentative.share()));
+    }
+    term.undecided.clear();
+  }
+
+  private void logged(String incarnation, SegmentView.Share share) {
+    if (share.round() == 0) {
+      durable(incarnation, share);
+      return;
+    }
+    Term term = terms.computeIfAbsent(share.term(), _ -> new Term());
+    if (share.round() != term.committed + 1) {
+      world.fail("P1 durable", share + " was logged with its term at round " + term.committed);
+    }
+    term.undecided.add(new Tentative(incarnation, share));
   }
 
   private void durable(String incarnation, SegmentView.Share share) {

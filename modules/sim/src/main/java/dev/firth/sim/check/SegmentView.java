@@ -11,7 +11,16 @@ import java.util.UUID;
  * Reads a log segment's index as docs/storage-format.md describes it, with none of the node's code.
  */
 public final class SegmentView {
-  record Share(UUID table, int bucket, long epoch, long offset, int rowCount, String id) {}
+  /** {@code round} is 0 unless the share is tentative. */
+  record Share(
+      UUID table,
+      int bucket,
+      long epoch,
+      long offset,
+      int rowCount,
+      String id,
+      long term,
+      long round) {}
 
   private SegmentView() {}
 
@@ -26,6 +35,9 @@ public final class SegmentView {
     while (in.hasRemaining()) {
       UUID table = new UUID(in.getLong(), in.getLong());
       text(in);
+      boolean hasRound = whole.getShort(4) == 2;
+      long term = hasRound ? in.getLong() : 0;
+      long round = hasRound ? in.getLong() : 0;
       skip(in, Long.BYTES + Integer.BYTES);
       int entryBytes = in.getInt();
       for (int end = in.position() + entryBytes; in.position() < end; ) {
@@ -35,7 +47,7 @@ public final class SegmentView {
         long offset = in.getLong();
         int rowCount = in.getInt();
         skip(in, 3 * Integer.BYTES);
-        shares.add(new Share(table, bucket, epoch, offset, rowCount, text(in)));
+        shares.add(new Share(table, bucket, epoch, offset, rowCount, text(in), term, round));
       }
     }
     return shares;

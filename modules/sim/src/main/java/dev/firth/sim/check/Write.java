@@ -34,6 +34,9 @@ public final class Write {
   /** Its lower and upper halves once its bucket is split, of which one may have no rows. */
   List<Write> halves = List.of();
 
+  /** The shares that no version may lack if it has this one, itself among them. */
+  List<Write> siblings = List.of();
+
   private int wholeFrom = 1;
   private @Nullable Write parent;
 
@@ -61,6 +64,10 @@ public final class Write {
 
   public String id() {
     return id;
+  }
+
+  public void goesWith(List<Write> all) {
+    siblings = all;
   }
 
   public int rowCount() {
@@ -115,6 +122,7 @@ public final class Write {
             after);
     part.wholeFrom = own.length == rowCount ? wholeFrom : buckets;
     part.parent = this;
+    part.siblings = siblings;
     part.sentMs = sentMs;
     part.sentWallMs = sentWallMs;
     part.sentAfterReplacement = sentAfterReplacement;

@@ -25,12 +25,20 @@ public final class Robot {
   private final TableName table;
   private final long meanGapMs;
   private final IdForm form;
+  private final boolean manyKeys;
   private final List<Stream> streams = new ArrayList<>();
   private long[] counters = {};
   private @Nullable StreamTable known;
+  private long wholeWrites;
   private boolean stopped;
 
   public Robot(Clients clients, String name, TableName table, long meanGapMs) {
+    this(clients, name, table, meanGapMs, false);
+  }
+
+  /** With {@code manyKeys}, half of its writes have shares in several buckets. */
+  public Robot(Clients clients, String name, TableName table, long meanGapMs, boolean manyKeys) {
+    this.manyKeys = manyKeys;
     this.clients = clients;
     this.world = clients.world();
     this.name = name;
@@ -63,7 +71,11 @@ public final class Robot {
       counters = new long[found.layout().buckets()];
       for (int bucket = 0; bucket < counters.length; bucket++) {
         Stream stream = new Stream(clients, found, bucket, world.chance(0.5));
-        streams.add(world.chance(0.2) ? stream.withoutTickets() : stream);
+        if (manyKeys) {
+          streams.add(stream.tells(this::learn));
+        } else {
+          streams.add(world.chance(0.2) ? stream.withoutTickets() : stream);
+        }
       }
     }
     known = found;
@@ -84,11 +96,22 @@ public final class Robot {
     if (world.chance(0.15)) {
       stream.repeatAny();
     }
+    if (manyKeys && world.chance(0.5)) {
+      writeWhole(stream);
+    }
     for (long burst = world.oneOf(1, 1, 2, 4); burst > 0 && !stream.full(); burst--) {
       stream.write(id(counters[bucket]++));
       if (world.chance(0.2)) {
         stream.repeatInLine();
       }
+    }
+  }
+
+  private void writeWhole(Stream first) {
+    double share = world.oneOf(0.15, 0.15, 1.0);
+    List<Stream> some = streams.stream().filter(s -> s == first || world.chance(share)).toList();
+    if (some.stream().noneMatch(Stream::full)) {
+      WholeWrite.send(some, "whole-" + id(wholeWrites++));
     }
   }
 

@@ -10,6 +10,7 @@ import dev.firth.wire.Basis;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.Place;
 import dev.firth.wire.Share;
+import dev.firth.wire.Siblings;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -36,6 +37,9 @@ public final class Stream {
   private final boolean seeksOwner;
   private final List<Queued> queue = new ArrayList<>();
   private final Map<String, Schema> firstSchemas;
+  private Map<String, WholeWrite> wholes = new HashMap<>();
+  private Consumer<StreamTable> lookedUp = this::describe;
+  private boolean inCompany;
   private final List<Write> acknowledged = new ArrayList<>();
   private List<Stream> halves = List.of();
   private StreamTable table;
@@ -106,10 +110,11 @@ public final class Stream {
     Stream half = new Stream(clients, table, number, 2 * buckets, seeksOwner, firstSchemas);
     half.ticketed = ticketed;
     half.timeoutMs = timeoutMs;
-    return half;
+    half.wholes = wholes;
+    return inCompany ? half.tells(lookedUp) : half;
   }
 
-  private void enqueue(Write write) {
+  void enqueue(Write write) {
     if (halves.isEmpty()) {
       last = write;
       queue.add(new Queued(write, share(write), newTicket()));
@@ -125,6 +130,13 @@ public final class Stream {
   /** Sends to this node, until it refuses or falls silent. */
   public Stream via(String name) {
     node = name;
+    return this;
+  }
+
+  /** Passes on what it looks up, as streams that share writes must follow a doubling together. */
+  public Stream tells(Consumer<StreamTable> client) {
+    lookedUp = client;
+    inCompany = true;
     return this;
   }
 
@@ -145,10 +157,24 @@ public final class Stream {
   }
 
   public Write write(String id, int rows) {
+    Write write = begin(id, rows);
+    enqueue(write);
+    return write;
+  }
+
+  Write begin(String id, WholeWrite whole) {
+    wholes.put(id, whole);
+    return begin(id, (int) world.between(1, Write.MAX_ROWS));
+  }
+
+  int buckets() {
+    return buckets;
+  }
+
+  private Write begin(String id, int rows) {
     Write write = clients.ledger().newWrite(table.ref().uuid(), bucket, buckets, id, rows, last);
     last = write;
     firstSchemas.put(id, table.layout().schema());
-    enqueue(write);
     return write;
   }
 
@@ -203,7 +229,7 @@ public final class Stream {
         new Basis(table.layout().revision(), table.layout().spec().specId(), Basis.Claim.BEGUN));
   }
 
-  private long newTicket() {
+  long newTicket() {
     return ticketed ? Place.newTicket(world.random()) : Place.NO_TICKET;
   }
 
@@ -216,7 +242,9 @@ public final class Stream {
               ? Place.first(next.ticket())
               : new Place(next.ticket(), before.write().id(), before.ticket());
       int sentOn = connection;
-      send(node, next.write(), next.share().at(place), answer -> answered(next, sentOn, answer));
+      WholeWrite whole = wholes.get(next.write().id());
+      Share share = next.share().among(whole == null ? Siblings.NONE : whole.siblings(buckets));
+      send(node, next.write(), share.at(place), answer -> answered(next, sentOn, answer));
     }
   }
 
@@ -249,16 +277,22 @@ public final class Stream {
   private void judge(Write write, Answer answer) {
     world.trace(() -> "client's " + write + " gets " + answer);
     switch (answer) {
-      case Answer.Ack ack -> clients.ledger().acknowledged(write, ack);
+      case Answer.Ack ack -> {
+        clients.ledger().acknowledged(write, ack);
+        if (wholes.get(write.id()) instanceof WholeWrite whole) {
+          whole.begun();
+        }
+      }
       case Answer.Refusal(ErrorCode code, String message) -> {
         boolean gone = code == ErrorCode.NOT_FOUND || code == ErrorCode.STALE_TABLE;
-        if (code == ErrorCode.STALE_TABLE && stale(write)) {
+        boolean staleSibling = wholes.get(write.id()) instanceof WholeWrite w && w.isSplit();
+        if (code == ErrorCode.STALE_TABLE && (stale(write) || staleSibling)) {
           world.mark("a share that was split under an old N is refused");
           Futures.on(
               clients.api().once(any -> any.writes().reload(table.ref().name())),
               found -> {
                 if (found.ref().equals(table.ref())) {
-                  describe(found);
+                  lookedUp.accept(found);
                 }
               },
               _ -> {});
