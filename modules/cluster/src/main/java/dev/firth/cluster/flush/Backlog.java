@@ -34,6 +34,21 @@ public final class Backlog {
       bytes += memoryBytes;
     }
 
+    /** As {@link #hold}, for shares that wait for other shares, and so for room elsewhere. */
+    public void gather(long memoryBytes) {
+      hold(memoryBytes);
+      gatheredBytes += memoryBytes;
+    }
+
+    /**
+     * Whether another share may wait for others. If such shares could fill the buffer, they would
+     * keep out what they wait for. Those that are first in their streams can go on the soonest, and
+     * have room of their own.
+     */
+    public boolean mayGather(boolean first) {
+      return gatheredBytes < context.bufferBytes() / (first ? 4 : 8);
+    }
+
     /** Adds to the debt or, with a negative cost, takes off what will never need paying. */
     public void owe(long cost) {
       debt += cost;
@@ -126,6 +141,7 @@ public final class Backlog {
   private long totalDebt;
   private long reserved;
   private long bytes;
+  private long gatheredBytes;
   private long replayUse;
   private double idleCpu = 1;
   private boolean readsLate;

@@ -81,11 +81,13 @@ public final class Gathering {
     if (next.callback() == null && earlier != null && earlier.gathered().callback() != null) {
       return;
     }
-    if (earlier == null && entries.size() >= MOST_SHARES) {
+    Share share = next.share();
+    boolean first = !has(share.place().afterTicket());
+    boolean fits = next.callback() == null || table.account().mayGather(first);
+    if (earlier == null && !awaits(share) && (!fits || entries.size() >= MOST_SHARES)) {
       answer(next, next.bucket().overloaded("too many shares wait for the rest of their writes"));
       return;
     }
-    Share share = next.share();
     entries.put(
         next.slot(), new Entry(next, context.loop().nowMs(), next.bucket().ids().keep(share.id())));
     int here = writes.merge(next.slot().write(), 1, Integer::sum);
@@ -95,7 +97,7 @@ public final class Gathering {
       count(earlier.gathered(), -1);
       answer(earlier.gathered(), new Answer.Refusal(ErrorCode.OUT_OF_ORDER, "It was sent again"));
     }
-    if (here >= share.siblings().count() && !has(share.place().afterTicket())) {
+    if (here >= share.siblings().count() && first) {
       settleSoon();
     }
     reviewLater();
@@ -270,7 +272,7 @@ public final class Gathering {
 
   private void count(Gathered gathered, int sign) {
     long ticket = gathered.share().place().ticket();
-    table.account().hold((long) sign * gathered.share().rows().remaining());
+    table.account().gather((long) sign * gathered.share().rows().remaining());
     if (gathered.callback() != null && ticket != Place.NO_TICKET) {
       tickets.merge(ticket, sign, (n, more) -> n + more == 0 ? null : n + more);
     }
