@@ -19,6 +19,8 @@ class SeedsTest {
   /** Seeds that always run, however slow the machine is. */
   private static final int FIRST_SEEDS = 150;
 
+  private static final int WHOLE_SEEDS = 50;
+
   @Test
   void seedsPassAndReachWhatTheyAreFor() {
     long startNs = System.nanoTime();
@@ -51,8 +53,16 @@ class SeedsTest {
     requirePass(Seeds.run(FIRST_SEEDS, Long.MAX_VALUE, THREADS, left, 1)).print(System.out);
   }
 
+  @Test
+  void seedsWithWritesOfSeveralKeysPass() {
+    Seeds seeds = requirePass(Seeds.run(-WHOLE_SEEDS, WHOLE_SEEDS, THREADS, Duration.ofDays(1), 1));
+
+    assertThat(seeds.reached().keySet())
+        .contains("a round is committed", "a logged round is aborted", "a table is doubled");
+  }
+
   @ParameterizedTest
-  @ValueSource(longs = {0, 1, 2, 3, 4, 5, 6, 7})
+  @ValueSource(longs = {-2, -1, 0, 1, 2, 3, 4, 5, 6, 7})
   void aSeedReplaysExactly(long seed) {
     assertThat(trace(seed)).isEqualTo(trace(seed));
     assertThat(Simulation.run(seed, null).fingerprint())

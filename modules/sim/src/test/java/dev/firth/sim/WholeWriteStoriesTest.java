@@ -3,32 +3,207 @@ package dev.firth.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.firth.sim.check.Write;
+import dev.firth.sim.faults.Mishap;
+import dev.firth.sim.faults.Step;
+import dev.firth.sim.load.Admin;
 import dev.firth.sim.load.Stream;
+import dev.firth.sim.load.WholeWrite;
+import dev.firth.sim.world.Host;
+import dev.firth.sim.world.Request;
 import dev.firth.tables.Ticks;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** A write of several keys is a share for each of their buckets, all under one ID. */
+/** A write of several keys is a share for each of their buckets. A version has all or none. */
 final class WholeWriteStoriesTest {
-  @Test
-  @ExpectedToFail(
-      value = "Each owner dates its share by itself, and a tick can fall between them",
-      withExceptions = AssertionError.class)
-  void aVersionHoldsAllOfAWriteOrNone() {
-    Story story = new Story(1, 16);
-    List<Stream> streams = List.of(story.stream(0), story.stream(1), story.stream(2));
-    story.writeFor(streams, 4_000);
-    List<List<Write>> writes = new ArrayList<>();
+  private static final String ROUNDS = "rounds/";
 
-    for (long ms = 0; ms < 20 * Ticks.TICK_MS; ms += 50) {
-      String id = "whole:" + ms;
-      writes.add(streams.stream().map(stream -> stream.write(id)).toList());
-      story.world.run(50);
+  /** A client that writes to some buckets at once, and to one of them alone in between. */
+  private static final class Writer {
+    final Story story;
+    final List<Stream> streams = new ArrayList<>();
+    final List<List<Write>> writes = new ArrayList<>();
 
-      assertThat(writes)
-          .noneMatch(shares -> shares.stream().map(Write::visible).distinct().count() > 1);
+    Writer(Story story, int buckets) {
+      this.story = story;
+      for (int bucket = 0; bucket < buckets; bucket++) {
+        streams.add(story.stream(bucket).tells(found -> streams.forEach(s -> s.describe(found))));
+      }
+      story.writeFor(streams, 4_000);
+      story.keepTime();
     }
+
+    void writeFor(long ms) {
+      for (long endMs = story.world.nowMs() + ms; story.world.nowMs() < endMs; ) {
+        if (streams.stream().noneMatch(Stream::full)) {
+          writes.add(WholeWrite.send(streams, "whole:" + writes.size()));
+          story.send(story.world.pick(streams));
+        }
+        story.world.run(100);
+        assertThat(writes)
+            .noneMatch(shares -> shares.stream().map(Write::visible).distinct().count() > 1);
+      }
+    }
+
+    void end() {
+      story.end();
+      assertThat(writes).allMatch(shares -> shares.stream().allMatch(Write::visible));
+    }
+  }
+
+  private static Writer acrossThreeOwners(long seed) {
+    Story story = new Story(seed, 16);
+    Writer writer = new Writer(story, 6);
+    assertThat(IntStream.range(0, 6).mapToObj(story::owner).distinct()).hasSize(3);
+    return writer;
+  }
+
+  private static boolean commitsRound(Request request) {
+    return request.writes() && request.key().startsWith(ROUNDS);
+  }
+
+  @Test
+  void aVersionHoldsAllOfAWriteOrNone() {
+    Writer writer = acrossThreeOwners(1);
+
+    writer.writeFor(20 * Ticks.TICK_MS);
+
+    writer.end();
+    assertThat(writer.story.count("a round is committed")).isPositive();
+    assertThat(writer.story.count("a logged round is aborted")).isZero();
+  }
+
+  @Test
+  void aWriteWithOneOwnerNeedsNoRound() {
+    Writer writer = new Writer(new Story(1, 4), 4);
+
+    writer.writeFor(5 * Ticks.TICK_MS);
+
+    writer.end();
+    assertThat(writer.story.count("a round is committed")).isZero();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void anOwnerFailsAsItLogsItsShares(Mishap mishap) {
+    for (int bucket = 0; bucket < 3; bucket++) {
+      Writer writer = acrossThreeOwners(2);
+      writer.writeFor(2_000);
+
+      writer.story.faults.trap(Story.at(writer.story.owner(bucket), Step.SEGMENT), mishap, 8_000);
+      writer.writeFor(12_000);
+
+      writer.end();
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void theSequencerFailsAsItCommitsARound(Mishap mishap) {
+    Writer writer = acrossThreeOwners(3);
+    writer.writeFor(2_000);
+
+    writer.story.faults.trap(WholeWriteStoriesTest::commitsRound, mishap, 8_000);
+    writer.writeFor(12_000);
+
+    writer.end();
+    assertThat(writer.story.count("trap of " + mishap)).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 60, 120, 180, 240, 300})
+  void allNodesDieInTheMiddleOfARound(long afterMs) {
+    Writer writer = acrossThreeOwners(4);
+    writer.writeFor(2_000);
+    writer.story.world.run(afterMs);
+
+    writer.story.rig.running().forEach(host -> writer.story.faults.crash(host, 500));
+    writer.writeFor(10_000);
+
+    writer.end();
+  }
+
+  @Test
+  void sharesWhoseSiblingNeverComesHoldUpNobodyAndAreNotWritten() {
+    Writer writer = acrossThreeOwners(5);
+    Story story = writer.story;
+    Stream mute = story.stream(2).via("nowhere").patient();
+    List<Write> stranded = WholeWrite.send(List.of(story.stream(0), story.stream(1), mute), "half");
+
+    story.world.run(500);
+    long startMs = story.world.nowMs();
+    story.write(writer.streams.getFirst());
+    assertThat(story.world.nowMs() - startMs).isLessThan(500);
+    writer.writeFor(9_000);
+
+    assertThat(stranded).noneMatch(Write::durable);
+    assertThat(writer.writes.getFirst()).allMatch(Write::visible);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void anOwnerIsDrained(int bucket) {
+    Writer writer = acrossThreeOwners(6);
+    writer.writeFor(2_000);
+
+    writer.story.faults.drain(writer.story.owner(bucket), 3_000);
+    writer.writeFor(10_000);
+
+    writer.end();
+    assertThat(writer.story.count("a planned move")).isPositive();
+  }
+
+  @Test
+  void theBucketsAreDoubled() {
+    Writer writer = acrossThreeOwners(7);
+    writer.writeFor(2_000);
+
+    new Admin(writer.story.rig.clients()).doubleBuckets(Story.TABLE);
+    writer.writeFor(15_000);
+
+    writer.end();
+    assertThat(writer.story.count("a table is doubled")).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void twoOwnersAreCutFromEachOther(int bucket) {
+    Writer writer = acrossThreeOwners(8);
+    List<Host> hosts = writer.story.rig.running();
+    String one = hosts.get(bucket).name();
+    String other = hosts.get((bucket + 1) % 3).name();
+
+    writer.story.faults.cut(one, other, 30_000);
+    writer.story.faults.cut(other, one, 30_000);
+    writer.writeFor(35_000);
+
+    writer.end();
+  }
+
+  @Test
+  void aCorruptRecordOfRoundsStopsARescueUntilItIsRestored() {
+    Story story = new Story(9, 16);
+    List<Stream> streams = IntStream.range(0, 6).mapToObj(story::stream).toList();
+    story.writeFor(streams, 4_000);
+    List<String> keys = new ArrayList<>();
+    var _ =
+        story.rig.store().intercept(e -> commitsRound(e.request()) && !keys.add(e.request().key()));
+    List<Write> write = WholeWrite.send(streams, "whole");
+    story.until(() -> write.stream().allMatch(Write::acknowledged));
+    assertThat(write).noneMatch(Write::visible);
+
+    story.faults.corrupt(keys.getLast(), Story.FOREVER);
+    story.faults.crash(story.owner(0), 500);
+    story.world.run(12_000);
+
+    assertThat(story.rig.running())
+        .anyMatch(host -> host.node().status().damage().toString().contains(keys.getLast()));
+    story.end();
+    assertThat(write).allMatch(Write::visible);
   }
 }

@@ -88,8 +88,9 @@ public final class Gathering {
       answer(next, next.bucket().overloaded("too many shares wait for the rest of their writes"));
       return;
     }
-    entries.put(
-        next.slot(), new Entry(next, context.loop().nowMs(), next.bucket().ids().keep(share.id())));
+    // Sending a share again must not let it keep its room for ever.
+    long sinceMs = earlier == null ? context.loop().nowMs() : earlier.sinceMs();
+    entries.put(next.slot(), new Entry(next, sinceMs, next.bucket().ids().keep(share.id())));
     int here = writes.merge(next.slot().write(), 1, Integer::sum);
     count(next, 1);
     if (earlier != null) {
@@ -216,9 +217,11 @@ public final class Gathering {
   /** Sends away the shares whose judgement no longer holds, and those that have waited too long. */
   private void review() {
     long nowMs = context.loop().nowMs();
+    // What is here may be waiting for the very shares that it leaves no room for.
+    long patienceMs = table.account().mayGather(true) ? PATIENCE_MS : Timeouts.OVERDUE_MS;
     for (Entry entry : List.copyOf(entries.values())) {
       Gathered gathered = entry.gathered();
-      boolean expired = nowMs - entry.sinceMs() > PATIENCE_MS || table.closed();
+      boolean expired = nowMs - entry.sinceMs() > patienceMs || table.closed();
       if ((isValid(gathered) && !expired) || !entries.remove(gathered.slot(), entry)) {
         continue;
       }

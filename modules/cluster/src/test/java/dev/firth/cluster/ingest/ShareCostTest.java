@@ -56,7 +56,8 @@ class ShareCostTest {
     String json = "{\"key\": \"a\", \"v\": [null" + ",null".repeat(ITEMS - 1) + "]}";
     long before = ingest.backlog().room();
 
-    own(layout).append(share(layout, json), 1, 0, 0);
+    OwnedTable table = own(layout);
+    table.owe(table.append(share(layout, json), 1, 0), 0);
 
     assertThat(before - ingest.backlog().room())
         .isGreaterThan((long) ITEMS * COLUMNS / FlowLimits.CELLS_PER_BYTE);
