@@ -9,6 +9,7 @@ import dev.firth.sim.load.Admin;
 import dev.firth.sim.load.Stream;
 import dev.firth.sim.load.WholeWrite;
 import dev.firth.sim.world.Host;
+import dev.firth.sim.world.Network;
 import dev.firth.sim.world.Request;
 import dev.firth.tables.Ticks;
 import java.util.ArrayList;
@@ -132,7 +133,9 @@ final class WholeWriteStoriesTest {
   void sharesWhoseSiblingNeverComesHoldUpNobodyAndAreNotWritten() {
     Writer writer = acrossThreeOwners(5);
     Story story = writer.story;
-    Stream mute = story.stream(2).via("nowhere").patient();
+    story.faults.cut(Network.CLIENTS, "far", Story.FOREVER);
+    story.rig.start("far");
+    Stream mute = story.stream(2).via("far").patient();
     List<Write> stranded = WholeWrite.send(List.of(story.stream(0), story.stream(1), mute), "half");
 
     story.world.run(500);

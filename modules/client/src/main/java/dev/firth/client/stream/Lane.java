@@ -165,6 +165,20 @@ final class Lane {
     }
   }
 
+  /** Ends a part whose write has been refused elsewhere. Those behind it are sent without it. */
+  void withdraw(Part part, Answer.Refusal refusal) {
+    if (sent.contains(part)) {
+      boolean inDoubt = part.inDoubt;
+      rewindTo(part);
+      // The try that was out cannot be logged without its siblings.
+      part.inDoubt = inDoubt;
+    }
+    withdrawAsk();
+    waiting.remove(part);
+    waitingBytes -= part.bytes();
+    part.outcome = refusal;
+  }
+
   /** Takes a refusal that may be retried. After the first in a row, it pauses before it asks. */
   void retry(Attempt attempt, Answer.Refusal refusal, long nowMs, RandomGenerator random) {
     if (attempt instanceof Part part) {

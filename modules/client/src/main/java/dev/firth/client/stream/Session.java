@@ -136,6 +136,14 @@ public final class Session {
     }
   }
 
+  /** Ends the unanswered parts of a write, which their owners would only keep waiting. */
+  private void withdraw(Write write, Answer.Refusal refusal, long nowMs) {
+    List<Part> unanswered = write.parts.stream().filter(part -> part.outcome == null).toList();
+    unanswered.forEach(part -> part.lane().withdraw(part, refusal));
+    unanswered.forEach(part -> lanes.endWrites(part.lane()));
+    unanswered.forEach(part -> pump(part.lane(), nowMs));
+  }
+
   private void pump(Lane lane, long nowMs) {
     if (lane.wantsToSend(nowMs)) {
       Connection connection = connections.choose(lane.route, nowMs);
@@ -230,6 +238,7 @@ public final class Session {
       }
       if (attempt instanceof Part part) {
         part.write.joinParted(part).forEach(joined -> pump(enter(joined), nowMs));
+        part.write.veto().ifPresent(refusal -> withdraw(part.write, refusal, nowMs));
       }
       lanes.endWrites(lane);
       pump(lane, nowMs);
@@ -251,9 +260,6 @@ public final class Session {
         // The connection's token has expired. A new connection asks for a new one.
         attempt.lane().retry(attempt, refusal, nowMs, transport.random());
         drop(connection);
-      } else if (code.retry() && attempt instanceof Part part && part.write.veto().isPresent()) {
-        part.inDoubt |= code == ErrorCode.UNAVAILABLE || code == ErrorCode.INTERNAL;
-        part.lane().refused(part, part.write.veto().get());
       } else if (code == ErrorCode.STALE_REVISION && attempt instanceof Part part) {
         turnedBack(part, refusal, nowMs);
       } else if (code.retry() && code != ErrorCode.STALE_TABLE) {

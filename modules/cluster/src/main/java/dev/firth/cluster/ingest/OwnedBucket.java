@@ -312,7 +312,13 @@ public final class OwnedBucket {
       table.owe(logged, filesCost);
       ids.add(
           share.id(),
-          new Sighting.Recent(logged.offset(), rowCount, share.schemaId(), logged.digest(), (int) epoch, share.place().stub()));
+          new Sighting.Recent(
+              logged.offset(),
+              rowCount,
+              share.schemaId(),
+              logged.digest(),
+              (int) epoch,
+              share.place().stub()));
     } catch (RuntimeException | Error e) {
       table.context().life().end("a write's ID could not be kept: " + e);
     }

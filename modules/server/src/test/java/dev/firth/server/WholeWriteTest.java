@@ -1,13 +1,13 @@
 package dev.firth.server;
 
 import static dev.firth.runtime.api.Access.Scope.WRITE;
+import static dev.firth.server.TestCluster.row;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.firth.client.FirthClient;
 import dev.firth.client.Rows;
 import dev.firth.client.TableWriter;
-import dev.firth.runtime.api.Access.Scope;
 import dev.firth.server.auth.Tokens;
 import java.time.Instant;
 import java.util.Collections;
@@ -15,16 +15,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Open bugs in what tokens allow, and in how writes are refused. */
+/** A write of several keys that is refused for one of its shares leaves none of them behind. */
 @Timeout(120)
-class OpenGuardsTest {
+class WholeWriteTest {
   private static final Tokens TOKENS = new Tokens("a secret that is long enough for a test");
 
   /** Of sixteen buckets, these keys fall in different ones. */
@@ -36,7 +36,7 @@ class OpenGuardsTest {
 
   @BeforeAll
   static void start() throws Exception {
-    cluster = new TestCluster(1, TOKENS);
+    cluster = new TestCluster(2, TOKENS);
   }
 
   @AfterAll
@@ -45,9 +45,31 @@ class OpenGuardsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only a node checks encoded rows, and it does so share by share",
-      withExceptions = AssertionError.class)
+  void aUsedIdThatOneBucketNoticesAddsRowsToNoOther() throws Exception {
+    cluster.createTable("t.reused", 16);
+    List<String> keys = IntStream.range(0, 40).mapToObj(n -> "k" + n).toList();
+    String rows = keys.stream().map(key -> row(key, 2)).collect(Collectors.joining());
+    try (FirthClient client = cluster.client(0, TOKENS.forNode())) {
+      TableWriter writer = client.table("t.reused");
+      int used =
+          writer.write("w:1", List.of(Map.of("robot", "k0"))).join().parts().getFirst().bucket();
+
+      TestCluster.Reply reply;
+      do {
+        reply =
+            cluster.write(
+                1, "t.reused", "w:1", rows, "Authorization", "Bearer " + TOKENS.forNode());
+      } while (reply.status() == 503);
+
+      assertThat(reply.text()).contains("id_reused").doesNotContain("were written");
+      for (String key : keys) {
+        int bucket = writer.encode(List.of(Map.of("robot", key))).parts().getFirst().bucket();
+        assertThat(writer.written(key, List.of("w:1"))).containsExactly(bucket == used);
+      }
+    }
+  }
+
+  @Test
   void aJavaWriteWithAMalformedPartIsRefusedWhole() {
     cluster.createTable("t.encoded", 16);
 
@@ -63,9 +85,6 @@ class OpenGuardsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only a node counts nested values, and it does so share by share",
-      withExceptions = AssertionError.class)
   void aJavaWriteWithTooManyNestedValuesIsRefusedWhole() {
     try (FirthClient client = cluster.client(0, TOKENS.forNode())) {
       client.catalog().createTable("t.nested", "robot string not null, v list<int>", "robot", 16);
@@ -79,22 +98,16 @@ class OpenGuardsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only a node checks a token's key, and it does so share by share",
-      withExceptions = AssertionError.class)
   void aJavaWriteWithAnotherRobotsRowIsRefusedWhole() {
     cluster.createTable("t.keys", 16);
 
     assertRefusedWhole(
         "t.keys",
-        token(WRITE, "*", GOOD),
+        TOKENS.mint(Set.of(WRITE), List.of("*"), GOOD, Instant.now().plusSeconds(600)),
         writer -> writer.encode(List.of(Map.of("robot", GOOD), Map.of("robot", BAD))));
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Encoded rows of an old schema are judged share by share",
-      withExceptions = AssertionError.class)
   void aJavaWriteWithAnEncodedValueForADroppedColumnIsRefusedWhole() throws Exception {
     cluster.createTable("t.dropped", 16);
     Rows old;
@@ -119,13 +132,11 @@ class OpenGuardsTest {
       assertThat(writer.written(GOOD, List.of(id)))
           .as("whether a part was written, after %s", refusal)
           .containsExactly(false);
+      writer.write(GOOD + ":2", List.of(Map.of("robot", GOOD))).join();
+      assertThat(writer.written(GOOD, List.of(id))).containsExactly(false);
     } finally {
       // Closing reports the refusal once more.
       var _ = catchThrowable(client::close);
     }
-  }
-
-  private static String token(Scope scope, String tables, @Nullable String key) {
-    return TOKENS.mint(Set.of(scope), List.of(tables), key, Instant.now().plusSeconds(600));
   }
 }
