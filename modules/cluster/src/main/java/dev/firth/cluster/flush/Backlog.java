@@ -8,6 +8,7 @@ import dev.firth.cluster.Context;
 import dev.firth.cluster.FlowLimits;
 import dev.firth.cluster.Usage;
 import dev.firth.cluster.log.LogWriter;
+import dev.firth.wire.Limits;
 import dev.firth.wire.Timeouts;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -34,19 +35,22 @@ public final class Backlog {
       bytes += memoryBytes;
     }
 
-    /** As {@link #hold}, for shares that wait for other shares, and so for room elsewhere. */
+    /**
+     * Counts the memory of shares that wait for other shares. That is apart from the buffer, or
+     * they could keep out what they wait for.
+     */
     public void gather(long memoryBytes) {
-      hold(memoryBytes);
       gatheredBytes += memoryBytes;
     }
 
     /**
-     * Whether another share may wait for others. If such shares could fill the buffer, they would
-     * keep out what they wait for. Those that are first in their streams can go on the soonest, and
-     * have room of their own.
+     * Whether another share may wait for others. Those that are first in their streams can go on
+     * the soonest, and have room of their own. So do the siblings of those.
      */
-    public boolean mayGather(boolean first) {
-      return gatheredBytes < context.bufferBytes() / (first ? 4 : 8);
+    public boolean mayGather(boolean first, boolean awaited) {
+      long spare = awaited ? Limits.WRITE_BYTES : 0;
+      return gatheredBytes
+          < (first ? context.bufferBytes() / 4 + spare : context.bufferBytes() / 8);
     }
 
     /** Adds to the debt or, with a negative cost, takes off what will never need paying. */
@@ -101,9 +105,9 @@ public final class Backlog {
           : files.stopReason();
     }
 
-    /** Whether shares that have been given room must wait all the same, as they could be late. */
+    /** Whether shares that have been given room must wait all the same before they are logged. */
     public boolean isHeldBack() {
-      return late || files.stopReason() != null;
+      return late || memoryUsed() >= context.bufferBytes() || files.stopReason() != null;
     }
 
     /**
@@ -257,7 +261,7 @@ public final class Backlog {
   }
 
   public long bytes() {
-    return bytes;
+    return bytes + gatheredBytes;
   }
 
   public long oldestInvisibleMs() {

@@ -70,7 +70,7 @@ final class Admission {
     }
     boolean first = isCalm() || bucket.shares.isEmpty();
     boolean inTurn = hasGrant ? first || bucket.mayFollow(share) : first && mayPass(bucket.table());
-    // Its siblings keep their room until it comes, so it must not wait for that.
+    // A write is given room once, or its shares might never all be here at the same time.
     boolean awaited = bucket.table().gathering().awaits(share) && bucket.mayFollow(share);
     if (awaited || (inTurn && account.stopReason() == null)) {
       bucket.take(share, callback);

@@ -83,8 +83,8 @@ public final class Gathering {
     }
     Share share = next.share();
     boolean first = !has(share.place().afterTicket());
-    boolean fits = next.callback() == null || table.account().mayGather(first);
-    if (earlier == null && !awaits(share) && (!fits || entries.size() >= MOST_SHARES)) {
+    boolean fits = next.callback() == null || table.account().mayGather(first, awaits(share));
+    if (earlier == null && (!fits || entries.size() >= MOST_SHARES)) {
       answer(next, next.bucket().overloaded("too many shares wait for the rest of their writes"));
       return;
     }
@@ -218,7 +218,7 @@ public final class Gathering {
   private void review() {
     long nowMs = context.loop().nowMs();
     // What is here may be waiting for the very shares that it leaves no room for.
-    long patienceMs = table.account().mayGather(true) ? PATIENCE_MS : Timeouts.OVERDUE_MS;
+    long patienceMs = table.account().mayGather(true, false) ? PATIENCE_MS : Timeouts.OVERDUE_MS;
     for (Entry entry : List.copyOf(entries.values())) {
       Gathered gathered = entry.gathered();
       boolean expired = nowMs - entry.sinceMs() > patienceMs || table.closed();
