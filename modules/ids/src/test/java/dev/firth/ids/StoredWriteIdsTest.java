@@ -123,6 +123,23 @@ class StoredWriteIdsTest {
   }
 
   @Test
+  void anIdThatIsAddedDuringItsLookupIsNotForgotten() {
+    Rig rig = new Rig(1, 1, 0);
+    rig.write(0, "w:0");
+    rig.write(0, "w:9");
+    rig.checkpoint();
+    BucketIds ids = rig.buckets.getFirst();
+    var _ = ids.keep("w:1");
+    Sighting.Pending lookup = (Sighting.Pending) ids.find("w:1");
+
+    ids.add("w:1", new Sighting.Recent(2, 1, 0, 0));
+    rig.loop.await(lookup.ready());
+    rig.checkpoint();
+
+    assertThat(rig.find(0, "w:1")).isNotEqualTo(Sighting.NEVER);
+  }
+
+  @Test
   void anUnchangedBucketCostsNoRequest() {
     Rig rig = new Rig(1, 2, ROOMY);
     rig.write(0, "a");

@@ -78,9 +78,9 @@ public final class Commits {
 
   /** For flushes, the head in the answer may lack its snapshots. */
   CompletableFuture<Head> submit(TableName name, Change change, boolean urgent) {
-    Delivery delivery = new Delivery(context, calls, candidates, role(name), change, urgent);
-    return delivery
-        .start()
+    Role role = role(name);
+    Delivery delivery = new Delivery(context, calls, candidates, role, change, urgent);
+    return role.keptFor(delivery.start())
         .thenCompose(
             outcome ->
                 outcome.isRefusedForGood()

@@ -31,6 +31,7 @@ final class Role {
   private Head heard = Head.ABSENT;
 
   private long heardMs;
+  private int deliveries;
   private long readMs;
   private long tripMs;
   private long refreshMs = Long.MIN_VALUE;
@@ -120,8 +121,16 @@ final class Role {
         : committer.swappingMs();
   }
 
+  /**
+   * A delivery that outlived its role would queue its change where no other flush could join it.
+   */
+  CompletableFuture<Outcome> keptFor(CompletableFuture<Outcome> delivery) {
+    deliveries++;
+    return delivery.whenComplete((_, _) -> deliveries--);
+  }
+
   boolean idleFor(long ms) {
-    return committer.idleFor(ms) && loop.nowMs() - heardMs > ms;
+    return deliveries == 0 && committer.idleFor(ms) && loop.nowMs() - heardMs > ms;
   }
 
   /** Gets ready to commit a rescue. If anything fails here, the commit will report it. */
