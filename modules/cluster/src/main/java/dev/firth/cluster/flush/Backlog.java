@@ -48,9 +48,8 @@ public final class Backlog {
      * the soonest, and have room of their own. So do the siblings of those.
      */
     public boolean mayGather(boolean first, boolean awaited) {
-      long spare = awaited ? Limits.WRITE_BYTES : 0;
-      return gatheredBytes
-          < (first ? context.bufferBytes() / 4 + spare : context.bufferBytes() / 8);
+      long limit = Math.max(LEAST_GATHERED_BYTES, context.bufferBytes() / 4);
+      return gatheredBytes < (first ? limit + (awaited ? Limits.WRITE_BYTES : 0) : limit / 2);
     }
 
     /** Adds to the debt or, with a negative cost, takes off what will never need paying. */
@@ -131,6 +130,9 @@ public final class Backlog {
 
   /** The least heap that replaying a log is allowed, however small the buffer. */
   private static final long LEAST_REPLAY_BYTES = 4 << 20;
+
+  /** The same for gathered shares. With only a few, streams would move a write at a time. */
+  private static final long LEAST_GATHERED_BYTES = 64 << 10;
 
   private final Context context;
   private final LogWriter log;
