@@ -95,23 +95,24 @@ final class ReadAhead {
   CompletableFuture<Contents> seal(Progress progress) {
     Reads from = reads(progress);
     others.seal().ifPresent(log::sealedAt);
-    return from.parts()
-        .exceptionally(_ -> List.of())
-        .thenCompose(_ -> log.seal(progress.replayStart(), progress.position()))
-        .thenCombine(
-            Holdings.durableBelow(context.storage(), suspect.id(), progress.holdings()),
-            this::requireWhole)
-        .thenCombine(
-            from.held().exceptionallyCompose(_ -> held(progress, holdings(progress))),
-            (found, held) -> {
-              sealed = true;
-              return counted(held.before(found.parts()))
-                  .thenApply(
-                      parts ->
-                          new Contents(
-                              progress, found.end(), TableRecovery.of(held.holdings(), parts)));
-            })
-        .thenCompose(contents -> contents);
+    CompletableFuture<DeadLog.Sealed> whole =
+        from.parts()
+            .exceptionally(_ -> List.of())
+            .thenCompose(_ -> log.seal(progress.replayStart(), progress.position()))
+            .thenCombine(
+                Holdings.durableBelow(context.storage(), suspect.id(), progress.holdings()),
+                this::requireWhole);
+    return Futures.both(
+        whole,
+        from.held().exceptionallyCompose(_ -> held(progress, holdings(progress))),
+        (found, held) -> {
+          sealed = true;
+          return counted(held.before(found.parts()))
+              .thenApply(
+                  parts ->
+                      new Contents(
+                          progress, found.end(), TableRecovery.of(held.holdings(), parts)));
+        });
   }
 
   /** Without the parts of aborted rounds. A table for which those are unknown is not rescued. */
