@@ -4,4 +4,4 @@ Found by the test of the fixes for changing tables. After a column was dropped, 
 
 A node sees such a write share by share, and cannot refuse it whole. Going back to taking every share would acknowledge values and drop them, which is worse than a loud refusal. So only the message changed: it says that other buckets' rows may have been written.
 
-`OpenGuardsTest.aJavaWriteWithAnEncodedValueForADroppedColumnIsRefusedWhole` shows the same cause, and is expected to fail.
+Today's client [ties its shares together](version-holds-part-of-a-write.md), and is refused whole. The older one cannot be, as it does not say that there are others.

@@ -8,7 +8,6 @@ Writing these changed no product code, and no fix was tried for the purpose. "Re
 | Bug | Found by | Cause | Test |
 |---|---|---|---|
 | A worker overwrites a committed file | [Reading the guarantees](import-file-written-again.md) | The table names the worker's file, and has no copy | `CommitChecksTest.committedRowsOutlastAWorkerThatWritesItsFileAgain` |
-| A refused Java write is taken in part | [The test of the clients](refused-but-written.md), in other cases | Only nodes check encoded rows, nested values and a token's key, share by share | The four `OpenGuardsTest.aJavaWriteWith...IsRefusedWhole` |
 
 ## Tokens, refusals and hangs
 
