@@ -50,7 +50,6 @@ None of that run's 49 versions held part of a write, and each of its 1,157 write
 
 - Java clients up to 0.2.0 send shares that nothing ties together. No node can tell whether more will come, so those stay as they were.
 - A record of a term that the store loses or sets back is noticed if it is two or more rounds behind a log. If only its last swap is lost, and an owner dies before it has committed those rows, its heir drops them.
-- SEEDS
 
 ## Mistakes, and other bugs that the new seeds found
 
@@ -65,4 +64,3 @@ None of that run's 49 versions held part of a write, and each of its 1,157 write
 ## Tests
 
 `WholeWriteStoriesTest` has every kind of mishap at an owner's put and at the sequencer's swap, drains, a doubling and cuts. `WholeWriteTest` has refusals. Seeds below 0 write several keys at a time, and every version is checked for each write's siblings.
-SAFEGUARDS
