@@ -7,9 +7,11 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.NullNode;
 import dev.firth.runtime.Json;
 import dev.firth.tables.ImportTables.NewTable;
+import dev.firth.tables.rules.SchemaSize;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.TableName;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.apache.iceberg.PartitionSpec;
@@ -53,6 +55,7 @@ record PlanRequest(
     if (expectedRows != null && expectedRows < 0) {
       throw invalid("'expected_rows' cannot be negative");
     }
+    SchemaSize.check(List.of(schema));
     if (newTable() == null && !(partitionSpec.isNull() && properties.isEmpty())) {
       throw invalid("'partition_spec' and 'properties' are for a new table, and need a 'schema'");
     }

@@ -82,7 +82,8 @@ final class Records {
                             throw DamagedException.missing(PLANS + id);
                           }
                           return plan;
-                        }));
+                        }))
+        .whenComplete((_, error) -> storage.damage().report(null, error));
   }
 
   static FirthException noImport(String id) {
@@ -120,7 +121,8 @@ final class Records {
                     INPUTS + inputs.digest(), "it is not what was planned");
               }
               return read;
-            });
+            })
+        .whenComplete((_, error) -> storage.damage().report(null, error));
   }
 
   CompletableFuture<Optional<PartRecord>> part(Plan plan, int part) {

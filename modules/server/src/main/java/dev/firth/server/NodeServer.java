@@ -44,8 +44,11 @@ public final class NodeServer implements AutoCloseable {
   /** How long a drained node goes on answering, so that its last answers reach their senders. */
   private static final long LINGER_MS = 500;
 
-  /** How long a leaving node waits for slow senders. With its notice, that leaves 10 s to drain. */
-  private static final long UPLOADS_MS = 10_000;
+  /** How long a leaving node waits for calls under way. With its notice, 10 s are left to drain. */
+  private static final long CALLS_MS = 10_000;
+
+  /** When, after a drain began, it stops waiting for answers. The process has 25 s in all. */
+  private static final long LAST_ANSWER_MS = 23_000;
 
   private final ServerSettings settings;
   private final Threads threads = new Threads();
@@ -92,8 +95,13 @@ public final class NodeServer implements AutoCloseable {
         loop,
         () -> {
           if (draining == null) {
+            long lastMs = loop.nowMs() + LAST_ANSWER_MS;
             draining = node == null ? Futures.done() : leave(node);
-            Futures.pipe(draining.thenCompose(_ -> loop.sleep(LINGER_MS)), left);
+            Futures.pipe(
+                draining
+                    .thenCompose(_ -> callsEnded(Math.max(0, lastMs - loop.nowMs())))
+                    .thenCompose(_ -> loop.sleep(LINGER_MS)),
+                left);
           }
           return draining;
         });
@@ -116,7 +124,7 @@ public final class NodeServer implements AutoCloseable {
   private CompletableFuture<Void> leave(Node served) {
     return notice
         .give()
-        .thenCompose(_ -> uploadsEnded())
+        .thenCompose(_ -> callsEnded(CALLS_MS))
         .thenCompose(
             _ -> {
               if (flight != null) {
@@ -127,13 +135,13 @@ public final class NodeServer implements AutoCloseable {
             });
   }
 
-  private CompletableFuture<Void> uploadsEnded() {
+  private CompletableFuture<Void> callsEnded(long withinMs) {
     HttpServer port = http;
     if (port == null) {
       return Futures.done();
     }
-    var ended = port.uploadsEnded().thenRunAsync(() -> {}, loop);
-    return Futures.within(loop, UPLOADS_MS, "Uploading", ended).exceptionally(_ -> null);
+    var ended = port.callsEnded().thenRunAsync(() -> {}, loop);
+    return Futures.within(loop, withinMs, "Answering", ended).exceptionally(_ -> null);
   }
 
   private void listen(Node served) throws IOException {

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -31,6 +32,38 @@ class DrainTest {
     try (TestCluster cluster = new TestCluster(1, null);
         Socket _ = drainWithHalfAWrite(cluster)) {
       assertThat(cluster.server(0).left()).succeedsWithin(Duration.ofSeconds(25));
+    }
+  }
+
+  @Test
+  void aCallThatIsBeingWorkedOnIsAnsweredBeforeTheNodeLeaves() throws Exception {
+    try (TestCluster cluster = new TestCluster(1, null);
+        Socket socket = new Socket(InetAddress.getLoopbackAddress(), cluster.port(0))) {
+      CompletableFuture<Void> gate = new CompletableFuture<>();
+      CompletableFuture<Void> reached = cluster.holdReads("catalog/namespaces/slow", gate);
+      String call = "GET /iceberg/v1/namespaces/slow HTTP/1.1\r\nHost: localhost\r\n\r\n";
+      socket.getOutputStream().write(call.getBytes(UTF_8));
+      reached.join();
+
+      var _ = cluster.server(0).drain();
+      Thread.sleep(3_000);
+      assertThat(cluster.server(0).left()).isNotDone();
+      gate.complete(null);
+
+      assertThat(new String(socket.getInputStream().readNBytes(12), UTF_8)).endsWith("404");
+      cluster.server(0).left().join();
+    }
+  }
+
+  @Test
+  void aDrainThatIsAskedForOverHttpDoesNotWaitForItself() throws Exception {
+    try (TestCluster cluster = new TestCluster(1, null)) {
+      long began = System.nanoTime();
+
+      assertThat(cluster.send(0, "POST", "/api/drain", "").status()).isEqualTo(200);
+      cluster.server(0).left().join();
+
+      assertThat(Duration.ofNanos(System.nanoTime() - began)).isLessThan(Duration.ofSeconds(10));
     }
   }
 

@@ -16,12 +16,15 @@ import dev.firth.server.net.Tls;
 import dev.firth.server.peer.Introductions;
 import dev.firth.store.Listed;
 import dev.firth.store.MemoryStore;
+import dev.firth.store.Store;
 import dev.firth.wire.Frames;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoopGroup;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -35,6 +38,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.DoublePredicate;
@@ -56,6 +60,8 @@ final class TestCluster implements AutoCloseable {
     }
   }
 
+  private record Hold(CompletableFuture<Void> reached, CompletableFuture<Void> gate) {}
+
   final @Nullable Path authority;
   final @Nullable Tls tls;
   private final @Nullable Tokens tokens;
@@ -64,6 +70,7 @@ final class TestCluster implements AutoCloseable {
   private final List<NodeServer> servers = new ArrayList<>();
   private final List<Integer> ports = new ArrayList<>();
   private final List<EventLoopGroup> storeThreads = new ArrayList<>();
+  private final Map<String, Hold> holds = new ConcurrentHashMap<>();
   private final HttpClient http;
   private final Connections.Limits connections;
 
@@ -296,11 +303,31 @@ final class TestCluster implements AutoCloseable {
                 false),
             threads -> {
               storeThreads.add(threads);
-              return store;
+              return holding();
             });
     server.start();
     servers.add(server);
     ports.add(port);
+  }
+
+  /** Makes reads of a key wait for the gate. The result completes when the first arrives. */
+  CompletableFuture<Void> holdReads(String key, CompletableFuture<Void> gate) {
+    Hold hold = new Hold(new CompletableFuture<>(), gate);
+    holds.put(key, hold);
+    return hold.reached();
+  }
+
+  private Store holding() {
+    InvocationHandler calls =
+        (_, method, arguments) -> {
+          if (method.getName().equals("get") && holds.get(arguments[0]) instanceof Hold hold) {
+            hold.reached().complete(null);
+            return hold.gate().thenCompose(_ -> store.get((String) arguments[0]));
+          }
+          return method.invoke(store, arguments);
+        };
+    return (Store)
+        Proxy.newProxyInstance(Store.class.getClassLoader(), new Class<?>[] {Store.class}, calls);
   }
 
   private String urlOf(int port) {

@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -61,7 +62,7 @@ public final class Damage {
   private final Map<Subject, Report> reported = new LinkedHashMap<>();
 
   /** What other nodes' work is held up by. It is only for telling clients. */
-  private final Map<TableName, Report> heard = new LinkedHashMap<>();
+  private final Map<Subject, Report> heard = new LinkedHashMap<>();
 
   Damage(Loop loop) {
     this.loop = loop;
@@ -105,9 +106,9 @@ public final class Damage {
   }
 
   /** Takes another node's word for what {@link #holdingUp} a table is, while that is repeated. */
-  public void hear(TableName table, DamagedException damage) {
+  public void hear(@Nullable TableName table, DamagedException damage) {
     forgetOldReports();
-    heard.put(table, new Report(damage, loop.nowMs(), loop.nowMs()));
+    heard.put(new Subject(damage.key(), table), new Report(damage, loop.nowMs(), loop.nowMs()));
   }
 
   public boolean stops(TableName table) {
@@ -127,14 +128,23 @@ public final class Damage {
     return null;
   }
 
-  /** Damage that work for this table keeps failing on, though it does not stop its writes. */
-  public Optional<DamagedException> holdingUp(TableName table) {
+  /**
+   * Damage that work for this table keeps failing on, though it does not stop its writes.
+   *
+   * @param needed tells which keys the table depends on, of those that belong to no one table
+   */
+  public Optional<DamagedException> holdingUp(TableName table, Predicate<String> needed) {
     forgetOldReports();
-    return reported.entrySet().stream()
-        .filter(entry -> table.equals(entry.getKey().table()) && entry.getValue().credible())
+    return Stream.concat(
+            reported.entrySet().stream().filter(entry -> entry.getValue().credible()),
+            heard.entrySet().stream())
+        .filter(
+            entry ->
+                entry.getKey().table() == null
+                    ? needed.test(entry.getKey().key())
+                    : table.equals(entry.getKey().table()))
         .map(entry -> entry.getValue().damage())
-        .findFirst()
-        .or(() -> Optional.ofNullable(heard.get(table)).map(Report::damage));
+        .findFirst();
   }
 
   /** Fails while this object is known to stop a table. */

@@ -25,6 +25,12 @@ public interface StreamTables {
   CompletableFuture<Optional<StreamTable>> load(TableRef table);
 
   /**
+   * As {@link #load(TableRef)}, for a node that is about to take rows. A node of an earlier release
+   * that slept through the upgrade may have made the table, and can no longer change it after this.
+   */
+  CompletableFuture<Optional<StreamTable>> loadToOwn(TableRef table);
+
+  /**
    * As {@link #load(TableRef)}, for a table that a client named and that may never have existed.
    */
   CompletableFuture<Optional<StreamTable>> find(TableRef table);

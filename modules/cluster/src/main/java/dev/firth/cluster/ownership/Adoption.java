@@ -104,7 +104,7 @@ final class Adoption {
   private CompletableFuture<Void> compare(KnownTable table, Read read) {
     return context
         .streams()
-        .load(read.table())
+        .loadToOwn(read.table())
         .thenCompose(
             head -> {
               table.learn(head);

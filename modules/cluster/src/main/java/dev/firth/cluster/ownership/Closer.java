@@ -111,18 +111,20 @@ public final class Closer {
         .handle((answer, error) -> error == null && Json.read(answer, Boolean.class));
   }
 
+  /** Whether a takeover of this incarnation may need the object. */
+  public static boolean leftBy(String incarnation, String key) {
+    return key.equals(NodeRecord.key(incarnation))
+        || key.startsWith(Holdings.prefix(incarnation))
+        || key.startsWith(Segment.prefix(incarnation));
+  }
+
   /** Damage to a dead owner's record, holdings or log may belong to no one table. */
   private boolean knowsDamage(Inquiry inquiry) {
     return context.storage().damage().findings().stream()
         .anyMatch(
             found ->
                 found.table() == null
-                    ? inquiry.owners().stream()
-                        .anyMatch(
-                            id ->
-                                found.key().equals(NodeRecord.key(id))
-                                    || found.key().startsWith(Holdings.prefix(id))
-                                    || found.key().startsWith(Segment.prefix(id)))
+                    ? inquiry.owners().stream().anyMatch(id -> leftBy(id, found.key()))
                     : inquiry.table().equals(found.table()));
   }
 

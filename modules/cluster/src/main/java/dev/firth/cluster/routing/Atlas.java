@@ -10,7 +10,7 @@ import dev.firth.cluster.ownership.Directory;
 import dev.firth.runtime.Futures;
 import dev.firth.tables.StreamTable;
 import dev.firth.wire.TableRef;
-import java.util.ArrayList;
+import java.util.AbstractList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,16 +45,25 @@ public final class Atlas {
     return cached.reads().thenApply(reads -> describe(table, committer, reads));
   }
 
+  /** A view of what all callers share, so that a burst of them costs no memory for each bucket. */
   private static BucketMap describe(
       StreamTable table, String committer, List<BucketRecords.Read> reads) {
-    List<BucketMap.Entry> entries = new ArrayList<>();
-    for (BucketRecords.Read read : reads) {
-      Member owner = requireNonNull(read.record().owner());
-      long committed = table.committed().get(read.bucket());
-      entries.add(
-          new BucketMap.Entry(
-              read.bucket(), read.record().epoch(), owner.name(), owner.url(), committed));
-    }
+    List<BucketMap.Entry> entries =
+        new AbstractList<>() {
+          @Override
+          public BucketMap.Entry get(int index) {
+            BucketRecords.Read read = reads.get(index);
+            Member owner = requireNonNull(read.record().owner());
+            long committed = table.committed().get(read.bucket());
+            return new BucketMap.Entry(
+                read.bucket(), read.record().epoch(), owner.name(), owner.url(), committed);
+          }
+
+          @Override
+          public int size() {
+            return reads.size();
+          }
+        };
     return new BucketMap(table.ref().uuid(), committer, entries);
   }
 

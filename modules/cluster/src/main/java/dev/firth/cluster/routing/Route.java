@@ -6,6 +6,7 @@ import dev.firth.cluster.Context;
 import dev.firth.cluster.Member;
 import dev.firth.cluster.ingest.OwnedBucket;
 import dev.firth.cluster.ownership.BucketRecord;
+import dev.firth.cluster.ownership.Closer;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Loop;
 import dev.firth.store.DamagedException;
@@ -393,7 +394,11 @@ final class Route {
   }
 
   private Answer.Refusal unavailable() {
-    Optional<DamagedException> damage = context.storage().damage().holdingUp(table.name());
+    Optional<DamagedException> damage =
+        context
+            .storage()
+            .damage()
+            .holdingUp(table.name(), key -> owner != null && Closer.leftBy(owner.id(), key));
     if (damage.isPresent()) {
       return new Answer.Refusal(damage.get().code(), damage.get().getMessage());
     }

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.node.Node;
 import dev.firth.runtime.Futures;
+import dev.firth.runtime.Gate;
 import dev.firth.runtime.Loop;
 import dev.firth.runtime.Peers;
 import dev.firth.runtime.api.Access.Scope;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -38,7 +40,10 @@ public final class Routes {
    */
   private static final int CATALOG_COPIES = 6;
 
+  private static final int PRINTED_AT_ONCE = 8;
+
   private final Router router = new Router();
+  private final Gate printing = new Gate(PRINTED_AT_ONCE);
   private final Loop loop;
   private final Node node;
   private final NodeReports reports;
@@ -69,14 +74,14 @@ public final class Routes {
     mount(
         "/api/imports/**", Scope.IMPORT, 1, path -> path.stream().limit(1).toList(), node::imports);
     addStatus(new ClusterSurvey(peers), metrics);
-    json(
-        "POST",
-        "/api/drain",
-        (_, caller) -> {
-          caller.require(Scope.ADMIN, null);
-          String name = reports.latest().self().name();
-          return drain.get().thenApply(_ -> Map.of("drained", name));
-        });
+    Router.Endpoint draining =
+        json(
+            (_, caller) -> {
+              caller.require(Scope.ADMIN, null);
+              String name = reports.latest().self().name();
+              return drain.get().thenApply(_ -> Map.of("drained", name));
+            });
+    router.add("POST", "/api/drain", (Router.Drain) draining::handle);
   }
 
   public Router router() {
@@ -84,9 +89,12 @@ public final class Routes {
   }
 
   private void addTables(Intake intake) {
-    TableApi tables = new TableApi(node, intake.targets(), () -> reports.latest().members());
+    TableApi tables = new TableApi(loop, node, intake.targets(), () -> reports.latest().members());
     router.add("POST", "/api/tables/*/writes", new WriteApi(intake));
-    json("GET", "/api/tables", tables::list);
+    json(
+        "GET",
+        "/api/tables",
+        (sent, caller) -> reads.run(List.of(), () -> tables.list(sent, caller)));
     json("GET", "/api/tables/*", tables::describe);
     json("GET", "/api/tables/*/buckets", tables::buckets);
     json(
@@ -193,11 +201,21 @@ public final class Routes {
   /** Adds an action that runs on the loop, and whose result is sent as JSON. */
   private void json(
       String method, String pattern, BiFunction<ApiRequest, Caller, CompletableFuture<?>> action) {
-    router.add(
-        method,
-        pattern,
-        (request, caller, io) ->
-            Futures.enter(loop, () -> action.apply(request, caller))
-                .thenApplyAsync(result -> ApiResponse.json(200, result), io));
+    router.add(method, pattern, json(action));
+  }
+
+  private Router.Endpoint json(BiFunction<ApiRequest, Caller, CompletableFuture<?>> action) {
+    return (request, caller, io) ->
+        Futures.enter(loop, () -> action.apply(request, caller))
+            .thenComposeAsync(result -> print(result, io), loop);
+  }
+
+  /** A burst's answers are ready together, and count against the budget only once they are sent. */
+  private CompletableFuture<ApiResponse> print(Object result, Executor io) {
+    return printing.run(
+        1,
+        () ->
+            Futures.callOn(io, () -> ApiResponse.json(200, result))
+                .whenCompleteAsync((_, _) -> {}, loop));
   }
 }

@@ -5,13 +5,16 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.util.RawValue;
 import dev.firth.cluster.Member;
 import dev.firth.node.Node;
 import dev.firth.rows.StreamLayout;
 import dev.firth.runtime.Json;
+import dev.firth.runtime.Loop;
 import dev.firth.runtime.api.Access.Scope;
 import dev.firth.runtime.api.ApiRequest;
 import dev.firth.server.auth.Caller;
+import dev.firth.server.ingest.Compiled;
 import dev.firth.server.ingest.Target;
 import dev.firth.server.ingest.Targets;
 import dev.firth.tables.StreamTable;
@@ -23,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
@@ -43,10 +47,12 @@ final class TableApi {
       int keyFieldId,
       int schemaId,
       int revision,
-      JsonNode schema,
-      JsonNode partitionSpec,
+      RawValue schema,
+      RawValue partitionSpec,
       boolean inferredColumns,
       List<Address> nodes) {}
+
+  private record Printed(RawValue schema, RawValue spec) {}
 
   record Address(String url, String flightUrl) {}
 
@@ -57,11 +63,16 @@ final class TableApi {
       @Nullable String key,
       @Nullable List<String> ids) {}
 
+  /** Each revision is printed once, and off the loop, as a fleet may ask for it all at once. */
+  private final Map<Compiled, CompletableFuture<Printed>> printed = new WeakHashMap<>();
+
+  private final Loop loop;
   private final Node node;
   private final Targets targets;
   private final Supplier<List<Member>> members;
 
-  TableApi(Node node, Targets targets, Supplier<List<Member>> members) {
+  TableApi(Loop loop, Node node, Targets targets, Supplier<List<Member>> members) {
+    this.loop = loop;
     this.node = node;
     this.targets = targets;
     this.members = members;
@@ -74,10 +85,25 @@ final class TableApi {
   }
 
   CompletableFuture<?> describe(ApiRequest request, Caller caller) {
-    return targets.fresh(nameIn(request, caller)).thenApply(this::describe);
+    return targets
+        .fresh(nameIn(request, caller))
+        .thenCompose(
+            target ->
+                printed
+                    .computeIfAbsent(target.compiled(), _ -> loop.compute(() -> print(target)))
+                    .thenApply(text -> describe(target, text)));
   }
 
-  private Description describe(Target target) {
+  private static Printed print(Target target) {
+    StreamLayout layout = target.table().layout();
+    JsonNode schema =
+        withFormerNames(SchemaParser.toJson(layout.schema()), target.schema().formerNames());
+    return new Printed(
+        new RawValue(new String(Json.write(schema), UTF_8)),
+        new RawValue(PartitionSpecParser.toJson(layout.spec())));
+  }
+
+  private Description describe(Target target, Printed text) {
     StreamTable table = target.table();
     StreamLayout layout = table.layout();
     return new Description(
@@ -87,8 +113,8 @@ final class TableApi {
         layout.keyFieldId(),
         layout.schemaId(),
         layout.revision(),
-        withFormerNames(SchemaParser.toJson(layout.schema()), target.schema().formerNames()),
-        Json.read(PartitionSpecParser.toJson(layout.spec()).getBytes(UTF_8), JsonNode.class),
+        text.schema(),
+        text.spec(),
         table.inferredColumns(),
         someNodes());
   }

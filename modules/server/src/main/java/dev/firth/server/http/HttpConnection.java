@@ -38,14 +38,14 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       Router.Endpoint endpoint,
       Caller caller,
       Body body,
-      Uploads.Upload upload) {}
+      Calls.Call call) {}
 
   private final Router router;
   private final Upgrades upgrades;
   private final Gate gate;
   private final BodyBudget budget;
   private final BooleanSupplier leaving;
-  private final Uploads uploads;
+  private final Calls calls;
   private final ResponseQueue responses;
   private @Nullable Incoming incoming;
   private boolean upgrading;
@@ -56,14 +56,14 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       Gate gate,
       BodyBudget budget,
       BooleanSupplier leaving,
-      Uploads uploads,
+      Calls calls,
       ResponseQueue responses) {
     this.router = router;
     this.upgrades = upgrades;
     this.gate = gate;
     this.budget = budget;
     this.leaving = leaving;
-    this.uploads = uploads;
+    this.calls = calls;
     this.responses = responses;
   }
 
@@ -162,7 +162,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       Connections.used(context.channel());
     }
     Body body = new Body(budget.openFor(Refusals.closer(context.channel())), length);
-    Incoming request = new Incoming(head, route, route.endpoint(), caller, body, uploads.begin());
+    Incoming request =
+        new Incoming(head, route, route.endpoint(), caller, body, calls.begin(route.endpoint()));
     incoming = request;
     CompletableFuture<Router.Endpoint> turn =
         length != 0 && route.endpoint() instanceof Router.Upload upload
@@ -189,7 +190,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
                     endpoint,
                     request.caller(),
                     request.body(),
-                    request.upload());
+                    request.call());
             invite(head);
           }
           responses.hold(false);
@@ -225,7 +226,6 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     CompletableFuture<ApiResponse> answer =
         request.endpoint().handle(parsed, request.caller(), context.executor());
     incoming = null;
-    request.upload().arrived();
     ResponseQueue.Slot slot =
         request.route().endpoint() instanceof Router.Upload
             ? responses.reserve()
@@ -241,7 +241,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
                 },
                 context.executor())
             .thenAccept(slot::fill)
-            .whenComplete((_, _) -> request.upload().end()),
+            .whenComplete((_, _) -> request.call().end()),
         "Answering a request");
   }
 
@@ -256,7 +256,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private void dropIncoming() {
     if (incoming != null) {
       incoming.body().release();
-      incoming.upload().end();
+      incoming.call().end();
       incoming = null;
     }
   }

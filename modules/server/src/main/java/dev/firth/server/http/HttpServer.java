@@ -50,7 +50,7 @@ public final class HttpServer extends ChannelInitializer<SocketChannel> {
   private final BodyBudget budget;
   private final BooleanSupplier leaving;
   private final @Nullable Tls tls;
-  private final Uploads uploads = new Uploads();
+  private final Calls calls = new Calls();
 
   /** Once the node is {@code leaving}, each connection closes after its next response. */
   public HttpServer(
@@ -89,9 +89,9 @@ public final class HttpServer extends ChannelInitializer<SocketChannel> {
     }
   }
 
-  /** Completes, on any thread, when the requests that are arriving now have been answered. */
-  public CompletableFuture<Void> uploadsEnded() {
-    return uploads.ended();
+  /** Completes, on any thread, when the requests that are under way now have been answered. */
+  public CompletableFuture<Void> callsEnded() {
+    return calls.ended();
   }
 
   private static void closeIfInLobby(SocketChannel channel) {
@@ -124,7 +124,7 @@ public final class HttpServer extends ChannelInitializer<SocketChannel> {
                 gate,
                 budget,
                 leaving,
-                uploads,
+                calls,
                 new ResponseQueue(channel, decoder, budget)));
   }
 }

@@ -36,6 +36,9 @@ public final class Router {
         List<String> path, HttpHeaders headers, long bytes, Caller caller, Executor io);
   }
 
+  /** An endpoint that waits for the node to leave, which therefore cannot wait for it. */
+  public interface Drain extends Endpoint {}
+
   /** A route that a request matched, with the segments that its wildcards took. */
   record Match(Endpoint endpoint, boolean needsToken, List<String> arguments) {}
 

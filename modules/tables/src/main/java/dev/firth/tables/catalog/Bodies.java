@@ -6,6 +6,7 @@ import dev.firth.runtime.Json;
 import dev.firth.runtime.api.ApiRequest;
 import dev.firth.runtime.api.ApiResponse;
 import dev.firth.tables.ImportTables;
+import dev.firth.tables.rules.SchemaSize;
 import dev.firth.tables.rules.TableRules;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +35,7 @@ final class Bodies {
   }
 
   static Creation creation(JsonNode body) {
+    SchemaSize.check(List.of(body.path("schema")));
     return TableRules.judge(
         () -> {
           Schema schema = SchemaParser.fromJson(JsonUtil.get("schema", body));

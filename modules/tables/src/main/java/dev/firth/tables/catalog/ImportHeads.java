@@ -53,7 +53,7 @@ public final class ImportHeads implements ImportTables {
   @Override
   public CompletableFuture<Boolean> hasNamespace(TableName name) {
     return namespaces
-        .load(name.namespace())
+        .require(name.namespace())
         .thenApply(_ -> true)
         .exceptionallyCompose(
             error ->

@@ -42,7 +42,7 @@ final class NamespaceCalls {
             children ->
                 parent.isEmpty() || !children.isEmpty()
                     ? completedFuture(children)
-                    : namespaces.load(parent).thenApply(_ -> children))
+                    : namespaces.require(parent).thenApply(_ -> children))
         .thenApply(
             children ->
                 ApiResponse.json(
@@ -76,7 +76,7 @@ final class NamespaceCalls {
   }
 
   CompletableFuture<ApiResponse> exists(String name) {
-    return namespaces.load(name).thenApply(_ -> Bodies.NO_CONTENT);
+    return namespaces.require(name).thenApply(_ -> Bodies.NO_CONTENT);
   }
 
   CompletableFuture<ApiResponse> drop(String name, ApiRequest request, Sender sender) {
@@ -93,8 +93,8 @@ final class NamespaceCalls {
       throw new UnprocessableEntityException("A property cannot be both updated and removed");
     }
     return namespaces
-        .load(name)
-        .thenCompose(
+        .update(name, updates, removals, sender)
+        .thenApply(
             before -> {
               Map<Boolean, List<String>> present =
                   removals.stream().collect(Collectors.partitioningBy(before::containsKey));
@@ -102,9 +102,7 @@ final class NamespaceCalls {
               answer.put("updated", updates.keySet());
               answer.put("removed", present.get(true));
               answer.put("missing", present.get(false));
-              return namespaces
-                  .update(name, updates, removals, sender)
-                  .thenApply(_ -> ApiResponse.json(200, answer));
+              return ApiResponse.json(200, answer);
             });
   }
 

@@ -6,17 +6,21 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
 import dev.firth.store.Blob;
+import dev.firth.store.DamagedException;
 import dev.firth.store.Swap;
 import dev.firth.tables.commit.Context;
 import dev.firth.tables.commit.Refusals;
 import dev.firth.tables.head.Keys;
 import dev.firth.tables.head.Waves;
+import dev.firth.wire.TableName;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.apache.iceberg.exceptions.AlreadyExistsException;
 import org.apache.iceberg.exceptions.NamespaceNotEmptyException;
 import org.apache.iceberg.exceptions.NoSuchNamespaceException;
@@ -25,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 /** Namespaces, each one swapped record. A nested namespace's levels are joined by dots. */
 final class Namespaces {
   private static final int FORMAT = 1;
+  private static final long RECHECK_MS = 2_000;
 
   /**
    * A namespace's record.
@@ -40,6 +45,7 @@ final class Namespaces {
   }
 
   private final Context context;
+  private final Set<String> watched = new HashSet<>();
 
   Namespaces(Context context) {
     this.context = context;
@@ -49,36 +55,57 @@ final class Namespaces {
     return find(name).thenApply(found -> found.orElseThrow(() -> missing(name)));
   }
 
+  /** Fails if there is no such namespace. One that has lost its record is still there. */
+  CompletableFuture<Void> require(String name) {
+    return orIfLost(load(name), Map.of()).thenAccept(_ -> {});
+  }
+
   CompletableFuture<Void> create(String name, Map<String, String> properties, Sender sender) {
     if (!Keys.isNamespace(name)) {
       throw Refusals.badName(name);
     }
-    return edit(
-        name,
+    Edit create =
         found -> {
           if (found.isPresent()) {
-            throw new AlreadyExistsException("Namespace already exists: %s", name);
+            throw taken(name);
           }
           sender.requireWaiting();
           return Optional.of(properties);
-        });
+        };
+    return exists(name)
+        .thenCompose(exists -> exists ? failedFuture(taken(name)) : edit(name, create));
   }
 
+  /** A lost record is left missing, as an empty one would hide the loss of its properties. */
   CompletableFuture<Void> ensure(String name) {
-    return edit(name, found -> found.or(() -> Optional.of(Map.of())));
+    return exists(name)
+        .thenCompose(
+            exists ->
+                exists
+                    ? Futures.done()
+                    : edit(name, found -> found.or(() -> Optional.of(Map.of()))));
   }
 
-  CompletableFuture<Void> update(
+  /** Answers with the earlier properties. This is also how a lost record is written anew. */
+  CompletableFuture<Map<String, String>> update(
       String name, Map<String, String> updates, Set<String> removals, Sender sender) {
-    return edit(
-        name,
-        found -> {
-          Map<String, String> properties = new TreeMap<>(found.orElseThrow(() -> missing(name)));
-          properties.putAll(updates);
-          properties.keySet().removeAll(removals);
-          sender.requireWaiting();
-          return Optional.of(properties);
-        });
+    return orIfLost(load(name).thenApply(Optional::of), Optional.<Map<String, String>>empty())
+        .thenCompose(
+            before ->
+                edit(
+                        name,
+                        found -> {
+                          Map<String, String> properties =
+                              new TreeMap<>(
+                                  before.isEmpty()
+                                      ? found.orElse(Map.of())
+                                      : found.orElseThrow(() -> missing(name)));
+                          properties.putAll(updates);
+                          properties.keySet().removeAll(removals);
+                          sender.requireWaiting();
+                          return Optional.of(properties);
+                        })
+                    .thenApply(_ -> before.orElse(Map.of())));
   }
 
   /**
@@ -86,7 +113,7 @@ final class Namespaces {
    * their swap, and whichever sees the other brings the namespace back.
    */
   CompletableFuture<Void> drop(String name, Sender sender) {
-    return load(name)
+    return orIfLost(load(name), Map.of())
         .thenCompose(
             properties ->
                 requireEmpty(name)
@@ -113,17 +140,29 @@ final class Namespaces {
     return context
         .storage()
         .list(Keys.namespace(prefix))
+        .thenCombine(
+            context.heads().names(Keys.headsBelow(prefix)),
+            (records, tables) ->
+                Stream.concat(
+                        records.stream().map(record -> Keys.namespaceOf(record.key())),
+                        tables.stream().map(TableName::namespace))
+                    .distinct()
+                    .toList())
         .thenCompose(
-            listed ->
+            names ->
                 Waves.flatMap(
-                    listed.stream().map(record -> Keys.namespaceOf(record.key())).toList(),
+                    names,
                     Waves.RECORDS,
-                    name -> find(name).thenApply(found -> found.map(_ -> name).stream().toList())))
+                    name -> exists(name).thenApply(exists -> exists ? List.of(name) : List.of())))
         .thenApply(names -> names.stream().map(name -> childOf(prefix, name)).distinct().toList());
   }
 
   static NoSuchNamespaceException missing(String name) {
     return new NoSuchNamespaceException("Namespace does not exist: %s", name);
+  }
+
+  private static AlreadyExistsException taken(String name) {
+    return new AlreadyExistsException("Namespace already exists: %s", name);
   }
 
   private static String childOf(String prefix, String descendant) {
@@ -132,9 +171,7 @@ final class Namespaces {
   }
 
   private CompletableFuture<Void> requireEmpty(String name) {
-    return context
-        .heads()
-        .names(Keys.heads(name), head -> head.table() != null)
+    return tablesIn(name)
         .thenAcceptBoth(
             children(name),
             (tables, children) -> {
@@ -146,13 +183,64 @@ final class Namespaces {
             });
   }
 
+  private CompletableFuture<List<TableName>> tablesIn(String name) {
+    return context.heads().names(Keys.heads(name), head -> head.table() != null);
+  }
+
+  private CompletableFuture<Boolean> exists(String name) {
+    return orIfLost(find(name).thenApply(Optional::isPresent), true);
+  }
+
   private CompletableFuture<Optional<Map<String, String>>> find(String name) {
     return Keys.isNamespace(name)
         ? context
             .storage()
             .find(Keys.namespace(name))
+            .thenCompose(blob -> blob.isPresent() ? completedFuture(blob) : requireUnused(name))
             .thenApply(blob -> parse(blob).map(Stored::properties))
         : completedFuture(Optional.empty());
+  }
+
+  /**
+   * A record is written before its first table and never deleted, so a table without one shows a
+   * loss. Both may have been made since the record was read, so it is read again.
+   */
+  private CompletableFuture<Optional<Blob>> requireUnused(String name) {
+    String key = Keys.namespace(name);
+    return tablesIn(name)
+        .thenCompose(
+            tables ->
+                tables.isEmpty()
+                    ? completedFuture(Optional.empty())
+                    : context
+                        .storage()
+                        .get(key)
+                        .thenApply(blob -> Optional.of(blob.orElseThrow(() -> lost(name)))));
+  }
+
+  /** Shows the loss to the operator, and looks again while it lasts. */
+  private DamagedException lost(String name) {
+    DamagedException damage = DamagedException.missing(Keys.namespace(name));
+    context.storage().damage().report(null, damage);
+    if (watched.add(name)) {
+      context
+          .loop()
+          .schedule(
+              RECHECK_MS,
+              () -> {
+                watched.remove(name);
+                var _ = find(name);
+              });
+    }
+    return damage;
+  }
+
+  private static <T> CompletableFuture<T> orIfLost(CompletableFuture<T> read, T instead) {
+    return read.exceptionallyCompose(
+        error ->
+            Futures.cause(error) instanceof DamagedException damage && damage.isMissing()
+                ? completedFuture(instead)
+                : failedFuture(error));
   }
 
   private CompletableFuture<Void> edit(String name, Edit edit) {

@@ -58,7 +58,7 @@ final class TableCalls {
   /** Lists the tables on which the token has any scope. */
   CompletableFuture<ApiResponse> list(String namespace, ApiRequest request) {
     return namespaces
-        .load(namespace)
+        .require(namespace)
         .thenCompose(_ -> context.heads().names(Keys.heads(namespace), h -> h.listed().isPresent()))
         .thenApply(
             names ->
@@ -174,7 +174,7 @@ final class TableCalls {
 
   private CompletableFuture<Head> vacancy(TableName name, Sender sender) {
     return namespaces
-        .load(name.namespace())
+        .require(name.namespace())
         .thenCompose(_ -> lifecycle.vacancy(name))
         .thenApply(
             vacancy -> {

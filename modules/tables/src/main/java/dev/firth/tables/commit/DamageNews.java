@@ -56,9 +56,7 @@ public final class DamageNews {
             context
                 .storage()
                 .damage()
-                .hear(
-                    requireNonNull(found.table()),
-                    new DamagedException(found.key(), found.problem()));
+                .hear(found.table(), new DamagedException(found.key(), found.problem()));
           }
           return completedFuture(new byte[0]);
         });
@@ -80,9 +78,7 @@ public final class DamageNews {
 
   private void nameOthers() {
     List<Finding> others =
-        context.storage().damage().findings().stream()
-            .filter(found -> found.table() != null && !matters(found))
-            .toList();
+        context.storage().damage().findings().stream().filter(found -> !matters(found)).toList();
     if (!others.isEmpty()) {
       byte[] request = Json.write(new Others(others));
       for (Peer peer : context.owners().members()) {

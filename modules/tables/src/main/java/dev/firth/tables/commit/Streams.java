@@ -79,6 +79,16 @@ public final class Streams implements StreamTables {
   }
 
   @Override
+  public CompletableFuture<Optional<StreamTable>> loadToOwn(TableRef table) {
+    return read(table.name())
+        .thenCompose(
+            stored ->
+                stored.head().format() == Head.FORMAT
+                    ? view(table, stored.head())
+                    : upgrade.tryOnce(table.name(), stored).thenCompose(_ -> loadToOwn(table)));
+  }
+
+  @Override
   public CompletableFuture<Optional<StreamTable>> find(TableRef table) {
     return read(table.name())
         .thenCompose(

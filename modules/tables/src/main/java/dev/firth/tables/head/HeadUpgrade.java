@@ -30,6 +30,12 @@ public final class HeadUpgrade {
         .thenCompose(all -> Waves.each(all, Waves.RECORDS, this::upgrade));
   }
 
+  /** The swap may be lost, so the caller reads the head again. */
+  public CompletableFuture<?> tryOnce(TableName name, StoredHead stored) {
+    return storage.swap(
+        Keys.head(name), stored.etag(), Json.write(stored.head().upgraded(loop.nonce())));
+  }
+
   /** A damaged head stops only its own table. Once restored, its next swap upgrades it. */
   private CompletableFuture<Void> upgrade(TableName name) {
     return heads
@@ -38,12 +44,7 @@ public final class HeadUpgrade {
             stored ->
                 stored.head().format() == Head.FORMAT
                     ? Futures.done()
-                    : storage
-                        .swap(
-                            Keys.head(name),
-                            stored.etag(),
-                            Json.write(stored.head().upgraded(loop.nonce())))
-                        .thenCompose(_ -> upgrade(name)))
+                    : tryOnce(name, stored).thenCompose(_ -> upgrade(name)))
         .exceptionallyCompose(
             error ->
                 Futures.cause(error) instanceof DamagedException

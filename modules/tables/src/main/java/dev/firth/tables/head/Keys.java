@@ -49,6 +49,11 @@ public final class Keys {
     return HEADS + escape(namespace) + "/";
   }
 
+  /** The heads of all namespaces whose names start so. */
+  public static String headsBelow(String namespacePrefix) {
+    return HEADS + escape(namespacePrefix);
+  }
+
   public static String head(TableName name) {
     return heads(name.namespace()) + escape(name.name());
   }

@@ -68,6 +68,7 @@ public final class NameMappings {
     MappedFields mapping = MappingUtil.create(table.schema()).asMappedFields();
     String stored = table.properties().get(TableProperties.DEFAULT_NAME_MAPPING);
     if (stored != null) {
+      SchemaSize.checkMapping(stored);
       mapping = merge(mapping, NameMappingParser.fromJson(stored));
     }
     for (Schema earlier : table.schemas().reversed()) {

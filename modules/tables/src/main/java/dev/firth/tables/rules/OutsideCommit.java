@@ -3,6 +3,7 @@ package dev.firth.tables.rules;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.firth.runtime.Json;
 import dev.firth.tables.head.Metadata;
@@ -23,6 +24,7 @@ import org.apache.iceberg.UpdateRequirement;
 import org.apache.iceberg.exceptions.CommitFailedException;
 import org.apache.iceberg.rest.requests.UpdateTableRequest;
 import org.apache.iceberg.rest.requests.UpdateTableRequestParser;
+import org.apache.iceberg.util.JsonUtil;
 
 /** A commit by an Iceberg engine: requirements on the table, and updates to its metadata. */
 public final class OutsideCommit {
@@ -32,7 +34,12 @@ public final class OutsideCommit {
   private final UpdateTableRequest request;
 
   public OutsideCommit(String json) {
-    request = TableRules.judge(() -> UpdateTableRequestParser.fromJson(json));
+    request = TableRules.judge(() -> JsonUtil.parse(json, OutsideCommit::parse));
+  }
+
+  private static UpdateTableRequest parse(JsonNode body) {
+    SchemaSize.check(body.path("updates").findValues("schema"));
+    return UpdateTableRequestParser.fromJson(body);
   }
 
   /** Whether it creates a table that was staged. */
