@@ -85,6 +85,11 @@ final class Lifecycle {
     return tables.read(plan.request().tableName()).thenCompose(head -> judge(plan, head));
   }
 
+  /** As {@link #find}, for a caller that needs nothing of the table. */
+  CompletableFuture<Optional<Mark>> findMark(Plan plan) {
+    return tables.marks(plan.request().tableName()).thenCompose(marks -> markOf(plan, marks));
+  }
+
   CompletableFuture<Standing> standing(Plan plan) {
     return tables
         .read(plan.request().tableName())
@@ -228,10 +233,14 @@ final class Lifecycle {
   }
 
   private CompletableFuture<Optional<Standing>> judge(Plan plan, Target head) {
-    Mark mark = head.marks().get(plan.id());
+    return markOf(plan, head.marks()).thenApply(found -> found.map(it -> standing(plan, it, head)));
+  }
+
+  private CompletableFuture<Optional<Mark>> markOf(Plan plan, Map<String, Mark> marks) {
+    Mark mark = marks.get(plan.id());
     return mark != null
-        ? completedFuture(Optional.of(standing(plan, mark, head)))
-        : records.outcome(plan).thenApply(o -> o.map(it -> standing(plan, it.mark(), head)));
+        ? completedFuture(Optional.of(mark))
+        : records.outcome(plan).thenApply(outcome -> outcome.map(Outcome::mark));
   }
 
   /**

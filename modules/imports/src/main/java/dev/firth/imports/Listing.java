@@ -75,8 +75,12 @@ final class Listing {
 
   private CompletableFuture<Optional<ObjectNode>> entry(Plan plan) {
     return lifecycle
-        .find(plan)
-        .thenCompose(found -> found.map(this::describe).orElseGet(Listing::none))
+        .findMark(plan)
+        .thenCompose(
+            found ->
+                found
+                    .map(mark -> describe(new Standing(plan, mark, null)))
+                    .orElseGet(Listing::none))
         // Its state cannot be known. Calls on the import name the object, and so does the status.
         .exceptionallyCompose(
             error ->

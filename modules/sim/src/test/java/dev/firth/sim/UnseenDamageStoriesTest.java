@@ -93,7 +93,9 @@ class UnseenDamageStoriesTest {
     story.stopReaders();
     killAll(story);
     Runnable restore = store(story).backUp(HEAD);
+    Runnable keepNamespaces = store(story).backUp("catalog/namespaces/");
     store(story).lose("catalog/names");
+    keepNamespaces.run();
     store(story).lose(HEAD);
     startAll(story);
     story.until(() -> !damage(story).isEmpty());

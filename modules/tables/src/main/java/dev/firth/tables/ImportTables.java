@@ -31,6 +31,9 @@ public interface ImportTables {
   /** Reads the head of a name from the store, after this call. */
   CompletableFuture<Target> read(TableName name);
 
+  /** As {@link #read}, without loading the table's definition, which may be large. */
+  CompletableFuture<Map<String, Mark>> marks(TableName name);
+
   CompletableFuture<Boolean> hasNamespace(TableName name);
 
   /** Fails with INVALID if no table could be made so, whether or not the name is free. */

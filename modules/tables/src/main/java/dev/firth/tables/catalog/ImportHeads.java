@@ -20,6 +20,7 @@ import dev.firth.wire.TableName;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.iceberg.DataFile;
@@ -48,6 +49,11 @@ public final class ImportHeads implements ImportTables {
   @Override
   public CompletableFuture<Target> read(TableName name) {
     return context.heads().read(name).thenCompose(stored -> target(name, stored.head()));
+  }
+
+  @Override
+  public CompletableFuture<Map<String, Mark>> marks(TableName name) {
+    return context.heads().read(name).thenApply(stored -> stored.head().imports());
   }
 
   @Override

@@ -200,7 +200,7 @@ public final class Heads {
       if (checkpoint != null) {
         known(name).outline.offer(table.history().checkpoint(), checkpoint.outline());
         checkpoints.use(name).offer(table.history().checkpoint(), checkpoint);
-        checkpoints.weigh(name, checkpoint.memoryBytes());
+        weigh(name, checkpoint);
       }
       weigh(name);
     }
@@ -216,7 +216,7 @@ public final class Heads {
                 readObject(name, key, file -> metadata(key, file))
                     .thenApply(
                         read -> {
-                          checkpoints.weigh(name, read.memoryBytes());
+                          weigh(name, read);
                           return read;
                         }));
   }
@@ -235,8 +235,8 @@ public final class Heads {
         .get(
             table.definition(),
             () ->
-                outline(name, table)
-                    .thenCompose(base -> loop.compute(() -> base.definition(name))));
+                outline(name, table).thenCompose(base -> loop.compute(() -> base.definition(name))))
+        .whenComplete((_, _) -> reweigh(name));
   }
 
   /** The manifests of the table's current snapshot. */
@@ -399,6 +399,20 @@ public final class Heads {
 
   private Known known(TableName name) {
     return known.use(name);
+  }
+
+  /** Only if the table is still held, as it would else push out one that is. */
+  private void reweigh(TableName name) {
+    if (known.peek(name) instanceof Known table) {
+      known.weigh(name, table.bytes());
+    }
+  }
+
+  /** A checkpoint has the schemas as JSON, which is half of what a column takes. */
+  private void weigh(TableName name, Metadata checkpoint) {
+    long columns =
+        known.peek(name) instanceof Known table ? table.definition.measure(Definition::columns) : 0;
+    checkpoints.weigh(name, checkpoint.memoryBytes() + columns * COLUMN_BYTES / 2);
   }
 
   private void weigh(TableName name) {
