@@ -18,7 +18,10 @@ A node that was paused after this check, or whose offer was held up on its way t
 **Fix.** A commit names the head's `definition` from the read before the check, and is made only on that. Every engine's commit moves it. So one that was given up is made before all later commits or never, with no clock involved.
 If it was overtaken and its client still waits, the node reads, checks and offers it again. Creates were tied to their vacancy already but lacked the check, and so did the calls on namespaces.
 
-**Cost.** Engines' commits that race no longer share a swap. Creates get 503 for 2 s after a node wakes.
+At first, commits that raced could then not share a swap. The test of that fix sent 32 at once, which took 15 s, and six or seven got 409; 0.2.0 had made them all in a second.
+Those that name the same definition now share one, in the order in which their clients were last seen waiting. One that was given up was last seen before any later one was sent.
+
+**Cost.** Creates get 503 for 2 s after a node wakes.
 
 **Tests:** `LateCommitTest`.
 

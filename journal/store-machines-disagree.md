@@ -29,6 +29,7 @@ The first version started a node from its first reading, however slow. `aNodeTha
 A node whose own clock is wrong now waits for a quick reading.
 
 A newcomer at first took the time from any probe. One that had been held up, in either direction, then set a right clock back, and 5 of 1,638 seeds made false cuts. It now takes it only from a quick answer, which bounds the time from both sides.
+The test of this fix then put nodes 60 ms apart. No answer was ever quick, so they never shared a time, and 6 of 8 versions were false cuts. What counts as quick now grows with each slow answer.
 
 ## Tests
 

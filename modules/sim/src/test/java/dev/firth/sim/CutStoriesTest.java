@@ -9,6 +9,7 @@ import dev.firth.sim.load.Stream;
 import dev.firth.sim.world.Host;
 import dev.firth.sim.world.Network;
 import dev.firth.sim.world.Request;
+import dev.firth.store.Marks;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -84,6 +85,28 @@ class CutStoriesTest {
     assertThat(old.node().status().ready()).isFalse();
     assertThat(counter(old, "incarnations")).isOne();
     story.end();
+  }
+
+  @Stories
+  void anHeirThatCannotReadTheMarksGivesWay(long seed) {
+    for (int turn = 0; turn < 3; turn++) {
+      Story story = new Story(seed, 1);
+      story.until(story.rig.start("node-3")::started);
+      Stream stream = story.stream(0);
+      story.keepTime();
+      story.writeFor(stream, 3_000);
+      Host owner = story.owner(0);
+      Host cut = story.rig.running().stream().filter(host -> host != owner).toList().get(turn);
+      story.faults.cutFromStore(
+          request -> request.key().startsWith(Marks.PREFIX) && request.from() == cut,
+          false,
+          FOREVER);
+
+      story.faults.crash(owner, FOREVER);
+      story.writeFor(stream, 20_000);
+
+      story.end();
+    }
   }
 
   @Stories

@@ -74,7 +74,7 @@ public final class Storage {
     return damage;
   }
 
-  /** Sets who is told the keys of whole reads and of puts that are slow or have failed. */
+  /** Sets who is told the keys of reads and puts that are slow or have failed. */
   public void onSlow(Consumer<String> listener) {
     slow = listener;
   }
@@ -109,7 +109,9 @@ public final class Storage {
 
   /** See {@link Store#getRange}. */
   public CompletableFuture<Optional<Blob>> getRange(String key, long offset, int length) {
-    return transfer("read " + key, length, () -> store.getRange(key, offset, length)).run();
+    return transfer("read " + key, length, () -> store.getRange(key, offset, length))
+        .whenSlow(() -> slow.accept(key))
+        .run();
   }
 
   /** See {@link Store#refresh}. */

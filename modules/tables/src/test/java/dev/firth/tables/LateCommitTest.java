@@ -51,7 +51,7 @@ final class LateCommitTest {
     cluster.create(1);
 
     List<CompletableFuture<ApiResponse>> all =
-        IntStream.range(0, 8)
+        IntStream.range(0, 200)
             .mapToObj(
                 i ->
                     cluster
@@ -63,8 +63,8 @@ final class LateCommitTest {
 
     assertThat(all).allMatch(answer -> cluster.loop.await(answer).status() == 200);
     assertThat(cluster.read().properties().keySet())
-        .filteredOn(key -> key.matches("p."))
-        .hasSize(8);
+        .filteredOn(key -> key.matches("p[0-9]+"))
+        .hasSize(200);
   }
 
   @Test

@@ -3,7 +3,6 @@ package dev.firth.tables;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.List;
 import org.apache.iceberg.Table;
 import org.junit.jupiter.api.Test;
 
@@ -62,32 +61,20 @@ final class OldTagsTest extends HistoryFixture {
   }
 
   @Test
-  void aTagIsRemovedOnceItIsPastItsAge() {
+  void onlyAnEnginesExpiryEndsATagWhoseSnapshotIsPastItsAge() {
     table = cluster.create(1, FEW_RECENT);
     stream(1);
-    tag("brief");
-    tag("lasting");
-    engine().manageSnapshots().setMaxRefAgeMs("brief", 30_000).commit();
+    long old = engine().currentSnapshot().snapshotId();
+    stream(30);
+    assertThat(engine().snapshot(old)).isNotNull();
+
+    engine().manageSnapshots().createTag("brief", old).setMaxRefAgeMs("brief", 1).commit();
     stream(10);
+    collect();
     assertThat(cluster.read().refs()).containsKey("brief");
 
-    stream(20);
-
-    assertThat(cluster.read().refs()).doesNotContainKey("brief").containsKey("lasting");
-  }
-
-  @Test
-  void anIdleTablesOwnLimitEndsEveryNameButMainAndThoseThatHaveAnother() {
-    table = cluster.create(1, "history.expire.max-ref-age-ms", "30000");
-    stream(1);
-    tag("tag");
-    tag("lasting");
-    engine().manageSnapshots().createBranch("branch").setMaxRefAgeMs("lasting", 1L << 40).commit();
-
-    collect();
-
-    assertThat(cluster.read().refs().keySet())
-        .containsExactlyInAnyOrderElementsOf(List.of("main", "lasting"));
+    engine().expireSnapshots().cleanExpiredFiles(false).commit();
+    assertThat(cluster.read().refs()).doesNotContainKey("brief");
   }
 
   private void retain(int passes) {

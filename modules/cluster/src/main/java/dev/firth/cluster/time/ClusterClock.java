@@ -21,6 +21,9 @@ public final class ClusterClock {
   /** A newcomer takes the time from an answer this quick, and so moves it on by no more. */
   private static final long QUICK_MS = 50;
 
+  /** Its peers may be far away, so each so many of its slow answers raise that by as much again. */
+  private static final int SLOW_ANSWERS = 4;
+
   /** To lose time, the clock runs slower by one part in so many. */
   private static final long SLEW = 10;
 
@@ -63,6 +66,7 @@ public final class ClusterClock {
 
   private final Loop machine;
   private volatile State state;
+  private int slowAnswers;
 
   public ClusterClock(Loop machine) {
     this.machine = machine;
@@ -97,7 +101,8 @@ public final class ClusterClock {
     Setting own = state.setting();
     boolean newcomer =
         !own.origin().equals(told.setting().origin()) && told.setting().overrules(own);
-    if (newcomer && machine.nowMs() - askedMs <= QUICK_MS) {
+    if (newcomer && machine.nowMs() - askedMs <= QUICK_MS * (1 + slowAnswers++ / SLOW_ANSWERS)) {
+      slowAnswers = 0;
       long ownLeadMs = wallMs() - machine.nowMs() - told.setting().offsetAt(told.baseMs());
       long leadMs = Math.clamp(ownLeadMs, leastLeadMs(told), told.baseMs() - askedMs);
       state = new State(leadMs, told.setting());

@@ -98,6 +98,24 @@ class TimekeeperTest {
     assertThat(loner.wallMs()).isCloseTo(storeMs(), within(1L));
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {60, 300})
+  void aNewcomerFarFromItsPeersTakesTheirTimeToo(long tripMs) {
+    ClusterClock cluster = started(this::storeMs, true);
+    machine.advance(10_000);
+    ClusterClock newcomer = started(() -> storeMs() + 5_007, false);
+
+    for (int probe = 0; probe < 30; probe++) {
+      long askedMs = machine.nowMs();
+      machine.advance(tripMs / 2);
+      ClusterClock.Time told = cluster.time();
+      machine.advance(tripMs / 2);
+      newcomer.hear(told, askedMs);
+    }
+
+    assertThat(newcomer.wallMs()).isCloseTo(cluster.wallMs(), within(tripMs / 2));
+  }
+
   @Test
   void nodesThatHaveHeardOfASettingFollowItAtOneMoment() {
     ClusterClock keeper = started(this::storeMs, true);

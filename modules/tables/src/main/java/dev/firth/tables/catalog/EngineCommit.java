@@ -87,6 +87,7 @@ final class EngineCommit {
     if (head.applied().latest().contains(once.id())) {
       return completedFuture(head);
     }
+    long waitingMs = context.loop().wallMs();
     if (request.sender().mayHaveGivenUp()) {
       throw new FirthException(
           ErrorCode.CONFLICT, "The commit was held up, and has not been made. Send it again");
@@ -104,6 +105,7 @@ final class EngineCommit {
                     request.json(),
                     roots,
                     table.definition(),
+                    waitingMs,
                     context.memoryBytes()))
         .thenCompose(change -> commits.submit(name, change))
         .exceptionallyCompose(

@@ -124,10 +124,17 @@ public sealed interface Change {
    * @param roots take the place of the snapshots that it expires
    * @param definition the table's {@link Head.Table#definition} at a time when the engine was still
    *     waiting. It is made only on that, and so never after a commit that was sent later.
+   * @param waitingMs that time. Commits that share a swap are made in its order.
    * @param memoryBytes what the node that received it has for tables
    */
   record Outside(
-      Once once, UUID table, String request, List<Splice> roots, long definition, long memoryBytes)
+      Once once,
+      UUID table,
+      String request,
+      List<Splice> roots,
+      long definition,
+      long waitingMs,
+      long memoryBytes)
       implements Single {}
 
   /**

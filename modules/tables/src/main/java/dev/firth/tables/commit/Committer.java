@@ -12,6 +12,7 @@ import dev.firth.wire.FirthException;
 import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -158,6 +159,9 @@ final class Committer {
     if (!outside.isEmpty() && !(due && outsideWentLast)) {
       List<Waiting> batch = outside;
       outside = new ArrayList<>();
+      batch.sort(
+          Comparator.comparingLong(
+              w -> w.change() instanceof Change.Outside it ? it.waitingMs() : 0));
       run(batch, null, true);
     } else if (due) {
       List<Waiting> batch = others;

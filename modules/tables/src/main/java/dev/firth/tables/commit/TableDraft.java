@@ -56,6 +56,7 @@ final class TableDraft {
 
   private Definition definition;
   private long definitionCounter;
+  private final long firstDefinitionCounter;
   private Metadata checkpoint;
   private Progress progress;
   private boolean reserved;
@@ -80,6 +81,7 @@ final class TableDraft {
     tail = new ArrayList<>(table.history().tail());
     definition = contents.definition();
     definitionCounter = table.definition();
+    firstDefinitionCounter = definitionCounter;
     checkpoint = contents.checkpoint();
     whole = contents.whole();
     storedCheckpointMs = checkpoint.updatedMs();
@@ -99,6 +101,7 @@ final class TableDraft {
     tail = new ArrayList<>();
     definition = metadata.definition(name);
     definitionCounter = uploads.counter();
+    firstDefinitionCounter = definitionCounter;
     storedCheckpointMs = nowMs;
     whole = true;
     soundFrom = 0L;
@@ -229,7 +232,7 @@ final class TableDraft {
 
   void commitOutside(Change.Outside outside, boolean importOpen) {
     TableName name = definition.ref().name();
-    if (outside.definition() != definitionCounter) {
+    if (outside.definition() != firstDefinitionCounter) {
       throw new FirthException(
           ErrorCode.CONFLICT, "Another commit to " + name + " came first. Try again");
     }

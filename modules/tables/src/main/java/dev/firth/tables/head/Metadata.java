@@ -222,13 +222,9 @@ public record Metadata(
         previous);
   }
 
-  /** Whether it has fewer snapshots, or fewer branches and tags, than what it was made from. */
+  /** Whether it has fewer snapshots than what it was made from. */
   public boolean hasLessThan(Metadata before) {
-    return snapshots.size() < before.snapshots.size() || refs.size() < before.refs.size();
-  }
-
-  public Metadata withRefs(ObjectNode newRefs) {
-    return new Metadata(rest, sequence, updatedMs, newRefs, snapshots, log, previous);
+    return snapshots.size() < before.snapshots.size();
   }
 
   /**

@@ -1,11 +1,9 @@
 package dev.firth.tables.rules;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.firth.tables.head.Ancestry;
 import dev.firth.tables.head.Metadata;
 import dev.firth.tables.head.Snap;
-import dev.firth.wire.FirthException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +23,6 @@ public final class Expiry {
   private static final int MAX_KEPT = 10_000;
   private static final String REF_MINIMUM = "min-snapshots-to-keep";
   private static final String REF_MAX_AGE = "max-snapshot-age-ms";
-  private static final String REF_LIFE = "max-ref-age-ms";
 
   private static final long MINUTE_MS = 60_000;
   private static final long HOUR_MS = 60 * MINUTE_MS;
@@ -80,26 +77,12 @@ public final class Expiry {
     minimum(properties);
     previousFiles(properties);
     maxAgeMs(properties);
-    checkedRefLifeMs(properties);
   }
 
-  /**
-   * Without the branches and tags that are past their age, and the snapshots that can go at once:
-   * no retained version descends from them.
-   */
+  /** Without the snapshots that can go at once: no retained version descends from them. */
   public static Metadata apply(Metadata metadata, Map<String, String> properties, long nowMs) {
-    Ancestry ancestry = new Ancestry(metadata);
-    ObjectNode refs = metadata.refs().deepCopy();
-    for (Map.Entry<String, JsonNode> named : metadata.refs().properties()) {
-      JsonNode ref = named.getValue();
-      if (!named.getKey().equals(SnapshotRef.MAIN_BRANCH)
-          && ancestry.get(ref.path("snapshot-id").asLong()) instanceof Snap snap
-          && nowMs - snap.timestampMs() > ref.path(REF_LIFE).asLong(refLifeMs(properties))) {
-        refs.remove(named.getKey());
-      }
-    }
-    Metadata named = metadata.withRefs(refs);
-    return named.retain(ancestry.withAncestors(kept(named, properties, nowMs).all()));
+    return metadata.retain(
+        new Ancestry(metadata).withAncestors(kept(metadata, properties, nowMs).all()));
   }
 
   public static Kept kept(Metadata metadata, Map<String, String> properties, long nowMs) {
@@ -210,20 +193,6 @@ public final class Expiry {
 
   private static long minimum(Map<String, String> properties) {
     return Settings.number(properties, TableProperties.MIN_SNAPSHOTS_TO_KEEP, 1, MAX_KEPT);
-  }
-
-  /** Earlier releases took any text for this, and such a table must still commit. */
-  private static long refLifeMs(Map<String, String> properties) {
-    try {
-      return checkedRefLifeMs(properties);
-    } catch (FirthException _) {
-      return Long.MAX_VALUE;
-    }
-  }
-
-  private static long checkedRefLifeMs(Map<String, String> properties) {
-    return Settings.number(
-        properties, TableProperties.MAX_REF_AGE_MS, Long.MAX_VALUE, Long.MAX_VALUE);
   }
 
   private static long maxAgeMs(Map<String, String> properties) {
