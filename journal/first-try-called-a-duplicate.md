@@ -10,6 +10,9 @@ The Java client keeps its tickets through retries, so its own retries are no dup
 An owner has those details for about a minute, and not from before a doubling. Without them a forwarding node still answers 503 to a lone write that it has sent twice, and a stream is still told "duplicate". That takes a lost answer, and then a doubling or a minute, within one write.
 In a doubling without a lost answer the node has the first answers, and reports those rows as new; no test shows that part.
 
+That answer at first carried the old epoch with the *new* owner's URL, and `firth bench` rightly reported two nodes acknowledging in one epoch. The heir does not know the old URL, and a client should not go there, so it now says `-`, which every released client ignores.
+The bench's check passes over that one value, and the simulation has gained the same check.
+
 Cost: a log entry's epoch now has 32 bits, and a write's details take 48 bytes, not 40. One in four billion true duplicates is called new.
 
 Test: `FirstTryStoriesTest`.

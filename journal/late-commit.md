@@ -20,6 +20,7 @@ If it was overtaken and its client still waits, the node reads, checks and offer
 
 At first, commits that raced could then not share a swap. The test of that fix sent 32 at once, which took 15 s, and six or seven got 409; 0.2.0 had made them all in a second.
 Those that name the same definition now share one, in the order in which their clients were last seen waiting. One that was given up was last seen before any later one was sent.
+That alone changed nothing: the first to be offered again got a swap to itself, and overtook the rest each time. After refusing several, the committer now waits two trips for them all.
 
 **Cost.** Creates get 503 for 2 s after a node wakes.
 

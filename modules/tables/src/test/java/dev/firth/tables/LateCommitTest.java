@@ -50,8 +50,9 @@ final class LateCommitTest {
   void commitsThatRaceAreAllMadeWhileTheirSendersWait() {
     cluster.create(1);
 
+    long startMs = cluster.loop.nowMs();
     List<CompletableFuture<ApiResponse>> all =
-        IntStream.range(0, 200)
+        IntStream.range(0, 32)
             .mapToObj(
                 i ->
                     cluster
@@ -64,7 +65,8 @@ final class LateCommitTest {
     assertThat(all).allMatch(answer -> cluster.loop.await(answer).status() == 200);
     assertThat(cluster.read().properties().keySet())
         .filteredOn(key -> key.matches("p[0-9]+"))
-        .hasSize(200);
+        .hasSize(32);
+    assertThat(cluster.loop.nowMs() - startMs).as("they share swaps").isLessThan(4_000);
   }
 
   @Test

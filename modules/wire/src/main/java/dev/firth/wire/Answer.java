@@ -6,7 +6,8 @@ public sealed interface Answer {
    * The share is durable.
    *
    * @param offset that of its first row, or {@link #NO_OFFSET} for a duplicate of an old write
-   * @param owner the HTTP URL of the node that owns the bucket
+   * @param owner the HTTP URL of the node that owns the bucket in that epoch, or {@link
+   *     #FORMER_OWNER}
    * @param crowded others wait for room in the bucket, so the sender should ask before it sends
    *     more
    * @param goDirect the node that forwarded it is short of room, so the sender should connect to
@@ -26,6 +27,9 @@ public sealed interface Answer {
       int lingerMs)
       implements Answer {
     public static final long NO_OFFSET = -1;
+
+    /** Stands for an earlier owner, whose lost answer this is. It is no address. */
+    public static final String FORMER_OWNER = "-";
 
     public Ack(int bucket, long epoch, long offset, int rows, boolean duplicate, String owner) {
       this(bucket, epoch, offset, rows, duplicate, owner, false, false, 0);

@@ -3,6 +3,7 @@ package dev.firth.bench.check;
 import dev.firth.bench.model.Scenario;
 import dev.firth.bench.model.TableModel;
 import dev.firth.bench.model.WriteLayout;
+import dev.firth.wire.Answer;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.Arrays;
@@ -130,8 +131,9 @@ final class BucketLedger {
   }
 
   void noteAck(Outcome ack) {
-    int owner = ownerOfEpoch.computeIfAbsent(ack.epoch(), epoch -> ack.owner());
-    if (owner != ack.owner()) {
+    // An heir that gives a lost answer again does not claim to have owned the bucket then.
+    boolean claims = ack.owner() != Answer.Ack.FORMER_OWNER.hashCode();
+    if (claims && ownerOfEpoch.computeIfAbsent(ack.epoch(), epoch -> ack.owner()) != ack.owner()) {
       violations.add(
           Breach.TWO_OWNERS,
           table,

@@ -354,7 +354,7 @@ public final class OwnedBucket {
 
   private Answer ack(long inEpoch, long offset, int rowCount, boolean duplicate) {
     boolean crowded = !table.admission().isCalm() && crowded(table.context().loop().nowMs());
-    String url = table.context().self().url();
+    String url = inEpoch == epoch ? table.context().self().url() : Answer.Ack.FORMER_OWNER;
     int lingerMs = table.admission().backlog().lingerMs();
     return new Answer.Ack(
         number, inEpoch, offset, rowCount, duplicate, url, crowded, false, lingerMs);

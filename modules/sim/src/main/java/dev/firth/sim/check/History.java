@@ -29,6 +29,10 @@ final class History {
 
   long committed;
   long epoch;
+
+  /** The node that has acknowledged writes in each epoch. */
+  final Map<Long, String> answerers = new HashMap<>();
+
   String owner = "";
 
   History(UUID table, int bucket) {

@@ -115,6 +115,13 @@ public final class Ledger {
     } else if (!ack.duplicate() && ack.epoch() != write.epoch) {
       world.fail(
           "P6 one owner", write + " was logged in epoch " + write.epoch + ", but got " + ack);
+    } else if (!ack.owner().equals(Answer.Ack.FORMER_OWNER)
+        && !write
+            .history
+            .answerers
+            .computeIfAbsent(ack.epoch(), _ -> ack.owner())
+            .equals(ack.owner())) {
+      world.fail("P6 one owner", "two nodes have answered for the epoch of " + ack);
     }
     if (write.inherited) {
       world.mark("a half knows an ID");

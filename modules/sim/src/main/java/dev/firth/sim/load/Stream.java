@@ -317,7 +317,7 @@ public final class Stream {
       sent -= place < sent ? 1 : 0;
       acknowledged.add(queued.write());
       owner = "";
-      node = seeksOwner ? ack.owner() : node;
+      node = seeksOwner && !ack.owner().equals(Answer.Ack.FORMER_OWNER) ? ack.owner() : node;
     } else if (answer instanceof Answer.Refusal refusal && sentOn == connection && !dropped()) {
       if (refusal.code() == ErrorCode.OUT_OF_ORDER) {
         world.mark("a stream is told that it is out of order");

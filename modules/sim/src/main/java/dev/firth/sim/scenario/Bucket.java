@@ -52,7 +52,7 @@ final class Bucket {
   void acknowledged(String id, Answer.Ack ack, long nowMs) {
     ended(id, nowMs);
     acknowledged++;
-    owner = ack.owner();
+    owner = ack.owner().equals(Answer.Ack.FORMER_OWNER) ? owner : ack.owner();
     if (ack.offset() >= committed) {
       invisible.add(new Acknowledged(ack.offset(), nowMs));
     }

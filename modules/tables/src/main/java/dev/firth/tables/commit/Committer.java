@@ -61,6 +61,7 @@ final class Committer {
 
   private boolean outsideWentLast;
   private long heldUntilMs = Long.MIN_VALUE;
+  private long gatheredMs = Long.MIN_VALUE;
   private long usedMs;
 
   Committer(Context context, Calls calls, TableName name) {
@@ -156,7 +157,7 @@ final class Committer {
     Optional<FlushGathering.Ready> ready = flushes.ready(head, held);
     boolean due =
         ready.isPresent() || others.stream().anyMatch(w -> !held || loop.nowMs() >= w.limitMs());
-    if (!outside.isEmpty() && !(due && outsideWentLast)) {
+    if (!outside.isEmpty() && loop.nowMs() >= gatheredMs && !(due && outsideWentLast)) {
       List<Waiting> batch = outside;
       outside = new ArrayList<>();
       batch.sort(
@@ -224,12 +225,15 @@ final class Committer {
   }
 
   private void holdFor(List<Outcome> outcomes) {
-    boolean stale =
+    long stale =
         outcomes.stream()
             .map(Outcome::refusal)
-            .anyMatch(refusal -> refusal != null && refusal.code() == ErrorCode.CONFLICT);
-    heldUntilMs = stale ? loop.nowMs() + HOLD_MS : Long.MIN_VALUE;
-    context.counters().add(Counters.Event.COMMIT_HOLDS, stale ? 1 : 0);
+            .filter(refusal -> refusal != null && refusal.code() == ErrorCode.CONFLICT)
+            .count();
+    heldUntilMs = stale > 0 ? loop.nowMs() + HOLD_MS : Long.MIN_VALUE;
+    // They will all be offered again, and the first to come would overtake the rest once more.
+    gatheredMs = stale > 1 ? loop.nowMs() + 2 * Timing.TRIP_MS : Long.MIN_VALUE;
+    context.counters().add(Counters.Event.COMMIT_HOLDS, Math.min(stale, 1));
   }
 
   private void finished() {
