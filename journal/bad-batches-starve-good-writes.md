@@ -6,6 +6,6 @@ Each misfit waited for its own read of the table's head, in case the table had j
 
 Now a read serves every batch that had begun to arrive before the read began: its sender can know of no later change. `Inbox` counts the bytes.
 
-Left as it is: a batch that fits an earlier schema, such as one with a dropped column, still waits for its owners' answer, one batch at a time.
+That left [a batch that fits an earlier schema](dropped-column-starved-good-writes.md).
 
 Test: `test_a_backlog_of_bad_batches_holds_up_no_good_write`. Without the fix its good write gave up after 30 s.

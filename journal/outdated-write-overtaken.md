@@ -10,3 +10,5 @@ The other option was for the client to wait for its answers whenever the revisio
 Only the Python client names a revision on such a stream. By reading, stock Flight and Java are turned back with `stale_revision`, which blocks their followers.
 
 Cost: at most one more reconnection for each change of revision behind a misfit. Test: `test_nothing_overtakes_outdated_dicts`.
+
+That missed one way: [the rest of a begun write](begun-write-overtook.md).

@@ -104,3 +104,60 @@ def test_a_csv_pipe_follows_a_widened_column(cluster: DevCluster, table: str, li
 
         assert command.returncode == 0
     assert sorted(cluster.read(table, 2)["n"].to_pylist()) == [1, 5_000_000_000]
+
+
+def test_the_rest_of_a_begun_write_overtakes_no_outdated_one(
+    cluster: DevCluster, table: str, live: Any
+) -> None:
+    """The earlier tries had only one of the keys, as after a client that sent share by share."""
+    client = firth.Client(cluster.url)
+    writers = [client.writer(table) for _ in range(6)]
+    rows = [{"key": "a", "n": 2}, {"key": "b", "n": 2}]
+    for n, writer in enumerate(writers):
+        writer.write(rows[:1], f"begun:{n}").result()
+    live.update_schema().add_column("added", LongType()).commit()
+
+    for n, writer in enumerate(writers):
+        with writer:
+            first = writer.write({"key": "b", "n": 1})
+            second = writer.write(rows, f"begun:{n}")
+
+        (earlier,) = first.result().parts
+        (later,) = (part for part in second.result().parts if part.bucket == earlier.bucket)
+        offsets: list[Any] = [earlier.offset, later.offset]
+        assert offsets[0] < offsets[1]
+
+
+def test_batches_with_a_dropped_column_hold_up_no_good_write(
+    cluster: DevCluster, table: str, live: Any
+) -> None:
+    live.update_schema().delete_column("n").commit()
+    writer = firth.Client(cluster.url, give_up_after_s=30).writer(table)
+    keys = ["a", "b", "c"]
+    bad, good = [], []
+
+    for _ in range(20):
+        bad += [writer.write(pa.table({"key": keys, "n": [1, 2, 3]})) for _ in range(75)]
+        good.append(writer.write(pa.table({"key": keys})))
+
+    offsets: list[Any] = [write.result().parts[0].offset for write in good]
+    assert offsets == sorted(offsets)
+    assert {getattr(write.exception(), "code", None) for write in bad} == {"invalid"}
+    with pytest.raises(firth.FirthError, match="1500 writes failed"):
+        writer.close()
+
+
+def test_a_repeat_goes_by_the_names_of_its_first_try(
+    cluster: DevCluster, table: str, live: Any
+) -> None:
+    client = firth.Client(cluster.url)
+    live.update_schema().rename_column("n", "old").commit()
+    repeater, reuser = client.writer(table), client.writer(table)
+    live.update_schema().add_column("n", LongType()).commit()
+    with client.writer(table) as first:
+        first.write({"key": "k", "n": 1}, "w:1")
+
+    with repeater:
+        assert repeater.write({"key": "k", "n": 1}, "w:1").result().duplicate_rows == 1
+    with pytest.raises(firth.FirthError, match="other rows"), reuser:
+        reuser.write({"key": "k", "n": 2}, "w:1")

@@ -19,6 +19,9 @@ from firth._timeouts import OVERDUE_S, SILENT_S, backoff_s, patience_s
 
 _TICK_S = 0.05
 
+# What a stream has delivered, and when.
+_Answer = tuple[Stream, Any, float]
+
 
 @dataclass(slots=True)
 class Write:
@@ -64,12 +67,13 @@ class Pipeline:
 
     def __init__(self, table: Table) -> None:
         self._table = table
-        self._events: queue.SimpleQueue[Write | tuple[Stream, Any] | None] = queue.SimpleQueue()
+        self._events: queue.SimpleQueue[Write | _Answer | None] = queue.SimpleQueue()
         self._sent: deque[Write] = deque()
         self._waiting: deque[Write] = deque()
         self._stream: Stream | None = None
         self._heard_at = 0.0
         self._open_at = 0.0
+        self._reloaded_at = 0.0
         self._silences: Counter[str] = Counter()
         self._url: str | None = None
         self._watched_at = 0.0
@@ -124,10 +128,10 @@ class Pipeline:
         if isinstance(event, Write):
             self._waiting.append(event)
         elif event and event[0] is self._stream:
-            self._take_answer(event[1])
+            self._take_answer(*event[1:])
         return event is not None
 
-    def _take_answer(self, answer: Any) -> None:
+    def _take_answer(self, answer: Any, arrived_at: float) -> None:
         if isinstance(answer, FirthError):
             self._ended(answer)
             return
@@ -149,7 +153,7 @@ class Pipeline:
                 self._shun()
             self._recover(error)
         else:
-            self._refused(error)
+            self._refused(error, arrived_at)
 
     def _ended(self, error: FirthError) -> None:
         if not (self._sent or self._asking):
@@ -169,12 +173,15 @@ class Pipeline:
                 self._shun()
             self._recover(error)
 
-    def _refused(self, error: FirthError) -> None:
-        """Dicts that were converted for an earlier revision are refused with `conflict`."""
+    def _refused(self, error: FirthError, arrived_at: float) -> None:
+        """Dicts that were converted for an earlier revision are refused with `conflict`.
+
+        A repeat may get `id_reused` instead, if their names have since come to mean other columns.
+        """
         write = self._sent[0]
-        if error.code == "conflict" and write.dicts:
+        if error.code in ("conflict", "id_reused") and write.dicts:
             try:
-                self._table.reload_once()
+                self._reload_since(arrived_at)
             except FirthError as trouble:
                 self._recover(trouble)
                 return
@@ -182,6 +189,13 @@ class Pipeline:
                 self._convert_again(self._table.converter)
                 return
         self._sent.popleft().fail(error)
+
+    def _reload_since(self, refused_at: float) -> None:
+        """One look at the table serves all the refusals that had arrived before it."""
+        if refused_at >= self._reloaded_at:
+            now = time.monotonic()
+            self._table.reload_once()
+            self._reloaded_at = now
 
     def _convert_again(self, converter: DictConverter) -> None:
         # The write stays in a queue throughout, so that it ends whatever is raised here.
@@ -279,7 +293,7 @@ class Pipeline:
         return time.monotonic() - write.submitted_at
 
     def _deliver(self, stream: Stream, answer: Any) -> None:
-        self._events.put((stream, answer))
+        self._events.put((stream, answer, time.monotonic()))
 
     def _shun(self) -> None:
         if self._url:

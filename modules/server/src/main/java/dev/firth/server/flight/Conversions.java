@@ -51,6 +51,11 @@ final class Conversions {
     return new FirthException(ErrorCode.STALE_TABLE, table + " has changed; open a new stream");
   }
 
+  static FirthException earlierWereOutdated() {
+    return new FirthException(
+        ErrorCode.STALE_REVISION, "Earlier writes were outdated; open a new stream");
+  }
+
   Target target() {
     return reader.target();
   }
@@ -61,8 +66,7 @@ final class Conversions {
    */
   void requireNoOvertaking(int nextMadeFor) {
     if (nextMadeFor != madeFor && outdated() != null) {
-      throw new FirthException(
-          ErrorCode.STALE_REVISION, "Earlier writes were outdated; open a new stream");
+      throw earlierWereOutdated();
     }
   }
 

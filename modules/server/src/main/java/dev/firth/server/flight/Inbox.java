@@ -23,6 +23,7 @@ final class Inbox {
   private long lookedUpAfterBytes;
   private long keptBytes;
   private long convertedBytes;
+  private long heldBytes;
   private boolean arrivals;
   private boolean awaitsRoom;
 
@@ -100,6 +101,16 @@ final class Inbox {
     claim.awaitClient(true);
   }
 
+  /** Counts the rows of finished messages that wait for their turn, or gives their memory back. */
+  void hold(long bytes) {
+    heldBytes += bytes;
+    charge();
+  }
+
+  long heldBytes() {
+    return heldBytes;
+  }
+
   void keep(long totalBytes) {
     keptBytes = totalBytes;
     charge();
@@ -124,7 +135,7 @@ final class Inbox {
   private void charge() {
     if (results != null && !results.isClosed()) {
       try {
-        claim.resize(Math.max(waitingBytes, convertedBytes) + keptBytes);
+        claim.resize(Math.max(waitingBytes, convertedBytes) + keptBytes + heldBytes);
       } catch (FirthException full) {
         results.abort(full);
       }

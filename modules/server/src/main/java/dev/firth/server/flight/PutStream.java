@@ -1,16 +1,14 @@
 package dev.firth.server.flight;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.firth.rows.BucketRows;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.api.Access.Scope;
 import dev.firth.server.auth.Caller;
 import dev.firth.server.flight.FlightMessages.Data;
-import dev.firth.server.ingest.AcrossChanges;
 import dev.firth.server.ingest.Intake;
-import dev.firth.server.ingest.PartedShares;
 import dev.firth.server.ingest.Receipt;
 import dev.firth.server.ingest.Spread;
 import dev.firth.server.ingest.Write;
@@ -18,12 +16,9 @@ import dev.firth.server.net.Refusals;
 import dev.firth.tables.StreamTable;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
-import dev.firth.wire.Share;
 import dev.firth.wire.TableName;
-import dev.firth.wire.UnaskedWindow;
 import io.grpc.ServerCall;
 import java.nio.ByteBuffer;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -33,15 +28,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One DoPut call, on its connection's thread. It asks gRPC for a message only once the last has
- * been submitted, which keeps batches in order wherever they are converted.
+ * been handed to {@link Submissions}, which keeps batches in order wherever they are converted.
  *
  * <p>A batch that is wrong gets an error and the stream goes on. A batch that is refused before its
  * buckets are known, for a reason that may pass, ends the stream, since no later one may overtake
  * it.
  */
 final class PutStream extends ServerCall.Listener<byte[]> {
-  private static final int UNSETTLED_SHARES = 65_536;
-
   private final Intake intake;
   private final Caller caller;
   private final Executor home;
@@ -49,11 +42,10 @@ final class PutStream extends ServerCall.Listener<byte[]> {
   private final Results results;
   private final Allowance allowance;
   private final @Nullable Notes notes;
-  private final StreamOrder order = new StreamOrder();
+  private final Submissions submissions;
   private @Nullable TableName table;
 
   private @Nullable Conversions conversions;
-  private @Nullable Spread spread;
   private int messageBytes;
 
   PutStream(
@@ -65,6 +57,7 @@ final class PutStream extends ServerCall.Listener<byte[]> {
       @Nullable Notes notes) {
     this.notes = notes;
     allowance = new Allowance(intake, home);
+    submissions = new Submissions(intake, results, inbox, allowance, home);
     this.results = results;
     this.intake = intake;
     this.caller = caller;
@@ -108,7 +101,8 @@ final class PutStream extends ServerCall.Listener<byte[]> {
     Notes.Ask ask = Notes.Ask.parse(data.metadata());
     StreamTable target = conversions().target().table();
     int guess = ask.bucket() % target.layout().buckets();
-    Spread expected = spread != null ? spread : new Spread(target.ref(), Map.of(guess, 1), 1);
+    Spread expected =
+        requireNonNullElse(submissions.spread(), new Spread(target.ref(), Map.of(guess, 1), 1));
     then(
         allowance.ask(expected, ask.writes(), ask.bytes(), ask.firstBytes(), ask.waitedMs()),
         granted -> {
@@ -179,93 +173,16 @@ final class PutStream extends ServerCall.Listener<byte[]> {
   private void convert(String id, Data data) {
     then(
         conversions().convert(id, data),
-        converted -> submitInTurn(converted, intake.nowMs()),
+        converted -> then(submissions.add(converted, messageBytes), _ -> next(), results::abort),
         error -> {
           FirthException refusal = Refusals.of(error);
           if (refusal.code().retry()) {
             fail(refusal);
           } else {
-            // An earlier try may have been refused for now, and would block the later writes.
-            order.answered(id, List.of(), List.of(), false);
-            refuse(id, refusal);
+            submissions.refuse(id, refusal);
+            next();
           }
         });
-  }
-
-  /** Asks for what has arrived behind this write too, so that one grant serves them all. */
-  private void submitInTurn(Conversions.Converted converted, long sinceMs) {
-    Write write = converted.write();
-    if (spread == null) {
-      allowance.begin(requireNonNull(table), write.id());
-    }
-    Spread own = Spread.of(write, messageBytes);
-    spread = write.parts().isEmpty() ? spread : own;
-    long cost = UnaskedWindow.costOf(write.bytes(), write.parts().size());
-    if (write.parts().isEmpty() || allowance.permits(cost)) {
-      submit(write, converted.ifNew(), own, cost);
-      return;
-    }
-    inbox.awaitRoom(write.bytes());
-    long bytes = inbox.waitingBytes();
-    int writes = Math.clamp(bytes / messageBytes, 1, Integer.MAX_VALUE);
-    then(
-        allowance.ask(own, writes, bytes, messageBytes, intake.nowMs() - sinceMs),
-        _ -> submitInTurn(converted, sinceMs),
-        this::fail);
-  }
-
-  /**
-   * A write that is turned back is sent again by the sender. But one that can only be a repeat is
-   * settled here, and no later one may follow it until then.
-   */
-  private void submit(Write write, @Nullable FirthException ifNew, Spread own, long cost) {
-    if (order.size() > UNSETTLED_SHARES) {
-      fail(
-          new FirthException(
-              ErrorCode.OUT_OF_ORDER, "Too many refused writes were not sent again"));
-      return;
-    }
-    String id = write.id();
-    try {
-      List<Share> shares = order.send(write);
-      boolean granted = allowance.spend(cost, messageBytes);
-      var answers =
-          PartedShares.submit(
-              intake,
-              write,
-              granted ? shares.stream().map(Share::asGranted).toList() : shares,
-              home);
-      if (ifNew != null) {
-        answers =
-            answers.thenCompose(
-                all -> AcrossChanges.finish(intake, all, () -> completedFuture(shares), home));
-      }
-      List<Integer> buckets = write.parts().stream().map(BucketRows::bucket).toList();
-      Results.Slot slot = results.reserve(write.bytes(), buckets.size());
-      then(
-          answers,
-          all -> {
-            Receipt receipt =
-                ifNew != null && AcrossChanges.allTurnedBack(all)
-                    ? Receipt.refused(id, ifNew)
-                    : Receipt.of(id, all);
-            order.answered(id, buckets, all, receipt.asksForRetry());
-            allowance.answered(id, own, cost, receipt);
-            slot.fill(receipt);
-            if (receipt.isRefused(ErrorCode.STALE_TABLE)) {
-              results.end(tableChanged());
-            }
-            if (ifNew != null) {
-              next();
-            }
-          },
-          results::abort);
-      if (ifNew == null) {
-        next();
-      }
-    } catch (FirthException blocked) {
-      refuse(id, blocked);
-    }
   }
 
   private void refuse(@Nullable String id, FirthException refusal) {
