@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 import org.apache.iceberg.FileScanTask;
@@ -15,7 +16,6 @@ import org.apache.iceberg.Schema;
 import org.apache.iceberg.StructLike;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.TableScan;
-import org.apache.iceberg.data.GenericDeleteFilter;
 import org.apache.iceberg.data.IdentityPartitionConverters;
 import org.apache.iceberg.data.InternalRecordWrapper;
 import org.apache.iceberg.data.Record;
@@ -100,8 +100,28 @@ public final class TableRows {
   }
 
   private boolean read(Opened opened, Predicate<Record> wantsMore) {
-    var deletes = new GenericDeleteFilter(io, opened.task(), scan.table().schema(), scan.schema());
-    Schema schema = deletes.requiredSchema();
+    Schema schema = scan.schema();
+    LongPredicate deleted =
+        new DeletedRows(scan.table()).in(opened.task(), keys -> rows(opened, keys));
+    Predicate<StructLike> matches = conditions.matcher(schema);
+    InternalRecordWrapper comparable = new InternalRecordWrapper(schema.asStruct());
+    try (CloseableIterable<Record> rows = rows(opened, schema)) {
+      long position = 0;
+      for (Record row : rows) {
+        if (!deleted.test(position++)
+            && matches.test(comparable.wrap(row))
+            && !wantsMore.test(row)) {
+          return false;
+        }
+      }
+      return true;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Every row of the file, in order. */
+  private CloseableIterable<Record> rows(Opened opened, Schema schema) {
     // A file that an engine has added may leave its identity partition's column out.
     Map<Integer, ?> constants =
         PartitionUtil.constantsMap(opened.task(), IdentityPartitionConverters::convertConstant);
@@ -114,17 +134,6 @@ public final class TableRows {
     if (mapping != null) {
       reader.withNameMapping(NameMappingParser.fromJson(mapping));
     }
-    Predicate<StructLike> matches = conditions.matcher(schema);
-    InternalRecordWrapper comparable = new InternalRecordWrapper(schema.asStruct());
-    try (CloseableIterable<Record> rows = deletes.filter(reader.build())) {
-      for (Record row : rows) {
-        if (matches.test(comparable.wrap(row)) && !wantsMore.test(row)) {
-          return false;
-        }
-      }
-      return true;
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    return reader.build();
   }
 }
