@@ -138,10 +138,12 @@ def with_ids(batch: pa.RecordBatch, schema: Any) -> pa.RecordBatch:
             kind = pa.struct(fields(kind, iceberg))
         elif pa.types.is_map(kind):
             key = field(kind.key_field, iceberg["key-id"], iceberg["key"])
-            kind = pa.map_(key, field(kind.item_field, iceberg["value-id"], iceberg["value"]))
+            item = field(kind.item_field, iceberg["value-id"], iceberg["value"])
+            kind = pa.map_(key.with_nullable(False), item)
         elif pa.types.is_list(kind):
             kind = pa.list_(field(kind.value_field, iceberg["element-id"], iceberg["element"]))
-        return given.with_type(kind).with_metadata({"PARQUET:field_id": str(field_id)})
+        # Spark leaves nulls under a null struct, even in a member that it calls non-nullable.
+        return pa.field(given.name, kind, True, {"PARQUET:field_id": str(field_id)})
 
     def fields(given: Any, struct: Any) -> list[pa.Field]:
         pairs = zip(given, struct["fields"], strict=True)

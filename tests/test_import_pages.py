@@ -101,3 +101,18 @@ def test_text_that_is_not_utf8_is_refused(cluster: DevCluster, table: str, tmp_p
     bulk = Bulk(cluster, f"{table}_own", 1, rows.schema)
     assert "not UTF-8" in bulk.refusal(bulk.upload(0, latin))
     bulk.work(0, sound)
+
+
+@pytest.mark.parametrize("key", [pa.string(), pa.int64()])
+def test_a_map_with_a_key_twice_is_refused(
+    cluster: DevCluster, table: str, tmp_path: Path, key: pa.DataType
+) -> None:
+    a, b = pa.array([1, 2]).cast(key).to_pylist()
+    maps = [[[(a, 1), (b, 1)], None, [], [(a, 2)]], [[(a, 1)]], [[(b, 1), (a, 2), (b, 3)]]]
+    rows = pa.table({"v": pa.array(maps, pa.list_(pa.map_(key, pa.int32())))})
+    (tmp_path / "a.parquet").write_bytes(parquet(rows))
+
+    assert "same key twice" in cluster.firth("import", table, str(tmp_path), check=False).stderr
+    bulk = Bulk(cluster, f"{table}_own", 1, rows.schema)
+    assert "same key twice" in bulk.refusal(bulk.upload(0, parquet(rows)))
+    bulk.work(0, parquet(rows.slice(0, 2)))

@@ -38,6 +38,16 @@ def test_the_example_takes_names_with_dots(cluster: DevCluster, table: str, spar
     assert sorted(spark.table(f"firth.{table}").collect()) == frame.collect()
 
 
+def test_the_example_takes_null_structs(cluster: DevCluster, table: str, spark: Any) -> None:
+    import_frame = runpy.run_path(str(ROOT / "examples" / "spark_import.py"))["import_frame"]
+    point = "if(id = 1, null, named_struct('x', id, 'l', array(id)))"
+    frame = spark.sql(f"select id, {point} as s, array({point}) as l from range(3)")
+
+    import_frame(cluster.url, table, table, frame, 1)
+
+    assert spark.table(f"firth.{table}").sort("id").collect() == frame.collect()
+
+
 def test_sparks_own_files_are_taken_as_they_are(
     cluster: DevCluster, table: str, spark: Any, tmp_path: Path
 ) -> None:

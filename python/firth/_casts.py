@@ -22,12 +22,48 @@ def fit(table: pa.Table, schema: pa.Schema) -> pa.Table:
         given = field.name in table.column_names
         try:
             values = _plain(table[field.name]) if given else pa.nulls(len(table))
-            columns.append(values.cast(field.type))
+            chunks = [_tidy(chunk, field.name) for chunk in values.cast(field.type).chunks]
+            columns.append(pa.chunked_array(chunks, field.type))
         except pa.ArrowException as error:
             raise invalid(f"Column '{field.name}': {error}") from error
         if columns[-1].null_count and not field.nullable:
             raise invalid(f"Column '{field.name}': a value is required")
     return pa.Table.from_arrays(columns, schema=schema)
+
+
+def _tidy(values: pa.Array, path: str) -> pa.Array:
+    """Parquet's writer refuses items that lie hidden under a null, and takes a map's key twice."""
+    kind = values.type
+    if pa.types.is_struct(kind):
+        members = [
+            _tidy(member, f"{path}.{kind[n].name}") if member.type.num_fields else values.field(n)
+            for n, member in enumerate(values.flatten())
+        ]
+        nulls = values.is_null() if values.null_count else None
+        return pa.StructArray.from_arrays(members, fields=list(kind), mask=nulls)
+    if not kind.num_fields:
+        return values
+    if values.null_count or values.offsets[-1].as_py() - values.offsets[0].as_py() < len(
+        values.values
+    ):
+        values = values.take(pa.arange(0, len(values)))
+    if pa.types.is_map(kind):
+        _require_distinct_keys(values, path)
+    return pa.Array.from_buffers(
+        kind, len(values), values.buffers()[:2], -1, values.offset, [_tidy(values.values, path)]
+    )
+
+
+def _require_distinct_keys(maps: pa.MapArray, path: str) -> None:
+    keys = maps.keys
+    if keys.type.num_fields:
+        keys = pa.array(map(repr, keys.to_pylist()), pa.large_string())
+    elif isinstance(keys, pa.ExtensionArray):
+        keys = keys.storage
+    owners = pc.list_parent_indices(pa.ListArray.from_arrays(maps.offsets, keys))
+    entries = pa.table({"map": owners, "key": keys})
+    if len(entries.group_by(["map", "key"], use_threads=False).aggregate([])) < len(keys):
+        raise invalid(f"Column '{path}': a map has the same key twice")
 
 
 def _plain(values: pa.ChunkedArray) -> pa.ChunkedArray:

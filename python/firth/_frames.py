@@ -3,6 +3,7 @@
 import datetime
 import numbers
 import sys
+from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from typing import Any, Protocol
 
@@ -100,14 +101,14 @@ class _Objects:
         self._types = types
         self._kinds: dict[str, str] = {}
         self._with_nan: set[str] = set()
-        self._with_floats: set[str] = set()
-        self._with_uint64: set[str] = set()
+        self._numbers: dict[str, set[type]] = defaultdict(set)
         self._has_masks = False
         for cell in cells:
             self._see(column, cell)
+        self._misread = {path for path, kinds in self._numbers.items() if _is_misread(kinds)}
 
     def to_arrow(self) -> pa.Array:
-        if self._with_nan or self._has_masks or self._with_floats & self._with_uint64:
+        if self._with_nan or self._has_masks or self._misread:
             return pa.array([self._plain(self._column, cell) for cell in self._cells])
         return pa.array(self._cells, from_pandas=True)
 
@@ -118,7 +119,7 @@ class _Objects:
         return self._kinds.get(path, "numbers") != "numbers"
 
     def _plain(self, path: str, value: Any) -> Any:
-        """The value with None for whatever is missing, and no number that pyarrow would wrap."""
+        """The value with None for whatever is missing, and no number that pyarrow would bend."""
         if isinstance(value, dict):
             return {name: self._plain(f"{path}.{name}", item) for name, item in value.items()}
         if _is_list(value):
@@ -126,15 +127,13 @@ class _Objects:
             return tuple(items) if isinstance(value, tuple) else items
         if _is_missing(value) or (_is_nan(value) and self._nan_is_missing(path)):
             return None
-        return int(value) if _is_uint64(value) and path in self._with_floats else value
+        return _builtin(path, value) if path in self._misread else value
 
     def _see(self, path: str, value: Any) -> None:
         masked = isinstance(value, getattr(sys.modules.get("numpy.ma"), "MaskedArray", ()))
         self._has_masks |= masked
-        if _is_uint64(value):
-            self._with_uint64.add(path)
-        elif isinstance(value, numbers.Real) and not isinstance(value, numbers.Integral):
-            self._with_floats.add(path)
+        if _is_number(value):
+            self._numbers[path].add(type(value))
         if isinstance(value, dict):
             for name, item in value.items():
                 self._see(f"{path}.{name}", item)
@@ -155,12 +154,33 @@ def _is_list(value: Any) -> bool:
     return isinstance(value, list | tuple | set) or getattr(value, "ndim", 0) > 0
 
 
+def _is_number(value: Any) -> bool:
+    return isinstance(value, numbers.Real) and not (isinstance(value, bool) or _is_duration(value))
+
+
+def _is_duration(value: Any) -> bool:
+    """numpy counts its durations among the integers."""
+    return type(value).__name__ == "timedelta64"
+
+
 def _is_nan(value: Any) -> bool:
     return isinstance(value, numbers.Real) and value != value
 
 
-def _is_uint64(value: Any) -> bool:
-    return type(value).__name__ in ("uint64", "ulonglong")
+def _is_misread(kinds: set[type]) -> bool:
+    """Whether pyarrow may wrap or cut numbers of these types when they come together."""
+    has_floats = not all(issubclass(kind, numbers.Integral) for kind in kinds)
+    return has_floats and len(kinds) > 1 and not kinds <= {int, float}
+
+
+def _builtin(path: str, number: Any) -> Any:
+    if not _is_number(number):
+        return number
+    if isinstance(number, numbers.Integral):
+        return int(number)
+    if float(number) != number and not _is_nan(number):
+        raise invalid(f"Column '{path}': {number!s} does not fit a double")
+    return float(number)
 
 
 def _is_missing(value: Any) -> bool:
@@ -176,6 +196,8 @@ def _kind(path: str, value: Any) -> str | None:
         return f"datetimes {'with' if value.tzinfo else 'without'} a time zone"
     if isinstance(value, datetime.time) and value.tzinfo:
         raise invalid(f"Column '{path}': expected a time without a time zone")
+    if _is_duration(value):
+        return "durations"
     return next((name for kind, name in _KINDS if isinstance(value, kind)), type(value).__name__)
 
 

@@ -83,7 +83,7 @@ class DamagedCountsTest {
             new ColumnMetaData().setCodec(CompressionCodec.UNCOMPRESSED),
             new Pages(List.of(new Pages.Page(header, 0, 0))),
             page.length);
-    new ChunkDecoder("v", new SchemaElement("v").setType(Type.BYTE_ARRAY), 1, 0, true, null)
+    new ChunkDecoder("v", new SchemaElement("v").setType(Type.BYTE_ARRAY), 1, 0, true, false, null)
         .requireDecodable(pages, ROWS);
   }
 }

@@ -100,6 +100,7 @@ final class ChunkConverter {
         column.place().definition(),
         column.place().repetition(),
         column.type() instanceof Types.StringType && column.source().getType() == BYTE_ARRAY,
+        column.key(),
         createdBy);
   }
 

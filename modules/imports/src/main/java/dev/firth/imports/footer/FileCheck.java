@@ -104,6 +104,7 @@ public final class FileCheck {
               leaf.level(),
               leaf.repetition(),
               leaf.field().type().typeId() == Type.TypeID.STRING,
+              leaf.key(),
               footer.getCreated_by());
       List<PartitionClaim> own =
           partitions.stream().filter(p -> p.field().sourceId() == leaf.field().fieldId()).toList();

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param definition the column's greatest level, as is {@code repetition}
  * @param text whether its values must be UTF-8
+ * @param key whether its values are the keys of maps, which must differ within each
  * @param createdBy Parquet's reader works around the faults of some writers, if it knows which
  */
 public record ChunkDecoder(
@@ -32,6 +33,7 @@ public record ChunkDecoder(
     int definition,
     int repetition,
     boolean text,
+    boolean key,
     @Nullable String createdBy) {
 
   public static PrimitiveType physical(SchemaElement leaf) {
@@ -67,6 +69,7 @@ public record ChunkDecoder(
   private long forEach(PageReader pages, Consumer<ColumnReader> action) {
     var column = new ColumnDescriptor(new String[] {name}, physical(leaf), repetition, definition);
     long found = 0;
+    DistinctKeys keys = new DistinctKeys(name);
     try {
       ColumnReader reader =
           new ColumnReaderImpl(
@@ -77,8 +80,15 @@ public record ChunkDecoder(
         if (text && reader.getCurrentDefinitionLevel() == definition) {
           requireUtf8(reader.getBinary().toByteBuffer().order(ByteOrder.LITTLE_ENDIAN));
         }
+        if (key && reader.getCurrentDefinitionLevel() == definition) {
+          if (reader.getCurrentRepetitionLevel() < repetition) {
+            keys.endMap();
+          }
+          keys.add(value(reader));
+        }
         reader.consume();
       }
+      keys.endMap();
     } catch (Misfit | FirthException e) {
       throw e;
     } catch (RuntimeException e) {
