@@ -21,7 +21,9 @@ def fit(table: pa.Table, schema: pa.Schema) -> pa.Table:
     for field in schema:
         given = field.name in table.column_names
         try:
-            values = _plain(table[field.name]) if given else pa.nulls(len(table))
+            values = (
+                _plain(table[field.name]) if given else pa.chunked_array([pa.nulls(len(table))])
+            )
             chunks = [_tidy(chunk, field.name) for chunk in values.cast(field.type).chunks]
             columns.append(pa.chunked_array(chunks, field.type))
         except pa.ArrowException as error:
