@@ -50,6 +50,9 @@ None of that run's 49 versions held part of a write, and each of its 1,157 write
 
 - Java clients up to 0.2.0 send shares that nothing ties together. No node can tell whether more will come, so those stay as they were.
 - A record of a term that the store loses or sets back is noticed if it is two or more rounds behind a log. If only its last swap is lost, and an owner dies before it has committed those rows, its heir drops them.
+- Of the first 1,000 seeds below 0, one misses the 15 s: in -640, a node with a buffer of 11 kB works off a storm's backlog too slowly. It passed when its shares were not tied, so rounds or gathering are to blame.
+  Before other fixes changed the seeds, two more missed a limit: one with three pauses in a row, and one with a doubling beside a node that was cut off. No seed has shown part of a write.
+- Large writes, overload and cuts between nodes have not been tried on real processes.
 
 ## Mistakes, and other bugs that the new seeds found
 
@@ -64,3 +67,4 @@ None of that run's 49 versions held part of a write, and each of its 1,157 write
 ## Tests
 
 `WholeWriteStoriesTest` has every kind of mishap at an owner's put and at the sequencer's swap, drains, a doubling and cuts. `WholeWriteTest` has refusals. Seeds below 0 write several keys at a time, and every version is checked for each write's siblings.
+`bin/remove-safeguards` takes out eight of its safeguards in turn, and the seeds catch each within 40.
