@@ -202,6 +202,33 @@ final class ChangedTableTest {
   }
 
   @Test
+  void aRepeatIsADuplicateThoughItsWriterKnewItsNameAsAFormerOne() throws Exception {
+    cluster.addColumn("changed", name, "note");
+    cluster.changeSchema(
+        "changed", name, schema -> ((ObjectNode) schema.at("/fields/4")).put("name", "old"));
+    writer.reloadLayout();
+    cluster.changeSchema(
+        "changed",
+        name,
+        schema ->
+            schema
+                .withArrayProperty("fields")
+                .addObject()
+                .put("id", 101)
+                .put("name", "note")
+                .put("type", "string")
+                .put("required", false));
+    var rows = ROBOTS.stream().map(robot -> Map.of("robot", robot, "note", "x")).toList();
+    try (FirthClient other = cluster.client(1, null)) {
+      other.table(table).write("w:1", rows).join();
+    }
+
+    assertThat(writer.write("w:1", rows).join().duplicateRows()).isEqualTo(rows.size());
+    assertThatThrownBy(writer.write("w:1", List.of(Map.of("robot", ROBOTS.getFirst())))::join)
+        .hasMessageContaining("other rows");
+  }
+
+  @Test
   void aFormerNameWorksAfterItsRenameWasUndone() throws Exception {
     assertThat(cluster.write(1, table, "w:1", TestCluster.row("a", 1)).status()).isEqualTo(200);
     int first = writer.layout().schemaId();
