@@ -17,14 +17,8 @@ def keys(cluster: DevCluster) -> list[str]:
     return [info.path.removeprefix(f"{bucket}/") for info in found if info.is_file]
 
 
-def acknowledge(cluster: DevCluster, write_id: str) -> bool:
-    """Whether the write was a duplicate."""
-
-    def attempt() -> bool | None:
-        status, answer = write(cluster, "test.kept", write_id)
-        return bool(answer["duplicate"]) if status == 200 else None
-
-    return eventually(attempt, f"an answer to {write_id}")
+def acknowledge(cluster: DevCluster, write_id: str) -> None:
+    eventually(lambda: write(cluster, "test.kept", write_id)[0] == 200 or None, write_id)
 
 
 @pytest.mark.parametrize("how", [signal.SIGTERM, signal.SIGKILL], ids=["drained", "one instant"])
@@ -47,7 +41,9 @@ def test_a_backup_is_restored_over_a_store_that_has_moved_on(tmp_path: Path, how
             put(cluster, key, content)
 
         with cluster.serving(node.name, port):
-            repeats = [acknowledge(cluster, f"w:{number}") for number in range(4)]
-            assert repeats == [True, True, True, False]
+            assert cluster.read("test.kept", 3).num_rows == 3
+            acknowledge(cluster, "w:3")
+            for number in range(3):
+                assert write(cluster, "test.kept", f"w:{number}")[1]["parts"][0]["duplicate"]
             assert cluster.read("test.kept", 4).num_rows == 4
             assert not damage(cluster)
