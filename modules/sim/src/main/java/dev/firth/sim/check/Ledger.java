@@ -77,9 +77,19 @@ public final class Ledger {
   }
 
   public void acknowledged(Write write, Answer.Ack ack) {
+    // An epoch is that of the bucket that answered, and not of each half that the answer holds for.
+    Map<Long, String> answerers = history(write.history.table, ack.bucket()).answerers;
+    if (!ack.owner().equals(Answer.Ack.FORMER_OWNER)
+        && !answerers.computeIfAbsent(ack.epoch(), _ -> ack.owner()).equals(ack.owner())) {
+      world.fail("P6 one owner", "two nodes have answered for the epoch of " + ack);
+    }
+    credit(write, ack);
+  }
+
+  private void credit(Write write, Answer.Ack ack) {
     if (!write.halves.isEmpty() && ack.epoch() > write.splitEpoch) {
       if (write.half(1).rowCount == 0) {
-        acknowledged(write.half(0), ack);
+        credit(write.half(0), ack);
       } else if (!write.durable() || ack.rows() != write.rowCount) {
         world.fail("P2 not lost", write + " has rows of the upper half, and the lower took it");
       } else {
@@ -87,7 +97,7 @@ public final class Ledger {
             .filter(half -> half.rowCount > 0)
             .forEach(
                 half ->
-                    acknowledged(
+                    credit(
                         half,
                         new Answer.Ack(
                             half.bucket(),
@@ -115,13 +125,6 @@ public final class Ledger {
     } else if (!ack.duplicate() && ack.epoch() != write.epoch) {
       world.fail(
           "P6 one owner", write + " was logged in epoch " + write.epoch + ", but got " + ack);
-    } else if (!ack.owner().equals(Answer.Ack.FORMER_OWNER)
-        && !write
-            .history
-            .answerers
-            .computeIfAbsent(ack.epoch(), _ -> ack.owner())
-            .equals(ack.owner())) {
-      world.fail("P6 one owner", "two nodes have answered for the epoch of " + ack);
     }
     if (write.inherited) {
       world.mark("a half knows an ID");
