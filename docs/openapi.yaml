@@ -202,6 +202,7 @@ paths:
                 properties: { type: object, additionalProperties: { type: string } }
                 expected_rows: { type: integer, format: int64 }
                 append: { type: boolean, description: Whether the table may have been loaded before }
+                fingerprint: { type: string, description: Names the exact rows so that a repeat is refused }
                 inputs: { type: array, items: {}, description: Any JSON for the worker of each part }
                 options: { description: Any JSON for all workers }
       responses:

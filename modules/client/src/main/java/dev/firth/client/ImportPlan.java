@@ -55,6 +55,14 @@ public final class ImportPlan {
     return with("append", body.booleanNode(true));
   }
 
+  /**
+   * Names the exact rows of the job. Another import into the table with the same fingerprint is
+   * taken for a repeat, whatever its parts, and is refused unless it appends.
+   */
+  public ImportPlan withFingerprint(String fingerprint) {
+    return with("fingerprint", body.textNode(fingerprint));
+  }
+
   /** Pins one value for each part, which every attempt at that part is handed. */
   public ImportPlan withInputs(List<? extends JsonNode> inputs) {
     return with("inputs", body.arrayNode().addAll(inputs));

@@ -23,6 +23,7 @@ import dev.firth.wire.FirthException;
 import dev.firth.wire.TableName;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -97,8 +98,7 @@ public final class Planner {
     Optional<Schema> existing =
         unlessMissing(() -> SchemaParser.fromJson(client.catalog().schema(job.table())));
     Target target = target(job, existing, files, count);
-    boolean inferred = existing.isEmpty() ? job.schema() == null : wasInferred(job.table());
-    ReadOptions read = inferred ? job.read().forInferredColumns() : job.read();
+    ReadOptions read = target.inferred() ? job.read().forInferredColumns() : job.read();
     JobOptions options =
         new JobOptions(
             JobOptions.FORMAT,
@@ -113,13 +113,18 @@ public final class Planner {
         Parts.split(files, count, job.split()).stream()
             .map(Json.MAPPER::<JsonNode>valueToTree)
             .toList();
-    ImportPlan plan = target.plan().withInputs(parts).withOptions(Json.MAPPER.valueToTree(options));
+    ImportPlan plan =
+        target
+            .plan()
+            .withInputs(parts)
+            .withOptions(Json.MAPPER.valueToTree(options))
+            .withFingerprint(fingerprint(files));
     return client
         .bulkImport(id)
         .plan(job.expectedRows() == null ? plan : plan.withExpectedRows(job.expectedRows()));
   }
 
-  private record Target(ImportPlan plan, Units units) {}
+  private record Target(ImportPlan plan, Units units, boolean inferred) {}
 
   private Target target(Job job, Optional<Schema> existing, List<InputFile> files, int parts)
       throws IOException {
@@ -140,7 +145,8 @@ public final class Planner {
       ImportPlan into = ImportPlan.into(job.table(), parts);
       return new Target(
           job.append() ? into.withAppend() : into.withoutAppend(),
-          Units.of(existing.get(), files, readers));
+          Units.of(existing.get(), files, readers),
+          wasInferred(job.table()));
     }
     Schema schema =
         job.schema() == null
@@ -150,15 +156,19 @@ public final class Planner {
     readers.tryOut(files, schema);
     Units units = Units.of(schema, files, readers);
     Map<String, String> properties = new TreeMap<>(job.properties());
-    if (job.schema() == null) {
+    boolean inferred = job.schema() == null && readers.guessesTypes(files);
+    if (inferred) {
       properties.putIfAbsent(ImportTables.INFERRED_PROPERTY, "true");
+    }
+    if (job.schema() == null) {
       notes.accept("Columns: " + TypeText.fields(schema.asStruct()));
     }
     return new Target(
         ImportPlan.creating(job.table(), parts, SchemaParser.toJson(units.notedIn(schema)))
             .withPartitionSpec(PartitionSpecParser.toJson(spec))
             .withProperties(properties),
-        units);
+        units,
+        inferred);
   }
 
   private boolean wasInferred(String table) {
@@ -242,6 +252,12 @@ public final class Planner {
         .findFirst()
         .map(uri -> "Input " + uri + " is gone")
         .orElse(null);
+  }
+
+  /** The same versions of the same files are the same rows, however they are split or read. */
+  private static String fingerprint(List<InputFile> files) {
+    List<InputFile> sorted = files.stream().sorted(Comparator.comparing(InputFile::uri)).toList();
+    return UUID.nameUUIDFromBytes(Json.write(sorted)).toString();
   }
 
   private static String settings(Job job) {

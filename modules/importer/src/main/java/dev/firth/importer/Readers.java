@@ -130,6 +130,16 @@ record Readers(Inputs inputs, ReadOptions options, Consumer<String> notes) {
         : Widening.names(ParquetSchema.rowType(inputs, file));
   }
 
+  /** Whether {@link #infer} guesses any type. Parquet declares its own. */
+  boolean guessesTypes(List<InputFile> files) throws IOException {
+    for (InputFile file : sample(files)) {
+      if (parquet(file.whole()).isEmpty()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** The Parquet files with rows in a sample of the files. */
   List<ParquetSlice> sampleOfParquet(List<InputFile> files) throws IOException {
     List<ParquetSlice> slices = new ArrayList<>();

@@ -125,6 +125,7 @@ class InferenceTest {
           """
           %s | 0.5 | -9007199254740993
           %s | 0.5 | +9007199254740993
+          %s | 0.5 | 9'007'199'254'740'993
           %s | 0.5 | 1700000000123000001
           {"v": %s} | 0.5 | 9007199254740993
           {"v": %s} | 0.5 | 123456789012345678901234567891
@@ -138,7 +139,9 @@ class InferenceTest {
     for (Sample sample : List.of(inferred, sample(content, ReadOptions.NONE))) {
       assertThatThrownBy(() -> sample.rows(columns))
           .hasMessageContaining("line %d, column 'v".formatted(content.split("/").length))
-          .hasMessageContaining("'%s' would be changed".formatted(late.replace("\"", "")));
+          .hasMessageMatching(
+              ".*'\\Q%s\\E' would be changed.*"
+                  .formatted(late.replace("\"", "").replace("'", "\\E'?\\Q")));
     }
   }
 

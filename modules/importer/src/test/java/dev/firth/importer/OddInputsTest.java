@@ -24,6 +24,7 @@ import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
 import org.apache.iceberg.SchemaParser;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -100,6 +101,23 @@ class OddInputsTest {
         "Pipe", new SequenceInputStream(Collections.enumeration(pieces)), options, feed, _ -> {});
 
     assertThat(feed.count()).isEqualTo(2);
+  }
+
+  @Test
+  void aPauseAfterARowLikeTotalsIsNotTheEnd() throws IOException {
+    List<InputStream> pieces =
+        List.of(
+            new ByteArrayInputStream("a,b\navg,1\nsum,2\n".getBytes(UTF_8)),
+            new Stall(),
+            new ByteArrayInputStream("max,3\n".getBytes(UTF_8)));
+    Schema columns = SchemaParser.fromJson(Catalog.schemaOf("a string, b long"));
+    RowFeed feed =
+        new RowFeed(RowSchema.unkeyed(columns, PartitionSpec.unpartitioned()), 1 << 20, _ -> {});
+
+    InputStream pipe = new SequenceInputStream(Collections.enumeration(pieces));
+    TextPipe.read("Pipe", pipe, ReadOptions.NONE, feed, _ -> {});
+
+    assertThat(feed.count()).isEqualTo(3);
   }
 
   /** Ends without a byte, after longer than a pipe is sampled for. */

@@ -41,12 +41,10 @@ final class Loads {
   /** Fails with CONFLICT if another import has the load, unless it is meant to be repeated. */
   CompletableFuture<Void> claim(Standing open, Progress progress, boolean meant) {
     Plan plan = open.plan();
-    PinnedInputs inputs = plan.inputs();
-    if (inputs == null || progress.sum(PartRecord::rows) == 0) {
+    byte[] load = describe(plan, progress);
+    if (load == null || progress.sum(PartRecord::rows) == 0) {
       return Futures.done();
     }
-    List<Long> rows = progress.parts().values().stream().map(PartRecord::rows).toList();
-    byte[] load = Json.write(List.of(inputs.digest(), plan.request().options(), rows));
     return claim(LOADS + open.mark().table() + "/" + UUID.nameUUIDFromBytes(load), null, plan.id())
         .thenAccept(
             holder -> {
@@ -61,6 +59,19 @@ final class Loads {
                             plan.request().table()));
               }
             });
+  }
+
+  /** Null if nothing in the plan could show that it is a repeat. */
+  private static byte @Nullable [] describe(Plan plan, Progress progress) {
+    String fingerprint = plan.request().fingerprint();
+    PinnedInputs inputs = plan.inputs();
+    if (fingerprint != null) {
+      return Json.write(fingerprint);
+    } else if (inputs == null) {
+      return null;
+    }
+    List<Long> rows = progress.parts().values().stream().map(PartRecord::rows).toList();
+    return Json.write(List.of(inputs.digest(), plan.request().options(), rows));
   }
 
   /** Answers with the other import that has the load. One that was aborted gives it up. */

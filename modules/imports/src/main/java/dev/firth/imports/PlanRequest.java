@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param schema of the table to create; absent when the table exists
  * @param append false if the commit is to be refused when the table has been loaded before, and
  *     true if even the same inputs may be added again
+ * @param fingerprint names the exact rows, if the planner can, whatever parts they are split into
  * @param options whatever the planner wants its workers to know. Nodes do not look inside.
  */
 record PlanRequest(
@@ -36,6 +37,7 @@ record PlanRequest(
     Map<String, String> properties,
     @Nullable Long expectedRows,
     @Nullable Boolean append,
+    @Nullable String fingerprint,
     JsonNode options) {
   static final int MAX_PARTS = 10_000;
   private static final int MAX_BYTES = 1 << 20;
@@ -71,7 +73,7 @@ record PlanRequest(
   /** Without the fields that may be large. */
   PlanRequest brief() {
     JsonNode none = NullNode.instance;
-    return new PlanRequest(table, parts, none, none, Map.of(), expectedRows, append, none);
+    return new PlanRequest(table, parts, none, none, Map.of(), expectedRows, append, null, none);
   }
 
   TableName tableName() {

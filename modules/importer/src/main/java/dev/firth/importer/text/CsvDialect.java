@@ -6,8 +6,6 @@ import dev.firth.importer.input.RowFeed;
 import dev.firth.importer.schema.Widening;
 import dev.firth.rows.format.BadValue;
 import dev.firth.rows.format.Field;
-import dev.firth.wire.ErrorCode;
-import dev.firth.wire.FirthException;
 import java.io.IOException;
 import java.io.Reader;
 import java.io.UncheckedIOException;
@@ -16,7 +14,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongSupplier;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.iceberg.types.Type;
@@ -27,8 +24,6 @@ import org.jspecify.annotations.Nullable;
 final class CsvDialect implements Dialect {
   private static final int SAMPLE_RECORDS = 10_000;
   static final int PROBE_RECORDS = 20;
-  private static final Pattern TOTALS =
-      Pattern.compile("(?i)\\W*((grand )?total[es]?|sum|summe|gesamt|totaal):?\"?[,;\t|]");
 
   private final TextHead head;
   private final ReadOptions options;
@@ -132,7 +127,7 @@ final class CsvDialect implements Dialect {
     }
     cells.skipThrough(headerLine);
     try (Reader content = text.reader(body.open())) {
-      if (feed.mayRenew()) {
+      if (feed.mayRenew() || !body.canReopen()) {
         CsvReplay record = new CsvReplay();
         naming(record::line, () -> readLive(content, record, cells, text, feed));
       } else {
@@ -176,26 +171,52 @@ final class CsvDialect implements Dialect {
     }
   }
 
-  /** A row that does not fit is tried again if the table has changed. */
+  /** A row that may be totals waits for the next one, since a pipe's end cannot be foreseen. */
   private void readLive(
       Reader content, CsvReplay record, CsvRows first, CellText text, RowFeed feed)
       throws IOException {
     List<String> names = Arrays.stream(feed.row().children).map(field -> field.name).toList();
     CsvRows cells = first;
+    CsvReplay held = null;
     for (CsvReplay _ : syntax.reader().build(record, content)) {
-      while (record.into(cells).isRow()) {
-        try {
-          feed.add(cells);
-          break;
-        } catch (BadValue bad) {
-          if (!feed.renew()) {
-            throw bad;
-          }
-          Field row = feed.row();
-          cells = cells(row, header == null ? named(names, row) : columns(row), text);
-        }
+      if (!record.into(cells).isRow()) {
+        continue;
+      }
+      if (held != null) {
+        cells = add(held, held.into(cells), names, text, feed);
+        record.into(cells);
+      }
+      held = !options.keepTotals() && Totals.mayBe(record.cells()) ? record.copy() : null;
+      if (held == null) {
+        cells = add(record, cells, names, text, feed);
       }
     }
+    if (held != null) {
+      throw Totals.refusal(head.name(), String.join("" + syntax.delimiter(), held.cells()));
+    }
+  }
+
+  /**
+   * Adds the record that the cells have been given. If it does not fit and the table has changed,
+   * it is tried again. Returns the cells for the next one.
+   */
+  private CsvRows add(
+      CsvReplay record, CsvRows given, List<String> names, CellText text, RowFeed feed)
+      throws IOException {
+    CsvRows cells = given;
+    do {
+      try {
+        feed.add(cells);
+        break;
+      } catch (BadValue bad) {
+        if (!feed.renew()) {
+          throw new BadLine(record.line(), bad);
+        }
+        Field row = feed.row();
+        cells = cells(row, header == null ? named(names, row) : columns(row), text);
+      }
+    } while (record.into(cells).isRow());
+    return cells;
   }
 
   /** Without a header, cells keep the names that their places had when the reading began. */
@@ -247,23 +268,13 @@ final class CsvDialect implements Dialect {
                   header.titles().size(),
                   BadValue.shorten(header.titles().getFirst().getField(0))));
     }
-    if (head.whole()) {
-      checkEnd(head.sample());
-    }
     return notes;
   }
 
   @Override
   public void checkEnd(String tail) {
-    String text = tail.stripTrailing();
-    String lastLine = text.substring(text.lastIndexOf('\n') + 1);
-    if (!options.keepTotals()
-        && TOTALS.matcher(lastLine).lookingAt()
-        && lastLine.length() < text.length()) {
-      throw new FirthException(
-          ErrorCode.INVALID,
-          "%s: the last line looks like totals: '%s'. Remove it, or give --keep-totals if it is a row"
-              .formatted(head.name(), BadValue.shorten(lastLine)));
+    if (!options.keepTotals()) {
+      Totals.requireNoneAtEnd(head.name(), tail, syntax);
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.firth.importer.text;
 
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -14,6 +15,29 @@ final class CsvReplay extends CsvHandler<CsvReplay> {
 
   long line() {
     return line;
+  }
+
+  /** A view, which makes only the strings that are asked for. */
+  List<String> cells() {
+    return new AbstractList<>() {
+      @Override
+      public String get(int index) {
+        return new String(cells.get(index));
+      }
+
+      @Override
+      public int size() {
+        return cells.size();
+      }
+    };
+  }
+
+  CsvReplay copy() {
+    CsvReplay copy = new CsvReplay();
+    copy.line = line;
+    copy.cells.addAll(cells);
+    copy.quoted.addAll(quoted);
+    return copy;
   }
 
   /** Gives the record to these rows as the parser would have. */

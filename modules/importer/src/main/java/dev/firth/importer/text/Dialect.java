@@ -37,10 +37,7 @@ interface Dialect {
   /** Fails if the body ends within a record. Lines are counted from the body's start. */
   void read(Body body, RowFeed feed) throws IOException;
 
-  /**
-   * What the user should be told was left out. If the head is the whole text, its end is checked
-   * too.
-   */
+  /** What the user should be told was left out. */
   List<String> notes();
 
   /** Refuses a text whose last line may not be meant as a row. */

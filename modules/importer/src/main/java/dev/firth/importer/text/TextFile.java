@@ -84,6 +84,9 @@ public final class TextFile {
       return;
     } else if (from == 0) {
       dialect.notes().forEach(notes);
+      if (head.whole()) {
+        dialect.checkEnd(head.sample());
+      }
     }
     try (Records records = new Records(new Range(file, from, to))) {
       dialect.read(records, feed);

@@ -24,6 +24,13 @@ public final class TextPipe {
   /** How long the first rows may wait for a sample to fill. */
   private static final Duration SAMPLING = Duration.ofSeconds(1);
 
+  /** Where a sample stops. */
+  private enum Stop {
+    IN_LINE,
+    AFTER_LINE,
+    AT_END
+  }
+
   private TextPipe() {}
 
   /** Reads to the end. Whenever the pipe runs dry, the rows so far are passed on. */
@@ -32,10 +39,13 @@ public final class TextPipe {
       throws IOException {
     try (Arrivals content = new Arrivals(unzip(pipe))) {
       ByteArrayOutputStream sample = new ByteArrayOutputStream();
-      boolean whole = readHead(name, options, content, sample);
-      TextHead head = TextHead.of(name, sample.toByteArray(), whole, options);
+      Stop stop = readHead(name, options, content, sample);
+      TextHead head = TextHead.of(name, sample.toByteArray(), stop != Stop.IN_LINE, options);
       Dialect dialect = Dialect.of(head, options);
       dialect.notes().forEach(notes);
+      if (stop == Stop.AT_END) {
+        dialect.checkEnd(head.sample());
+      }
       InputStream again =
           new SequenceInputStream(
               new ByteArrayInputStream(sample.toByteArray()), flushingWhenDry(content, feed));
@@ -59,10 +69,8 @@ public final class TextPipe {
   /**
    * Reads up to a sample's worth, until a lull that follows whole lines, or for {@link #SAMPLING}
    * after the first line, if that is enough to judge from.
-   *
-   * @return whether the sample ends in a whole line
    */
-  private static boolean readHead(
+  private static Stop readHead(
       String name, ReadOptions options, Arrivals content, ByteArrayOutputStream sample)
       throws IOException {
     boolean whole = false;
@@ -70,7 +78,7 @@ public final class TextPipe {
     while (sample.size() < TextHead.SAMPLE_BYTES) {
       ByteBuffer block = content.next(LULL);
       if (block == null ? whole : !block.hasRemaining()) {
-        return true;
+        return block == null ? Stop.AFTER_LINE : Stop.AT_END;
       } else if (block != null) {
         String text = ISO_8859_1.decode(block).toString();
         sample.writeBytes(text.getBytes(ISO_8859_1));
@@ -82,10 +90,10 @@ public final class TextPipe {
       if (firstLineAtNs != null
           && System.nanoTime() - firstLineAtNs > SAMPLING.toNanos()
           && isEnough(TextHead.of(name, sample.toByteArray(), whole, options), options)) {
-        return whole;
+        return whole ? Stop.AFTER_LINE : Stop.IN_LINE;
       }
     }
-    return false;
+    return Stop.IN_LINE;
   }
 
   /** CSV's first few lines may all be titles, or its header may be cut short. */

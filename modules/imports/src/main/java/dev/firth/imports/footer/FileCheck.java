@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
@@ -192,11 +193,11 @@ public final class FileCheck {
   }
 
   private Metrics metrics() {
-    Map<Integer, Long> sizes = new TreeMap<>();
-    Map<Integer, Long> values = new TreeMap<>();
-    Map<Integer, Long> nulls = new TreeMap<>();
-    Map<Integer, ByteBuffer> lower = new TreeMap<>();
-    Map<Integer, ByteBuffer> upper = new TreeMap<>();
+    SortedMap<Integer, Long> sizes = new TreeMap<>();
+    SortedMap<Integer, Long> values = new TreeMap<>();
+    SortedMap<Integer, Long> nulls = new TreeMap<>();
+    SortedMap<Integer, ByteBuffer> lower = new TreeMap<>();
+    SortedMap<Integer, ByteBuffer> upper = new TreeMap<>();
     columns.forEach(
         (id, column) -> {
           sizes.put(id, column.bytes());
@@ -217,7 +218,14 @@ public final class FileCheck {
             }
           }
         });
-    return new Metrics(footer.getNum_rows(), sizes, values, nulls, null, lower, upper);
+    return new Metrics(
+        footer.getNum_rows(),
+        PackedMap.ofCounts(sizes),
+        PackedMap.ofCounts(values),
+        PackedMap.ofCounts(nulls),
+        null,
+        PackedMap.ofBounds(lower),
+        PackedMap.ofBounds(upper));
   }
 
   /** Iceberg also takes a missing count of NaNs for none. */

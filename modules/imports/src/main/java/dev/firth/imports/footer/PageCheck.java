@@ -16,7 +16,7 @@ import java.util.Queue;
  */
 public final class PageCheck {
   private static final int WINDOW_BYTES = 8 << 20;
-  private static final int MAX_PAGE_BYTES = 128 << 20;
+  private static final int MAX_PAGE_BYTES = 512 << 20;
 
   /** A decoder makes an object of each value in a dictionary. */
   private static final int DICTIONARY_VALUE_BYTES = 64;
