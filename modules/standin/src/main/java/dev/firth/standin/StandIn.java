@@ -9,6 +9,7 @@ import dev.firth.standin.group.AdminApi;
 import dev.firth.standin.group.Admission;
 import dev.firth.standin.group.Group;
 import dev.firth.standin.group.WholeBucket;
+import dev.firth.standin.s3.Copies;
 import dev.firth.standin.s3.Dispatcher;
 import dev.firth.standin.s3.Listener;
 import dev.firth.standin.s3.LocalRequests;
@@ -69,7 +70,12 @@ public final class StandIn implements AutoCloseable {
             group,
             admission,
             new AdminApi(group, controls, disk),
-            new LocalRequests(api, disk, controls, new Throttle(settings.limits(), layout)),
+            new LocalRequests(
+                api,
+                new Copies(group, bucket, disk, admission),
+                disk,
+                controls,
+                new Throttle(settings.limits(), layout)),
             connections);
     Channel port =
         Listener.listen(loops, settings.address(), serverTls(settings.tls()), dispatcher);

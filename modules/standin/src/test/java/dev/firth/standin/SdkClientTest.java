@@ -118,7 +118,7 @@ class SdkClientTest {
     assertRefused(
         "NotImplemented", () -> s3.deleteObjectTagging(tags -> tags.bucket("firth").key("kept")));
     assertRefused(
-        "NotImplemented",
+        "NoSuchKey",
         () ->
             s3.copyObject(
                 copy ->

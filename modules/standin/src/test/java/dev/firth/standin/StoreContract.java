@@ -12,12 +12,14 @@ import dev.firth.store.Listed;
 import dev.firth.store.PutResult;
 import dev.firth.store.Store;
 import dev.firth.store.StoreProbe;
+import dev.firth.store.s3.S3Store;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.CompositeByteBuf;
 import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -53,6 +55,45 @@ abstract class StoreContract {
     assertRange("no-digits", 0, 5, "", 0);
     assertRange("no-digits", -5, 5, "", 0);
     assertThat(store().getRange("nothing", 0, 5).join()).isEmpty();
+  }
+
+  @Test
+  void copiesOnlyTheVersionNamed() {
+    for (int size : List.of(0, 1, 2, 3, 5_000_003)) {
+      String from = "a source+%é/" + size;
+      byte[] bytes = Stores.noise(size, size);
+      store().put(from, Unpooled.wrappedBuffer(bytes)).join();
+      String etag = store().get(from).join().orElseThrow().etag();
+
+      assertThat(store().copy(from, etag, size, "copy/" + size).join()).isTrue();
+      store().put(from, body("other")).join();
+      assertThat(store().copy(from, etag, size, "late").join()).isFalse();
+      store().delete(List.of(from)).join();
+      assertThat(store().copy(from, etag, size, "late").join()).isFalse();
+
+      assertThat(store().get("copy/" + size).join().orElseThrow().bytes()).isEqualTo(bytes);
+    }
+    assertThat(store().get("late").join()).isEmpty();
+  }
+
+  @Test
+  void copiesInParts() {
+    byte[] bytes = Stores.noise(11_000_000, 11_000_000);
+    store().put("long", Unpooled.wrappedBuffer(bytes)).join();
+    String etag = store().get("long").join().orElseThrow().etag();
+    Function<String, Boolean> copy =
+        to ->
+            (store() instanceof S3Store s3
+                    ? s3.copy("long", etag, bytes.length, to, 5 << 20)
+                    : store().copy("long", etag, bytes.length, to))
+                .join();
+
+    assertThat(copy.apply("joined")).isTrue();
+    store().put("long", Unpooled.wrappedBuffer(new byte[bytes.length])).join();
+    assertThat(copy.apply("mixed")).isFalse();
+
+    assertThat(store().get("joined").join().orElseThrow().bytes()).isEqualTo(bytes);
+    assertThat(store().get("mixed").join()).isEmpty();
   }
 
   @Test

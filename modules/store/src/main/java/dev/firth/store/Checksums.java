@@ -58,6 +58,11 @@ public final class Checksums {
     return object;
   }
 
+  /** Whether the object holds a checksum of its own. */
+  public static boolean has(byte[] object) {
+    return digitsAt(object) >= 0;
+  }
+
   static void verify(String key, byte[] object) {
     int at = digitsAt(object);
     if (at >= 0 && !holds(object, at, digits(object, at))) {

@@ -160,6 +160,11 @@ public final class Storage {
     return attempts("write " + key, bytes.length, () -> store.put(key, body)).run();
   }
 
+  /** See {@link Store#copy}. It is one try, since a second should go to another key. */
+  public CompletableFuture<Boolean> copy(String from, String etag, long size, String to) {
+    return store.copy(from, etag, size, to).whenCompleteAsync((_, _) -> {}, loop);
+  }
+
   /**
    * Puts if absent, and tells whether the answer was a win. After {@code false} the object may
    * still be ours, from an earlier attempt, so the caller reads it.

@@ -1,6 +1,7 @@
 package dev.firth.store;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -30,6 +31,20 @@ public interface Store {
    * the request was refused for good; all other trouble is {@link PutResult.Unknown}.
    */
   CompletableFuture<PutResult> putIf(String key, @Nullable String etag, ByteBuf body);
+
+  /**
+   * Copies an object of this size to a key that is new, and answers false if the object is gone or
+   * no longer has the ETag. A store that can copy for itself does so, without sending the bytes.
+   */
+  default CompletableFuture<Boolean> copy(String from, String etag, long size, String to) {
+    return get(from)
+        .thenCompose(
+            found ->
+                found
+                    .filter(blob -> blob.etag().equals(etag))
+                    .map(blob -> put(to, Unpooled.wrappedBuffer(blob.bytes())).thenApply(_ -> true))
+                    .orElseGet(() -> CompletableFuture.completedFuture(false)));
+  }
 
   /** Lists, in key order, up to {@link #PAGE} objects under a prefix that sort after a key. */
   CompletableFuture<List<Listed>> list(String prefix, String after);

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -30,7 +31,12 @@ public final class Bucket {
 
   /** The caller releases the entry. */
   public Entry open(String key) {
-    return disk.open(OBJECTS + key).orElseThrow(S3Error::noSuchKey);
+    return find(key).orElseThrow(S3Error::noSuchKey);
+  }
+
+  /** As {@link #open}, for an object that may be missing. */
+  public Optional<Entry> find(String key) {
+    return disk.open(OBJECTS + key);
   }
 
   public CompletableFuture<Void> put(String key, Entry entry, Condition condition) {

@@ -5,6 +5,7 @@ import dev.firth.standin.disk.BodyFile;
 import dev.firth.standin.disk.Entry;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.DefaultFileRegion;
@@ -13,6 +14,8 @@ import io.netty.handler.stream.ChunkedNioFile;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.channels.FileChannel;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -25,15 +28,22 @@ record Download(Entry entry, long offset, long length) {
 
   private static final Pattern RANGE = Pattern.compile("bytes=(\\d{1,18})?-(\\d{1,19})?");
 
+  record Range(long first, long length) {}
+
+  private record Span(BodyFile file, long from, long count) {}
+
   /**
    * The range that a header asks for. As on S3, a header that is not one valid range is ignored.
    */
   static Optional<Download> ofRange(Entry entry, @Nullable String header) {
+    return range(entry.size(), header).map(r -> new Download(entry, r.first(), r.length()));
+  }
+
+  static Optional<Range> range(long size, @Nullable String header) {
     Matcher range = RANGE.matcher(header == null ? "" : header);
     if (!range.matches() || (range.group(1) == null && range.group(2) == null)) {
       return Optional.empty();
     }
-    long size = entry.size();
     long second =
         range.group(2) == null
             ? Long.MAX_VALUE
@@ -47,7 +57,7 @@ record Download(Entry entry, long offset, long length) {
       throw new S3Error(416, "InvalidRange", "The range is beyond the object's end.");
     }
     long last = suffix ? size - 1 : Math.min(second, size - 1);
-    return Optional.of(new Download(entry, first, last - first + 1));
+    return Optional.of(new Range(first, last - first + 1));
   }
 
   String contentRange() {
@@ -56,16 +66,32 @@ record Download(Entry entry, long offset, long length) {
 
   ChannelFuture write(Channel channel) throws IOException {
     ChannelFuture last = channel.newSucceededFuture();
+    for (Span span : spans()) {
+      last = channel.write(piece(channel, span.file(), span.from(), span.count()));
+    }
+    return last;
+  }
+
+  byte[] bytes() throws IOException {
+    ByteBuf all = Unpooled.wrappedBuffer(new byte[Math.toIntExact(length)]).clear();
+    for (Span span : spans()) {
+      read(span, all);
+    }
+    return all.array();
+  }
+
+  private List<Span> spans() {
+    List<Span> spans = new ArrayList<>();
     long start = 0;
     for (BodyFile file : entry.files()) {
       long from = Math.max(offset - start, 0);
       long count = Math.min(offset + length - start, file.size()) - from;
       if (count > 0) {
-        last = channel.write(piece(channel, file, from, count));
+        spans.add(new Span(file, from, count));
       }
       start += file.size();
     }
-    return last;
+    return spans;
   }
 
   private static Object piece(Channel channel, BodyFile file, long from, long count)
@@ -82,16 +108,23 @@ record Download(Entry entry, long offset, long length) {
   private static ByteBuf copy(ByteBufAllocator allocator, BodyFile file, long from, int count)
       throws IOException {
     ByteBuf bytes = allocator.directBuffer(count);
-    try (FileChannel channel = FileChannel.open(file.path())) {
-      while (bytes.writerIndex() < count) {
-        if (bytes.writeBytes(channel, from + bytes.writerIndex(), count - bytes.writerIndex())
-            < 0) {
-          throw new IOException(file.path() + " is shorter than its object");
-        }
-      }
+    try {
+      read(new Span(file, from, count), bytes);
       return bytes.retain();
     } finally {
       bytes.release();
+    }
+  }
+
+  private static void read(Span span, ByteBuf into) throws IOException {
+    try (FileChannel channel = FileChannel.open(span.file().path())) {
+      for (int done = 0; done < span.count(); ) {
+        int more = into.writeBytes(channel, span.from() + done, (int) span.count() - done);
+        if (more < 0) {
+          throw new IOException(span.file().path() + " is shorter than its object");
+        }
+        done += more;
+      }
     }
   }
 }

@@ -8,6 +8,7 @@ import dev.firth.standin.admin.Visit;
 import dev.firth.standin.bucket.S3Error;
 import dev.firth.standin.disk.Disk;
 import dev.firth.standin.disk.Entry;
+import dev.firth.store.s3.Xml;
 import io.netty.channel.Channel;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -17,15 +18,17 @@ import java.util.function.BiFunction;
 public final class LocalRequests {
   static final long MAX_DOCUMENT_BYTES = 4 << 20;
 
-  private static final long MAX_PUT_BYTES = 5L << 30;
+  static final long MAX_PUT_BYTES = 5L << 30;
   private static final long CUT_POLL_MS = 100;
 
   private final S3Api api;
+  private final Copies copies;
   private final Disk disk;
   private final Controls controls;
   private final Throttle throttle;
 
-  public LocalRequests(S3Api api, Disk disk, Controls controls, Throttle throttle) {
+  public LocalRequests(S3Api api, Copies copies, Disk disk, Controls controls, Throttle throttle) {
+    this.copies = copies;
     this.api = api;
     this.disk = disk;
     this.controls = controls;
@@ -55,12 +58,30 @@ public final class LocalRequests {
     if (kind == Fault.Kind.SLOW_DOWN || !throttle.allows(key, operation.writes)) {
       return refuse(delivery, new S3Error(503, "SlowDown", "Reduce your request rate."));
     }
+    if (request.header(Copies.SOURCE) != null) {
+      return Receiver.discarding(
+          () -> delivery.run(due -> due.thenCompose(_ -> copy(operation, request))));
+    }
     if (operation.storesBody()) {
       return store(operation, request, new Body(request, signature, MAX_PUT_BYTES), delivery);
     }
     return Receiver.collecting(
         new Body(request, signature, MAX_DOCUMENT_BYTES),
         bytes -> delivery.run(due -> due.thenCompose(_ -> api.run(operation, request, bytes))));
+  }
+
+  private CompletableFuture<Response> copy(Operation operation, Request request) {
+    String result = operation == Operation.PUT ? "CopyObjectResult" : "CopyPartResult";
+    return copies
+        .fetch(request)
+        .thenCompose(
+            entry ->
+                api.store(operation, request, entry)
+                    .whenComplete((_, _) -> entry.release())
+                    .thenApply(
+                        _ ->
+                            Response.xml(
+                                new Xml(result).add("ETag", Response.quoted(entry.etag())))));
   }
 
   private Receiver store(Operation operation, Request request, Body body, Delivery delivery) {

@@ -53,14 +53,14 @@ enum Operation {
         throw S3Error.notImplemented("?" + parameter);
       }
     }
-    if (request.header("x-amz-copy-source") != null) {
-      throw S3Error.notImplemented("copying or renaming");
-    }
     String method = request.http().method().name();
     Operation operation =
         request.key().isEmpty() ? onBucket(method, request) : onObject(method, request);
     if (operation == null) {
       throw S3Error.notImplemented("this " + method + " request");
+    }
+    if (request.header(Copies.SOURCE) != null && !operation.storesBody()) {
+      throw S3Error.notImplemented("a copy by this " + method + " request");
     }
     return operation;
   }

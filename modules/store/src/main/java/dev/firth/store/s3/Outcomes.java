@@ -112,7 +112,7 @@ final class Outcomes {
   }
 
   /** A 404 for a missing bucket, or from a proxy, says nothing about the key. */
-  private static boolean absent(Reply reply) {
+  static boolean absent(Reply reply) {
     return reply.status() == 404 && error(reply).text("Code").equals("NoSuchKey");
   }
 

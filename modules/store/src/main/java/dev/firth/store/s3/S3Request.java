@@ -81,7 +81,7 @@ public final class S3Request {
     headers.put(Signer.PAYLOAD, "UNSIGNED-PAYLOAD");
     if (padded) {
       pad();
-    } else if (method == SdkHttpMethod.PUT) {
+    } else if (method == SdkHttpMethod.PUT && !headers.containsKey(Copy.SOURCE)) {
       headers.put(CHECKSUM, checksum());
     }
     String parameters = query.isEmpty() ? "" : parameters();

@@ -35,7 +35,11 @@ public final class S3Store implements Store, AutoCloseable {
   /** Lists and deletes of a thousand keys take S3 seconds. */
   private static final long BULK_PATIENCE_MS = 12_000;
 
+  /** S3 copies up to 5 GiB at once. With this size, 10,000 parts hold 10 TB. */
+  private static final long COPY_PART_BYTES = 1L << 30;
+
   private final String root;
+  private final String bucket;
   private final String bucketPath;
   private final String prefix;
   private final Connections connections;
@@ -50,6 +54,7 @@ public final class S3Store implements Store, AutoCloseable {
   public S3Store(S3Settings settings, EventLoopGroup group) {
     prefix = settings.prefix();
     root = "s3://" + settings.bucket() + "/" + prefix;
+    bucket = settings.bucket();
     bucketPath = settings.bucketPath();
     connections = new Connections(group);
     router =
@@ -106,6 +111,18 @@ public final class S3Store implements Store, AutoCloseable {
                 Futures.cause(error) instanceof StoreException e && e.retry()
                     ? completedFuture(new PutResult.Unknown(String.valueOf(e.getMessage())))
                     : CompletableFuture.failedFuture(error));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> copy(String from, String etag, long size, String to) {
+    return copy(from, etag, size, to, COPY_PART_BYTES);
+  }
+
+  /** As {@link #copy(String, String, long, String)}, in parts of up to this size. */
+  public CompletableFuture<Boolean> copy(
+      String from, String etag, long size, String to, long partBytes) {
+    return new Copy(router, bucketPath, bucket + "/" + prefix + from, etag, prefix + to)
+        .run(size, partBytes);
   }
 
   @Override
