@@ -6,8 +6,7 @@
 
 **Fix.** A part's record has a digest of its files' ETags, which the commit compares with the listing that it already made. Any other ETag is a conflict; [a footer's checksum was not enough](import-rewritten-under-same-footer.md).
 
-**What stays open.** A program with keys to the store can write over a file after the commit's check, as it can over any file of any table. Preventing it would take a copy of every imported byte, to a place that workers cannot write.
-Firth's own workers never use a name twice. Parts that 0.2.0 accepted have no ETags, and are checked by name.
+A write after the commit's check was left open then, and is [now harmless](import-file-replaced-after-commit.md). Parts that 0.2.0 accepted have no ETags, and are checked by name.
 
 **Tests.** `CommitChecksTest.aFileThatIsWrittenAgainIsNotCommitted`.
 

@@ -7,7 +7,6 @@ Writing these changed no product code, and no fix was tried for the purpose. "Re
 
 | Bug | Found by | Cause | Test |
 |---|---|---|---|
-| A worker overwrites a committed file | [Reading the guarantees](import-file-written-again.md) | The table names the worker's file, and has no copy | `CommitChecksTest.committedRowsOutlastAWorkerThatWritesItsFileAgain` |
 
 ## Tokens, refusals and hangs
 

@@ -16,9 +16,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Deletes what a closed import does not need: everything after an abort, and after a commit
@@ -139,7 +142,9 @@ final class Collector {
 
   private CompletableFuture<Void> collect(Standing closed) {
     if (closed.is(State.ABORTED)) {
-      return deleteUnder(closed.plan().folder(closed.mark().table()), "", _ -> false);
+      UUID table = closed.mark().table();
+      return deleteUnder(closed.plan().folder(table), "", _ -> false)
+          .thenCompose(_ -> deleteUnder(closed.plan().keptFolder(table), "", _ -> false));
     }
     return records
         .progress(closed.plan())
@@ -148,27 +153,37 @@ final class Collector {
                 Futures.each(
                     progress.parts().entrySet(),
                     part ->
-                        parts.run(
-                            1,
-                            () -> collectPart(closed.partFolder(part.getKey()), part.getValue()))));
+                        parts.run(1, () -> collectPart(closed, part.getKey(), part.getValue()))));
   }
 
-  /**
-   * The first look deletes the list of files too. Without it, the winner's folder is left whole.
-   */
-  private CompletableFuture<Void> collectPart(String folder, PartRecord winner) {
-    String won = folder + winner.attempt() + "/";
+  /** The first look deletes the list of files too. Without it, all that the winner made is left. */
+  private CompletableFuture<Void> collectPart(Standing closed, int part, PartRecord winner) {
+    String folder = closed.folderOf(part, winner);
+    String won =
+        folder
+            + (winner.isCopied()
+                ? PartRecord.copyPrefix(winner.attempt(), winner.nonce())
+                : winner.attempt() + "/");
+    Function<PartRecord.FileList, Stream<String>> named =
+        list ->
+            list.copies() == null
+                ? list.names().stream().map(won::concat)
+                : list.copies().stream().map(folder::concat);
     String manifest = PartRecord.manifestKey(folder, winner.nonce());
-    String listKey = PartRecord.fileListKey(folder, winner.nonce());
     return storage
-        .get(listKey)
+        .get(PartRecord.fileListKey(folder, winner.nonce()))
         .thenApply(
             blob ->
-                blob.map(found -> Versioned.parse(found, PartRecord.FileList.class).names())
-                    .map(names -> names.stream().map(won::concat).collect(Collectors.toSet()))
+                blob.map(found -> Versioned.parse(found, PartRecord.FileList.class))
+                    .map(list -> named.apply(list).collect(Collectors.toSet()))
                     .<Predicate<String>>map(keys -> keys::contains)
-                    .orElse(key -> key.startsWith(won)))
-        .thenCompose(committed -> deleteUnder(folder, "", committed.or(manifest::equals)));
+                    .orElse(key -> key.startsWith(won))
+                    .or(manifest::equals))
+        .thenCompose(
+            keep ->
+                Futures.each(
+                    List.of(closed.partFolder(part), closed.keptFolder(part)),
+                    prefix -> deleteUnder(prefix, "", keep)));
   }
 
   private CompletableFuture<Void> deleteUnder(String prefix, String after, Predicate<String> keep) {

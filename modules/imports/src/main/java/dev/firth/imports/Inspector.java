@@ -28,11 +28,13 @@ import org.apache.iceberg.PartitionSpec;
 final class Inspector {
   private static final int MAX_WAITING_FILES = 100_000;
 
-  /** Footers are read in two classes, which bounds their bytes at 64 MiB each. */
-  private static final int SMALL_READS = 256;
+  private static final int FILES_AT_ONCE = 256;
 
+  /** A larger footer is parsed in the background. */
   private static final int SMALL_BYTES = 256 << 10;
-  private static final int LARGE_READS = 4;
+
+  /** A parsed footer takes up to this many times its bytes, until its pages have been checked. */
+  private static final int PARSED_BYTES_PER_BYTE = 32;
 
   private static final long CHUNK_BYTES_AT_ONCE = 32 << 20;
 
@@ -44,8 +46,8 @@ final class Inspector {
 
   private final Loop loop;
   private final Storage storage;
-  private final Gate reads = new Gate(SMALL_READS);
-  private final Gate largeReads = new Gate(LARGE_READS);
+  private final Gate reads = new Gate(FILES_AT_ONCE);
+  private final Gate parsedFooters;
   private final Gate chunkReads = new Gate(CHUNK_BYTES_AT_ONCE);
 
   /** Between its reads a file holds a dictionary, so only a few large ones are begun at once. */
@@ -56,16 +58,24 @@ final class Inspector {
   private int waitingFiles;
   private long heldColumns;
 
-  /** The entries of reports that are being checked may take a sixth of the heap between them. */
+  /**
+   * The entries of reports that are being checked may take a sixth of the heap between them, and
+   * their footers an eighth.
+   */
   Inspector(Loop loop, Storage storage, long heapBytes) {
     this.heapBytes = heapBytes;
     this.maxColumns = heapBytes / 6 / COLUMN_BYTES;
+    this.parsedFooters = new Gate(heapBytes / 8);
     this.loop = loop;
     this.storage = storage;
   }
 
-  /** The entries of a report's files. Fails at the first that does not fit, and reads no more. */
-  CompletableFuture<List<Checked>> inspect(Report report, PartitionSpec spec) {
+  /**
+   * Gives the entries of a report's files to {@code use}, and holds their room until that has
+   * ended. Fails at the first that does not fit, and reads no more.
+   */
+  <T> CompletableFuture<T> inspect(
+      Report report, PartitionSpec spec, Function<List<Checked>, CompletableFuture<T>> use) {
     int count = report.files().size();
     if (waitingFiles + count > MAX_WAITING_FILES) {
       throw new FirthException(
@@ -94,7 +104,7 @@ final class Inspector {
                       }
                     });
     Futures.pipe(Futures.map(report.files(), checkInTurn), result);
-    return result.whenComplete((_, _) -> room.free());
+    return result.thenCompose(use).whenComplete((_, _) -> room.free());
   }
 
   /** What one report's entries hold. */
@@ -138,18 +148,16 @@ final class Inspector {
         .thenCompose(
             first -> {
               int needed = Footers.tailBytes(first.bytes(), first.objectSize());
-              String etag = first.etag();
-              if (needed > SMALL_BYTES) {
-                return largeReads.run(
-                    1,
-                    () ->
-                        reread(key, needed, first)
-                            .thenCompose(tail -> loop.background(() -> judge.apply(tail)))
-                            .thenCompose(entry -> checkPages(key, etag, entry, report)));
-              }
-              return reread(key, needed, first)
-                  .thenCompose(tail -> loop.compute(() -> judge.apply(tail)))
-                  .thenCompose(entry -> checkPages(key, etag, entry, report));
+              return parsedFooters.run(
+                  (long) needed * PARSED_BYTES_PER_BYTE,
+                  () ->
+                      reread(key, needed, first)
+                          .thenCompose(
+                              tail ->
+                                  needed > SMALL_BYTES
+                                      ? loop.background(() -> judge.apply(tail))
+                                      : loop.compute(() -> judge.apply(tail)))
+                          .thenCompose(entry -> checkPages(key, first.etag(), entry, report)));
             });
   }
 

@@ -1,5 +1,6 @@
 package dev.firth.imports;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.toMap;
 
 import dev.firth.runtime.Futures;
@@ -8,13 +9,15 @@ import dev.firth.store.Listed;
 import dev.firth.store.Storage;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * Checks before a commit that what each part reported is still on the store. Nothing in the table
  * names those objects yet, so a search for orphans or a bucket's lifecycle rule may have taken
- * them. And a worker may have written a file again, which its manifest would then not describe.
+ * them. And a worker may have written a file again, and expect rows that the copy lacks.
  */
 final class PartCheck {
   /** Bounds the names that are held in memory. */
@@ -29,7 +32,7 @@ final class PartCheck {
     this.storage = storage;
   }
 
-  /** Fails with CONFLICT if an object is gone or changed. It costs a listing for each part. */
+  /** Fails with CONFLICT if an object is gone or changed. It costs two listings for each part. */
   CompletableFuture<Void> requireWhole(Standing open, Progress progress) {
     return Futures.each(
         progress.parts().entrySet().stream().filter(part -> part.getValue().files() > 0).toList(),
@@ -40,10 +43,15 @@ final class PartCheck {
   }
 
   private CompletableFuture<Void> check(Standing open, int part, PartRecord record) {
-    String folder = open.partFolder(part);
+    String folder = open.folderOf(part, record);
+    String won = open.partFolder(part) + record.attempt() + "/";
+    String listKey = PartRecord.fileListKey(folder, record.nonce());
     Refusal refusal = new Refusal(open.plan().id(), part, storage);
     return storage
         .list(folder)
+        .thenCombine(
+            record.isCopied() ? storage.list(won) : completedFuture(List.<Listed>of()),
+            (kept, written) -> Stream.concat(kept.stream(), written.stream()).toList())
         .thenCompose(
             listed -> {
               Map<String, String> etags = listed.stream().collect(toMap(Listed::key, Listed::etag));
@@ -51,20 +59,26 @@ final class PartCheck {
               if (!etags.containsKey(manifest)) {
                 throw refusal.gone(manifest);
               }
-              // Mostly the attempt's folder holds just what was reported, and nothing is read.
-              String won = folder + record.attempt() + "/";
+              // Mostly the folders hold just what was reported and copied, and nothing is read.
               Map<String, String> found =
                   listed.stream()
                       .filter(file -> file.key().startsWith(won))
                       .collect(toMap(file -> storage.uri(file.key()), Listed::etag));
+              String copied = folder + PartRecord.copyPrefix(record.attempt(), record.nonce());
+              List<String> copies =
+                  etags.keySet().stream()
+                      .filter(key -> key.startsWith(copied))
+                      .map(key -> key.substring(folder.length()))
+                      .toList();
               return PartRecord.digestOfEtags(found).equals(record.etags())
+                      && Report.digest(copies).equals(record.copies())
                   ? Futures.done()
-                  : checkEach(won, PartRecord.fileListKey(folder, record.nonce()), etags, refusal);
+                  : checkEach(won, folder, listKey, etags, refusal);
             });
   }
 
   private CompletableFuture<Void> checkEach(
-      String won, String listKey, Map<String, String> etags, Refusal refusal) {
+      String won, String folder, String listKey, Map<String, String> etags, Refusal refusal) {
     return storage
         .get(listKey)
         .thenApply(blob -> blob.orElseThrow(() -> refusal.gone(listKey)))
@@ -76,6 +90,9 @@ final class PartCheck {
                 String now = etags.get(key);
                 if (now == null) {
                   throw refusal.gone(key);
+                }
+                if (list.copies() != null && !etags.containsKey(folder + list.copies().get(i))) {
+                  throw refusal.gone(folder + list.copies().get(i));
                 }
                 // Nothing short of the ETag tells that the rows are the same, not even the footer.
                 if (list.etags() != null && !bare(list.etags().get(i)).equals(bare(now))) {

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param nonce also names the part's manifest and its {@link FileList}
  * @param digest of the reported names, which tells a repeat from a different report
  * @param etags a {@link #digestOfEtags digest} of the reported objects; null in earlier releases
+ * @param copies a {@link Report#digest digest} of the names of the copies that the manifest names.
+ *     It is null in earlier releases, whose manifests name the workers' own files.
  * @param files how many of the reported files have rows; the others are left out
  * @param manifest null when no file has rows
  */
@@ -23,6 +25,7 @@ record PartRecord(
     String attempt,
     String digest,
     @Nullable String etags,
+    @Nullable String copies,
     int files,
     long rows,
     @Nullable Part manifest)
@@ -32,13 +35,24 @@ record PartRecord(
    * The names of a part's files within their attempt's folder.
    *
    * @param etags one for each name; null in earlier releases
+   * @param copies the name of each one's copy, within the part's kept folder; null likewise
    */
-  record FileList(int format, List<String> names, @Nullable List<String> etags)
+  record FileList(
+      int format, List<String> names, @Nullable List<String> etags, @Nullable List<String> copies)
       implements Versioned {}
 
   /** The ETags are given by the files' URIs. */
   static String digestOfEtags(Map<String, String> etags) {
     return UUID.nameUUIDFromBytes(Json.write(new TreeMap<>(etags))).toString();
+  }
+
+  boolean isCopied() {
+    return copies != null;
+  }
+
+  /** How the names of a report's copies start, within the part's kept folder. */
+  static String copyPrefix(String attempt, String nonce) {
+    return attempt + "/" + nonce + "-";
   }
 
   long bytes() {

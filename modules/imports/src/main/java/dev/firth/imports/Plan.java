@@ -26,16 +26,21 @@ record Plan(
     implements Versioned {
 
   /**
-   * The key prefix of everything that the import writes into a table's folder. The underscore hides
-   * it from Iceberg's search for orphans, which would take the files of an open import.
+   * The key prefix of what workers write into a table's folder. The underscore hides it from
+   * Iceberg's search for orphans, which would take the files of an open import.
    */
   String folder(UUID table) {
     return "tables/" + table + "/_imports/" + nonce + "/";
   }
 
-  /** The key prefix of a part's attempts and manifests. */
+  /** The key prefix of a part's attempts. */
   String folder(UUID table, int part) {
     return folder(table) + part + "/";
+  }
+
+  /** The key prefix of what the table will name. Only nodes write there. */
+  String keptFolder(UUID table) {
+    return "tables/" + table + "/_imported/" + nonce + "/";
   }
 
   /** The ID of the snapshot that will hold the import, which its parts' manifests name. */

@@ -21,7 +21,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.exceptions.ValidationException;
@@ -38,6 +40,7 @@ final class Reports {
   private final Storage storage;
   private final Records records;
   private final ImportTables tables;
+  private final Copier copier;
 
   /** Reading every page is slow, so reports that do not need it have a queue of their own. */
   private final Inspector ofFooters;
@@ -52,6 +55,7 @@ final class Reports {
     this.storage = storage;
     this.records = records;
     this.tables = tables;
+    this.copier = new Copier(loop, storage);
     long heapBytes = Runtime.getRuntime().maxMemory();
     this.ofFooters = new Inspector(loop, storage, heapBytes);
     this.ofPages = new Inspector(loop, storage, heapBytes);
@@ -96,9 +100,16 @@ final class Reports {
     Definition table = asOf(current, report.schemaId());
     CompletableFuture<PartRecord> started =
         (report.checksPages() ? ofPages : ofFooters)
-            .inspect(report, table.spec())
-            .thenApply(files -> table.schemaId() == current.schemaId() ? files : withIds(files))
-            .thenCompose(files -> describe(open.plan(), table, key.folder(), report, files))
+            .inspect(
+                report,
+                table.spec(),
+                files ->
+                    keep(
+                        open,
+                        part,
+                        table,
+                        report,
+                        table.schemaId() == current.schemaId() ? files : withIds(files)))
             .thenCompose(record -> records.createPart(open.plan(), part, record));
     inFlight.put(key, started);
     return started.whenComplete((_, _) -> inFlight.remove(key));
@@ -141,40 +152,64 @@ final class Reports {
     return files;
   }
 
-  /** Writes the manifest and the list of files, and answers with the record that names them. */
-  private CompletableFuture<PartRecord> describe(
-      Plan plan, Definition table, String folder, Report report, List<Checked> reported) {
+  /** Copies the files, writes their manifest and list, and answers with the record of those. */
+  private CompletableFuture<PartRecord> keep(
+      Standing open, int part, Definition table, Report report, List<Checked> reported) {
     String nonce = loop.nonce();
+    String folder = open.keptFolder(part);
     List<Checked> filled = reported.stream().filter(one -> one.file().recordCount() > 0).toList();
-    List<DataFile> files = filled.stream().map(Checked::file).toList();
-    long rows = files.stream().mapToLong(DataFile::recordCount).sum();
+    long rows = filled.stream().mapToLong(one -> one.file().recordCount()).sum();
     report.checkRows(rows);
     boolean byName = reported.stream().anyMatch(one -> one.byName());
     List<String> versions = filled.stream().map(Checked::etag).toList();
     Map<String, String> etags =
         reported.stream().collect(toMap(one -> one.file().location(), Checked::etag));
-    int nameStart = storage.uri(folder + report.attempt() + "/").length();
-    List<String> names = files.stream().map(file -> file.location().substring(nameStart)).toList();
-    CompletableFuture<Void> list =
-        storage.put(
-            PartRecord.fileListKey(folder, nonce),
-            Json.write(new PartRecord.FileList(Versioned.FORMAT, names, versions)));
-    CompletableFuture<? extends @Nullable Part> manifest =
-        files.isEmpty()
-            ? completedFuture(null)
-            : tables.writeManifest(
-                table, PartRecord.manifestKey(folder, nonce), plan.snapshotId(), files, byName);
-    return manifest.thenCombine(
-        list,
-        (written, _) ->
-            new PartRecord(
-                Versioned.FORMAT,
-                nonce,
-                report.attempt(),
-                report.digest(),
-                PartRecord.digestOfEtags(etags),
-                names.size(),
-                rows,
-                written));
+    int nameStart = storage.uri(open.partFolder(part) + report.attempt() + "/").length();
+    List<String> names =
+        filled.stream().map(one -> one.file().location().substring(nameStart)).toList();
+    return copier
+        .copy(filled, folder + PartRecord.copyPrefix(report.attempt(), nonce))
+        .thenCompose(
+            keys -> {
+              List<String> copies = keys.stream().map(k -> k.substring(folder.length())).toList();
+              CompletableFuture<Void> list =
+                  storage.put(
+                      PartRecord.fileListKey(folder, nonce),
+                      Json.write(
+                          new PartRecord.FileList(Versioned.FORMAT, names, versions, copies)));
+              CompletableFuture<? extends @Nullable Part> manifest =
+                  filled.isEmpty()
+                      ? completedFuture(null)
+                      : tables.writeManifest(
+                          table,
+                          PartRecord.manifestKey(folder, nonce),
+                          open.plan().snapshotId(),
+                          moved(filled, keys, table.spec()),
+                          byName);
+              return manifest.thenCombine(
+                  list,
+                  (written, _) ->
+                      new PartRecord(
+                          Versioned.FORMAT,
+                          nonce,
+                          report.attempt(),
+                          report.digest(),
+                          PartRecord.digestOfEtags(etags),
+                          Report.digest(copies),
+                          names.size(),
+                          rows,
+                          written));
+            });
+  }
+
+  private List<DataFile> moved(List<Checked> files, List<String> keys, PartitionSpec spec) {
+    return IntStream.range(0, files.size())
+        .mapToObj(
+            i ->
+                DataFiles.builder(spec)
+                    .copy(files.get(i).file())
+                    .withPath(storage.uri(keys.get(i)))
+                    .build())
+        .toList();
   }
 }

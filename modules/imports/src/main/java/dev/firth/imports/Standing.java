@@ -26,6 +26,15 @@ record Standing(Plan plan, Mark mark, @Nullable Definition table) {
     return plan.folder(mark.table(), part);
   }
 
+  String keptFolder(int part) {
+    return plan.keptFolder(mark.table()) + part + "/";
+  }
+
+  /** Where the part's manifest and its list of files are. */
+  String folderOf(int part, PartRecord record) {
+    return record.isCopied() ? keptFolder(part) : partFolder(part);
+  }
+
   /** Refuses a request that needs the import in another state. */
   Standing require(State state) {
     if (!is(state)) {

@@ -15,6 +15,9 @@ import dev.firth.runtime.ManualLoop;
 import dev.firth.store.Listed;
 import dev.firth.store.Marks;
 import dev.firth.store.MemoryStore;
+import dev.firth.tables.manifest.EntryFormat;
+import dev.firth.tables.manifest.Manifest;
+import dev.firth.tables.manifest.ManifestList;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import io.netty.buffer.ByteBuf;
@@ -225,7 +228,8 @@ class CommitChecksTest {
   @Test
   void anOutcomeThatARestoredHeadHasUndoneDeletesNothing() {
     node.ask("PUT night", PLAN);
-    String file = work("night", 1);
+    work("night", 1);
+    String file = copies().getFirst();
     String head = "catalog/tables/fleet/history";
     byte[] backup = store.get(head).join().orElseThrow().bytes();
     node.ask("POST night/abort");
@@ -283,9 +287,6 @@ class CommitChecksTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The table's only copy is the file that the worker can write",
-      withExceptions = AssertionError.class)
   void committedRowsOutlastAWorkerThatWritesItsFileAgain() {
     node.ask("PUT night", PLAN);
     String key = work("night", 1);
@@ -297,6 +298,49 @@ class CommitChecksTest {
     assertThat(store.list("tables/", "").join())
         .as("an object with the committed rows")
         .anyMatch(o -> Arrays.equals(store.get(o.key()).join().orElseThrow().bytes(), committed));
+  }
+
+  @Test
+  void aWorkerCanWriteNothingThatTheTableNames() {
+    node.ask("PUT night", PLAN);
+    byte[] written = bytes(work("night", 1));
+    node.ask("POST night/commit");
+
+    store.list("tables/", "").join().stream()
+        .filter(object -> object.key().matches("tables/.*/_imports/.*"))
+        .forEach(object -> store.put(object.key(), parquet(1, "8")).join());
+
+    List<Manifest> manifests =
+        ManifestList.read(bytes(node.table("GET").findValue("manifest-list").asText()));
+    assertThat(manifests)
+        .flatMap(manifest -> EntryFormat.liveUris(bytes(manifest.uri())))
+        .map(uri -> bytes((String) uri))
+        .containsExactly(written);
+  }
+
+  @Test
+  void aFileThatChangesBetweenItsCheckAndItsCopyIsRefused() {
+    node.ask("PUT night", PLAN);
+    ObjectNode report = upload("night", 0, 1);
+    CompletableFuture<Void> pause = node.store.holdWrites("tables/");
+    CompletableFuture<JsonNode> answer = node.start("PUT night/parts/0", report);
+    loop.advance(5_000);
+
+    String key = report.at("/files/0").asText().substring(store.root().length());
+    store.put(key, parquet(1, "8")).join();
+    pause.complete(null);
+
+    refused(() -> loop.await(answer), "changed while it was being checked");
+    assertThat(node.ask("GET night").path("missing")).hasSize(1);
+  }
+
+  @Test
+  void aCopyThatIsGoneIsNotCommitted() {
+    node.ask("PUT night", PLAN);
+    work("night", 1);
+    store.delete(copies()).join();
+
+    refused(() -> node.ask("POST night/commit"), "is no longer on the store");
   }
 
   @Test
@@ -400,6 +444,17 @@ class CommitChecksTest {
       rows.addCells(List.of("n", "price"), List.of(n, "12.34"), 1);
     }
     return rows.encode(UnpooledByteBufAllocator.DEFAULT).getFirst().bytes();
+  }
+
+  private List<String> copies() {
+    return store.list("tables/", "").join().stream()
+        .map(object -> object.key())
+        .filter(key -> key.matches(".*/_imported/.*parquet"))
+        .toList();
+  }
+
+  private byte[] bytes(String keyOrUri) {
+    return store.get(keyOrUri.replace(store.root(), "")).join().orElseThrow().bytes();
   }
 
   private long rows() {

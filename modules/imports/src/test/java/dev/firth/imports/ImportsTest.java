@@ -189,23 +189,27 @@ class ImportsTest {
     loop.advance(3 * DAY_MS);
     assertThat(dataFiles()).containsAll(loser.files()).containsAll(written.files());
 
+    List<String> copies = dataFiles().stream().filter(uri -> uri.contains("/_imported/")).toList();
+    assertThat(copies).hasSize(2).allMatch(uri -> uri.contains(winner.attempt()));
+    put(copies.getFirst().replace("-0.parquet", "-1.parquet"));
+
     work("night", 1, 0);
     a.ask("POST night/commit");
     loop.advance(GRACE_MS - 60_000);
-    assertThat(dataFiles()).hasSize(5);
+    assertThat(dataFiles()).hasSize(8);
     loop.advance(GRACE_MS);
-    assertThat(dataFiles()).isEqualTo(winner.files());
+    assertThat(dataFiles()).isEqualTo(copies);
 
     put(loser.files().getFirst());
     loop.advance(2 * DAY_MS);
-    assertThat(dataFiles()).isEqualTo(winner.files());
-    assertThat(keys("tables/")).filteredOn(key -> key.contains("/_imports/")).hasSize(3);
+    assertThat(dataFiles()).isEqualTo(copies);
+    assertThat(keys("tables/")).filteredOn(key -> key.contains("/_import")).hasSize(3);
     assertThat(keys("imports/pending/")).isEmpty();
 
     put(loser.files().getFirst());
     assertThat(accepted(b, "night", 0, loser)).isFalse();
     loop.advance(2 * GRACE_MS);
-    assertThat(dataFiles()).isEqualTo(winner.files());
+    assertThat(dataFiles()).isEqualTo(copies);
   }
 
   @Test
@@ -222,7 +226,7 @@ class ImportsTest {
     assertThat(b.ask("PUT other", creating(1)).path("state").asText()).isEqualTo("open");
     assertThat(a.ask("PUT night", creating(2)).path("state").asText()).isEqualTo("aborted");
     loop.advance(2 * GRACE_MS);
-    assertThat(keys("tables/")).noneMatch(key -> key.contains("/_imports/"));
+    assertThat(keys("tables/")).noneMatch(key -> key.contains("/_import"));
   }
 
   @Test

@@ -12,6 +12,7 @@ import io.netty.buffer.UnpooledByteBufAllocator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.types.Types;
@@ -39,11 +40,27 @@ class ReportRoomTest {
     assertThatThrownBy(() -> inspect(1, 10_000)).hasMessageContaining("no room to decode");
   }
 
+  @Test
+  void onlyTheFootersThatFitWaitForTheirPages() {
+    UnsteadyStore slow = new UnsteadyStore(loop, store);
+    Inspector small = new Inspector(loop, new Storage(loop, slow), 600_000);
+
+    var checked = start(small, 100, 1);
+    loop.advance(240);
+
+    assertThat(slow.forwardReads).isBetween(1, 40);
+    assertThat(loop.await(checked)).hasSize(100);
+  }
+
   private List<Inspector.Checked> inspect(int count) {
     return inspect(count, 1);
   }
 
   private List<Inspector.Checked> inspect(int count, int rowsEach) {
+    return loop.await(start(inspector, count, rowsEach));
+  }
+
+  private CompletableFuture<List<Inspector.Checked>> start(Inspector by, int count, int rowsEach) {
     PartitionSpec spec = PartitionSpec.builderFor(SCHEMA).build();
     List<String> files = new ArrayList<>();
     for (int i = 0; i < count; i++) {
@@ -54,6 +71,9 @@ class ReportRoomTest {
       store.put("f" + i, rows.encode(UnpooledByteBufAllocator.DEFAULT).getFirst().bytes()).join();
       files.add(store.root() + "f" + i);
     }
-    return loop.await(inspector.inspect(new Report("a", files, Map.of(), null, null, null), spec));
+    return by.inspect(
+        new Report("a", files, Map.of(), null, null, null),
+        spec,
+        CompletableFuture::completedFuture);
   }
 }

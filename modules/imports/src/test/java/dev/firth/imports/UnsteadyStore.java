@@ -24,6 +24,9 @@ final class UnsteadyStore implements Store {
   long bytesRead;
   int mostInFlight;
 
+  /** How many reads have begun at a position, and not from the end. */
+  int forwardReads;
+
   private final Loop loop;
   private final Store shared;
   private int inFlight;
@@ -49,6 +52,7 @@ final class UnsteadyStore implements Store {
 
   @Override
   public CompletableFuture<Optional<Blob>> getRange(String key, long offset, int length) {
+    forwardReads += offset < 0 ? 0 : 1;
     return slowly(() -> shared.getRange(key, offset, length)).thenApply(this::counted);
   }
 
@@ -69,6 +73,11 @@ final class UnsteadyStore implements Store {
     return released(key)
         .thenCompose(_ -> slowly(() -> shared.putIf(key, etag, copy)))
         .exceptionally(_ -> new PutResult.Unknown("lost"));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> copy(String from, String etag, long size, String to) {
+    return released(to).thenCompose(_ -> slowly(() -> shared.copy(from, etag, size, to)));
   }
 
   @Override
