@@ -36,5 +36,4 @@ None of these was measured on real processes.
 
 [Marks](marks.md) show old heads and bucket records to a process that has seen nothing, and heirs learn [where a log ends](last-segment-lost.md).
 
-**Files without a checksum** are still read unchecked, and a test of that is expected to fail. For files that exist, no evidence was ever stored.
-For engines' new files, the commit could store a checksum beside each manifest. We did not try that.
+Files without a checksum [now have one beside them](files-without-a-checksum.md).

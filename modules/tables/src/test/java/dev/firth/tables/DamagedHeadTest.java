@@ -13,7 +13,6 @@ import dev.firth.wire.TableName;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class DamagedHeadTest {
   private static final String HEAD = Keys.head(EVENTS);
@@ -133,9 +132,6 @@ final class DamagedHeadTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Files of engines and of release 0.1.0 have no checksum",
-      withExceptions = AssertionError.class)
   void aChangeToAFileWithoutAChecksumIsNoticed() {
     cluster.create(1, "depot", "north");
     String file =
@@ -144,10 +140,17 @@ final class DamagedHeadTest {
             .findAny()
             .orElseThrow();
     String plain = new String(bytes(file), UTF_8).replaceFirst(",\"crc32c\":[^}]*", "");
+    cluster.store.putNow(file, plain.getBytes(UTF_8));
+    restart();
+    assertThat(new String(cluster.node(0).load(Map.of()).body(), UTF_8)).contains("north");
+    cluster.loop.advance(1_000);
+
     cluster.store.putNow(file, plain.replace("north", "south").getBytes(UTF_8));
     restart();
 
-    assertThat(new String(cluster.node(0).load(Map.of()).body(), UTF_8)).doesNotContain("south");
+    assertThat(new String(cluster.node(0).load(Map.of()).body(), UTF_8))
+        .doesNotContain("south")
+        .contains(file);
   }
 
   @Test

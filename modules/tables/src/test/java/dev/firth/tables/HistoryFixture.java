@@ -39,10 +39,12 @@ abstract class HistoryFixture {
   static final String[] FEW_RECENT = {"firth.recent-snapshots", "4"};
 
   /**
-   * It starts an hour behind Iceberg's library, which refuses to build on versions of the future.
+   * It starts over an hour behind Iceberg's library, which refuses to build on versions of the
+   * future. It starts on the hour, since thinning keeps a version for each slot of the clock.
    */
   final TestCluster cluster =
-      new TestCluster(new ManualLoop(1, System.currentTimeMillis() - 3_600_000), 2, GRACE_MS);
+      new TestCluster(
+          new ManualLoop(1, (System.currentTimeMillis() / 3_600_000 - 1) * 3_600_000), 2, GRACE_MS);
 
   /** The files that each version appended, by its number. */
   final TreeMap<Long, List<String>> appended = new TreeMap<>();

@@ -2,6 +2,7 @@ package dev.firth.tables;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.firth.tables.head.Sidecars;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Set;
@@ -59,6 +60,10 @@ final class Reachable {
   }
 
   static void checkNothingElseIsLeft(TestCluster cluster) {
-    assertThat(new TreeSet<>(cluster.store.keys("tables/"))).isEqualTo(keys(cluster));
+    Set<String> reached = keys(cluster);
+    Set<String> stems = reached.stream().map(Sidecars::stem).collect(Collectors.toSet());
+    Set<String> stored = new TreeSet<>(cluster.store.keys("tables/"));
+    stored.removeIf(key -> stems.contains(Sidecars.stemOf(key)));
+    assertThat(stored).isEqualTo(reached);
   }
 }

@@ -4,6 +4,7 @@ import dev.firth.runtime.Futures;
 import dev.firth.store.Storage;
 import dev.firth.tables.commit.Context;
 import dev.firth.tables.head.Keys;
+import dev.firth.tables.head.Sidecars;
 import dev.firth.tables.head.Waves;
 import dev.firth.tables.manifest.EntryFormat;
 import dev.firth.tables.manifest.Manifest;
@@ -21,7 +22,7 @@ import org.apache.iceberg.Snapshot;
 
 /**
  * Checks the files of the snapshots that an engine's commit adds. Every later commit builds on a
- * snapshot's manifest list, so a bad one would stop the table.
+ * snapshot's manifest list, so a bad one would stop the table. It also stores their checksums.
  */
 final class AddedSnapshots {
   private final Context context;
@@ -57,10 +58,16 @@ final class AddedSnapshots {
     if (!Keys.isUnder(prefix, manifest.uri())) {
       throw invalid("The manifest " + manifest.uri() + " must lie under " + prefix);
     }
-    if (manifest.snapshotId() != snapshot.snapshotId() || manifest.added().files() == 0) {
+    if (manifest.snapshotId() != snapshot.snapshotId()) {
       return Futures.done();
     }
-    return read(manifest.uri(), "manifest", file -> otherFolders(EntryFormat.liveUris(file)))
+    return read(
+            manifest.uri(),
+            "manifest",
+            file ->
+                manifest.added().files() == 0
+                    ? List.<String>of()
+                    : otherFolders(EntryFormat.liveUris(file)))
         .thenAccept(lenders::addAll);
   }
 
@@ -92,11 +99,19 @@ final class AddedSnapshots {
   }
 
   private <T> CompletableFuture<T> read(String uri, String kind, Function<byte[], T> parser) {
+    String key = storage.key(uri).orElseThrow();
     return storage
-        .get(storage.key(uri).orElseThrow())
+        .get(key)
         .thenApply(
             blob -> blob.orElseThrow(() -> invalid("The " + kind + " " + uri + " does not exist")))
-        .thenCompose(blob -> context.loop().compute(() -> parse(uri, kind, blob.bytes(), parser)));
+        .thenCompose(
+            blob ->
+                context
+                    .loop()
+                    .compute(() -> parse(uri, kind, blob.bytes(), parser))
+                    .thenCompose(
+                        parsed ->
+                            Sidecars.record(storage, key, blob.bytes()).thenApply(_ -> parsed)));
   }
 
   private static <T> T parse(String uri, String kind, byte[] file, Function<byte[], T> parser) {

@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * What one head's retained versions reach, by URI. An object that cannot be read fails the search,
@@ -52,6 +53,11 @@ final class Reach {
   /** Whether a metadata file, a manifest list or a manifest is reached. */
   boolean reaches(String uri) {
     return metadata.contains(uri);
+  }
+
+  /** The metadata files, manifest lists and manifests that are reached. */
+  Stream<String> metadata() {
+    return metadata.stream();
   }
 
   /** Those of some files that are not reached. Manifests are read only until all are found. */

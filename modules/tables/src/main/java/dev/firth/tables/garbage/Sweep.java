@@ -11,6 +11,7 @@ import dev.firth.tables.commit.Counters;
 import dev.firth.tables.head.Head;
 import dev.firth.tables.head.Keys;
 import dev.firth.tables.head.Released;
+import dev.firth.tables.head.Sidecars;
 import dev.firth.tables.head.Waves;
 import dev.firth.tables.manifest.EntryFormat;
 import dev.firth.tables.manifest.Manifest;
@@ -25,6 +26,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -81,7 +83,50 @@ final class Sweep {
   CompletableFuture<Left> run() {
     return storage
         .list(Keys.meta(table.uuid()))
-        .thenCompose(listed -> run(listed.stream().filter(o -> Keys.isMeta(o.key())).toList()));
+        .thenCompose(
+            listed ->
+                run(listed.stream().filter(o -> Keys.isMeta(o.key())).toList())
+                    .thenCompose(
+                        left ->
+                            dropSidecars(listed)
+                                .thenApply(
+                                    waiting ->
+                                        new Left(left.waiting() || waiting, left.unfenced()))));
+  }
+
+  /**
+   * Deletes the checksums of files that are not reached, and tells whether some are still too
+   * young. A commit on its way that loses one gets it back when its file is next read.
+   */
+  private CompletableFuture<Boolean> dropSidecars(List<Listed> listed) {
+    List<Listed> unused = new ArrayList<>(listed);
+    unused.removeIf(object -> !Sidecars.isOne(object.key()));
+    if (unused.isEmpty()) {
+      return completedFuture(false);
+    }
+    Set<String> used =
+        reach
+            .metadata()
+            .flatMap(uri -> storage.key(uri).stream())
+            .map(Sidecars::stem)
+            .collect(Collectors.toSet());
+    unused.removeIf(object -> used.contains(Sidecars.stemOf(object.key())));
+    List<String> due = new ArrayList<>();
+    return Waves.each(
+            unused,
+            1,
+            object ->
+                context
+                    .clock()
+                    .hasAged(object, graceMs)
+                    .thenAccept(
+                        aged -> {
+                          if (aged) {
+                            due.add(object.key());
+                          }
+                        }))
+        .thenCompose(_ -> storage.delete(due))
+        .thenApply(_ -> due.size() < unused.size());
   }
 
   private CompletableFuture<Left> run(List<Listed> objects) {

@@ -62,16 +62,21 @@ final class ReachedFiles {
         .thenApply(found -> found.map(Blob::bytes).orElseThrow(() -> DamagedException.missing(key)))
         .thenCompose(
             bytes ->
-                parser
-                    .apply(bytes)
-                    .exceptionally(
-                        error -> {
-                          // Running out of memory, say, is no fault of the file.
-                          if (Futures.cause(error) instanceof Error fatal) {
-                            throw fatal;
-                          }
-                          throw DamagedException.from(key, Futures.cause(error));
-                        }));
+                Sidecars.verified(
+                    storage,
+                    key,
+                    bytes,
+                    () ->
+                        parser
+                            .apply(bytes)
+                            .exceptionally(
+                                error -> {
+                                  // Running out of memory, say, is no fault of the file.
+                                  if (Futures.cause(error) instanceof Error fatal) {
+                                    throw fatal;
+                                  }
+                                  throw DamagedException.from(key, Futures.cause(error));
+                                })));
   }
 
   /** The head is read after the file, so one that it still needs cannot have been collected. */

@@ -10,6 +10,7 @@ import dev.firth.tables.commit.Context;
 import dev.firth.tables.commit.Splice;
 import dev.firth.tables.head.Keys;
 import dev.firth.tables.head.Progress;
+import dev.firth.tables.head.Sidecars;
 import dev.firth.tables.head.Snap;
 import dev.firth.tables.head.Waves;
 import dev.firth.tables.history.NewSnapshot.Stored;
@@ -69,7 +70,11 @@ final class Joiner {
     return context
         .heads()
         .bytes(snap.manifestList())
-        .thenCompose(file -> context.storage().put(key, file))
+        .thenCompose(
+            file ->
+                CompletableFuture.allOf(
+                    context.storage().put(key, file),
+                    Sidecars.record(context.storage(), key, file)))
         .thenApply(_ -> context.storage().uri(key));
   }
 
