@@ -11,9 +11,9 @@ Answers now carry a tag, which a client shows at every address that it has learn
 | The store's place | Two deployments can both call theirs `http://store:9000` |
 | The incarnation that was named at that address | Exact, but acknowledgements name owners only by URL, and a client whose one URL is down would be stranded by a rolling restart |
 
-What still passes is a copy that goes by the very same endpoint, bucket and prefix as its original, and whose node takes an address of that one. So does any node at a URL that the client was given.
+A copy that goes by the very same endpoint, bucket and prefix still passed, until [nodes told each other whom they know](client-accepts-a-copy.md).
 Nodes of one cluster that spell the endpoint differently refuse each other's tags, and clients then reach some of them only by forwarding.
 
 The same test dropped and created a table while a Python writer opened its stream, which named the table only by name. The stream now names its UUID.
 
-Tests: `ClusterTagTest`, which also shows the copy that passes; `OutcomesTest.everyRequestToALearnedAddressNamesItsCluster`; `test_python_endings.py`: `test_a_learned_address_is_used_only_if_its_node_knows_the_clusters_tag`, `test_a_stream_does_not_open_on_a_new_table_of_the_name`.
+Tests: `ClusterTagTest`; `OutcomesTest.everyRequestToALearnedAddressNamesItsCluster`; `test_python_endings.py`: `test_a_learned_address_is_used_only_if_its_node_knows_the_clusters_tag`, `test_a_stream_does_not_open_on_a_new_table_of_the_name`.

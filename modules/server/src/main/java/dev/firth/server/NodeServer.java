@@ -22,6 +22,7 @@ import dev.firth.server.net.NettyLoop;
 import dev.firth.server.net.NodeDialer;
 import dev.firth.server.net.Threads;
 import dev.firth.server.net.Upgrade;
+import dev.firth.server.peer.Acquaintances;
 import dev.firth.server.peer.Introductions;
 import dev.firth.server.peer.NettyPeers;
 import dev.firth.server.status.Metrics;
@@ -85,8 +86,10 @@ public final class NodeServer implements AutoCloseable {
     Rehearsal.run(environment.allocator());
     probe.join();
     Node started = onLoop(() -> node = new Node(environment, settings.node()));
-    listen(started);
+    Acquaintances acquaintances = onLoop(() -> new Acquaintances(loop, peers, started.kin()));
+    listen(started, acquaintances);
     Futures.enter(loop, started::start).join();
+    Futures.logFailure(Futures.enter(loop, acquaintances::meet), "Meeting other nodes");
   }
 
   /** Hands every bucket over and leaves the cluster. Any thread may call, any number of times. */
@@ -144,7 +147,7 @@ public final class NodeServer implements AutoCloseable {
     return Futures.within(loop, withinMs, "Answering", ended).exceptionally(_ -> null);
   }
 
-  private void listen(Node served) throws IOException {
+  private void listen(Node served, Acquaintances acquaintances) throws IOException {
     Gate gate = new Gate(settings.tokens(), settings.http().getAddress().isLoopbackAddress());
     BodyBudget bodies = new BodyBudget(settings.bodyBytes(), loop::nowMs);
     Connections connections = new Connections(settings.connections(), loop::nowMs);
@@ -158,8 +161,27 @@ public final class NodeServer implements AutoCloseable {
     FlightServer puts = new FlightServer(threads, intake, gate, bodies, connections);
     Upgrades upgrades = onLoop(() -> upgrades(served, intake, bodies, puts));
     String endpoint = settings.node().readerConfig().getOrDefault("s3.endpoint", "");
-    ClusterTag tag = new ClusterTag(endpoint + " " + environment.store().root(), introductions);
-    Futures.logFailure(introductions.own().thenAccept(tag::joined), "Naming the cluster");
+    ClusterTag tag =
+        new ClusterTag(
+            endpoint + " " + environment.store().root(),
+            // The store rules out made-up tags, which then cost no calls.
+            giver ->
+                introductions
+                    .vouch(giver)
+                    .thenCompose(_ -> Futures.enter(loop, () -> acquaintances.includes(giver))));
+    Futures.logFailure(
+        Futures.enter(
+            loop,
+            () ->
+                served
+                    .kin()
+                    .own()
+                    .thenAccept(
+                        own -> {
+                          acquaintances.add(own);
+                          tag.joined(own);
+                        })),
+        "Naming the cluster");
     HttpServer port =
         new HttpServer(routes.router(), upgrades, tag, gate, bodies, notice::given, settings.tls());
     http = port;

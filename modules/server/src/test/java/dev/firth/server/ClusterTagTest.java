@@ -11,7 +11,6 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A client shows its cluster's tag to other nodes. All the stores here go by one name. */
 @Timeout(120)
@@ -22,11 +21,7 @@ class ClusterTagTest {
   @BeforeAll
   static void start() throws Exception {
     own = new TestCluster(2, null);
-    HttpRequest request = HttpRequest.newBuilder(URI.create(own.url(0) + "/api/tables")).build();
-    try (HttpClient http = HttpClient.newHttpClient()) {
-      var headers = http.send(request, BodyHandlers.discarding()).headers();
-      tag = headers.firstValue(Frames.CLUSTER_HEADER).orElseThrow();
-    }
+    tag = tagOf(own);
   }
 
   @AfterAll
@@ -43,12 +38,34 @@ class ClusterTagTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A later copy under the same endpoint, bucket and prefix has all that the tag names",
-      withExceptions = AssertionError.class)
   void aCopyOfTheSameNameRefusesIt() throws Exception {
     try (TestCluster copy = own.copy()) {
       assertThat(status(copy, 0)).isEqualTo(503);
+    }
+  }
+
+  @Test
+  void itOutlastsEveryNodeThatWasThereWhenItWasGiven() throws Exception {
+    try (TestCluster cluster = new TestCluster(1, null)) {
+      String first = tagOf(cluster);
+      for (int next = 1; next <= 2; next++) {
+        cluster.start("later-" + next);
+        cluster.server(next - 1).drain().join();
+        cluster.server(next - 1).left().join();
+        cluster.server(next - 1).close();
+      }
+
+      assertThat(cluster.send(2, "GET", "/health", "", Frames.CLUSTER_HEADER, first).status())
+          .isEqualTo(200);
+    }
+  }
+
+  private static String tagOf(TestCluster cluster) throws Exception {
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create(cluster.url(0) + "/api/tables")).build();
+    try (HttpClient http = HttpClient.newHttpClient()) {
+      var headers = http.send(request, BodyHandlers.discarding()).headers();
+      return headers.firstValue(Frames.CLUSTER_HEADER).orElseThrow();
     }
   }
 

@@ -287,7 +287,7 @@ final class TestCluster implements AutoCloseable {
     servers.parallelStream().forEach(NodeServer::close);
   }
 
-  private void start(String name) throws IOException {
+  void start(String name) throws IOException {
     int port = Ports.reserve(2);
     NodeServer server =
         new NodeServer(

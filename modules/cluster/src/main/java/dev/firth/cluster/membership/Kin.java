@@ -6,6 +6,7 @@ import dev.firth.cluster.Member;
 import dev.firth.runtime.SharedReads;
 import dev.firth.store.Storage;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -42,6 +43,13 @@ public final class Kin {
   /** The latest of this process's incarnations that has a record, once there is one. */
   public CompletableFuture<String> own() {
     return recorded.thenApply(_ -> own);
+  }
+
+  /** The others on the roster, as far as this process knows it. */
+  public List<Member> others() {
+    return roster == null
+        ? List.of()
+        : roster.members().stream().filter(member -> !member.id().equals(own)).toList();
   }
 
   /** Whether an incarnation has a record here. Only one that is not on the roster costs a read. */

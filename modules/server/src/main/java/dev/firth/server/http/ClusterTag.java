@@ -2,29 +2,29 @@ package dev.firth.server.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.firth.server.peer.Introductions;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 
 /**
  * What a client takes from its cluster's answers, and shows at the addresses that it has learned,
  * since another cluster's node may have taken one over. Safe for any thread.
  *
- * <p>A tag is a hash of where the store is, and the incarnation of the node that gave it. The first
- * tells a copy from its original, which has the same objects. The second tells apart two stores
- * that go by one name on different networks.
+ * <p>A tag is a hash of where the store is, and the incarnation of the node that gave it. That must
+ * be among this node's {@link dev.firth.server.peer.Acquaintances}, since a copy of the store may
+ * have both the name and the objects of its original.
  */
 public final class ClusterTag {
   private final String prefix;
-  private final Introductions introductions;
+  private final Function<String, CompletableFuture<Boolean>> acquainted;
   private final Set<String> known = ConcurrentHashMap.newKeySet();
   private volatile String own;
 
   /** Until {@link #joined}, its own tag names only the place. */
-  public ClusterTag(String storePlace, Introductions introductions) {
-    this.introductions = introductions;
+  public ClusterTag(String storePlace, Function<String, CompletableFuture<Boolean>> acquainted) {
+    this.acquainted = acquainted;
     prefix = UUID.nameUUIDFromBytes(storePlace.getBytes(UTF_8)) + "/";
     own = prefix;
     known.add(own);
@@ -48,6 +48,14 @@ public final class ClusterTag {
     if (!tag.startsWith(prefix)) {
       return CompletableFuture.failedFuture(new IllegalArgumentException("Another store"));
     }
-    return introductions.vouch(tag.substring(prefix.length())).thenRun(() -> known.add(tag));
+    return acquainted
+        .apply(tag.substring(prefix.length()))
+        .thenAccept(
+            met -> {
+              if (!met) {
+                throw new IllegalArgumentException("A node that no running node has heard of");
+              }
+              known.add(tag);
+            });
   }
 }
