@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * Moves write IDs out of the log every few seconds, so that a takeover reads little of it, and
@@ -45,6 +46,9 @@ public final class Checkpointer {
 
   /** The holdings objects that have been published and not deleted, oldest first. */
   private final List<Published> published = new ArrayList<>();
+
+  /** What the holdings that are being stored keep. An heir will need it though it is committed. */
+  private Map<TableRef, List<Long>> aboutToKeep = Map.of();
 
   private List<OwnedBucket> checkpointed = List.of();
   private long idsSafeBelowSlot;
@@ -134,6 +138,7 @@ public final class Checkpointer {
               Map<TableRef, List<Long>> kept = toKeep();
               kept.keySet()
                   .retainAll(buckets.stream().map(b -> b.table().known().ref()).collect(toSet()));
+              aboutToKeep = kept;
               return context
                   .loop()
                   .compute(encoder(buckets, ids, kept, settledPacks))
@@ -146,7 +151,8 @@ public final class Checkpointer {
               checkpointed = buckets;
               idsSafeBelowSlot = slot;
               packsSettled = settledPacks;
-            });
+            })
+        .whenComplete((_, _) -> aboutToKeep = Map.of());
   }
 
   /**
@@ -191,9 +197,10 @@ public final class Checkpointer {
         published.stream().map(Published::key).collect(toList()).indexOf(recorded.holdings());
     List<Published> superseded = List.copyOf(published.subList(0, Math.max(0, named)));
     Set<Long> kept =
-        published.stream()
-            .skip(superseded.size())
-            .flatMap(holdings -> holdings.kept().values().stream())
+        Stream.concat(
+                published.stream().skip(superseded.size()).map(Published::kept),
+                Stream.of(aboutToKeep))
+            .flatMap(slots -> slots.values().stream())
             .flatMap(List::stream)
             .collect(toSet());
     // The holdings go first, so that a record which has gone back to them leads no heir astray.

@@ -1,0 +1,44 @@
+package dev.firth.sim;
+
+import static dev.firth.sim.Story.FOREVER;
+import static dev.firth.sim.Story.at;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.firth.cluster.FlowLimits;
+import dev.firth.sim.check.Write;
+import dev.firth.sim.faults.Step;
+import dev.firth.sim.world.Exchange;
+import dev.firth.sim.world.Host;
+import java.util.ArrayList;
+import java.util.List;
+
+class SlowCheckpointStoriesTest {
+  /** Long enough for a commit, a heartbeat and a trim of the log. */
+  private static final long SLOW_MS = 4_200;
+
+  @Stories
+  void aLateTableCommitsWhileTheHoldingsThatKeepItsSegmentsAreBeingStored(long seed) {
+    Story story = new Story(seed, 1);
+    story.until(story.write(story.stream(0))::visible);
+    Host owner = story.owner(0);
+    story.faults.hold(request -> Step.of(request) == Step.HEAD, FOREVER);
+    Write late = story.write(story.stream(0));
+    story.world.run(FlowLimits.LATE_MS - 500);
+    List<Exchange> held = new ArrayList<>();
+    Runnable stop =
+        story.rig.store().intercept(e -> at(owner, Step.HOLDINGS).test(e.request()) && held.add(e));
+    story.until(() -> !held.isEmpty());
+
+    story.faults.heal();
+    story.world.run(SLOW_MS);
+    assertThat(late.visible()).isTrue();
+    stop.run();
+    held.forEach(Exchange::deliver);
+    story.world.run(1_000);
+    story.faults.crash(owner, FOREVER);
+
+    Damages.assertServed(story, story.stream(0));
+    assertThat(Damages.damage(story)).isEmpty();
+    story.end();
+  }
+}
