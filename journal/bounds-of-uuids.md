@@ -14,7 +14,7 @@ and `firth import` gives a copied chunk a footer that allows for plain pages. A 
 ## Tables that a release wrote
 
 The test of the imports showed that after an upgrade a `DELETE` that matched no row still dropped two. So Firth now looks once through the manifests of each table of an earlier release, before its first load or an engine's first snapshot,
-and commits a `replace` without the bounds that mislead: these, cut ones of a `fixed`, and those without a null count. It does so again after a rollback to an older version. Merges of manifests leave them out too. `MendedBoundsTest` shows it.
+and commits a `replace` without the bounds that mislead: these, cut ones of a `fixed`, and those without a null count. It does so again whenever [older entries may return](old-bounds-return.md). Merges of manifests leave them out too. `MendedBoundsTest` shows it.
 
 **Cost.** The first load waits for a read of all manifests, and gets 503 after 15 s until that is done. A first try also made it wait for a commit when there was nothing to mend, which `EarlierStoresTest` caught.
 

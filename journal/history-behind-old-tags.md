@@ -14,6 +14,9 @@ Three things cannot all hold: that the tag is a start, that each snapshot is a t
 
 **Fix.** A table keeps `firth.recent-snapshots` such versions past the age limit. A run with an older one gives way to a root. The count is for the table: one for each tag would let daily tags grow it again.
 
+The test of this fix found the default of 200 needlessly low, since nodes allow about 10,000 snapshots. It is now 1,000, unless the table asks for fewer recent versions than the default.
+That costs up to 4,000 snapshots behind an old tag, where it was 800. `OldTagsTest.byDefaultATagStaysAStartThroughMoreDeletesThanThereAreRecentVersions` shows it.
+
 **Cost.** With retention that drops files 96 times a day, a tag is a start for about seven days, unless the property is raised. It stays readable, and no longer holds the rows that retention removed.
 
 **Tests.** The first three of `OldTagsTest`.

@@ -20,6 +20,7 @@ import org.apache.iceberg.DataFile;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.Table;
+import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.exceptions.BadRequestException;
 import org.apache.iceberg.exceptions.CherrypickAncestorCommitException;
 import org.apache.iceberg.exceptions.DuplicateWAPCommitException;
@@ -39,6 +40,7 @@ final class HistoryModelTest extends HistoryFixture {
   private final Set<String> rows = new TreeSet<>();
   private final List<Long> staged = new ArrayList<>();
   private final Map<Long, String> unpublished = new HashMap<>();
+  private final Map<Long, Long> stagedMs = new HashMap<>();
 
   /** The rows of each version by its number, and what was current at some times. */
   private final Map<Long, Set<String>> byNumber = new HashMap<>();
@@ -51,8 +53,20 @@ final class HistoryModelTest extends HistoryFixture {
   /** By manifest list, which never changes. */
   private final Map<String, Set<String>> scanned = new HashMap<>();
 
+  /**
+   * The files that each of those scans needs. A scan is not repeated, so each step looks for them.
+   */
+  private final Map<String, Set<String>> needed = new HashMap<>();
+
   private SplittableRandom random;
   private int syntheticSeen;
+  private long maxAgeMs = TableProperties.MAX_SNAPSHOT_AGE_MS_DEFAULT;
+
+  @ParameterizedTest
+  @CsvSource({"1,true", "2,true", "3,true", "4,false", "5,false", "6,false"})
+  void everySnapshotHasTheRowsOfAVersionAndEveryChangelogSumsUp(long seed, boolean streams) {
+    run(seed, streams, false, FEW_RECENT);
+  }
 
   @ParameterizedTest
   @CsvSource({
@@ -65,19 +79,24 @@ final class HistoryModelTest extends HistoryFixture {
     "6,false,40",
     "8,false,20"
   })
-  void everySnapshotHasTheRowsOfAVersionAndEveryChangelogSumsUp(
-      long seed, boolean streams, int maxAgeS) {
+  void theSameHoldsWithTagsAndAnAgeLimit(long seed, boolean streams, int maxAgeS) {
+    maxAgeMs = maxAgeS * 1_000L;
+    String limit = TableProperties.MAX_SNAPSHOT_AGE_MS;
+    run(seed, streams, true, FEW_RECENT[0], FEW_RECENT[1], limit, "" + maxAgeMs);
+  }
+
+  private void run(long seed, boolean streams, boolean tags, String... settings) {
     random = new SplittableRandom(seed);
-    String[] settings = {
-      FEW_RECENT[0], FEW_RECENT[1], "history.expire.max-snapshot-age-ms", maxAgeS + "000"
-    };
     table = cluster.create(1, settings);
     if (!streams) {
-      recreateWithoutStreams(Map.of(settings[0], settings[1], settings[2], settings[3]));
+      recreateWithoutStreams(
+          cluster.read().properties().entrySet().stream()
+              .filter(set -> List.of(settings).contains(set.getKey()))
+              .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)));
     }
     for (int step = 0; step < 90; step++) {
       Set<String> before = Set.copyOf(rows);
-      switch (rows.isEmpty() ? 0 : random.nextInt(17)) {
+      switch (rows.isEmpty() ? 0 : random.nextInt(tags ? 17 : 16)) {
         case 7, 8 -> compact();
         case 9 -> takeAway(false);
         case 10 -> takeAway(true);
@@ -93,6 +112,7 @@ final class HistoryModelTest extends HistoryFixture {
       cluster.loop.advance(2_000);
       BaseTable read = cluster.read();
       check(read);
+      checkFiles(read);
       if (step % 30 == 29) {
         checkTimes(read);
         checkStarts(read);
@@ -138,6 +158,16 @@ final class HistoryModelTest extends HistoryFixture {
                 addedRows.tailMap(start.sequenceNumber(), false).values());
       }
     }
+  }
+
+  private void checkFiles(BaseTable read) {
+    Set<String> missing = new HashSet<>();
+    for (Snapshot snapshot : read.snapshots()) {
+      rowsOf(read, snapshot);
+      missing.addAll(needed.get(snapshot.manifestListLocation()));
+    }
+    cluster.store.keys("tables/").forEach(key -> missing.remove(cluster.store.root() + key));
+    assertThat(missing).isEmpty();
   }
 
   private void check(BaseTable read) {
@@ -205,6 +235,7 @@ final class HistoryModelTest extends HistoryFixture {
     for (Snapshot snapshot : engine.snapshots()) {
       if (job.equals(snapshot.summary().get("wap.id"))) {
         staged.add(snapshot.snapshotId());
+        stagedMs.put(snapshot.snapshotId(), snapshot.timestampMillis());
         unpublished.put(snapshot.snapshotId(), file.location());
       }
     }
@@ -217,6 +248,11 @@ final class HistoryModelTest extends HistoryFixture {
     }
     long id = pick(staged);
     if (engine().snapshot(id) == null) {
+      if (unpublished.containsKey(id)) {
+        assertThat(cluster.loop.wallMs() - stagedMs.get(id))
+            .as("the age of a staged write that has gone")
+            .isGreaterThan(maxAgeMs);
+      }
       return;
     }
     String file = unpublished.remove(id);
@@ -268,8 +304,14 @@ final class HistoryModelTest extends HistoryFixture {
 
   private Set<String> scan(Table read, Snapshot snapshot) {
     List<String> found = new ArrayList<>();
-    TestCluster.uris(TestCluster.files(read.newScan().useSnapshot(snapshot.snapshotId())))
-        .forEach(file -> found.addAll(rowsOf(file)));
+    Set<String> files = new HashSet<>();
+    for (DataFile file : TestCluster.files(read.newScan().useSnapshot(snapshot.snapshotId()))) {
+      files.add(file.location());
+      found.addAll(rowsOf(file.location()));
+    }
+    files.add(snapshot.manifestListLocation());
+    snapshot.allManifests(read.io()).forEach(manifest -> files.add(manifest.path()));
+    needed.put(snapshot.manifestListLocation(), files);
     assertThat(found).doesNotHaveDuplicates();
     return new TreeSet<>(found);
   }

@@ -7,18 +7,23 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.firth.runtime.Json;
 import dev.firth.tables.head.Keys;
 import java.nio.ByteBuffer;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.Metrics;
+import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.exceptions.CommitFailedException;
 import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A table comes from a release that wrote bounds which mislead engines. */
 final class MendedBoundsTest extends HistoryFixture {
@@ -31,7 +36,7 @@ final class MendedBoundsTest extends HistoryFixture {
 
     assertThat(boundedColumns()).containsExactly(ROBOT);
     long counter = headCounter();
-    assertThat(cluster.read().snapshots()).hasSize(2);
+    assertThat(cluster.read().snapshots()).hasSize(3);
     assertThat(headCounter()).isEqualTo(counter);
   }
 
@@ -67,10 +72,85 @@ final class MendedBoundsTest extends HistoryFixture {
     assertThat(boundedColumns()).containsExactly(ROBOT);
   }
 
+  @Test
+  void anOldBranchThatIsWrittenToAndPublishedIsMendedToo() {
+    create().manageSnapshots().createBranch("audit").commit();
+    upgrade();
+    engine().newAppend().appendFile(newFile()).toBranch("audit").commit();
+
+    engine().manageSnapshots().replaceBranch("main", "audit").commit();
+
+    assertThat(boundedColumns()).containsExactly(ROBOT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"restored", "picked", "built on"})
+  void aVersionThatWasRolledBackBeforeTheUpgradeIsMendedWhenItReturns(String how) {
+    Table before = create();
+    long old = before.currentSnapshot().snapshotId();
+    before.manageSnapshots().createBranch("aside").commit();
+    before.manageSnapshots().rollbackTo(before.currentSnapshot().parentId()).commit();
+    upgrade();
+
+    switch (how) {
+      case "restored" -> engine().manageSnapshots().setCurrentSnapshot(old).commit();
+      case "picked" -> {
+        engine().newAppend().appendFile(newFile()).commit();
+        engine().manageSnapshots().cherrypick(old).commit();
+      }
+      default -> {
+        engine().newAppend().appendFile(newFile()).toBranch("aside").commit();
+        engine().manageSnapshots().fastForwardBranch("main", "aside").commit();
+      }
+    }
+
+    assertThat(boundedColumns()).containsExactly(ROBOT);
+  }
+
+  @Test
+  @ExpectedToFail(value = "Only the main branch is mended", withExceptions = AssertionError.class)
+  void aDeleteOnAnOldBranchDropsNoOtherRows() {
+    create().manageSnapshots().createBranch("audit").commit();
+    upgrade();
+
+    var delete = engine().newDelete().toBranch("audit");
+    assertThatThrownBy(delete.deleteFromRowFilter(Expressions.lessThan("charge", 10))::commit)
+        .hasMessageContaining("some, but not all, rows match");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aDamagedManifestStopsNoLoadAndIsMendedOnceItIsBack(boolean missing) {
+    Table before = create();
+    String uri = before.currentSnapshot().allManifests(before.io()).getFirst().path();
+    String key = uri.substring(cluster.store.root().length());
+    byte[] whole = stored(key);
+    appendMisleading();
+    cluster.store.memory.delete(List.of(key)).join();
+    if (!missing) {
+      cluster.store.putNow(key, new byte[100]);
+    }
+    upgrade();
+
+    assertThat(cluster.node(0).load(Map.of()).status()).isEqualTo(200);
+    Snapshot mended = engine().currentSnapshot();
+    assertThat(mended.operation()).isEqualTo("replace");
+    assertThat(engine().currentSnapshot()).isEqualTo(mended);
+
+    cluster.store.memory.delete(List.of(key)).join();
+    cluster.store.putNow(key, whole);
+    assertThat(boundedColumns()).containsExactly(ROBOT);
+  }
+
   private Set<Integer> boundedColumns() {
-    DataFile file = TestCluster.files(engine().newScan().includeColumnStats()).getFirst();
-    assertThat(file.upperBounds().keySet()).isEqualTo(file.lowerBounds().keySet());
-    return file.lowerBounds().keySet();
+    Set<Integer> columns = new HashSet<>();
+    for (DataFile file : TestCluster.files(engine().newScan().includeColumnStats())) {
+      if (file.recordCount() == 2) {
+        assertThat(file.upperBounds().keySet()).isEqualTo(file.lowerBounds().keySet());
+        columns.addAll(file.lowerBounds().keySet());
+      }
+    }
+    return columns;
   }
 
   private Table create() {
@@ -82,6 +162,11 @@ final class MendedBoundsTest extends HistoryFixture {
         .addColumn("digest", Types.FixedType.ofLength(32))
         .addColumn("charge", Types.IntegerType.get())
         .commit();
+    engine().newAppend().commit();
+    return appendMisleading();
+  }
+
+  private Table appendMisleading() {
     ByteBuffer five = Conversions.toByteBuffer(Types.IntegerType.get(), 5);
     Map<Integer, ByteBuffer> bounds =
         Map.of(ROBOT, five, 4, ByteBuffer.allocate(16), 5, ByteBuffer.allocate(16), 6, five);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import org.apache.iceberg.Table;
+import org.apache.iceberg.util.SnapshotUtil;
 import org.junit.jupiter.api.Test;
 
 /** What becomes of branches and tags as they age, and of the history behind them. */
@@ -57,6 +58,21 @@ final class OldTagsTest extends HistoryFixture {
     collect();
 
     assertThat(planned(cluster.read().newIncrementalAppendScan().fromSnapshotExclusive("old")))
+        .containsExactlyInAnyOrderElementsOf(appendedAfter(1));
+  }
+
+  @Test
+  void byDefaultATagStaysAStartThroughMoreDeletesThanThereAreRecentVersions() {
+    table = cluster.create(1, SHORT[2], SHORT[3]);
+    stream(1);
+    tag("old");
+    retain(210);
+    collect();
+    stream(1);
+
+    Table read = cluster.read();
+    assertThat(SnapshotUtil.currentAncestorIds(read)).contains(read.snapshot("old").snapshotId());
+    assertThat(planned(read.newIncrementalAppendScan().fromSnapshotExclusive("old")))
         .containsExactlyInAnyOrderElementsOf(appendedAfter(1));
   }
 

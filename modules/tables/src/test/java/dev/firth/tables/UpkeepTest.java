@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -22,6 +23,7 @@ import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.IncrementalAppendScan;
 import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.TableScan;
 import org.apache.iceberg.util.SnapshotUtil;
 import org.junit.jupiter.api.Test;
 
@@ -52,8 +54,11 @@ final class UpkeepTest {
   void historyThinsOutButStaysReadableByTime() {
     TestCluster cluster = new TestCluster(1, 1);
     StreamTable table = cluster.create(1, "firth.recent-snapshots", "4");
+    TreeMap<Long, Long> numberFromMs = new TreeMap<>();
     for (int i = 0; i < 7 * 24 * 4; i++) {
+      long startMs = cluster.loop.wallMs();
       cluster.trickle(table, 1);
+      numberFromMs.put(startMs, i + 1L);
       cluster.loop.advance(15 * 60_000);
     }
 
@@ -72,6 +77,21 @@ final class UpkeepTest {
           .isEqualTo(found.snapshotId());
       assertThat(wantedMs - found.timestampMillis())
           .isBetween(0L, hours < 24 ? hourMs + hourMs / 4 : 7 * hourMs);
+      checkAsOf(read, wantedMs, numberFromMs.floorEntry(wantedMs).getValue());
+    }
+    numberFromMs.forEach((startMs, number) -> checkAsOf(read, startMs + 10 * 60_000, number));
+  }
+
+  /** A time gives the version that was current then, or an error if that one has gone. */
+  private static void checkAsOf(BaseTable read, long thenMs, long number) {
+    if (versions(read).stream().anyMatch(version -> version.sequenceNumber() == number)) {
+      TableScan scan = read.newScan().asOfTime(thenMs);
+      assertThat(scan.snapshot().sequenceNumber()).isEqualTo(number);
+      assertThat(files(scan)).hasSize((int) number);
+    } else {
+      assertThatThrownBy(() -> read.newScan().asOfTime(thenMs), "Version %d has gone", number)
+          .isInstanceOf(IllegalArgumentException.class)
+          .hasMessageMatching("Cannot find (a )?snapshot.*");
     }
   }
 

@@ -8,6 +8,7 @@ import dev.firth.tables.commit.BoundsMender;
 import dev.firth.tables.commit.Change;
 import dev.firth.tables.commit.Commits;
 import dev.firth.tables.commit.Context;
+import dev.firth.tables.commit.Splice;
 import dev.firth.tables.head.Head;
 import dev.firth.tables.head.StoredHead;
 import dev.firth.tables.history.Thinner;
@@ -17,6 +18,7 @@ import dev.firth.wire.FirthException;
 import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
 import dev.firth.wire.Timeouts;
+import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -38,8 +40,16 @@ final class EngineCommit {
   private final BoundsMender mender;
   private final TableName name;
   private final Request request;
-  private final long startMs;
-  private int tries;
+  private int expiryTries;
+
+  /** Null until the next try has made it. */
+  private @Nullable Prepared prepared;
+
+  /**
+   * The slow part of a try. It is kept when another commit comes first, as doing it again would let
+   * the next one come first too.
+   */
+  private record Prepared(UUID table, List<Splice> roots, long readyMs) {}
 
   /**
    * What the engine sent.
@@ -61,7 +71,6 @@ final class EngineCommit {
     this.mender = mender;
     this.name = name;
     this.request = request;
-    this.startMs = context.loop().nowMs();
   }
 
   /** Answers with a head that holds the commit. */
@@ -92,11 +101,9 @@ final class EngineCommit {
       throw new FirthException(
           ErrorCode.CONFLICT, "The commit was held up, and has not been made. Send it again");
     }
-    tries++;
     // A snapshot that was planned by bounds that mislead then fails its own requirement.
     return (request.commit().addedSnapshots().isEmpty() ? Futures.done() : mender.mend(name, table))
-        .thenCompose(_ -> AddedSnapshots.check(context, table.uuid(), request.commit()))
-        .thenCompose(_ -> thinner.rootsFor(name, head, request.commit()))
+        .thenCompose(_ -> prepare(head, table.uuid()))
         .thenApply(
             roots ->
                 new Change.Outside(
@@ -116,6 +123,19 @@ final class EngineCommit {
             });
   }
 
+  private CompletableFuture<List<Splice>> prepare(Head head, UUID table) {
+    if (prepared != null && prepared.table().equals(table)) {
+      return completedFuture(prepared.roots());
+    }
+    return AddedSnapshots.check(context, table, request.commit())
+        .thenCompose(_ -> thinner.rootsFor(name, head, request.commit()))
+        .thenApply(
+            roots -> {
+              prepared = new Prepared(table, roots, context.loop().nowMs());
+              return roots;
+            });
+  }
+
   /** Only the commit's own requirements can tell whether another that came first is in its way. */
   private CompletableFuture<Head> maybeRetry(Head.Table tried, Throwable conflict) {
     return read()
@@ -126,8 +146,13 @@ final class EngineCommit {
                   head.visible(tried.uuid())
                           .filter(table -> table.definition() != tried.definition())
                           .isPresent()
-                      && context.loop().nowMs() - startMs < Timeouts.HANDOFF_MS;
-              return overtaken || (request.commit().removesSnapshots() && tries < EXPIRY_TRIES)
+                      && prepared != null
+                      && context.loop().nowMs() - prepared.readyMs() < Timeouts.HANDOFF_MS;
+              if (overtaken) {
+                return attempt(head);
+              }
+              prepared = null;
+              return request.commit().removesSnapshots() && ++expiryTries < EXPIRY_TRIES
                   ? attempt(head)
                   : failedFuture(conflict);
             });

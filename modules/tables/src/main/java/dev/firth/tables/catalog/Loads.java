@@ -2,12 +2,14 @@ package dev.firth.tables.catalog;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.firth.rows.StreamLayout;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
 import dev.firth.runtime.api.ApiRequest;
 import dev.firth.runtime.api.ApiResponse;
+import dev.firth.store.DamagedException;
 import dev.firth.tables.commit.BoundsMender;
 import dev.firth.tables.commit.Commits;
 import dev.firth.tables.commit.Context;
@@ -173,8 +175,16 @@ final class Loads {
                                     MENDING_MS,
                                     "Mending the bounds that an earlier release gave " + name,
                                     mender.mend(name, table))
+                                .exceptionallyCompose(Loads::passDamage)
                                 .thenCompose(_ -> heads.read(name)))
                     .orElseGet(() -> completedFuture(stored)));
+  }
+
+  /**
+   * An engine that needs a damaged manifest fails by itself, and must load a table to roll it back.
+   */
+  private static CompletableFuture<Void> passDamage(Throwable error) {
+    return Futures.cause(error) instanceof DamagedException ? Futures.done() : failedFuture(error);
   }
 
   /** The answer to a create or a commit. */

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.firth.runtime.Futures;
+import dev.firth.store.DamagedException;
 import dev.firth.tables.Definition;
 import dev.firth.tables.head.Head;
 import dev.firth.tables.head.Keys;
@@ -14,9 +15,12 @@ import dev.firth.tables.manifest.SoundBounds;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.TableName;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.iceberg.PartitionSpec;
@@ -34,12 +38,20 @@ public final class BoundsMender {
   private final Commits commits;
   private final Map<TableName, CompletableFuture<Void>> running = new HashMap<>();
 
+  /**
+   * The manifests that have passed, so that a damaged one does not have each load read them all.
+   */
+  private final Map<TableName, Set<String>> sound = new HashMap<>();
+
   public BoundsMender(Context context, Commits commits) {
     this.context = context;
     this.commits = commits;
   }
 
-  /** Ends at once if this table, as a head has shown it, has been looked through. */
+  /**
+   * Ends at once if this table, as a head has shown it, has been looked through. If a manifest is
+   * damaged, it mends the others and then fails with a {@link DamagedException}.
+   */
   public CompletableFuture<Void> mend(TableName name, Head.Table table) {
     if (table.soundFrom() != null) {
       return Futures.done();
@@ -67,32 +79,55 @@ public final class BoundsMender {
     if (table == null) {
       return Futures.done();
     }
+    List<Throwable> damage = new ArrayList<>();
     return context
         .heads()
         .contents(name, table)
-        .thenCompose(contents -> copy(head, contents.definition(), contents.manifests()))
+        .thenCompose(contents -> copy(head, contents.definition(), contents.manifests(), damage))
         .thenCompose(
             copies -> {
-              CompletableFuture<Void> noted =
-                  commits
-                      .submit(name, new Change.Mend(table.uuid(), table.definition(), copies))
-                      .thenAccept(_ -> {});
+              Change mend =
+                  new Change.Mend(table.uuid(), table.definition(), copies, damage.isEmpty());
+              boolean unchanged = copies.removed().isEmpty();
+              if (!damage.isEmpty()) {
+                return (unchanged ? completedFuture(head) : commits.submit(name, mend))
+                    .thenCompose(_ -> failedFuture(damage.getFirst()));
+              }
+              sound.remove(name);
+              CompletableFuture<Void> noted = commits.submit(name, mend).thenAccept(_ -> {});
               // Readers of a table that has nothing to mend need not wait for a committer.
-              return copies.removed().isEmpty() ? Futures.done() : noted;
+              return unchanged ? Futures.done() : noted;
             });
   }
 
-  private CompletableFuture<Replacement> copy(Head head, Definition table, List<Manifest> all) {
+  private CompletableFuture<Replacement> copy(
+      Head head, Definition table, List<Manifest> all, List<Throwable> damage) {
     long files = all.stream().mapToLong(Manifest::liveFiles).sum();
     long snapshotId = context.loop().random().nextLong(1, Long.MAX_VALUE);
     ManifestCopier copier =
         new ManifestCopier(context, table, head.counter() + Keys.leaseFor(files), snapshotId);
+    Set<String> passed = sound.computeIfAbsent(table.ref().name(), _ -> new HashSet<>());
     return Waves.flatMap(
-            all,
+            all.stream().filter(manifest -> !passed.contains(manifest.uri())).toList(),
             Waves.FILES,
             manifest ->
                 misleads(table, manifest)
-                    .thenApply(found -> found ? List.of(manifest) : List.<Manifest>of()))
+                    .thenApply(
+                        found -> {
+                          if (found) {
+                            return List.of(manifest);
+                          }
+                          passed.add(manifest.uri());
+                          return List.<Manifest>of();
+                        })
+                    .exceptionallyCompose(
+                        error -> {
+                          if (!(Futures.cause(error) instanceof DamagedException)) {
+                            return failedFuture(error);
+                          }
+                          damage.add(error);
+                          return completedFuture(List.of());
+                        }))
         .thenCompose(found -> copier.merge(ManifestCopier.split(found)));
   }
 
@@ -108,8 +143,8 @@ public final class BoundsMender {
     }
     return context
         .heads()
-        .bytes(manifest.uri())
-        .thenCompose(
+        .parse(
+            manifest.uri(),
             file ->
                 context
                     .loop()

@@ -152,8 +152,13 @@ public sealed interface Change {
       UpkeepRules.@Nullable Limit agedOutBy)
       implements Single {}
 
-  /** Replaces all manifests whose bounds mislead, unless an engine has committed meanwhile. */
-  record Mend(UUID table, long definition, Replacement manifests) implements Change {}
+  /**
+   * Replaces manifests whose bounds mislead, unless an engine has committed meanwhile.
+   *
+   * @param complete whether all the others could be read
+   */
+  record Mend(UUID table, long definition, Replacement manifests, boolean complete)
+      implements Change {}
 
   /** Ends the doubling that leads to this many buckets. */
   record Doubled(UUID table, int buckets) implements Change {}

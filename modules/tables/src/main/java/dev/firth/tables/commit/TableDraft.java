@@ -24,6 +24,7 @@ import dev.firth.tables.rules.ExpiryGuard;
 import dev.firth.tables.rules.Gap;
 import dev.firth.tables.rules.MetadataSize;
 import dev.firth.tables.rules.NameMappings;
+import dev.firth.tables.rules.OldEntries;
 import dev.firth.tables.rules.OutsideCommit;
 import dev.firth.tables.rules.StreamRules;
 import dev.firth.wire.ErrorCode;
@@ -223,10 +224,9 @@ final class TableDraft {
     if (!copies.removed().isEmpty()) {
       addSnapshot(new Summary(DataOperations.REPLACE, copies.added(), copies.removed(), 0, 0));
     }
-    soundFrom =
-        tail.isEmpty()
-            ? checkpoint.current().map(Snap::sequence).orElse(0L)
-            : tail.getLast().sequence();
+    if (mend.complete()) {
+      soundFrom = tail.isEmpty() ? checkpoint.sequence() : tail.getLast().sequence();
+    }
     return true;
   }
 
@@ -240,6 +240,7 @@ final class TableDraft {
     Metadata after =
         new OutsideCommit(outside.request()).apply(name, uploads.root(), before, progress, nowMs);
     MetadataSize.check(before, after, outside.memoryBytes());
+    boolean revivesOldEntries = soundFrom != null && OldEntries.mayReturn(before, after, soundFrom);
     for (Splice root : outside.roots()) {
       after = root.apply(after, Set.of(), uploads.counter()).orElse(after);
     }
@@ -264,7 +265,7 @@ final class TableDraft {
     if (progress.buckets() == 0) {
       progress = Progress.start(StreamRules.buckets(definition.properties()), nowMs);
     }
-    if (soundFrom != null && after.current().map(Snap::sequence).orElse(soundFrom) < soundFrom) {
+    if (revivesOldEntries) {
       soundFrom = null;
     }
     manifests = null;

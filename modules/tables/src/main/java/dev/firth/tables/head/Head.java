@@ -54,8 +54,8 @@ public record Head(
    *
    * @param reserved whether it waits for its import, unseen by readers
    * @param byName whether it has taken an import of files without field IDs
-   * @param soundFrom the first version that is known to have no bounds that mislead engines; null
-   *     until a table of an earlier release has been looked through
+   * @param soundFrom the table's last number when its current version was found to have no bounds
+   *     that mislead engines; null until a table of an earlier release has been looked through
    * @param definition the counter of the last head that may have changed schemas or properties
    * @param committer the node that swaps this head; null until the table's first change
    */

@@ -21,6 +21,10 @@ public final class Expiry {
   private static final int DEFAULT_RECENT = 200;
   private static final int MAX_PREVIOUS_FILES = 8;
   private static final int MAX_KEPT = 10_000;
+
+  /** Each can have three joined snapshots before it, and the smallest node allows about 8,000. */
+  private static final int AGED_CHANGES = 1_000;
+
   private static final String REF_MINIMUM = "min-snapshots-to-keep";
   private static final String REF_MAX_AGE = "max-snapshot-age-ms";
 
@@ -57,6 +61,14 @@ public final class Expiry {
   /** The length of the unbroken run. */
   public static int recent(Map<String, String> properties) {
     return (int) Settings.number(properties, RECENT_PROPERTY, DEFAULT_RECENT, MAX_KEPT);
+  }
+
+  /**
+   * How many versions that took rows away stay past the age limit, so that older tags remain starts
+   * of incremental reads. A table that asks for a short history keeps as few as it asks for.
+   */
+  static int agedChanges(int recent) {
+    return recent < DEFAULT_RECENT ? recent : Math.max(recent, AGED_CHANGES);
   }
 
   /** How many earlier metadata files the metadata log names. */

@@ -33,7 +33,7 @@ public record Gap(@Nullable Snap before, List<Snap> snapshots, Snap after) {
   /** The gaps that are worth closing now, oldest first. Closing one may change the later ones. */
   public static List<Gap> find(Metadata metadata, Expiry.Kept kept, int recent) {
     Ancestry ancestry = new Ancestry(metadata);
-    Set<Long> surplus = surplus(metadata, kept, recent);
+    Set<Long> surplus = surplus(metadata, kept, Expiry.agedChanges(recent));
     List<Gap> gaps = new ArrayList<>();
     for (Snap snap : metadata.snapshots()) {
       if (!kept.all().contains(snap.id()) || snap.parent() == null) {

@@ -43,9 +43,9 @@ final class HistoryRules {
   }
 
   /**
-   * Keeps the parent of each oldest snapshot that an expiry leaves. In a table with more than one
-   * name, Iceberg's Java library would take a snapshot with another parent for expired, and delete
-   * the manifest list that its readers have.
+   * Keeps the parent of each oldest snapshot that an expiry leaves. When it cleans up by reach,
+   * Iceberg's Java library would take a snapshot with another parent for expired, and delete the
+   * manifest list that its readers have.
    */
   static Metadata withParentsSpared(Metadata before, Metadata after, long nowMs) {
     Ancestry earlier = new Ancestry(before);

@@ -108,7 +108,7 @@ public final class OutsideCommit {
                         : snap)
             .toList();
     Metadata next = withLogs(before, after.withSnapshots(snapshots), nowMs);
-    return next.refs().size() > 1 && !removesDefinitions()
+    return ExpiryGuard.leadsToCleanupByReach(before, next) && !removesDefinitions()
         ? HistoryRules.withParentsSpared(before, next, nowMs)
         : next;
   }

@@ -1,0 +1,12 @@
+# `expireSnapshots()` still failed readers of a table that has only its main branch
+
+**Found by** the test of the fixes for history. Iceberg's Java library deleted the current version's manifest list. Readers failed loudly, and loading again helped.
+
+**Cause.** The parent of the oldest version was spared only in a table with two names. The library also cleans up by reach if a version was rolled back or staged, if Firth adds its guard in that commit, or if the expiry names an ID.
+
+**Fix.** The parent is spared in all those shapes of table. **Test:** `EnginesExpiryTest.readersOfTheCurrentVersionGoOnInATableWithOneName`.
+
+**Cost.** In more tables, the newest expired snapshot stays for a minute.
+
+**Open.** An expiry by ID sends the same commit as one by age. Sparing every parent would cover it, but then no expiry of any engine would remove all that it names. That was not tried.
+`readersOfTheCurrentVersionGoOnWhenItsParentIsExpiredById` is expected to fail.
