@@ -31,6 +31,8 @@ A node whose own clock is wrong now waits for a quick reading.
 A newcomer at first took the time from any probe. One that had been held up, in either direction, then set a right clock back, and 5 of 1,638 seeds made false cuts. It now takes it only from a quick answer, which bounds the time from both sides.
 The test of this fix then put nodes 60 ms apart. No answer was ever quick, so they never shared a time, and 6 of 8 versions were false cuts. What counts as quick now grows with each slow answer.
 
+A correction that was announced while the clock was still losing time began from where that would end, so each node stepped back by 0.4 s as it heard of it. The stories passed by luck, until a change of seeds failed two; 5 of 100 did. A correction now waits for the last to end.
+
 ## Tests
 
 `WrongClockStoriesTest` makes 400 writes in turn to three buckets, and requires that they appear in order, which needs no clock. Before the fix, 59 of 60 stories with a jump failed, and all six with disagreeing machines or small errors. None does now.

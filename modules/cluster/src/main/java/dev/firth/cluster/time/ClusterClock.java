@@ -124,9 +124,13 @@ public final class ClusterClock {
     return state.leadMs() + state.setting().afterMs();
   }
 
-  /** Whether a setting has yet to begin. Not all nodes may know of it, so it must be left alone. */
+  /**
+   * Whether a setting has yet to take its full effect. Another would move each node as it heard.
+   */
   boolean announced() {
-    return time().baseMs() < state.setting().fromMs();
+    Time now = time();
+    Setting setting = now.setting();
+    return now.baseMs() < setting.fromMs() || setting.offsetAt(now.baseMs()) != setting.afterMs();
   }
 
   /** Announces that the cluster's time is to have this lead over our monotonic clock. */
@@ -138,7 +142,7 @@ public final class ClusterClock {
     state =
         new State(
             state.leadMs(),
-            new Setting(origin, last.number() + 1, fromMs, last.offsetAt(fromMs), afterMs));
+            new Setting(origin, last.number() + 1, fromMs, last.afterMs(), afterMs));
   }
 
   /** Both clocks drop a part of a millisecond, by which two nodes would push each other on. */
