@@ -6,7 +6,7 @@
 |---|---|
 | Refuse every second load unless told to append | Stops every nightly job of 0.2.0 that adds to a table, and still misses streaming tables |
 | Compare pinned inputs alone | Stops nightly jobs whose inputs are shard numbers, or paths that are filled again |
-| Compare inputs, options and the rows of each part | Chosen |
+| Compare inputs, options and the rows of each part | Chosen, and then [widened](import-repeat-with-other-parts.md) and [narrowed](import-nightly-job-refused.md) |
 
 **Fix.** Before its commit, an import claims that digest for its table with a conditional put. If another import holds it and is not aborted, the commit is refused unless it says `append`. So of two that race, one passes.
 

@@ -38,11 +38,13 @@ final class Inspector {
 
   private static final long CHUNK_BYTES_AT_ONCE = 32 << 20;
 
-  /** A column's statistics in a manifest entry take about this much of the heap. */
-  private static final int COLUMN_BYTES = 500;
+  /**
+   * A column's statistics in a manifest entry, which are packed, take about this much of the heap.
+   */
+  private static final int COLUMN_BYTES = 125;
 
   /** A file that fits. */
-  record Checked(DataFile file, boolean byName, String etag) {}
+  record Checked(DataFile file, boolean byName, long outline, String etag) {}
 
   private final Loop loop;
   private final Storage storage;
@@ -170,7 +172,7 @@ final class Inspector {
                 .filter(claim -> report.checksPages() || !claim.partitions().isEmpty())
                 .toList(),
             heapBytes);
-    Checked checked = new Checked(entry.file(), entry.byName(), etag);
+    Checked checked = new Checked(entry.file(), entry.byName(), entry.outline(), etag);
     return check.isDone()
         ? completedFuture(checked)
         : openFiles.run(check.length(), () -> readOn(key, etag, check)).thenApply(_ -> checked);

@@ -1,5 +1,6 @@
 package dev.firth.imports;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.runtime.Futures;
@@ -17,8 +18,9 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tells a job that is run again under a new ID: it has the same table, inputs and options, and as
- * many rows in each part. An import claims that load before its commit, so of two only one passes.
+ * Tells a job that is run again under a new ID: it has the same table and fingerprint, or else the
+ * same inputs, options, counts of rows and bounds of columns. An import claims that load before its
+ * commit, so of two only one passes.
  */
 final class Loads {
   private static final String LOADS = "imports/loads/";
@@ -71,7 +73,8 @@ final class Loads {
       return null;
     }
     List<Long> rows = progress.parts().values().stream().map(PartRecord::rows).toList();
-    return Json.write(List.of(inputs.digest(), plan.request().options(), rows));
+    long outline = progress.sum(part -> requireNonNullElse(part.outline(), 0L));
+    return Json.write(List.of(inputs.digest(), plan.request().options(), rows, outline));
   }
 
   /** Answers with the other import that has the load. One that was aborted gives it up. */

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param copies a {@link Report#digest digest} of the names of the copies that the manifest names.
  *     It is null in earlier releases, whose manifests name the workers' own files.
  * @param files how many of the reported files have rows; the others are left out
+ * @param outline the sum of its files' outlines, which tells other rows of the same number; null in
+ *     earlier releases
  * @param manifest null when no file has rows
  */
 record PartRecord(
@@ -28,6 +30,7 @@ record PartRecord(
     @Nullable String copies,
     int files,
     long rows,
+    @Nullable Long outline,
     @Nullable Part manifest)
     implements Versioned {
 

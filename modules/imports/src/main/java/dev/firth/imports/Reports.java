@@ -198,6 +198,7 @@ final class Reports {
                           Report.digest(copies),
                           names.size(),
                           rows,
+                          filled.stream().mapToLong(Checked::outline).sum(),
                           written));
             });
   }

@@ -17,6 +17,7 @@ import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The manifest entries and the pages of a report have a bounded share of a node's heap. */
 class ReportRoomTest {
@@ -29,10 +30,10 @@ class ReportRoomTest {
 
   @Test
   void aReportThatWouldNotFitIsRefusedAndLeavesItsRoomFree() {
-    assertThatThrownBy(() -> inspect(30)).hasMessageContaining("may have 10 columns between them");
+    assertThatThrownBy(() -> inspect(120)).hasMessageContaining("may have 40 columns between them");
 
-    assertThat(inspect(10)).hasSize(10);
-    assertThat(inspect(10)).hasSize(10);
+    assertThat(inspect(40)).hasSize(40);
+    assertThat(inspect(40)).hasSize(40);
   }
 
   @Test
@@ -50,6 +51,21 @@ class ReportRoomTest {
 
     assertThat(slow.forwardReads).isBetween(1, 40);
     assertThat(loop.await(checked)).hasSize(100);
+  }
+
+  /** Slow reads of pages stand for the minutes in which billions of values are decoded. */
+  @Test
+  @ExpectedToFail(
+      value = "A report is answered only when all its pages have been decoded",
+      withExceptions = AssertionError.class)
+  void aLargePartIsAnsweredBeforeAClientGivesUp() {
+    UnsteadyStore slow = new UnsteadyStore(loop, store);
+    slow.forwardReadMs = 150_000;
+
+    var checked = start(new Inspector(loop, new Storage(loop, slow), 600_000), 1, 1);
+    loop.advance(120_000);
+
+    assertThat(checked).isCompleted();
   }
 
   private List<Inspector.Checked> inspect(int count) {

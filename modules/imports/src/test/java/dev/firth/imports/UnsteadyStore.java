@@ -20,6 +20,7 @@ import java.util.function.Supplier;
 /** One node's way to the shared store: 50 to 200 ms, with replies lost and requests held. */
 final class UnsteadyStore implements Store {
   double lostReplies;
+  long forwardReadMs;
   int requests;
   long bytesRead;
   int mostInFlight;
@@ -53,7 +54,10 @@ final class UnsteadyStore implements Store {
   @Override
   public CompletableFuture<Optional<Blob>> getRange(String key, long offset, int length) {
     forwardReads += offset < 0 ? 0 : 1;
-    return slowly(() -> shared.getRange(key, offset, length)).thenApply(this::counted);
+    CompletableFuture<Void> wait =
+        offset >= 0 && forwardReadMs > 0 ? loop.sleep(forwardReadMs) : Futures.done();
+    return wait.thenCompose(_ -> slowly(() -> shared.getRange(key, offset, length)))
+        .thenApply(this::counted);
   }
 
   @Override
