@@ -3,12 +3,7 @@
 Each test here is expected to fail, so CI turns red when its bug is fixed. Bugs that have a file of their own name their tests there.
 Writing these changed no product code, and no fix was tried for the purpose. "Reading" means that the bug was first found in the code, and that its test is the first run to show it.
 
-## Wrong answers and losses
-
-| Bug | Found by | Cause | Test |
-|---|---|---|---|
-
-## Tokens, refusals and hangs
+## Refusals
 
 | Bug | Found by | Cause | Test |
 |---|---|---|---|
