@@ -9,4 +9,6 @@ If the handler returns, a write that came too late raises "The writer is closed"
 
 Cost: the pipeline takes the lock once more for each write, and `close` takes up to 5 ms longer.
 
+That [missed three moments](closed-by-a-handler-then-hangs.md).
+
 Test: `test_python_signals.py`.

@@ -57,14 +57,14 @@ def test_every_close_waits_and_reports(
 ) -> None:
     writer = client.writer(table)
     writer.write(pa.table({"robot": ["r"], "n": ["one"]}))
-    waiting: list[object] = []
-    wait_for = writer._room.wait_for
+    waiting: set[int] = set()
+    wait = writer._room.wait
 
-    def counted(condition: Any) -> None:
-        waiting.append(condition)
-        wait_for(condition)
+    def counted(timeout_s: float) -> None:
+        waiting.add(threading.get_ident())
+        wait(timeout_s)
 
-    monkeypatch.setattr(writer._room, "wait_for", counted)
+    monkeypatch.setattr(writer._room, "wait", counted)
     with ThreadPoolExecutor(3) as threads:
         closes = [threads.submit(c) for c in (writer.close, client.close, client.close)]
         eventually(lambda: len(waiting) + sum(c.done() for c in closes) == 3 or None, "the closes")

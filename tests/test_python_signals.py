@@ -30,23 +30,51 @@ def interrupted(*write):
 
 Pipeline.submit = interrupted
 try:
-    print("ended", writer.write(dict(robot="r")).done())
+    print("written", writer.write(dict(robot="r")).result(0).parts[0].rows)
 except RuntimeError as error:
     print(error)
+writer.flush()
+writer.close()
+"""
+
+IN_A_FUTURE = """
+import signal, sys, firth
+
+url, table = sys.argv[1:]
+writer = firth.Client(url).writer(table)
+signal.signal(signal.SIGTERM, lambda *_: writer.close())
+
+# Holding the writer's lock keeps the write from ending before the future's is taken.
+with writer._room:
+    write = writer.write(dict(robot="r"))
+    write.add_done_callback(lambda done: print("written", done.result().parts[0].rows))
+    with write._condition:
+        signal.raise_signal(signal.SIGTERM)
+        print("closed")
 """
 
 
 @pytest.mark.parametrize(
-    ("moment", "outcome"), [("before", "The writer is closed"), ("after", "ended True")]
+    ("moment", "outcome"), [("before", "The writer is closed"), ("after", "written 1")]
 )
 def test_a_signal_handler_closes_a_writer_as_a_write_is_handed_over(
     cluster: DevCluster, table: str, moment: str, outcome: str
 ) -> None:
+    assert run(PROGRAM, cluster, table, moment) == ["closed True", outcome]
+
+
+def test_a_signal_handler_closes_a_writer_within_a_method_of_a_future(
+    cluster: DevCluster, table: str
+) -> None:
+    assert run(IN_A_FUTURE, cluster, table) == ["closed", "written 1"]
+
+
+def run(source: str, cluster: DevCluster, table: str, *arguments: str) -> list[str]:
     with firth.Client(cluster.url) as client:
         client.create_table(table, pa.schema([("robot", pa.string())]), key="robot", buckets=1)
 
     program = subprocess.run(
-        [sys.executable, "-c", PROGRAM, cluster.url, table, moment],
+        [sys.executable, "-c", source, cluster.url, table, *arguments],
         env={"PYTHONPATH": str(Path(firth.__file__).parents[1])},
         capture_output=True,
         text=True,
@@ -54,4 +82,4 @@ def test_a_signal_handler_closes_a_writer_as_a_write_is_handed_over(
         check=True,
     )
 
-    assert program.stdout.splitlines() == ["closed True", outcome]
+    return program.stdout.splitlines()

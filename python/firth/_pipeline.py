@@ -65,8 +65,11 @@ class Pipeline:
     leaves only a node that is silent.
     """
 
-    def __init__(self, table: Table) -> None:
+    def __init__(self, table: Table, at_end: Callable[[], None]) -> None:
         self._table = table
+        self._at_end = at_end
+        self._finishing = False
+        self._stopped = False
         self._events: queue.SimpleQueue[Write | _Answer | None] = queue.SimpleQueue()
         self._sent: deque[Write] = deque()
         self._waiting: deque[Write] = deque()
@@ -95,20 +98,25 @@ class Pipeline:
     def is_current_thread(self) -> bool:
         return threading.current_thread() is self._thread
 
+    def finish(self) -> None:
+        """Ends once every write that was submitted before has ended."""
+        self._events.put(None)
+
     def stop(self) -> None:
+        """Gives up the writes that are left."""
+        self._stopped = True
         self._events.put(None)
 
     def is_running(self) -> bool:
         return self._thread.is_alive()
 
     def _run(self) -> None:
-        running = True
-        while running:
+        while self._goes_on():
             try:
-                running = self._take_event()
-                if running and self._events.empty():
+                self._take_event()
+                if self._goes_on() and self._events.empty():
                     self._watch()
-                if running:
+                if self._goes_on():
                     self._send()
             except FirthError as error:
                 self._recover(error)
@@ -117,19 +125,24 @@ class Pipeline:
                 self._fail_all(unavailable(f"The client failed: {error!r}"))
         stream = self._stream
         self._fail_all(unavailable("The writer was closed"))
+        self._at_end()
         if stream:
             stream.join(SILENT_S)
 
-    def _take_event(self) -> bool:
+    def _goes_on(self) -> bool:
+        return not self._finishing or (not self._stopped and bool(self._sent or self._waiting))
+
+    def _take_event(self) -> None:
         try:
             event = self._events.get(timeout=_TICK_S if self._sent or self._waiting else None)
         except queue.Empty:
-            return True
+            return
         if isinstance(event, Write):
             self._waiting.append(event)
-        elif event and event[0] is self._stream:
+        elif event is None:
+            self._finishing = True
+        elif event[0] is self._stream:
             self._take_answer(*event[1:])
-        return event is not None
 
     def _take_answer(self, answer: Any, arrived_at: float) -> None:
         if isinstance(answer, FirthError):

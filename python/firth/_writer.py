@@ -1,12 +1,11 @@
 import base64
 import functools
 import itertools
-import logging
 import os
 import secrets
 import threading
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from concurrent.futures import Future
 from dataclasses import dataclass
 from typing import Any, Self
@@ -16,6 +15,7 @@ import pyarrow as pa
 from firth import _exit, _messages
 from firth._errors import FirthError, unavailable
 from firth._frames import as_arrow
+from firth._outcomes import Outcomes, Pending
 from firth._pipeline import Pipeline, Write
 from firth._receipt import Receipt
 from firth._rows import KeptDicts, Rows, listed
@@ -55,11 +55,12 @@ class Writer:
         # every wait is on this condition, which frees the lock however often it is held.
         self._room = threading.Condition(threading.RLock())
         self._bytes = 0
-        self._last: Future[Receipt] | None = None
+        self._last: Pending | None = None
         self._failures = _Failures()
         self._process = os.getpid()
         self._closed = False
-        self._pipeline = Pipeline(table)
+        self._outcomes = Outcomes(self._told)
+        self._pipeline = Pipeline(table, self._outcomes.finish)
         _exit.close_at_exit(self.close)
 
     @property
@@ -127,13 +128,8 @@ class Writer:
         with self._room:
             failures = self._failures
             if last := self._last:
-                self._room.wait_for(last.done)
-            first, count = failures.first, failures.count
-            if first and self._failures is failures:
-                self._failures = _Failures()
-        if first:
-            lead = "A write failed" if count == 1 else f"{count} writes failed. The first"
-            raise FirthError(first.code, f"{lead}: {first}", first.retry) from first
+                self._wait_until(lambda: last.told)
+            self._report(failures)
 
     def close(self) -> None:
         """Refuses new writes, does what `flush` does, and disconnects. Exiting does it too."""
@@ -142,16 +138,19 @@ class Writer:
             return
         self._require_free_to_wait()
         with self._room:
+            failures = self._failures
             self._closed = True
             self._room.notify_all()
-        try:
-            self.flush()
-        finally:
-            _exit.forget(self.close)
-            self._pipeline.stop()
-            with self._room:
-                while self._pipeline.is_running():
-                    self._room.wait(_CLOSING_POLL_S)
+            try:
+                # Only the pipeline knows whether an interrupted `write` has handed its rows over.
+                self._pipeline.finish()
+                self._wait_until(lambda: not self._pipeline.is_running(), _CLOSING_POLL_S)
+            finally:
+                self._pipeline.stop()
+                self._wait_until(self._has_told_all_it_can, _CLOSING_POLL_S)
+                if not self._outcomes.is_running():
+                    _exit.forget(self.close)
+            self._report(failures)
 
     def __enter__(self) -> Self:
         return self
@@ -159,13 +158,34 @@ class Writer:
     def __exit__(self, *failure: object) -> None:
         self.close()
 
+    def _has_told_all_it_can(self) -> bool:
+        return not self._pipeline.is_running() and (
+            not self._outcomes.is_running() or self._outcomes.waits_for_current_thread()
+        )
+
+    def _wait_until(self, holds: Callable[[], bool], poll_s: float = _POLL_S) -> None:
+        """It polls, since a signal handler may use up the notice between a look and the wait."""
+        while not holds():
+            self._room.wait(poll_s)
+
+    def _report(self, failures: _Failures) -> None:
+        if first := failures.first:
+            if self._failures is failures:
+                self._failures = _Failures()
+            count = failures.count
+            lead = "A write failed" if count == 1 else f"{count} writes failed. The first"
+            raise FirthError(first.code, f"{lead}: {first}", first.retry) from first
+
+    def _is_own_thread(self) -> bool:
+        return self._outcomes.is_current_thread() or self._pipeline.is_current_thread()
+
     def _require_own_process(self) -> None:
         if os.getpid() != self._process:
             raise RuntimeError("A writer cannot be used after a fork. Make a Client in the child")
 
     def _require_free_to_wait(self) -> None:
         self._require_own_process()
-        if self._pipeline.is_current_thread():
+        if self._is_own_thread():
             raise RuntimeError("A callback cannot wait for the writes of its own thread")
 
     def _convert(self, dicts: list[Any]) -> tuple[pa.Table, int]:
@@ -197,37 +217,33 @@ class Writer:
         size = copy.size + (dicts.size if dicts else 0) + _OVERHEAD_BYTES
         with self._room:
             while not self._closed and self._bytes and self._bytes + size > self._max_bytes:
-                if self._pipeline.is_current_thread():
+                if self._is_own_thread():
                     raise FirthError("overloaded", "A callback cannot wait for room", retry=True)
-                self._room.wait()
+                self._room.wait(_POLL_S)
             if self._closed:
                 raise RuntimeError("The writer is closed")
             self._bytes += size
-            end = functools.partial(self._end, write_id, size, result)
+            pending = Pending(write_id, result)
+            end = functools.partial(self._end, pending, size)
             self._pipeline.submit(Write(write_id, batch, row_bytes, revision, dicts, end))
-            self._last = result
-            if self._closed and not result.done():
+            if self._closed and not pending.ended:
                 # A signal handler closed the writer just before the write was handed over.
                 raise RuntimeError("The writer is closed")
+            self._last = pending
 
-    def _end(
-        self, write_id: str, size: int, result: Future[Receipt], outcome: Receipt | FirthError
-    ) -> None:
+    def _end(self, write: Pending, size: int, outcome: Receipt | FirthError) -> None:
         with self._room:
             self._bytes -= size
+            write.ended = True
             if isinstance(outcome, FirthError):
-                outcome = FirthError(outcome.code, f"Write {write_id}: {outcome}", outcome.retry)
+                outcome = FirthError(outcome.code, f"Write {write.id}: {outcome}", outcome.retry)
                 self._failures.count += 1
                 self._failures.first = self._failures.first or outcome
-        try:
-            if isinstance(outcome, FirthError):
-                result.set_exception(outcome)
-            else:
-                result.set_result(outcome)
-        except BaseException:
-            # A future lets a callback's SystemExit through, which must not end other writes.
-            logging.getLogger("firth").exception("A callback of write %s failed", write_id)
+        self._outcomes.tell(write, outcome)
+
+    def _told(self, write: Pending) -> None:
         with self._room:
+            write.told = True
             self._room.notify_all()
 
 

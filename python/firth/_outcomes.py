@@ -1,0 +1,65 @@
+import logging
+import queue
+import threading
+from collections.abc import Callable
+from concurrent.futures import Future
+from dataclasses import dataclass
+
+from firth._errors import FirthError
+from firth._receipt import Receipt
+
+
+@dataclass(slots=True)
+class Pending:
+    """How far a write has come. Unlike the future, this is read without taking a lock."""
+
+    id: str
+    future: Future[Receipt]
+    ended: bool = False
+    told: bool = False
+
+
+class Outcomes:
+    """Completes futures in order, and so runs their callbacks, on a thread of its own.
+
+    A signal handler may wait for the pipeline while the call that it interrupted holds a future's
+    lock, so the pipeline must never need one.
+    """
+
+    def __init__(self, after_each: Callable[[Pending], None]) -> None:
+        self._after_each = after_each
+        self._queue: queue.SimpleQueue[tuple[Pending, Receipt | FirthError] | None]
+        self._queue = queue.SimpleQueue()
+        self._current: Future[Receipt] | None = None
+        self._thread = threading.Thread(target=self._run, name="firth-outcomes", daemon=True)
+        self._thread.start()
+
+    def tell(self, write: Pending, outcome: Receipt | FirthError) -> None:
+        self._queue.put((write, outcome))
+
+    def finish(self) -> None:
+        self._queue.put(None)
+
+    def is_running(self) -> bool:
+        return self._thread.is_alive()
+
+    def is_current_thread(self) -> bool:
+        return threading.current_thread() is self._thread
+
+    def waits_for_current_thread(self) -> bool:
+        """True only in a signal handler that has interrupted a method of the next future."""
+        future = self._current
+        return future is not None and future._condition._is_owned()  # type: ignore[attr-defined]
+
+    def _run(self) -> None:
+        for write, outcome in iter(self._queue.get, None):
+            self._current = write.future
+            try:
+                if isinstance(outcome, FirthError):
+                    write.future.set_exception(outcome)
+                else:
+                    write.future.set_result(outcome)
+            except BaseException:
+                # A future lets a callback's SystemExit through, which must not end other writes.
+                logging.getLogger("firth").exception("A callback of write %s failed", write.id)
+            self._after_each(write)
