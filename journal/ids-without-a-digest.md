@@ -15,8 +15,8 @@ A node makes one search at a time, and keeps the hashes of a million rows for 30
 The code is `conflict` and not `id_reused`, because a true repeat can get it too, and a new ID would double its rows. That happens if:
 
 - its rows were deleted, or rewritten by an engine;
-- the search has read 256 files or 256 MiB without finding them;
-- a float was widened and the repeat has more digits, a decimal was widened past 18 digits, a field was added to a struct, or a map comes in another order. HTTP tries earlier schemas, which covers the first three.
+- the search has read 20,000 files or 256 MiB without finding them;
+- a float was widened and the repeat has more digits, a decimal was widened past 18 digits, a field was added to a struct, or a map comes in another order. HTTP tries earlier schemas, which covers the first three [now](true-repeats-of-0.1.0-refused.md).
 
 New rows that equal rows of the table in every column still pass for a duplicate. Nothing stored tells them from one.
 

@@ -18,6 +18,7 @@ import dev.firth.wire.Share;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Path;
+import java.time.LocalDate;
 import java.time.OffsetDateTime;
 import java.util.Arrays;
 import java.util.List;
@@ -90,6 +91,25 @@ final class EarlierStoresTest {
               refusal -> assertThat(refusal.code()).isEqualTo(ErrorCode.CONFLICT));
     }
     assertThat(node.write("events", SampleStore.id(0), first).duplicate()).isTrue();
+  }
+
+  /** No kept store has so wide a write, so one that is made now stands in for the first try. */
+  @Test
+  void aRepeatUnderAnIdOfTheFirstReleaseIsFoundInHundredsOfFiles() throws IOException {
+    StoreDump dump = StoreDump.read(Path.of("src/test/resources/stores/0.1.0.jsonl"));
+    ManualLoop loop = new ManualLoop(2, dump.lastModifiedMs() + 3_600_000);
+    LoneNode node = new LoneNode("upgraded", loop, dump.restore(loop::wallMs));
+    loop.advance(15_000);
+    String rows =
+        LongStream.range(0, 600)
+            .mapToObj(
+                day ->
+                    SampleStore.row(0).replace("2023-11-10", LocalDate.ofEpochDay(day).toString()))
+            .collect(Collectors.joining(",", "[", "]"));
+    node.write("events", "wide", rows);
+    loop.advance(15_000);
+
+    assertThat(node.write("events", SampleStore.id(0), rows).duplicate()).isTrue();
   }
 
   private static void findEverything(StoreDump dump) {

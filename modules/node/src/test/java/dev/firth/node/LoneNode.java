@@ -77,7 +77,7 @@ final class LoneNode {
     return ask(node.imports(), call, body);
   }
 
-  /** Writes one row. */
+  /** Writes rows of one bucket. */
   Answer.Ack write(String table, String id, String row) {
     Answer answer = loop.await(submit(share(table, id, Place.ALONE, row)));
     assertThat(answer).isInstanceOf(Answer.Ack.class);
@@ -88,7 +88,8 @@ final class LoneNode {
     StreamTable found = loop.await(node.writes().reload(new TableName("fleet", table)));
     RowSchema schema = RowSchema.of(found.layout(), found.layout().schemaId());
     BucketRows rows = JsonRows.parse(schema, json(row), false).getFirst();
-    return new Share(found.ref(), rows.bucket(), id, place, schema.schemaId(), 1, rows.bytes());
+    return new Share(
+        found.ref(), rows.bucket(), id, place, schema.schemaId(), rows.rowCount(), rows.bytes());
   }
 
   CompletableFuture<Answer> submit(Share share) {

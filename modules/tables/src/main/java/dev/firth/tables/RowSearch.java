@@ -10,6 +10,7 @@ import dev.firth.tables.TableFiles.LiveFile;
 import dev.firth.tables.TableFiles.Version;
 import dev.firth.tables.manifest.Manifest;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,10 +22,15 @@ import java.util.stream.Collectors;
 
 /** Looks for rows in the files that nodes have written, one search at a time. Used on the loop. */
 public final class RowSearch {
-  /** A search gives up once it has read so much, with each request counted as at least 1 MiB. */
+  /** A search gives up once it has read so much. */
   private static final long MOST_BYTES = 256 << 20;
 
-  private static final long REQUEST_BYTES = 1 << 20;
+  /** Or so many files, which is twice as many as one write's partitions can fill. */
+  private static final int MOST_FILES = 20_000;
+
+  private static final int FILES_AT_ONCE = 32;
+
+  /** A larger file is passed over, and no more than this is read at once. */
   private static final long FILE_BYTES = 32 << 20;
 
   /** A writer's repeats come in runs, whose rows lie in the same few files. */
@@ -99,6 +105,7 @@ public final class RowSearch {
     private final Queue<LiveFile> candidates = new ArrayDeque<>();
     private SoughtRows sought;
     private long bytes;
+    private int reads;
 
     Scan(StreamTable table, Version version, SoughtRows sought) {
       this.table = table;
@@ -112,15 +119,19 @@ public final class RowSearch {
     }
 
     CompletableFuture<Boolean> next() {
-      if (sought.isEmpty() || bytes > MOST_BYTES || (candidates.isEmpty() && manifests.isEmpty())) {
+      if (sought.isEmpty()
+          || bytes > MOST_BYTES
+          || reads > MOST_FILES
+          || (candidates.isEmpty() && manifests.isEmpty())) {
         return completedFuture(sought.isEmpty());
       }
-      return (candidates.isEmpty() ? list(manifests.remove()) : search(candidates.remove()))
+      return (candidates.isEmpty() ? list(manifests.remove()) : searchSome())
           .thenComposeAsync(_ -> next(), loop);
     }
 
     private CompletableFuture<?> list(Manifest manifest) {
-      bytes += Math.max(manifest.length(), REQUEST_BYTES);
+      bytes += manifest.length();
+      reads++;
       SoughtRows rows = sought;
       return files
           .read(
@@ -133,6 +144,19 @@ public final class RowSearch {
           .thenAccept((List<LiveFile> found) -> candidates.addAll(found));
     }
 
+    /** Most searches end with their first file, so the steps begin small. */
+    private CompletableFuture<?> searchSome() {
+      List<CompletableFuture<?>> searches = new ArrayList<>();
+      int count = Math.clamp(reads, 1, FILES_AT_ONCE);
+      long limit = bytes + FILE_BYTES;
+      while (searches.size() < count
+          && !candidates.isEmpty()
+          && bytes + candidates.element().file().fileSizeInBytes() <= limit) {
+        searches.add(search(candidates.remove()));
+      }
+      return CompletableFuture.allOf(searches.toArray(CompletableFuture[]::new));
+    }
+
     private CompletableFuture<?> search(LiveFile live) {
       Optional<String> key =
           storage.key(live.file().location()).filter(own -> own.startsWith(table.dataPrefix()));
@@ -142,7 +166,8 @@ public final class RowSearch {
       } else if (kept.get(key.get()) instanceof long[] known) {
         hashes = completedFuture(known);
       } else {
-        bytes += Math.max(live.file().fileSizeInBytes(), REQUEST_BYTES);
+        bytes += live.file().fileSizeInBytes();
+        reads++;
         hashes = read(table, key.get());
       }
       return hashes.thenAccept(found -> sought = sought.without(found));

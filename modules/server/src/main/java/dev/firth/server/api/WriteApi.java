@@ -58,7 +58,7 @@ public final class WriteApi implements Router.Upload {
           ErrorCode.STALE_REVISION);
 
   /** Each costs a repeat that cannot be compared another trip to its owners. */
-  private static final int MOST_EARLIER = 8;
+  private static final int MOST_EARLIER = 16;
 
   private final Intake intake;
   private final Crowds crowds;

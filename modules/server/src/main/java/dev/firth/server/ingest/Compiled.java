@@ -1,5 +1,7 @@
 package dev.firth.server.ingest;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.firth.rows.OtherSchema;
 import dev.firth.rows.RowSchema;
 import dev.firth.rows.StreamLayout;
@@ -14,6 +16,7 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
 import org.jspecify.annotations.Nullable;
 
 /** One revision of a table, whose schemas are compiled as they are needed. Safe for any thread. */
@@ -71,13 +74,21 @@ public final class Compiled {
     return found;
   }
 
+  /** A column of a wider type takes the same writes, but may not store them as the same values. */
+  private boolean standsFor(RowSchema later, RowSchema schema) {
+    Schema columns = requireNonNull(layout.schemas().get(later.schemaId()));
+    return OtherSchema.covers(later, schema)
+        && requireNonNull(layout.schemas().get(schema.schemaId())).columns().stream()
+            .allMatch(column -> column.type().equals(columns.findType(column.fieldId())));
+  }
+
   private List<RowSchema> findEarlier() {
     List<RowSchema> schemas = new ArrayList<>(List.of(current));
     for (int id : new TreeSet<>(layout.schemas().keySet()).reversed()) {
       try {
         RowSchema schema = RowSchema.of(layout, id);
         new OtherSchema(schema, current).requireUsable();
-        if (schemas.stream().noneMatch(later -> OtherSchema.covers(later, schema))) {
+        if (schemas.stream().noneMatch(later -> standsFor(later, schema))) {
           schemas.add(schema);
         }
       } catch (FirthException _) {

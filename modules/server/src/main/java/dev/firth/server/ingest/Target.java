@@ -16,7 +16,7 @@ public record Target(StreamTable table, RowSchema schema, Compiled compiled) {
 
   /**
    * The same table with earlier schemas or specs, latest first. Between them they take the writes
-   * that it once took and no longer does.
+   * that it once took and no longer does, or now stores as other values.
    */
   public Stream<Target> earlier() {
     return compiled.earlier().stream().map(other -> new Target(table, other, compiled));
