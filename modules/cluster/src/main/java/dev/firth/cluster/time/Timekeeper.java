@@ -28,6 +28,9 @@ public final class Timekeeper {
   /** So many readings in a row are unlikely all to come from one odd machine of the store. */
   private static final int RUN = 8;
 
+  /** It takes so many once the store's machines have been seen to disagree. */
+  private static final int LONG_RUN = 64;
+
   /** A quartz clock drifts by less than one part in so many. */
   private static final long DRIFT = 10_000;
 
@@ -51,6 +54,10 @@ public final class Timekeeper {
       return new Bounds(Math.max(leastMs, other.leastMs), Math.min(mostMs, other.mostMs));
     }
 
+    boolean isEmpty() {
+      return leastMs > mostMs;
+    }
+
     boolean allow(long leadMs) {
       return leastMs <= leadMs && leadMs <= mostMs;
     }
@@ -69,6 +76,14 @@ public final class Timekeeper {
 
   /** The lead of the machine's time of day when the last reading was begun. */
   private long machineLeadMs;
+
+  /** How many of the latest readings agree with each other, up to a long run. */
+  private int run;
+
+  private boolean runBeganWithJump;
+
+  /** A clock that jumps twice within one run is more likely that of several machines. */
+  private boolean divided;
 
   private long pauseMs;
   private long readMs;
@@ -133,6 +148,7 @@ public final class Timekeeper {
     }
     long nowMs = machine.nowMs();
     Bounds latest = Bounds.of(taken, nowMs);
+    extendRun(latest, nowMs);
     readings.addLast(taken);
     if (readings.size() > RUN) {
       readings.removeFirst();
@@ -147,17 +163,32 @@ public final class Timekeeper {
       known.complete(null);
     }
     Bounds all = readings.stream().map(one -> Bounds.of(one, nowMs)).reduce(latest, Bounds::and);
-    boolean agree = all.leastMs() <= all.mostMs();
+    boolean agree = !all.isEmpty();
     if ((agree ? all : latest).allow(clock.aimedLeadMs())) {
       pauseMs = Math.clamp(2 * pauseMs, 2 * LOOK_EVERY_MS, LONGEST_PAUSE_MS);
       return;
     }
     pauseMs = 0;
-    if (agree && readings.size() == RUN && clock.isSet() && !clock.announced()) {
+    if (agree && readings.size() == RUN && !divided && clock.isSet() && !clock.announced()) {
       long leadMs = all.pick(machineLeadMs());
       LOG.info("Setting the cluster's clock by {} ms", leadMs - clock.aimedLeadMs());
       clock.set(leadMs);
     }
+  }
+
+  private void extendRun(Bounds latest, long nowMs) {
+    Bounds common =
+        readings.reversed().stream()
+            .limit(run)
+            .map(one -> Bounds.of(one, nowMs))
+            .reduce(latest, Bounds::and);
+    if (common.isEmpty()) {
+      divided |= runBeganWithJump && run < RUN;
+      runBeganWithJump = true;
+      run = 0;
+    }
+    run = Math.min(run + 1, LONG_RUN);
+    divided &= run < LONG_RUN;
   }
 
   private long machineLeadMs() {

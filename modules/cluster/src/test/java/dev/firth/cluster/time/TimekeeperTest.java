@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.within;
 import dev.firth.runtime.ManualLoop;
 import dev.firth.store.MemoryStore;
 import dev.firth.store.Storage;
+import java.util.SplittableRandom;
 import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -68,6 +69,33 @@ class TimekeeperTest {
       machine.advance(1_000);
       assertThat(clock.wallMs() - machine.nowMs()).isEqualTo(leadMs);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1, 2, 3, 4, 5, 6, 7})
+  void theTimeIsSteadyThoughEachStampComesFromEitherMachineAtRandom(long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    ClusterClock clock = started(() -> storeMs() + 7 + (random.nextBoolean() ? 5_000 : 0), true);
+    long leadMs = clock.wallMs() - machine.nowMs();
+
+    for (int second = 0; second < 3_600; second++) {
+      machine.advance(1_000);
+      assertThat(clock.wallMs() - machine.nowMs()).isEqualTo(leadMs);
+    }
+  }
+
+  @Test
+  void theKeeperFollowsAStoreWhoseMachinesAgreeAgain() {
+    boolean[] divided = {true};
+    ClusterClock clock =
+        started(() -> storeMs() + (divided[0] && machine.random().nextBoolean() ? 5_000 : 0), true);
+    machine.advance(600_000);
+
+    divided[0] = false;
+    storeLeadMs = 60_007;
+    machine.advance(60_000);
+
+    assertThat(clock.wallMs()).isCloseTo(storeMs(), within(3L));
   }
 
   @ParameterizedTest
