@@ -31,7 +31,7 @@ final class OneTry {
     Share share =
         new Share(table.ref(), bucket, write.id(), place, 0, 1, row.bytes())
             .on(new Basis(table.layout().revision(), 0, Basis.Claim.NEW));
-    story.rig.ledger().sending(write);
+    story.rig.ledger().sending(write, place.ticket());
     return story.await(then -> to.loop().execute(() -> to.node().writes().submit(share, then)));
   }
 }

@@ -140,11 +140,14 @@ final class RevisionStoriesTest {
     story.end();
   }
 
-  /** A node that was paused with the request in hand asks for it again. */
+  /** A node that was paused with the request in hand asks for it again. Only one is paused. */
   private static Api.Reply change(Story story) {
-    Api.Reply reply =
-        story.await(then -> story.rig.clients().api().catalog("POST", PATH, BY_VALUE, then));
-    return reply.body().toString().contains("was held up") ? change(story) : reply;
+    Api.Reply reply = sendChange(story);
+    return reply.body().toString().contains("was held up") ? sendChange(story) : reply;
+  }
+
+  private static Api.Reply sendChange(Story story) {
+    return story.await(then -> story.rig.clients().api().catalog("POST", PATH, BY_VALUE, then));
   }
 
   private static long files(Story story) {

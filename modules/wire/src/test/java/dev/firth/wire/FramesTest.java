@@ -7,6 +7,8 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Random;
 import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
 class FramesTest {
@@ -105,6 +107,7 @@ class FramesTest {
 
   @Test
   void damagedFrameIsReadOrRefusedAndNothingElse() {
+    Pattern claimedLength = Pattern.compile("takes (\\d+) bytes, and the limit is");
     Random random = new Random(1);
     int refused = 0;
     for (int i = 0; i < 100_000; i++) {
@@ -117,7 +120,11 @@ class FramesTest {
       try {
         Frames.checkId(Frames.getShare(frame, uuid -> null).id());
       } catch (FirthException e) {
-        assertThat(e.code()).isIn(ErrorCode.INVALID, ErrorCode.TOO_LARGE);
+        Matcher length = claimedLength.matcher(String.valueOf(e.getMessage()));
+        boolean tooLong = length.find() && Long.parseLong(length.group(1)) > Limits.WRITE_ID_BYTES;
+        assertThat(e.code())
+            .as(e.getMessage())
+            .isEqualTo(tooLong ? ErrorCode.TOO_LARGE : ErrorCode.INVALID);
         refused++;
       }
     }

@@ -224,6 +224,17 @@ class CheckerTest {
     assertThat(forged.figures.datedVersions).isEqualTo(2);
   }
 
+  @Test
+  void aVersionThatSaysItIsNoCutIsStillCheckedForAWriteThatItLacks() {
+    ForgedRun whole = firstOfTwoWritesCutAt(205_000, true);
+    ForgedRun lacking = firstOfTwoWritesCutAt(215_000, true);
+
+    assertThat(whole.finish()).containsExactly(Breach.NOT_A_CUT);
+    assertThat(lacking.finish()).containsExactly(Breach.NOT_A_CUT);
+    assertThat(whole.cases).isEqualTo(1);
+    assertThat(lacking.cases).isEqualTo(2);
+  }
+
   /** One write is sent at 0, and the one that the version lacks is acknowledged at 0.2 s. */
   private static ForgedRun firstOfTwoWritesCutAt(long micros, boolean saysNoCut) {
     ForgedRun forged = new ForgedRun(1, 1);

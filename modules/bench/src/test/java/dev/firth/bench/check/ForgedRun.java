@@ -73,6 +73,8 @@ final class ForgedRun {
   /** The figures of the last check. */
   Figures figures = new Figures();
 
+  long cases;
+
   private final Scenario scenario;
   private final Table table;
   private final long[] nextOffset;
@@ -215,6 +217,7 @@ final class ForgedRun {
     outcomes.forEach(log::add);
     RunFacts facts = new RunFacts(outages, List.of(importVersion), List.of(), CLOCKS);
     figures = new TableJudge(scenario, read, found, facts, violations).judge(log.drain());
+    cases = violations.list().stream().mapToLong(Violation::cases).sum();
     return violations.list().stream().map(Violation::breach).toList();
   }
 

@@ -120,11 +120,18 @@ abstract class StreamFixture {
 
   /** By tag: the kind of answer, or a refusal's code. */
   static Map<Integer, String> answers(EmbeddedChannel from) {
+    return answers(from, _ -> {});
+  }
+
+  static Map<Integer, String> answers(EmbeddedChannel from, Consumer<Answer.Refusal> check) {
     Map<Integer, String> answers = new HashMap<>();
     for (ByteBuf out = from.readOutbound(); out != null; out = from.readOutbound()) {
       while (out.isReadable()) {
         ByteBuffer frame = out.readSlice(out.readInt()).nioBuffer();
         Answer answer = Frames.getAnswer(frame, "");
+        if (answer instanceof Answer.Refusal refusal) {
+          check.accept(refusal);
+        }
         answers.put(
             Frames.tag(frame),
             answer instanceof Answer.Refusal r

@@ -7,7 +7,9 @@ import dev.firth.runtime.api.Access;
 import dev.firth.server.auth.Caller;
 import dev.firth.server.ingest.Targets;
 import dev.firth.wire.Ask;
+import dev.firth.wire.ErrorCode;
 import dev.firth.wire.Frames;
+import dev.firth.wire.Limits;
 import dev.firth.wire.Place;
 import dev.firth.wire.Share;
 import dev.firth.wire.TableRef;
@@ -23,6 +25,8 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -198,6 +202,7 @@ class StreamServerTest extends StreamFixture {
 
   @Test
   void damagedStreamsGetOnlyRefusalsThatAreMeantForUsers() {
+    Pattern claimedLength = Pattern.compile("takes (\\d+) bytes, and the limit is");
     Random random = new Random(2);
     List<String> seen = new ArrayList<>();
     for (int i = 0; i < 3_000; i++) {
@@ -206,7 +211,18 @@ class StreamServerTest extends StreamFixture {
       bytes.setByte(random.nextInt(bytes.readableBytes()), random.nextInt());
       send(victim, bytes);
       loop.advance(2 * RELOAD_MS);
-      seen.addAll(answers(victim).values());
+      seen.addAll(
+          answers(
+                  victim,
+                  refusal -> {
+                    Matcher length = claimedLength.matcher(refusal.message());
+                    boolean tooLong =
+                        length.find() && Long.parseLong(length.group(1)) > Limits.WRITE_ID_BYTES;
+                    assertThat(refusal.code() == ErrorCode.TOO_LARGE)
+                        .as(refusal.message())
+                        .isEqualTo(tooLong);
+                  })
+              .values());
       victim.finishAndReleaseAll();
     }
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import dev.firth.sim.world.World;
 import dev.firth.wire.Answer;
 import dev.firth.wire.BucketHash;
+import dev.firth.wire.Place;
 import dev.firth.wire.TableName;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -32,6 +33,7 @@ public final class Ledger {
   private final Set<UUID> replaced = new HashSet<>();
   private final Set<String> metadataFiles = new HashSet<>();
   private long writes;
+  private long sentWithoutTicket;
 
   Ledger(World world) {
     this.world = world;
@@ -62,11 +64,17 @@ public final class Ledger {
     return write;
   }
 
-  public void sending(Write write) {
+  /** Returns what names this sending. Tries under one ticket are one, and any other is its own. */
+  public long sending(Write write, long ticket) {
+    long sending = ticket == Place.NO_TICKET ? ++sentWithoutTicket : ticket;
+    if (!write.durable() && !write.acknowledged()) {
+      write.firstSendings.add(sending);
+    }
     if (write.sentMs < 0) {
       noteSent(write);
       deadlines.sent(write);
     }
+    return sending;
   }
 
   private void noteSent(Write write) {
@@ -76,7 +84,13 @@ public final class Ledger {
     write.halves.forEach(this::noteSent);
   }
 
-  public void acknowledged(Write write, Answer.Ack ack) {
+  public void acknowledged(Write write, long sending, Answer.Ack ack) {
+    if (!ack.duplicate()) {
+      if (!write.firstSendings.contains(sending)) {
+        world.fail("P3 duplicate", "a repeat of " + write + " was called new by " + ack);
+      }
+      write.firstSendings.retainAll(Set.of(sending));
+    }
     // An epoch is that of the bucket that answered, and not of each half that the answer holds for.
     Map<Long, String> answerers = history(write.history.table, ack.bucket()).answerers;
     if (!ack.owner().equals(Answer.Ack.FORMER_OWNER)

@@ -3,7 +3,9 @@ package dev.firth.sim.check;
 import static java.util.Objects.requireNonNull;
 
 import dev.firth.wire.BucketHash;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +27,9 @@ public final class Write {
   long ackedWallMs;
   long offset = -1;
   long epoch;
+
+  /** The sendings that may have logged it. Any other is a repeat. */
+  final Set<Long> firstSendings = new HashSet<>();
 
   /** Which rows of the original write it has, and their keys. */
   private final int[] originals;

@@ -249,7 +249,7 @@ public final class Stream {
   }
 
   private void send(String to, Write write, Share share, Consumer<Answer> then) {
-    clients.ledger().sending(write);
+    long sending = clients.ledger().sending(write, share.place().ticket());
     world.trace(() -> "client sends " + write + " at " + share.place() + " to " + to);
     Futures.logFailure(
         clients
@@ -267,18 +267,18 @@ public final class Stream {
                     world.mark("a parted share is joined again");
                     send(to, write.parent(), share(write.parent()), then);
                   } else {
-                    judge(write, answer);
+                    judge(write, sending, answer);
                     then.accept(answer);
                   }
                 }),
         "A client's write");
   }
 
-  private void judge(Write write, Answer answer) {
+  private void judge(Write write, long sending, Answer answer) {
     world.trace(() -> "client's " + write + " gets " + answer);
     switch (answer) {
       case Answer.Ack ack -> {
-        clients.ledger().acknowledged(write, ack);
+        clients.ledger().acknowledged(write, sending, ack);
         if (wholes.get(write.id()) instanceof WholeWrite whole) {
           whole.begun();
         }
