@@ -18,6 +18,9 @@ url, table, moment = sys.argv[1:]
 writer = firth.Client(url).writer(table)
 signal.signal(signal.SIGTERM, lambda *_: writer.close())
 earlier = writer.write(dict(robot="r"))
+if moment == "after":
+    # Waiting for this one must not give the next its time by chance.
+    earlier.result()
 submit = Pipeline.submit
 
 def interrupted(*write):
