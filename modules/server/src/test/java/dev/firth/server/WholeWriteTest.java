@@ -10,6 +10,7 @@ import dev.firth.client.Rows;
 import dev.firth.client.TableWriter;
 import dev.firth.server.auth.Tokens;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -17,10 +18,13 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A write of several keys that is refused for one of its shares leaves none of them behind. */
 @Timeout(120)
@@ -67,6 +71,90 @@ class WholeWriteTest {
         assertThat(writer.written(key, List.of("w:1"))).containsExactly(bucket == used);
       }
     }
+  }
+
+  @Test
+  void aDuplicatePartDoesNotLetALaterOneOfARefusedJavaWriteIn() {
+    cluster.createTable("t.partly", 16);
+    FirthClient client = cluster.client(0, TOKENS.forNode());
+    try {
+      TableWriter writer = client.table("t.partly");
+      Map<String, ?> same = Map.of("robot", keyIn(writer, 0));
+      String changed = keyIn(writer, 1);
+      String added = keyIn(writer, 2);
+      for (int n = 0; n < 8; n++) {
+        String id = "w:" + n;
+        writer.write(id, List.of(same, Map.of("robot", changed))).join();
+        // So large a part asks for room first, and is sent after the duplicate's answer.
+        List<Map<String, ?>> rows =
+            new ArrayList<>(Collections.nCopies(200_000, Map.of("robot", added, "value", 1)));
+        rows.addAll(List.of(same, Map.of("robot", changed, "value", 1)));
+
+        assertThat(catchThrowable(() -> writer.write(id, rows).join()))
+            .hasMessageContaining("used for other rows");
+        writer.write("after:" + n, List.of(Map.of("robot", added))).join();
+        assertThat(writer.written(added, List.of(id))).containsExactly(false);
+      }
+    } finally {
+      var _ = catchThrowable(client::close);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+  void newRowsBesidePartedOnesAreWrittenOnlyIfThoseAreARetry(boolean java, boolean retry)
+      throws Exception {
+    String name = "parted_" + java + "_" + retry;
+    cluster.createTable("t." + name, 16);
+    cluster.createTable("t.like_" + name, 32);
+    FirthClient client = cluster.client(0, TOKENS.forNode());
+    try {
+      TableWriter doubled = client.table("t.like_" + name);
+      List<String> keys = Stream.of(0, 16, 1).map(bucket -> keyIn(doubled, bucket)).toList();
+      TableWriter writer = client.table("t." + name);
+      writer.write("w:1", rows(keys.subList(0, 2), 1)).join();
+      String update =
+          """
+          {"requirements": [], "updates": [{"action": "set-properties", "updates": {"firth.buckets": "32"}}]}
+          """;
+      assertThat(
+              cluster
+                  .sendAsNode("POST", "/iceberg/v1/namespaces/t/tables/" + name, update)
+                  .status())
+          .isEqualTo(200);
+
+      int value = retry ? 1 : 2;
+      boolean taken;
+      if (java) {
+        taken = catchThrowable(() -> writer.write("w:1", rows(keys, value)).join()) == null;
+      } else {
+        String body = keys.stream().map(key -> row(key, value)).collect(Collectors.joining());
+        TestCluster.Reply reply;
+        do {
+          reply =
+              cluster.write(
+                  1, "t." + name, "w:1", body, "Authorization", "Bearer " + TOKENS.forNode());
+        } while (reply.status() == 503);
+        taken = reply.status() == 200;
+      }
+
+      assertThat(taken).isEqualTo(retry);
+      assertThat(writer.written(keys.getLast(), List.of("w:1"))).containsExactly(retry);
+    } finally {
+      var _ = catchThrowable(client::close);
+    }
+  }
+
+  private static List<Map<String, Object>> rows(List<String> keys, int value) {
+    return keys.stream().map(key -> Map.<String, Object>of("robot", key, "value", value)).toList();
+  }
+
+  private static String keyIn(TableWriter writer, int bucket) {
+    return Stream.iterate(0, n -> n + 1)
+        .map(n -> "k" + n)
+        .filter(key -> writer.layout().bucketOf(key) == bucket)
+        .findFirst()
+        .orElseThrow();
   }
 
   @Test

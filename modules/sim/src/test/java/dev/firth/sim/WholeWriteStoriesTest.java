@@ -80,6 +80,18 @@ final class WholeWriteStoriesTest {
   }
 
   @Test
+  void aWriteThatIsStillArrivingIsNotTurnedBack() {
+    Writer writer = new Writer(new Story(1, 4), 4);
+    Story story = writer.story;
+    writer.streams.forEach(Stream::patient);
+
+    List<Write> shares = WholeWrite.send(writer.streams, "slow", () -> story.world.run(4_000));
+    story.until(() -> shares.stream().allMatch(Write::visible));
+
+    assertThat(story.count("a share of a whole write is turned back")).isZero();
+  }
+
+  @Test
   void aWriteWithOneOwnerNeedsNoRound() {
     Writer writer = new Writer(new Story(1, 4), 4);
 

@@ -36,7 +36,9 @@ public enum ErrorCode {
   /** The write was split before the buckets were doubled. Clients are told {@link #STALE_TABLE}. */
   STALE_BUCKETS(503, true),
   /** The rows were made for an earlier revision of the table, and their ID is new to the bucket. */
-  STALE_REVISION(503, true);
+  STALE_REVISION(503, true),
+  /** A new share must wait until its write's parted shares have been joined and compared. */
+  SIBLING_PARTED(503, true);
 
   private final int httpStatus;
   private final boolean retry;

@@ -73,7 +73,10 @@ final class Lane {
   }
 
   boolean wantsToSend(long nowMs) {
-    return !waiting.isEmpty() && ask == null && nowMs >= resumeAtMs;
+    return !waiting.isEmpty()
+        && ask == null
+        && nowMs >= resumeAtMs
+        && !waiting.getFirst().mustWait();
   }
 
   /** Whether it has a grant that is new enough to be held for a better connection. */
@@ -153,6 +156,7 @@ final class Lane {
   void acknowledged(Part part, Answer.Ack ack) {
     crowded = ack.crowded();
     part.write.begun = true;
+    part.write.logged |= !ack.duplicate();
     settle(part, ack);
   }
 
@@ -184,6 +188,10 @@ final class Lane {
     if (attempt instanceof Part part) {
       part.inDoubt |=
           refusal.code() != ErrorCode.UNAUTHENTICATED && refusal.code() != ErrorCode.STALE_REVISION;
+      part.held =
+          !part.comparison
+              && (refusal.code() == ErrorCode.SIBLING_PARTED
+                  || (refusal.code() == ErrorCode.OVERLOADED && part.write.isComparing()));
       rewindTo(part);
     } else {
       ask = null;

@@ -7,6 +7,7 @@ import dev.firth.wire.Answer;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.Place;
 import dev.firth.wire.Share;
+import dev.firth.wire.Siblings;
 import dev.firth.wire.UnaskedWindow;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,14 @@ final class Part extends Attempt {
   /** Whether its owner has had a later revision of the table than it is for. */
   boolean turnedBack;
 
+  /** Whether it only has parted rows compared, and so can add none. */
+  boolean comparison;
+
+  /** Whether it was turned back to wait for its write's comparisons. */
+  boolean held;
+
+  private boolean sent;
+
   Part(Write write, Route route, int rowCount, ByteBuffer rows) {
     this.write = write;
     this.route = route;
@@ -59,6 +68,15 @@ final class Part extends Attempt {
         && refusal.code() == ErrorCode.SHARE_PARTED;
   }
 
+  /** Whether it is parted, and will be joined with others. */
+  boolean awaitsJoin() {
+    return isParted() && write.splitter != null && buckets > 1;
+  }
+
+  boolean mustWait() {
+    return held && write.isComparing();
+  }
+
   int bytes() {
     return rows.remaining();
   }
@@ -73,6 +91,9 @@ final class Part extends Attempt {
     if (wholeFrom == 0 && buckets != 0) {
       wholeFrom = Share.wholeFrom(route.bucket(), buckets, write.parts, p -> p.route.bucket());
     }
+    write.resent |= sent;
+    sent = true;
+    held = false;
     return new Share(
         route.table(),
         route.bucket(),
@@ -84,6 +105,6 @@ final class Part extends Attempt {
         granted,
         wholeFrom,
         write.basis(),
-        write.siblings());
+        comparison ? Siblings.NONE : write.siblings());
   }
 }

@@ -49,6 +49,12 @@ public final class Write {
   /** Whether some parts are in the table, so that the others must follow as they are. */
   boolean begun;
 
+  /** Whether a part has been logged as new, and with it all that were tied to it. */
+  boolean logged;
+
+  /** Whether a part has been sent twice, or under another ticket. */
+  boolean resent;
+
   /** Whether some of its rows are in two parts, as {@link #joinParted} leaves them. */
   private boolean overlapping;
 
@@ -85,20 +91,34 @@ public final class Write {
   }
 
   /**
-   * What ties its parts together. Tickets are drawn anew whenever the parts change. Once any part
-   * is known to be in the table, that is not sent again, and the others must not wait for it.
+   * What ties its parts together. Tickets are drawn anew whenever the parts change. An owner
+   * remembers for a while what it has answered, for the siblings to go by. That may be gone when a
+   * part is sent again, so from then on only the unanswered parts are tied. A parted one still
+   * counts until it has been compared, which keeps the others out of the table.
    */
   Siblings siblings() {
-    return parts.size() < 2 || begun || anyParted
-        ? Siblings.NONE
-        : new Siblings(parts.get(0).ticket, parts.size());
+    if (parts.size() < 2 || logged) {
+      return Siblings.NONE;
+    }
+    boolean all = isComparing() || !(resent || anyParted);
+    int count =
+        (int) parts.stream().filter(p -> !p.comparison && (all || p.outcome == null)).count();
+    // The unanswered parts only ever get fewer, so their number tells one tie from another.
+    return count < 2 ? Siblings.NONE : new Siblings(parts.get(0).ticket + count, count);
+  }
+
+  /** Whether it is still to be seen if its parted rows are those of its ID's first try. */
+  boolean isComparing() {
+    return anyParted
+        && parts.stream().anyMatch(p -> p.awaitsJoin() || (p.comparison && p.outcome == null));
   }
 
   /** A last refusal of one part, for which owners would keep the others waiting for ever. */
   Optional<Answer.Refusal> veto() {
     return parts.stream()
+        .filter(part -> !logged && !part.joined && !part.awaitsJoin())
         .map(part -> part.outcome)
-        .filter(outcome -> outcome instanceof Answer.Refusal && siblings().any())
+        .filter(Answer.Refusal.class::isInstance)
         .map(Answer.Refusal.class::cast)
         .findFirst();
   }
@@ -156,6 +176,7 @@ public final class Write {
     List<Part> old = List.copyOf(parts);
     parts.clear();
     buckets = count;
+    resent = true;
     if (overlapping) {
       // It is a repeat, so nothing is lost by starting anew.
       overlapping = false;
@@ -194,13 +215,16 @@ public final class Write {
   }
 
   /**
-   * Once every part is answered, joins those that were refused with {@link ErrorCode#SHARE_PARTED}
-   * as half as many buckets would have had them, and returns the new parts. These add no rows, so
-   * each gets a route and thus a lane of its own, while the old parts keep the write's place.
+   * Once every part is answered or held, joins those that were refused with {@link
+   * ErrorCode#SHARE_PARTED} as half as many buckets would have had them, and returns the new parts.
+   * These add no rows, so each gets a route and thus a lane of its own, while the old parts keep
+   * the write's place.
    */
   List<Part> joinParted(Part answered) {
     anyParted |= answered.isParted();
-    if (!anyParted || splitter == null || parts.stream().anyMatch(part -> part.outcome == null)) {
+    if (!anyParted
+        || splitter == null
+        || parts.stream().anyMatch(part -> part.outcome == null && !part.held)) {
       return List.of();
     }
     // Parts of several doublings are joined from the finest up.
@@ -222,6 +246,7 @@ public final class Write {
         route.learn(whole.route.owner());
         Part part = new Part(this, route, whole.rowCount, whole.rows);
         part.buckets = fewer;
+        part.comparison = true;
         part.wholeFrom = Share.wholeFrom(bucket, fewer, coarse.parts, p -> p.route.bucket());
         added.add(part);
       }

@@ -37,10 +37,15 @@ record Gathered(
     return new Slot(keyOf(share), share.bucket());
   }
 
-  /** A parted share is from a write that is in the table, and so stops none of its siblings. */
+  /** A parted share may yet prove to be a retry, so its siblings are turned back only for now. */
   Answer.@Nullable Refusal veto() {
-    return answer instanceof Answer.Refusal refusal && refusal.code() != ErrorCode.SHARE_PARTED
-        ? refusal
-        : null;
+    if (!(answer instanceof Answer.Refusal refusal)) {
+      return null;
+    }
+    return refusal.code() == ErrorCode.SHARE_PARTED
+        ? new Answer.Refusal(
+            ErrorCode.SIBLING_PARTED,
+            "Other rows of '%s' must first be compared with its first try".formatted(share.id()))
+        : refusal;
   }
 }

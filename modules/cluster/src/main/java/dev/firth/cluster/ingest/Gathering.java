@@ -30,6 +30,10 @@ public final class Gathering {
   /** A sibling may wait out a handoff on its way, and it is refused first if that takes longer. */
   private static final long PATIENCE_MS = Timeouts.HOLD_MS + Timeouts.OVERDUE_MS;
 
+  /** A large write gets time to come over a link this slow, up to {@link #LONGEST_UPLOAD_MS}. */
+  private static final long SLOW_BYTES_PER_SECOND = 32_000;
+
+  private static final long LONGEST_UPLOAD_MS = 300_000;
   private static final long REVIEW_MS = 100;
   private static final int MOST_SHARES = 100_000;
 
@@ -52,6 +56,9 @@ public final class Gathering {
 
   /** How many shares are here of each write. */
   private final Map<Candidates.Key, Integer> writes = new HashMap<>();
+
+  /** When each of those writes last got a share that it did not have. */
+  private final Map<Candidates.Key, Long> grownMs = new HashMap<>();
 
   /** The tickets of the unanswered shares, here or in a vote. Tries of a write may share one. */
   private final Map<Long, Integer> tickets = new HashMap<>();
@@ -93,7 +100,9 @@ public final class Gathering {
     entries.put(next.slot(), new Entry(next, sinceMs, next.bucket().ids().keep(share.id())));
     int here = writes.merge(next.slot().write(), 1, Integer::sum);
     count(next, 1);
-    if (earlier != null) {
+    if (earlier == null) {
+      grownMs.put(next.slot().write(), sinceMs);
+    } else {
       forget(earlier);
       count(earlier.gathered(), -1);
       answer(earlier.gathered(), new Answer.Refusal(ErrorCode.OUT_OF_ORDER, "It was sent again"));
@@ -218,10 +227,11 @@ public final class Gathering {
   private void review() {
     long nowMs = context.loop().nowMs();
     // What is here may be waiting for the very shares that it leaves no room for.
-    long patienceMs = table.account().mayGather(true, false) ? PATIENCE_MS : Timeouts.OVERDUE_MS;
+    boolean full = !table.account().mayGather(true, false);
     for (Entry entry : List.copyOf(entries.values())) {
       Gathered gathered = entry.gathered();
-      boolean expired = nowMs - entry.sinceMs() > patienceMs || table.closed();
+      long dueMs = full ? entry.sinceMs() + Timeouts.OVERDUE_MS : dueMs(gathered);
+      boolean expired = nowMs > dueMs || table.closed();
       if ((isValid(gathered) && !expired) || !entries.remove(gathered.slot(), entry)) {
         continue;
       }
@@ -234,6 +244,19 @@ public final class Gathering {
       }
       changed.accept(table);
     }
+  }
+
+  /**
+   * A share cannot know its write's size, and takes its siblings to be as large as itself. So the
+   * largest waits long enough, and those that are turned back too soon cost less to send again.
+   */
+  private long dueMs(Gathered gathered) {
+    Share share = gathered.share();
+    long otherBytes = (long) share.rows().remaining() * (share.siblings().count() - 1);
+    long uploadMs = Math.min(LONGEST_UPLOAD_MS, otherBytes / SLOW_BYTES_PER_SECOND * 1000);
+    return grownMs.getOrDefault(Gathered.keyOf(share), context.loop().nowMs())
+        + PATIENCE_MS
+        + uploadMs;
   }
 
   private boolean isValid(Gathered gathered) {
@@ -270,7 +293,10 @@ public final class Gathering {
 
   private void forget(Entry entry) {
     entry.forgetId().run();
-    writes.computeIfPresent(entry.gathered().slot().write(), (_, n) -> n == 1 ? null : n - 1);
+    Candidates.Key write = entry.gathered().slot().write();
+    if (writes.computeIfPresent(write, (_, n) -> n == 1 ? null : n - 1) == null) {
+      grownMs.remove(write);
+    }
   }
 
   private void count(Gathered gathered, int sign) {

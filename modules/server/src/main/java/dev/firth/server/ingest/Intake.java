@@ -244,11 +244,15 @@ public final class Intake {
       }
     }
 
-    /** The others would wait for this share in vain. Owners tell each other of a new revision. */
+    /**
+     * The others would wait for this share in vain. Owners tell each other of a new revision, and
+     * of a parted share.
+     */
     private static boolean strandsSiblings(Answer answer) {
       return answer instanceof Answer.Refusal refusal
           && refusal.code().retry()
-          && refusal.code() != ErrorCode.STALE_REVISION;
+          && refusal.code() != ErrorCode.STALE_REVISION
+          && refusal.code() != ErrorCode.SIBLING_PARTED;
     }
   }
 }

@@ -19,7 +19,8 @@ import java.util.stream.IntStream;
 /**
  * Has a write compared with a first try from before a doubling. Shares that are refused with {@link
  * ErrorCode#SHARE_PARTED} are joined as half as many buckets would have had them, and sent again.
- * Their ID is used, so they add no rows and need no place in a stream's order.
+ * Their ID is used, so they add no rows and need no place in a stream's order. Shares that are new
+ * go again with them as one write, and so are logged only if the rest proves to be a retry.
  */
 public final class PartedShares {
   private PartedShares() {}
@@ -32,19 +33,17 @@ public final class PartedShares {
     // Any other write's rows are garbage as soon as they are logged.
     return shares.size() < 2 || buckets == write.target().table().firstBuckets()
         ? answers
-        : answers.thenCompose(all -> join(intake, write, all, buckets / 2, io));
+        : answers.thenCompose(all -> join(intake, write, shares, all, buckets / 2, io));
   }
 
   private static CompletableFuture<List<Answer>> join(
-      Intake intake, Write write, List<Answer> answers, int buckets, Executor io) {
-    List<Integer> parted =
-        IntStream.range(0, answers.size())
-            .filter(
-                i ->
-                    answers.get(i) instanceof Answer.Refusal refusal
-                        && refusal.code() == ErrorCode.SHARE_PARTED)
-            .boxed()
-            .toList();
+      Intake intake,
+      Write write,
+      List<Share> shares,
+      List<Answer> answers,
+      int buckets,
+      Executor io) {
+    List<Integer> parted = refusedWith(ErrorCode.SHARE_PARTED, answers);
     if (parted.isEmpty()) {
       return CompletableFuture.completedFuture(answers);
     }
@@ -58,16 +57,31 @@ public final class PartedShares {
       BucketRows rows = joined(bucket, requireNonNull(groups.get(bucket)));
       joined.add(write.share(rows, Place.ALONE, Share.wholeFrom(bucket, buckets, all, b -> b)));
     }
+    // After any other refusal the write has failed, and its new shares must stay out.
+    List<Integer> held = refusedWith(ErrorCode.SIBLING_PARTED, answers);
+    long refused = answers.stream().filter(Answer.Refusal.class::isInstance).count();
+    List<Integer> again = refused == parted.size() + held.size() ? held : List.of();
+    again.forEach(i -> joined.add(shares.get(i)));
     return intake
-        .submit(joined, io)
+        .submitWhole(joined, io)
         .thenCompose(
             results -> {
               List<Answer> next = new ArrayList<>(answers);
               for (int i : parted) {
                 next.set(i, results.get(wanted.indexOf(write.parts().get(i).bucket() % buckets)));
               }
-              return join(intake, write, next, buckets / 2, io);
+              for (int n = 0; n < again.size(); n++) {
+                next.set(again.get(n), results.get(wanted.size() + n));
+              }
+              return join(intake, write, shares, next, buckets / 2, io);
             });
+  }
+
+  private static List<Integer> refusedWith(ErrorCode code, List<Answer> answers) {
+    return IntStream.range(0, answers.size())
+        .filter(i -> answers.get(i) instanceof Answer.Refusal refusal && refusal.code() == code)
+        .boxed()
+        .toList();
   }
 
   private static BucketRows joined(int bucket, List<BucketRows> parts) {

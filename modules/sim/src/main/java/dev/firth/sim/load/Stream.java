@@ -284,6 +284,9 @@ public final class Stream {
         }
       }
       case Answer.Refusal(ErrorCode code, String message) -> {
+        if (code == ErrorCode.OVERLOADED && wholes.containsKey(write.id())) {
+          world.mark("a share of a whole write is turned back");
+        }
         boolean gone = code == ErrorCode.NOT_FOUND || code == ErrorCode.STALE_TABLE;
         boolean staleSibling = wholes.get(write.id()) instanceof WholeWrite w && w.isSplit();
         if (code == ErrorCode.STALE_TABLE && (stale(write) || staleSibling)) {

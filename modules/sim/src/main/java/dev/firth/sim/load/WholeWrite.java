@@ -21,12 +21,18 @@ public final class WholeWrite {
 
   /** The streams have tickets, and began under the same N. */
   public static List<Write> send(List<Stream> streams, String id) {
+    return send(streams, id, () -> {});
+  }
+
+  /** As over a slow link, where time passes after each share. */
+  public static List<Write> send(List<Stream> streams, String id, Runnable afterEach) {
     Stream first = streams.getFirst();
     WholeWrite whole = new WholeWrite(first.newTicket(), first.buckets());
     streams.forEach(stream -> whole.shares.add(stream.begin(id, whole)));
     whole.shares.forEach(share -> share.goesWith(whole.shares));
     for (int i = 0; i < streams.size(); i++) {
       streams.get(i).enqueue(whole.shares.get(i));
+      afterEach.run();
     }
     return whole.shares;
   }
