@@ -58,8 +58,24 @@ class NightlyJobsTest {
     assertThatCode(() -> load("tuesday", "1.5", "2.0", "3.5")).doesNotThrowAnyException();
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "Without pinned inputs, a second run and the next night's job make the same calls",
+      withExceptions = AssertionError.class)
+  void theSameRowsAreARepeatThoughNoInputsArePinned() {
+    Map<String, ?> plan = Map.of("table", "fleet.history", "parts", 1);
+    load("tuesday", plan, "4.5", "5.5");
+
+    assertThatThrownBy(() -> load("again", plan, "4.5", "5.5")).hasMessageContaining("append");
+  }
+
   private String load(String id, String... values) {
-    node.ask("PUT " + id, Map.of("table", "fleet.history", "parts", 1, "inputs", List.of("north")));
+    return load(
+        id, Map.of("table", "fleet.history", "parts", 1, "inputs", List.of("north")), values);
+  }
+
+  private String load(String id, Map<String, ?> plan, String... values) {
+    node.ask("PUT " + id, plan);
     JsonNode attempt = node.ask("POST " + id + "/parts/0/attempts");
     TextRows rows = new TextRows(RowSchema.unkeyed(SCHEMA, PartitionSpec.unpartitioned()));
     for (String value : values) {

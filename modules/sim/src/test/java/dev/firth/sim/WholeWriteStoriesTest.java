@@ -40,12 +40,16 @@ final class WholeWriteStoriesTest {
     }
 
     void writeFor(long ms) {
+      writeFor(ms, 100);
+    }
+
+    void writeFor(long ms, long everyMs) {
       for (long endMs = story.world.nowMs() + ms; story.world.nowMs() < endMs; ) {
         if (streams.stream().noneMatch(Stream::full)) {
           writes.add(WholeWrite.send(streams, "whole:" + writes.size()));
           story.send(story.world.pick(streams));
         }
-        story.world.run(100);
+        story.world.run(everyMs);
         assertThat(writes)
             .noneMatch(shares -> shares.stream().map(Write::visible).distinct().count() > 1);
       }
@@ -72,7 +76,7 @@ final class WholeWriteStoriesTest {
   void aVersionHoldsAllOfAWriteOrNone() {
     Writer writer = acrossThreeOwners(1);
 
-    writer.writeFor(20 * Ticks.TICK_MS);
+    writer.writeFor(20 * Ticks.TICK_MS, 50);
 
     writer.end();
     assertThat(writer.story.count("a round is committed")).isPositive();

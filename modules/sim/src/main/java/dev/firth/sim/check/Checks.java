@@ -55,7 +55,7 @@ public final class Checks {
     return ledger;
   }
 
-  /** A story has replaced a node's or a bucket's record, whose next move starts from this one. */
+  /** A story has replaced a node's, bucket's or term's record, whose next move starts from it. */
   public void replaced(String key) {
     records.replaced(key);
   }

@@ -69,6 +69,10 @@ final class LogChecker {
     return logs.get(incarnation) instanceof Log log ? log.end : 0;
   }
 
+  void termReplaced(long id, JsonNode record) {
+    terms.computeIfAbsent(id, _ -> new Term()).committed = record.required("committed").asLong();
+  }
+
   void termChanged(long id, JsonNode record) {
     Term term = terms.computeIfAbsent(id, _ -> new Term());
     boolean closes = record.required("closed").asBoolean();

@@ -84,6 +84,8 @@ final class RecordChecker {
     byte[] bytes = requireNonNull(store.peek(key));
     if (path[0].equals("nodes")) {
       nodes.put(path[1], Json.read(bytes, NodeRecord.class));
+    } else if (path[0].equals("rounds")) {
+      logs.termReplaced(Long.parseUnsignedLong(path[2], 16), Json.read(bytes, JsonNode.class));
     } else {
       History history = ledger.history(UUID.fromString(path[1]), Integer.parseInt(path[2]));
       plantedEpochs.put(history, Json.read(bytes, BucketRecord.class).epoch());

@@ -1,0 +1,125 @@
+package dev.firth.sim;
+
+import static dev.firth.sim.Damages.A_WHILE_MS;
+import static dev.firth.sim.Damages.damage;
+import static dev.firth.sim.Damages.incarnations;
+import static dev.firth.sim.Damages.store;
+import static dev.firth.sim.Story.FOREVER;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.firth.sim.check.Write;
+import dev.firth.sim.load.Stream;
+import dev.firth.sim.load.WholeWrite;
+import dev.firth.sim.world.Host;
+import dev.firth.tables.Ticks;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Where writes of several keys fall short. Each story must hold for all of its seeds. */
+final class WholeWriteLimitsStoriesTest {
+  private static final int SEEDS = 300;
+  private static final String ROUNDS = "rounds/";
+
+  /** This is how Java clients up to 0.2.0 send a write. */
+  @Test
+  @ExpectedToFail(
+      value = "Nothing ties such shares together, so a tick can fall between them",
+      withExceptions = AssertionError.class)
+  void aVersionHoldsAllOrNoneOfSharesWithoutAToken() {
+    withEachSeed(
+        (story, streams) -> {
+          List<List<Write>> writes = new ArrayList<>();
+          for (long ms = 0; ms < 20 * Ticks.TICK_MS; ms += 50) {
+            String id = "pieces:" + ms;
+            writes.add(streams.stream().map(stream -> stream.write(id)).toList());
+            story.world.run(50);
+
+            assertThat(writes)
+                .as("writes that a version holds in part")
+                .noneMatch(shares -> shares.stream().map(Write::visible).distinct().count() > 1);
+          }
+        });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A record that is one round behind a log looks like a round that never committed",
+      withExceptions = AssertionError.class)
+  void theLossOfTheLastSwapOfARecordOfRoundsIsNoticedOrHarmless() {
+    withEachSeed(
+        (story, streams) -> {
+          List<Write> earlier = WholeWrite.send(streams, "earlier");
+          story.until(() -> earlier.stream().allMatch(Write::visible));
+          Runnable goBack = store(story).backUp(ROUNDS);
+          List<Write> write = WholeWrite.send(streams, "last");
+          story.until(() -> write.stream().allMatch(Write::acknowledged));
+
+          story.faults.crash(story.owner(0), 500);
+          goBack.run();
+          store(story).keysUnder(ROUNDS).forEach(story.rig.checks()::replaced);
+          story.world.run(A_WHILE_MS);
+
+          assertThat(write.stream().allMatch(Write::visible) || !damage(story).isEmpty())
+              .as("the write is in the table, or the damage is shown")
+              .isTrue();
+        });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A node that cannot learn how a logged round ended gives up all that it owns",
+      withExceptions = AssertionError.class)
+  void noNodeRejoinsBecauseTheStoreRefusesOneTablesRounds() {
+    withEachSeed(
+        (story, streams) -> {
+          List<String> before = incarnations(story);
+          String keys = ROUNDS + story.table.ref().uuid();
+          List<Write> earlier = WholeWrite.send(streams, "earlier");
+          story.until(() -> earlier.stream().allMatch(Write::acknowledged));
+
+          story.faults.cutFromStore(request -> request.key().startsWith(keys), false, 45_000);
+          WholeWrite.send(streams, "stuck");
+          story.world.run(60_000);
+
+          assertThat(incarnations(story)).as("incarnations").hasSameElementsAs(before);
+        });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Each step of a round goes by letter, through the store",
+      withExceptions = AssertionError.class)
+  void writesAreAcknowledgedInTimeThoughAllNodesAreCutFromEachOther() {
+    withEachSeed(
+        (story, streams) -> {
+          store(story).setLatency(180, 200);
+          story.keepTime();
+          for (Host from : story.rig.running()) {
+            story.rig.running().stream()
+                .filter(to -> to != from)
+                .forEach(to -> story.faults.cut(from.name(), to.name(), FOREVER));
+          }
+
+          for (long ms = 0; ms < 40_000; ms += 100) {
+            if (streams.stream().noneMatch(Stream::full)) {
+              WholeWrite.send(streams, "whole:" + ms);
+            }
+            story.world.run(100);
+          }
+        });
+  }
+
+  /** Gives a story streams to buckets of several owners. */
+  private static void withEachSeed(BiConsumer<Story, List<Stream>> tell) {
+    for (long seed = 0; seed < SEEDS; seed++) {
+      Story story = new Story(seed, 16);
+      List<Stream> streams = IntStream.range(0, 6).mapToObj(story::stream).toList();
+      story.writeFor(streams, 4_000);
+      tell.accept(story, streams);
+    }
+  }
+}
