@@ -6,4 +6,10 @@ The 7 s now count from the write's latest new share on that owner. An owner does
 The largest thus waits long enough, and smaller ones are sent again. `WholeWriteStoriesTest.aWriteThatIsStillArrivingIsNotTurnedBack` tests the first rule. The second has no test in the project.
 
 The cost is that a dead sender's large shares stay in memory for up to 5 minutes. When their budget is full they still go after 1 s, so a slow write can starve on such a node.
-Many small writes that queue on a slow link, for buckets of different owners, can still be turned back and sent again. That has not been tried.
+
+## What remains
+
+A backlog of small writes still fails on such a link: of 300 writes of 20 kB and 40 keys, 267 were given up after 120 s, with 29 MB sent for 6. Release 0.2.0 takes them in 27 s. No test in the project shows it.
+The likely cause is that a lane sends its whole granted backlog before the next lane's, so one write's shares arrive more than 7 s apart, and so again on every resend.
+
+Sending a connection's queue in the order of the writes, with asks first, had not finished that backlog after 55 s, and was taken back. Why was not traced. Counting the 7 s from the sender's last progress has not been tried.
