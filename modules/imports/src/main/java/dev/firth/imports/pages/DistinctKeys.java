@@ -1,6 +1,7 @@
 package dev.firth.imports.pages;
 
 import dev.firth.imports.footer.Misfit;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.apache.parquet.column.values.bloomfilter.XxHash;
 import org.apache.parquet.io.api.Binary;
@@ -9,6 +10,8 @@ import org.apache.parquet.io.api.Binary;
 final class DistinctKeys {
   /** A few bytes of a page can stand for billions of keys. */
   private static final int MOST_KEYS = 1 << 22;
+
+  private static final int PIECE_BYTES = 64 << 10;
 
   private final String column;
   private final XxHash hash = new XxHash();
@@ -28,12 +31,23 @@ final class DistinctKeys {
     }
     keys[count++] =
         switch (key) {
-          case Binary bytes -> hash.hashByteBuffer(bytes.toByteBuffer());
+          case Binary bytes -> hashOf(bytes.toByteBuffer());
           case Double real -> Double.doubleToLongBits(real);
           case Long whole -> whole;
           // Each int, float and boolean has a hash code of its own.
           default -> key.hashCode();
         };
+  }
+
+  /** XxHash cannot read a mapped page, and a key may be too large to copy to the heap at once. */
+  private long hashOf(ByteBuffer key) {
+    long sum = 0;
+    while (key.hasRemaining()) {
+      byte[] piece = new byte[Math.min(key.remaining(), PIECE_BYTES)];
+      key.get(piece);
+      sum = 31 * sum + hash.hashBytes(piece);
+    }
+    return sum;
   }
 
   void endMap() {

@@ -24,6 +24,7 @@ final class Inbox {
   private long keptBytes;
   private long convertedBytes;
   private long heldBytes;
+  private long heldOfBegunBytes;
   private boolean arrivals;
   private boolean awaitsRoom;
 
@@ -97,13 +98,18 @@ final class Inbox {
     finishedBytes += PREFIX_BYTES + messageBytes;
     awaitsRoom = false;
     convertedBytes = 0;
+    heldOfBegunBytes = 0;
     charge();
     claim.awaitClient(true);
   }
 
-  /** Counts the rows of finished messages that wait for their turn, or gives their memory back. */
+  /**
+   * Counts the rows of the message that was begun while they wait for their turn, also once it is
+   * finished. A negative number gives back the memory of the oldest.
+   */
   void hold(long bytes) {
     heldBytes += bytes;
+    heldOfBegunBytes = bytes > 0 ? bytes : Math.min(heldOfBegunBytes, heldBytes);
     charge();
   }
 
@@ -135,7 +141,9 @@ final class Inbox {
   private void charge() {
     if (results != null && !results.isClosed()) {
       try {
-        claim.resize(Math.max(waitingBytes, convertedBytes) + keptBytes + heldBytes);
+        // The message that was begun is still among the waiting bytes, and counts only once.
+        long unfinished = Math.max(waitingBytes, Math.max(convertedBytes, heldOfBegunBytes));
+        claim.resize(unfinished + keptBytes + heldBytes - heldOfBegunBytes);
       } catch (FirthException full) {
         results.abort(full);
       }

@@ -86,12 +86,13 @@ final class Submissions {
       }
       return submitWithRoom(batch, intake.nowMs());
     }
+    // Asking the owners charges the budget too, and may fill it, so this must come first.
+    long heldBytes = Math.max(batch.cost(), messageBytes);
+    inbox.hold(heldBytes);
     CompletableFuture<Optional<Receipt>> settled =
         hasRoom && batch.ifNew() instanceof FirthException ifNew
             ? askOwners(write, ifNew)
             : completedFuture(Optional.empty());
-    long heldBytes = Math.max(batch.cost(), messageBytes);
-    inbox.hold(heldBytes);
     inTurn(() -> settled.thenCompose(receipt -> takeTurn(batch, receipt)));
     last = last.thenRun(() -> inbox.hold(-heldBytes));
     Futures.on(last, _ -> {}, results::abort);
