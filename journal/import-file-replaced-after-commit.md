@@ -26,7 +26,7 @@ The collector deletes the workers' folder, and the copies of reports that lost.
 
 - About 195,000 copy requests, or a dollar at S3's list price for puts. No byte passes through a node.
 - 25 TB more on the store until an hour after the commit. If that is ten hours, it is about 8 dollars at 2.3 cents for a GB and month. A bucket with versions keeps the sources until its own rule expires them.
-- A report waits for its copies, 32 at a time on each node. If one copy moves 50 MB a second, a node manages 1.6 GB a second, and the night needs 4.3 hours of one node, shared among all that take reports.
+- A report waits for its copies, 32 large ones at a time on each node. If one copy moves 50 MB a second, a node manages 1.6 GB a second, and the night needs 4.3 hours of one node, shared among all that take reports.
 - MinIO and the stand-in read and write every imported byte once more, so an import that their disks limit takes at least twice as long. The figures for imports in the manual were measured before this.
 - A commit makes two listings for each part, where it made one.
 

@@ -13,6 +13,7 @@ import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -23,15 +24,20 @@ import java.util.stream.IntStream;
  * Each try has a name of its own, so one that lands late replaces nothing.
  */
 final class Copier {
-  /** A copy holds a connection for long, and streaming writes need the rest. */
-  private static final int AT_ONCE = 32;
+  /** So many small files are copied at once, which keeps up with the reading of their footers. */
+  private static final int PLACES = 256;
+
+  /** A large copy holds a connection for long, and streaming writes need the rest. */
+  private static final int MOST_PLACES_EACH = 8;
+
+  private static final long BYTES_PER_PLACE = 1 << 20;
 
   private static final int TRIES = 8;
   private static final long FIRST_PAUSE_MS = 100;
 
   private final Loop loop;
   private final Storage storage;
-  private final Gate copies = new Gate(AT_ONCE);
+  private final Gate copies = new Gate(PLACES);
 
   Copier(Loop loop, Storage storage) {
     this.loop = loop;
@@ -41,12 +47,15 @@ final class Copier {
   /** The keys of the copies, in the files' order. After a failure, no more are begun. */
   CompletableFuture<List<String>> copy(List<Checked> files, String prefix) {
     CompletableFuture<List<String>> result = new CompletableFuture<>();
+    // A report queues only what could run at once, so a later one need not wait for all its files.
+    Gate queued = new Gate(PLACES);
     Futures.pipe(
         Futures.map(
             IntStream.range(0, files.size()).boxed().toList(),
             i ->
-                copies.run(
-                    1,
+                inTurn(
+                    queued,
+                    files.get(i),
                     () ->
                         result.isDone()
                             ? failedFuture(result.exceptionNow())
@@ -59,6 +68,14 @@ final class Copier {
                                     }))),
         result);
     return result;
+  }
+
+  private <T> CompletableFuture<T> inTurn(
+      Gate queued, Checked file, Supplier<CompletableFuture<T>> work) {
+    int places =
+        Math.clamp(
+            Math.ceilDiv(file.file().fileSizeInBytes(), BYTES_PER_PLACE), 1, MOST_PLACES_EACH);
+    return queued.run(places, () -> copies.run(places, work));
   }
 
   private CompletableFuture<String> copy(Checked file, String stem, int tried) {

@@ -1,8 +1,12 @@
 package dev.firth.server;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.firth.wire.Frames;
+import java.io.BufferedReader;
+import java.io.InputStreamReader;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -57,6 +61,23 @@ class ClusterTagTest {
 
       assertThat(cluster.send(2, "GET", "/health", "", Frames.CLUSTER_HEADER, first).status())
           .isEqualTo(200);
+    }
+  }
+
+  @Test
+  void aStreamIsToldItWhenItOpens() throws Exception {
+    URI node = URI.create(own.url(0));
+    try (Socket socket = new Socket(node.getHost(), node.getPort())) {
+      socket.setSoTimeout(30_000);
+      String request = "GET %s HTTP/1.1\r\nHost: %s\r\nConnection: Upgrade\r\nUpgrade: %s\r\n\r\n";
+      socket
+          .getOutputStream()
+          .write(
+              request.formatted(Frames.PATH, node.getAuthority(), Frames.PROTOCOL).getBytes(UTF_8));
+      var answer = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
+
+      assertThat(answer.lines().takeWhile(line -> !line.isEmpty()).toList())
+          .contains("HTTP/1.1 101 Switching Protocols", Frames.CLUSTER_HEADER + ": " + tag);
     }
   }
 

@@ -178,7 +178,7 @@ final class FrameSocket implements Link {
     }
     ByteBuffer in = Pipe.join(partialAnswer, pipe.receive());
     upgradeOnceSecure(pipe);
-    if (state == State.UPGRADING && Upgrade.accepted(in)) {
+    if (state == State.UPGRADING && Upgrade.accepted(node, in)) {
       state = State.OPEN;
       listener.opened();
       flushSoon();

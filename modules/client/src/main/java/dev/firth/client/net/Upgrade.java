@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 final class Upgrade {
   private static final Pattern STATUS = Pattern.compile("HTTP/1\\.[01] ([0-9]{3})");
   private static final Pattern LENGTH = Pattern.compile("(?im)^content-length: *([0-9]{1,9})");
+  private static final Pattern TAG =
+      Pattern.compile("(?im)^" + Frames.CLUSTER_HEADER + ": *(\\S+)");
   private static final String END_OF_HEAD = "\r\n\r\n";
   private static final int LONGEST_BYTES = 64 << 10;
 
@@ -36,7 +38,7 @@ final class Upgrade {
    *
    * @throws dev.firth.wire.FirthException if the node refused
    */
-  static boolean accepted(ByteBuffer in) throws IOException {
+  static boolean accepted(Node node, ByteBuffer in) throws IOException {
     String text = ISO_8859_1.decode(in.duplicate()).toString();
     int headBytes = text.indexOf(END_OF_HEAD) + END_OF_HEAD.length();
     if (text.length() > LONGEST_BYTES) {
@@ -49,6 +51,11 @@ final class Upgrade {
       throw new IOException("it does not speak HTTP");
     }
     if (status.group(1).equals("101")) {
+      // A writer may make no other request, and its tag is void once every node has restarted.
+      Matcher tag = TAG.matcher(text).region(0, headBytes);
+      if (tag.find()) {
+        node.tagged(tag.group(1));
+      }
       in.position(in.position() + headBytes);
       return true;
     }

@@ -2,6 +2,7 @@ package dev.firth.client.route;
 
 import dev.firth.wire.Timeouts;
 import java.net.URI;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -14,8 +15,10 @@ public final class Node {
   private volatile boolean lost;
   private long shunMs;
   private final Supplier<@Nullable String> clusterTag;
+  private final Consumer<String> tagged;
 
-  Node(String url, Supplier<@Nullable String> clusterTag) {
+  Node(String url, Supplier<@Nullable String> clusterTag, Consumer<String> tagged) {
+    this.tagged = tagged;
     this.clusterTag = clusterTag;
     this.url = url;
     uri = URI.create(url);
@@ -31,6 +34,11 @@ public final class Node {
   /** What its requests show, so that a node of another cluster refuses them. A seed's show none. */
   public @Nullable String clusterTag() {
     return clusterTag.get();
+  }
+
+  /** Takes the tag with which it has accepted a stream, for the group's later requests. */
+  public void tagged(String tag) {
+    tagged.accept(tag);
   }
 
   public URI uri() {

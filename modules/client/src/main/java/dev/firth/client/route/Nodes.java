@@ -29,7 +29,8 @@ public final class Nodes {
             .map(
                 url ->
                     byUrl.computeIfAbsent(
-                        url.replaceAll("/+$", ""), seed -> new Node(seed, () -> null)))
+                        url.replaceAll("/+$", ""),
+                        seed -> new Node(seed, () -> null, this::tagged)))
             .toList();
     tls = seeds.stream().anyMatch(Node::isTls);
     candidates = seeds;
@@ -39,7 +40,8 @@ public final class Nodes {
   public @Nullable Node named(String url) {
     Node node = byUrl.get(url);
     if (node == null && url.startsWith(tls ? "https://" : "http://")) {
-      node = byUrl.computeIfAbsent(url, learned -> new Node(learned, () -> clusterTag));
+      node =
+          byUrl.computeIfAbsent(url, learned -> new Node(learned, () -> clusterTag, this::tagged));
     }
     return node;
   }

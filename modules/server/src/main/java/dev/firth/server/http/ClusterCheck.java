@@ -9,6 +9,7 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
 import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -45,6 +46,12 @@ final class ClusterCheck extends ChannelDuplexHandler {
         && !tag.isKnown(given)) {
       held.add(request);
       await(context, request, tag.check(given));
+    } else if (message instanceof HttpRequest request
+        && !tag.whenJoined().isDone()
+        && Frames.PROTOCOL.equals(request.headers().get(HttpHeaderNames.UPGRADE))) {
+      // A stream is told the tag only once, and one that names only the place would suit a copy.
+      held.add(request);
+      await(context, request, tag.whenJoined());
     } else {
       context.fireChannelRead(message);
     }
@@ -81,11 +88,15 @@ final class ClusterCheck extends ChannelDuplexHandler {
     context.writeAndFlush(refusal).addListener(ChannelFutureListener.CLOSE);
   }
 
+  void addTag(HttpResponse response) {
+    response.headers().set(Frames.CLUSTER_HEADER, tag.own());
+  }
+
   @Override
   public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
     if (message instanceof HttpResponse response
         && response.status().equals(HttpResponseStatus.OK)) {
-      response.headers().set(Frames.CLUSTER_HEADER, tag.own());
+      addTag(response);
     }
     var _ = context.write(message, promise);
   }

@@ -20,6 +20,7 @@ public final class ClusterTag {
   private final String prefix;
   private final Function<String, CompletableFuture<Boolean>> acquainted;
   private final Set<String> known = ConcurrentHashMap.newKeySet();
+  private final CompletableFuture<Void> joined = new CompletableFuture<>();
   private volatile String own;
 
   /** Until {@link #joined}, its own tag names only the place. */
@@ -33,6 +34,11 @@ public final class ClusterTag {
   public void joined(String incarnation) {
     known.add(prefix + incarnation);
     own = prefix + incarnation;
+    joined.complete(null);
+  }
+
+  CompletableFuture<Void> whenJoined() {
+    return joined;
   }
 
   String own() {

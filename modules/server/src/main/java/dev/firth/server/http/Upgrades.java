@@ -103,6 +103,7 @@ public record Upgrades(
         .execute(
             () -> {
               if (channel.isActive()) {
+                channel.pipeline().get(ClusterCheck.class).addTag(response);
                 move(channel, upgrade, () -> finish(channel, response, upgrade, caller));
               }
             });

@@ -1,0 +1,59 @@
+package dev.firth.imports;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.firth.imports.Inspector.Checked;
+import dev.firth.runtime.ManualLoop;
+import dev.firth.store.MemoryStore;
+import dev.firth.store.Storage;
+import io.netty.buffer.Unpooled;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.PartitionSpec;
+import org.junit.jupiter.api.Test;
+
+/** How reports share a node's copies. A client waits a minute for the first answer to one. */
+class CopierTest {
+  private final ManualLoop loop = new ManualLoop(0);
+  private final MemoryStore store = new MemoryStore(loop::wallMs);
+  private final UnsteadyStore slow = new UnsteadyStore(loop, store);
+  private final Copier copier = new Copier(loop, new Storage(loop, slow));
+
+  @Test
+  void partsOfManySmallFilesAreCopiedInTimeAndLetALaterOneBy() {
+    var large = IntStream.range(0, 6).mapToObj(part -> copy(part, 9000, 500)).toList();
+    var small = copy(6, 1, 500);
+
+    loop.advance(2000);
+    assertThat(small).isCompleted();
+    loop.advance(28_000);
+    assertThat(large).allMatch(part -> part.state() == Future.State.SUCCESS);
+  }
+
+  @Test
+  void largeFilesTakeFewConnections() {
+    var other = copy(0, 100, 25 << 20);
+    loop.await(copy(1, 100, 25 << 20));
+    loop.await(other);
+
+    assertThat(slow.mostInFlight).isEqualTo(32);
+  }
+
+  private CompletableFuture<List<String>> copy(int part, int count, long bytes) {
+    String key = "written/" + part + ".parquet";
+    store.put(key, Unpooled.wrappedBuffer(new byte[1])).join();
+    String etag = store.get(key).join().orElseThrow().etag();
+    DataFile file =
+        DataFiles.builder(PartitionSpec.unpartitioned())
+            .withPath(store.root() + key)
+            .withFileSizeInBytes(bytes)
+            .withRecordCount(1)
+            .build();
+    return copier.copy(Collections.nCopies(count, new Checked(file, false, 0, etag)), part + "/");
+  }
+}
