@@ -9,6 +9,7 @@ import dev.firth.wire.Place;
 import dev.firth.wire.RowWriter;
 import dev.firth.wire.Share;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** A sender that never tries again. */
 final class OneTry {
@@ -16,12 +17,21 @@ final class OneTry {
 
   /** Sends a row in the table's first definition. */
   static Answer submit(Story story, Host to, int bucket, Place place) {
+    Share share = share(story, "via-" + to, bucket, place);
+    return story.await(then -> send(to, share, then));
+  }
+
+  static void send(Host to, Share share, Consumer<Answer> then) {
+    to.loop().execute(() -> to.node().writes().submit(share, then));
+  }
+
+  static Share share(Story story, String id, int bucket, Place place) {
     StreamTable table = story.table;
     Write write =
         story
             .rig
             .ledger()
-            .newWrite(table.ref().uuid(), bucket, table.layout().buckets(), "via-" + to, 1, null);
+            .newWrite(table.ref().uuid(), bucket, table.layout().buckets(), id, 1, null);
     RowWriter row = new RowWriter(32);
     int bitmap = row.putBitmap(3);
     List.of(0, 1, 2).forEach(column -> row.setPresent(bitmap, column));
@@ -32,6 +42,6 @@ final class OneTry {
         new Share(table.ref(), bucket, write.id(), place, 0, 1, row.bytes())
             .on(new Basis(table.layout().revision(), 0, Basis.Claim.NEW));
     story.rig.ledger().sending(write, place.ticket());
-    return story.await(then -> to.loop().execute(() -> to.node().writes().submit(share, then)));
+    return share;
   }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.firth.sim.check.Write;
 import dev.firth.sim.faults.Step;
 import dev.firth.sim.load.Stream;
+import dev.firth.sim.world.Host;
 import dev.firth.tables.head.Keys;
 import dev.firth.wire.Answer;
 import dev.firth.wire.Place;
@@ -24,6 +25,35 @@ class RefusedPutsStoriesTest {
     assertThat(answer.toString()).contains("The store takes no files");
     story.faults.heal();
     story.until(first::visible);
+  }
+
+  @Stories
+  void anOwnerWhosePutsFailGivesWayThoughItsFirstWitnessWasSlow(long seed) {
+    Story story = new Story(seed, 1);
+    Stream stream = story.stream(0);
+    story.writeFor(stream, 3_000);
+    story.keepTime();
+    Host owner = story.owner(0);
+    long slowUntilMs = story.world.nowMs() + 3_500;
+    var _ =
+        story
+            .rig
+            .store()
+            .intercept(
+                exchange -> {
+                  boolean fails =
+                      Step.of(exchange.request()) == Step.DATA
+                          && (exchange.request().from() == owner
+                              || story.world.nowMs() < slowUntilMs);
+                  if (fails) {
+                    exchange.failAfter(30);
+                  }
+                  return fails;
+                });
+
+    story.writeFor(stream, 15_000);
+
+    assertThat(story.owner(0)).isNotSameAs(owner);
   }
 
   @Stories

@@ -12,6 +12,10 @@ import dev.firth.sim.world.Host;
 import dev.firth.sim.world.Network;
 import dev.firth.sim.world.Request;
 import dev.firth.tables.Ticks;
+import dev.firth.wire.Answer;
+import dev.firth.wire.Place;
+import dev.firth.wire.Share;
+import dev.firth.wire.Siblings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -93,6 +97,55 @@ final class WholeWriteStoriesTest {
     story.until(() -> shares.stream().allMatch(Write::visible));
 
     assertThat(story.count("a share of a whole write is turned back")).isZero();
+  }
+
+  /** Its siblings' answers arrived after it was sent again, so they will never come. */
+  @Test
+  void aRepeatedShareWaitsForItsTurnAndNotForItsSiblings() {
+    Story story = new Writer(new Story(1, 4), 4).story;
+    Host owner = story.owner(0);
+    Share old = OneTry.share(story, "old", 0, Place.ALONE);
+    Answer first = story.await(then -> OneTry.send(owner, old, then));
+    Siblings pair = new Siblings(100, 2);
+    List<Answer> answers = new ArrayList<>();
+
+    for (Share share :
+        List.of(
+            OneTry.share(story, "new", 0, new Place(1, null, Place.NO_TICKET)).among(pair),
+            old.at(new Place(2, "new", 1)).among(new Siblings(200, 2)),
+            OneTry.share(story, "new", 1, new Place(3, null, Place.NO_TICKET)).among(pair))) {
+      OneTry.send(owner, share, answers::add);
+      story.world.run(100);
+    }
+    story.world.run(1_000);
+
+    assertThat(first).isInstanceOf(Answer.Ack.class);
+    assertThat(answers).hasSize(3).allMatch(Answer.Ack.class::isInstance);
+  }
+
+  @Test
+  void aRepeatWhoseSiblingsAreAllThereLetsNoLaterWriteOvertake() {
+    Story story = new Writer(new Story(1, 4), 4).story;
+    Host owner = story.owner(0);
+    Siblings again = new Siblings(200, 2);
+    List<Share> old =
+        List.of(
+            OneTry.share(story, "old", 0, Place.ALONE), OneTry.share(story, "old", 1, Place.ALONE));
+    old.forEach(share -> story.<Answer>await(then -> OneTry.send(owner, share, then)));
+    List<String> answered = new ArrayList<>();
+
+    for (Share share :
+        List.of(
+            OneTry.share(story, "waits", 0, Place.first(1)).among(new Siblings(100, 2)),
+            old.get(0).at(new Place(2, "waits", 1)).among(again),
+            OneTry.share(story, "later", 0, new Place(3, "old", 2)),
+            old.get(1).at(Place.first(4)).among(again))) {
+      OneTry.send(owner, share, _ -> answered.add(share.id() + share.bucket()));
+      story.world.run(100);
+    }
+    story.world.run(1_000);
+
+    assertThat(answered).containsExactly("old1");
   }
 
   @Test

@@ -71,6 +71,11 @@ public final class StuckPuts {
     excusedBeforeMs.put(prefix, loop.nowMs());
   }
 
+  /** All puts count again, also those that were sent meanwhile. */
+  public void withdrawExcuse(String prefix) {
+    excusedBeforeMs.remove(prefix);
+  }
+
   /** The keys under a prefix whose puts have been overdue or failing for so long. */
   public List<String> overdueFor(long ms, String prefix) {
     return troubled.values().stream()

@@ -97,7 +97,8 @@ final class Lane {
     }
     if (waiting.isEmpty()) {
       rewound = false;
-    } else if (sent.isEmpty() || worthAsking()) {
+    } else if (sent.isEmpty() || worthAsking() || waiting.getFirst().write.siblings().any()) {
+      // Other lanes' batches wait for this part, so it must not wait for this lane's.
       askForRoom(connection, nowMs);
     }
   }

@@ -181,9 +181,26 @@ public final class UnwritableTables {
                   landed -> {
                     if (landed && remove(prefix, table)) {
                       LOG.warn("The store takes files under {} again", table.folder);
+                    } else if (!landed) {
+                      askAgain(prefix, table);
                     }
                   });
       context.life().after(RETRY_MS, () -> recheck(prefix, table));
+    }
+  }
+
+  /** The witness may only have been slow, and then this node's own puts are at fault after all. */
+  private void askAgain(String prefix, Unwritable table) {
+    if (health instanceof Health judge) {
+      var _ =
+          askWitness(judge, table.folder)
+              .thenCompose(there -> there ? tryPut(table.folder) : completedFuture(true))
+              .thenAccept(
+                  here -> {
+                    if (!here && unwritable.remove(prefix, table)) {
+                      puts.withdrawExcuse(prefix);
+                    }
+                  });
     }
   }
 

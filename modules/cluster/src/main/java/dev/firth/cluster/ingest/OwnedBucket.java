@@ -16,6 +16,7 @@ import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.Place;
 import dev.firth.wire.Share;
+import dev.firth.wire.Siblings;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
@@ -260,7 +261,9 @@ public final class OwnedBucket {
 
   private void tellSiblings(Share share, Answer answer) {
     if (share.siblings().any()) {
-      table.gathering().add(new Gathered(this, share.with(NO_ROWS), null, 0, answer, null));
+      // Without its ticket, this word lets nothing in that follows the share.
+      Share word = share.with(NO_ROWS).at(Place.ALONE);
+      table.gathering().add(new Gathered(this, word, null, 0, answer, null));
     }
   }
 
@@ -274,11 +277,13 @@ public final class OwnedBucket {
 
   private void answerRepeat(
       Share share, Answer answer, boolean follows, Consumer<Answer> callback) {
+    tellSiblings(share, answer);
     if (follows) {
-      table.gathering().add(new Gathered(this, share.detached(), null, 0, answer, callback));
+      // It adds no rows, so it waits only for its turn. Its siblings may have had their answers.
+      Share alone = share.detached().among(Siblings.NONE);
+      table.gathering().add(new Gathered(this, alone, null, 0, answer, callback));
     } else {
       pass(share);
-      tellSiblings(share, answer);
       table.log().answer(answer, callback);
     }
   }
