@@ -24,6 +24,6 @@ That alone changed nothing: the first to be offered again got a swap to itself, 
 
 **Cost.** Creates get 503 for 2 s after a node wakes.
 
-**Tests:** `LateCommitTest`.
+**Tests:** `LateCommitTest`. Its racing commits are 32, as a head remembers no more changes than that; we have not tested more at once since the fix.
 
 **No fix.** A node can be paused between its last check and its put. If nothing else changes the table, that put lands when it wakes. A client that has had no answer, or 500, must take the outcome for unknown; any later commit settles it.
