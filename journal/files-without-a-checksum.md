@@ -18,6 +18,7 @@ Our first version missed the copies that thinning makes of an engine's list. The
 
 **No fix is possible** for a change to an old file before any node of this release has read it. Nothing on the store says what the bytes were, so the changed file is one that its writer could have written.
 The test that was expected to fail asked for just that, and now has a node read the file once before the change.
+Its first form is kept as `DamagedHeadTest.aChangeToAFileWithoutAChecksumIsNoticedThoughNoNodeHasReadIt`, which is expected to fail.
 Engines read manifests from the store themselves, and check nothing. This covers metadata, and not engines' Parquet files.
 
 **Cost**, not measured. An engine's commit waits for one more put after its list, and one after each eight new manifests, and now reads new manifests that add no file. Each read of an engine's file is followed by a second, small one.

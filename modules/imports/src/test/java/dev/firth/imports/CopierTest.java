@@ -16,6 +16,7 @@ import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.PartitionSpec;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** How reports share a node's copies. A client waits a minute for the first answer to one. */
 class CopierTest {
@@ -42,6 +43,28 @@ class CopierTest {
     loop.await(other);
 
     assertThat(slow.mostInFlight).isEqualTo(32);
+  }
+
+  @Test
+  void aStoreThatKeepsUpCopiesEachFileOnce() {
+    assertEachFileIsCopiedOnceAt(100_000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A copy that times out is begun again under a new name, while the first goes on",
+      withExceptions = AssertionError.class)
+  void aSlowStoreCopiesEachFileOnce() {
+    assertEachFileIsCopiedOnceAt(20_000);
+  }
+
+  private void assertEachFileIsCopiedOnceAt(long bytesPerMs) {
+    slow.copiedBytesPerMs = bytesPerMs;
+    var part = copy(0, 32, 25 << 20);
+    loop.advance(600_000);
+
+    assertThat(store.list("0/", "").join().size()).as("copies on the store").isEqualTo(32);
+    assertThat(part).isCompleted();
   }
 
   private CompletableFuture<List<String>> copy(int part, int count, long bytes) {

@@ -28,9 +28,13 @@ final class UnsteadyStore implements Store {
   /** How many reads have begun at a position, and not from the end. */
   int forwardReads;
 
+  /** How fast the store copies, one file after another. At 0, a copy's size does not matter. */
+  long copiedBytesPerMs;
+
   private final Loop loop;
   private final Store shared;
   private int inFlight;
+  private long copyingUntilMs;
   private String heldPrefix = "";
   private CompletableFuture<Void> hold = Futures.done();
 
@@ -81,7 +85,9 @@ final class UnsteadyStore implements Store {
 
   @Override
   public CompletableFuture<Boolean> copy(String from, String etag, long size, String to) {
-    return released(to).thenCompose(_ -> slowly(() -> shared.copy(from, etag, size, to)));
+    Supplier<CompletableFuture<Boolean>> copy =
+        () -> slowly(() -> shared.copy(from, etag, size, to));
+    return released(to).thenCompose(_ -> copiedBytesPerMs == 0 ? copy.get() : inTurn(size, copy));
   }
 
   @Override
@@ -97,6 +103,17 @@ final class UnsteadyStore implements Store {
   @Override
   public String root() {
     return shared.root();
+  }
+
+  /** The caller gives up when the S3 client would, and the store still makes the copy. */
+  private CompletableFuture<Boolean> inTurn(long size, Supplier<CompletableFuture<Boolean>> copy) {
+    copyingUntilMs = Math.max(copyingUntilMs, loop.nowMs()) + size / copiedBytesPerMs;
+    CompletableFuture<Boolean> reply = new CompletableFuture<>();
+    Futures.pipe(loop.sleep(copyingUntilMs - loop.nowMs()).thenCompose(_ -> copy.get()), reply);
+    loop.schedule(
+        12_000 + size / 5_000,
+        () -> reply.completeExceptionally(new StoreException("timed out", true)));
+    return reply;
   }
 
   private CompletableFuture<Void> released(String key) {

@@ -13,6 +13,7 @@ import dev.firth.wire.TableName;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class DamagedHeadTest {
   private static final String HEAD = Keys.head(EVENTS);
@@ -134,12 +135,8 @@ final class DamagedHeadTest {
   @Test
   void aChangeToAFileWithoutAChecksumIsNoticed() {
     cluster.create(1, "depot", "north");
-    String file =
-        cluster.store.keys("tables/").stream()
-            .filter(key -> key.endsWith(Keys.METADATA))
-            .findAny()
-            .orElseThrow();
-    String plain = new String(bytes(file), UTF_8).replaceFirst(",\"crc32c\":[^}]*", "");
+    String file = metadataFile();
+    String plain = withoutChecksum(file);
     cluster.store.putNow(file, plain.getBytes(UTF_8));
     restart();
     assertThat(new String(cluster.node(0).load(Map.of()).body(), UTF_8)).contains("north");
@@ -151,6 +148,19 @@ final class DamagedHeadTest {
     assertThat(new String(cluster.node(0).load(Map.of()).body(), UTF_8))
         .doesNotContain("south")
         .contains(file);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A file without a checksum gets one only when a node first reads it",
+      withExceptions = AssertionError.class)
+  void aChangeToAFileWithoutAChecksumIsNoticedThoughNoNodeHasReadIt() {
+    cluster.create(1, "depot", "north");
+    String file = metadataFile();
+    cluster.store.putNow(file, withoutChecksum(file).replace("north", "south").getBytes(UTF_8));
+    restart();
+
+    assertThat(new String(cluster.node(0).load(Map.of()).body(), UTF_8)).doesNotContain("south");
   }
 
   @Test
@@ -180,6 +190,17 @@ final class DamagedHeadTest {
 
   private void restart() {
     cluster.nodes.set(0, new TestNode(cluster, 0));
+  }
+
+  private String metadataFile() {
+    return cluster.store.keys("tables/").stream()
+        .filter(key -> key.endsWith(Keys.METADATA))
+        .findAny()
+        .orElseThrow();
+  }
+
+  private String withoutChecksum(String file) {
+    return new String(bytes(file), UTF_8).replaceFirst(",\"crc32c\":[^}]*", "");
   }
 
   private byte[] bytes(String key) {

@@ -2,6 +2,7 @@ package dev.firth.bench.check;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.firth.wire.Answer;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
@@ -307,6 +308,23 @@ class CheckerTest {
     long write = run.takeWrite();
     run.ack(write, false, run.log(write), 0, 1, 1, 8);
     assertThat(run.finish()).containsExactly(Breach.TWO_OWNERS);
+  }
+
+  @Test
+  void anAnswerInAFormerOwnersNameClaimsNoEpoch() {
+    int former = Answer.Ack.FORMER_OWNER.hashCode();
+    assertThat(acknowledgedInOneEpochBy(former, 7, former).finish()).isEmpty();
+    assertThat(acknowledgedInOneEpochBy(former, 8, former, 7).finish())
+        .containsExactly(Breach.TWO_OWNERS);
+  }
+
+  private static ForgedRun acknowledgedInOneEpochBy(int... owners) {
+    ForgedRun forged = new ForgedRun(1, 1);
+    for (int owner : owners) {
+      long write = forged.takeWrite();
+      forged.ack(write, false, forged.log(write), forged.now, forged.now + 1, 1, owner);
+    }
+    return forged;
   }
 
   @Test
