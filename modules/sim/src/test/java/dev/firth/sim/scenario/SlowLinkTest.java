@@ -1,0 +1,157 @@
+package dev.firth.sim.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.firth.client.route.Nodes;
+import dev.firth.client.route.Route;
+import dev.firth.client.stream.Session;
+import dev.firth.client.stream.Write;
+import dev.firth.cluster.BucketMap;
+import dev.firth.sim.Rig;
+import dev.firth.sim.cost.Datacenter;
+import dev.firth.sim.cost.Hardware;
+import dev.firth.sim.cost.StoreServers;
+import dev.firth.sim.load.Admin;
+import dev.firth.sim.load.Api;
+import dev.firth.sim.world.Host;
+import dev.firth.sim.world.World;
+import dev.firth.wire.Answer;
+import dev.firth.wire.BucketHash;
+import dev.firth.wire.RowWriter;
+import dev.firth.wire.TableName;
+import dev.firth.wire.TableRef;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A Java client's backlog of 300 writes of 20 kB, which takes 24 s on a link of 2 Mbit/s. */
+final class SlowLinkTest {
+  private static final String URL = "http://n0";
+  private static final TableName TABLE = Admin.name("t");
+  private static final int BUCKETS = 2;
+  private static final int WRITES = 300;
+  private static final int ROWS = 40;
+  private static final byte[] PAYLOAD = new byte[500];
+  private static final int SLOW_BYTES_PER_MS = 250;
+
+  private final World world = new World(0, null);
+  private final Datacenter datacenter =
+      new Datacenter(world, 1, StoreServers.Size.spread(12), () -> Hardware.small(1));
+  private final Rig rig =
+      new Rig(world, new Rig.Budgets(400 << 20, 64 << 20, 600_000), 256 << 20, datacenter);
+  private final List<String> refusals = new ArrayList<>();
+  private int acknowledged;
+
+  @Test
+  void writesOfOneKeyLandOverASlowLink() {
+    assertAllLand(1, SLOW_BYTES_PER_MS);
+  }
+
+  @Test
+  void writesOfSeveralKeysLandOverAFastLink() {
+    assertAllLand(ROWS, 10 * SLOW_BYTES_PER_MS);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A backlog is sent bucket by bucket, and shares that wait 7 s are turned back",
+      withExceptions = AssertionError.class)
+  void writesOfSeveralKeysLandOverASlowLink() {
+    assertAllLand(ROWS, SLOW_BYTES_PER_MS);
+  }
+
+  private void assertAllLand(int keys, int bytesPerMs) {
+    TableRef table = createTable();
+    List<Route> routes = IntStream.range(0, BUCKETS).mapToObj(n -> new Route(table, n)).toList();
+    SlowUplink uplink = new SlowUplink(new SimTransport(world, datacenter), bytesPerMs);
+    Session session = new Session(uplink, new Nodes(List.of(URL)), 120_000);
+    session.submit(write(0, ROWS, routes));
+    until(() -> acknowledged == 1);
+
+    for (int n = 1; n < WRITES; n++) {
+      session.submit(write(n, keys, routes));
+      world.run(5);
+    }
+    until(() -> acknowledged + refusals.size() == WRITES);
+
+    assertThat(acknowledged)
+        .as("acknowledged writes, beside %s", refusals.stream().findFirst())
+        .isEqualTo(WRITES);
+  }
+
+  private TableRef createTable() {
+    Host host = rig.start(URL);
+    until(host::started);
+    Api api = rig.clients().api();
+    String body =
+        """
+        {"name": "%s", "schema": %s, "properties": {"firth.bucket-key": "key",
+         "firth.buckets": "%d"}}"""
+            .formatted(TABLE.name(), Robots.SCHEMA, BUCKETS);
+    CompletableFuture<Object> created = new CompletableFuture<>();
+    api.catalog(
+        "POST",
+        "namespaces",
+        "{\"namespace\": [\"" + TABLE.namespace() + "\"]}",
+        _ ->
+            api.catalog(
+                "POST", "namespaces/" + TABLE.namespace() + "/tables", body, created::complete));
+    until(created::isDone);
+    CompletableFuture<BucketMap> map = api.once(node -> node.buckets(TABLE));
+    until(map::isDone);
+    return new TableRef(map.join().uuid(), TABLE);
+  }
+
+  private Write write(int number, int keys, List<Route> routes) {
+    Write write =
+        new Write(
+            "w:" + number,
+            0,
+            new Write.Listener() {
+              @Override
+              public void acknowledged(Write done, List<Answer.Ack> acks) {
+                acknowledged++;
+              }
+
+              @Override
+              public void refused(Write done, Answer.Refusal refusal) {
+                refusals.add(refusal.message());
+              }
+            });
+    Map<Integer, List<Integer>> keysByBucket =
+        IntStream.range(0, ROWS)
+            .mapToObj(row -> (number + row % keys) % ROWS)
+            .collect(
+                Collectors.groupingBy(
+                    key -> BucketHash.bucket(BucketHash.ofLong(key), BUCKETS),
+                    TreeMap::new,
+                    Collectors.toList()));
+    keysByBucket.forEach(
+        (bucket, own) -> {
+          RowWriter out = new RowWriter(2 * PAYLOAD.length * own.size());
+          for (int key : own) {
+            int bitmap = out.putBitmap(2);
+            out.setPresent(bitmap, 0);
+            out.putLong(key);
+            out.setPresent(bitmap, 1);
+            out.putBinary(PAYLOAD, 0, PAYLOAD.length);
+          }
+          write.add(routes.get(bucket), own.size(), out.bytes());
+        });
+    return write;
+  }
+
+  /** Its failure is no assertion's, so that it cannot pass for the one that is expected. */
+  private void until(BooleanSupplier condition) {
+    if (!world.runUntil(condition, 150_000)) {
+      throw new IllegalStateException("It did not happen in time: " + refusals);
+    }
+  }
+}
