@@ -125,13 +125,20 @@ final class WholeWriteStoriesTest {
 
   @Test
   void aRepeatWhoseSiblingsAreAllThereLetsNoLaterWriteOvertake() {
-    Story story = new Writer(new Story(1, 4), 4).story;
-    Host owner = story.owner(0);
+    Story story = new Writer(new Story(1, 16), 16).story;
+    int far =
+        IntStream.range(1, 16)
+            .filter(b -> story.owner(b) != story.owner(0))
+            .findFirst()
+            .orElseThrow();
     Siblings again = new Siblings(200, 2);
     List<Share> old =
         List.of(
-            OneTry.share(story, "old", 0, Place.ALONE), OneTry.share(story, "old", 1, Place.ALONE));
-    old.forEach(share -> story.<Answer>await(then -> OneTry.send(owner, share, then)));
+            OneTry.share(story, "old", 0, Place.ALONE),
+            OneTry.share(story, "old", far, Place.ALONE));
+    old.forEach(
+        share ->
+            story.<Answer>await(then -> OneTry.send(story.owner(share.bucket()), share, then)));
     List<String> answered = new ArrayList<>();
 
     for (Share share :
@@ -140,12 +147,13 @@ final class WholeWriteStoriesTest {
             old.get(0).at(new Place(2, "waits", 1)).among(again),
             OneTry.share(story, "later", 0, new Place(3, "old", 2)),
             old.get(1).at(Place.first(4)).among(again))) {
-      OneTry.send(owner, share, _ -> answered.add(share.id() + share.bucket()));
+      OneTry.send(
+          story.owner(share.bucket()), share, _ -> answered.add(share.id() + share.bucket()));
       story.world.run(100);
     }
-    story.world.run(1_000);
+    story.world.run(2_000);
 
-    assertThat(answered).containsExactly("old1");
+    assertThat(answered).containsExactly("old" + far);
   }
 
   @Test
