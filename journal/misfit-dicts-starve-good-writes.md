@@ -1,9 +1,17 @@
-# Dicts with a dropped column starve good writes (open)
+# Dicts with a dropped column starved good writes
 
-**Found by** the check of the clients' fixes. After one column was dropped, every second of 3,000 dict writes still filled it, and 1,389 of the 1,500 good ones gave up with `unavailable`. As frames, all good ones pass.
+**Found by** the check of the clients' fixes. After one column was dropped, every second of 3,000 dict writes still filled it, and 1,389 of the 1,500 good ones gave up with `unavailable`. As frames, all good ones passed.
 
-**Cause,** by reading: Python converts the good dicts for the new schema and leaves the misfits at the old one. At each misfit before a good write the node ends the stream, and the client sends its backlog again.
+**Cause.** Python converts the good dicts for the new columns, and leaves the misfits at the old revision, since one may be a repeat and only its owner can tell.
+A node takes any outdated batch for one that its sender will convert and send again. So that nothing overtakes it, it ends the stream at the next batch of another revision. Each misfit thus cost a new stream, a backoff and the whole backlog.
 
-**No fix was tried,** for lack of time.
+**Fix.** The sender says that a misfit is `final`. The node then answers it as a duplicate or refuses it for good, and the stream goes on. A misfit stays one even if its column comes back, because later writes may have passed it by then.
 
-**Test,** expected to fail: `test_they_hold_up_no_good_write`.
+**Options not taken.**
+- Fail misfits in the client. A true repeat would be refused, though its rows are in the table.
+- Ask about all misfits first, on a stream of their own. The rest of a write that an earlier release began could then overtake.
+- Send them as frames, with no revision. The old batch can fit the new columns by name where the dicts do not, and would be written with other values.
+
+**Test:** `test_they_hold_up_no_good_write`. It now holds the writer back until all 3,000 are queued: left to the race, only 165 misfits got in on a busy machine. Without the word `final`, 1,354 good writes gave up in 30 s. With it all end in 13 s, on crowded cores.
+
+**Cost:** one more word in the protocol of Arrow batches.

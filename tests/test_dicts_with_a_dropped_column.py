@@ -1,30 +1,40 @@
-"""Dicts that still fill a dropped column should fail alone."""
+"""Dicts that still fill a dropped column fail alone."""
 
 import contextlib
+import threading
 
 import pyarrow as pa
-import pytest
 
 import firth
 from dev_cluster import DevCluster
 
+SCHEMA = pa.schema([("key", pa.string()), ("old", pa.int64())])
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="Each misfit before a good dict ends the stream"
-)
+
 def test_they_hold_up_no_good_write(cluster: DevCluster, table: str) -> None:
-    schema = pa.schema([("key", pa.string()), ("old", pa.int64())])
-    live = cluster.catalog().create_table(table, schema, properties={"firth.bucket-key": "key"})
-    writer = firth.Client(cluster.url, give_up_after_s=10).writer(table)
-    writer.write({"key": "k"}).result()
-    live.update_schema().delete_column("old").commit()
-    good = []
+    live = cluster.catalog().create_table(table, SCHEMA, properties={"firth.bucket-key": "key"})
+    may_look = threading.Event()
+    may_look.set()
 
+    def no_token() -> str:
+        """Keeps the writer from seeing the new columns until it has the whole backlog."""
+        may_look.wait()
+        return ""
+
+    writer = firth.Client(cluster.url, token=no_token, give_up_after_s=60).writer(table)
+    writer.write({"key": "k", "old": -1}, id="early").result()
+    live.update_schema().delete_column("old").commit()
+    may_look.clear()
+    repeat = writer.write({"key": "k", "old": -1}, id="early")
+    good, misfits = [], []
     for n in range(1500):
         good.append(writer.write({"key": "k"}))
-        with contextlib.suppress(firth.FirthError):
-            writer.write({"key": "k", "old": n})
+        misfits.append(writer.write({"key": "k", "old": n}))
+    may_look.set()
     with contextlib.suppress(firth.FirthError):
         writer.close()
 
     assert sum(write.exception() is not None for write in good) == 0
+    assert [write.result().parts[0].offset for write in good] == list(range(1, 1501))
+    assert repeat.result().parts[0].duplicate
+    assert all("old" in str(write.exception()) for write in misfits)

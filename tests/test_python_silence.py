@@ -14,9 +14,11 @@ from typing import Any
 import pytest
 
 import firth
+from dev_cluster import eventually
 from firth._timeouts import HANDOFF_S, SILENT_S
 
 TABLE = "test.events"
+BUCKETS = f"/api/tables/{TABLE}/buckets"
 ROBOT = {"id": 1, "name": "robot", "type": "string", "required": True}
 STATUS = {"state": "open", "missing": [], "rows": 0}
 ACK = {"parts": [{"bucket": 0, "epoch": 1, "rows": 1, "duplicate": False}]}
@@ -34,6 +36,7 @@ class Node(ThreadingHTTPServer):
         self.before: Callable[[str], object] = lambda _: None
         self.asked: list[str] = []
         self.ignored: list[str] = []
+        self.served: list[str] = []
         threading.Thread(target=self.serve_forever, args=(0.01,), daemon=True).start()
 
 
@@ -49,6 +52,7 @@ class Handler(BaseHTTPRequestHandler):
         if not node.awake.is_set():
             node.ignored.append(self.path)
         node.awake.wait()
+        node.served.append(self.path)
         with contextlib.suppress(OSError):
             if self.path == "/api/stream":
                 self._stream()
@@ -108,10 +112,33 @@ def test_a_writer_passes_three_silent_nodes_within_a_handoff(nodes: list[Node]) 
     with connect(nodes, give_up_after_s=4 * SILENT_S) as client:
         writer = client.writer(TABLE)
         writer.write({"robot": "r"}).result()
+        # A writer looks for the owners before its first write, and by itself again after it.
+        eventually(lambda: sum(n.served.count(BUCKETS) for n in nodes) >= 2 or None, "a look")
         for node in nodes[:3]:
             node.awake.clear()
         writer.write({"robot": "r"}).result()
     assert {path for node in nodes for path in node.ignored} == {"/health"}
+
+
+def test_a_writer_passes_nodes_that_fall_silent_between_a_dial_and_its_request(
+    nodes: list[Node],
+) -> None:
+    paused = threading.Event()
+
+    def pause_three(path: str) -> None:
+        if path == BUCKETS and sum(node.asked.count(path) for node in nodes) == 2:
+            for node in nodes[:3]:
+                node.awake.clear()
+            paused.set()
+
+    for node in nodes:
+        node.before = pause_three
+    with connect(nodes, give_up_after_s=HANDOFF_S) as client:
+        writer = client.writer(TABLE)
+        writer.write({"robot": "r"}).result()
+        assert paused.wait(HANDOFF_S)
+        writer.write({"robot": "r"}).result()
+    assert [path for node in nodes for path in node.ignored if path != "/health"] == [BUCKETS]
 
 
 def test_calls_give_silent_nodes_no_work_and_do_not_return_to_them(nodes: list[Node]) -> None:
@@ -147,16 +174,16 @@ def test_a_link_that_is_slower_than_the_silence_is_not_left(nodes: list[Node]) -
     assert asked.count("/health") <= 5
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Each miss is waited out in turn")
+@pytest.mark.parametrize("missed", ["/api/stream", BUCKETS])
 def test_a_writer_behind_a_balancer_passes_a_paused_node_within_a_handoff(
-    nodes: list[Node],
+    nodes: list[Node], missed: str
 ) -> None:
-    """The balancer picks a node for each request, and the paused one for the first nine streams."""
+    """The balancer picks a node for each request, and the paused one for nine of a kind."""
     balancer, over = nodes[0], threading.Event()
     balancer.cluster = [balancer]
 
     def pick(path: str) -> None:
-        if path == "/api/stream" and balancer.asked.count(path) <= 9:
+        if path == missed and balancer.asked.count(path) <= 9:
             over.wait()
 
     balancer.before = pick

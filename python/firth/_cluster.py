@@ -11,7 +11,7 @@ from typing import Any
 from urllib.parse import quote, urlsplit
 
 from firth._errors import FirthError, from_json, unavailable
-from firth._nodes import NETWORK_ERRORS, Dial, Nodes
+from firth._nodes import NETWORK_ERRORS, Dial, Nodes, head_start_s
 from firth._timeouts import HANDOFF_S, OVERDUE_S, SILENT_S, backoff_s, patience_s
 
 _CODES = {401: "unauthenticated", 403: "forbidden", 404: "not_found", 409: "conflict"}
@@ -45,16 +45,31 @@ class Cluster:
         """A connection that has left HTTP for a protocol in which the client speaks first.
 
         It comes after the URL of the node that took it, and before the round trip in seconds.
+        A balancer may give each request to another node, so an answered dial promises nothing of
+        the next. While no upgrade is answered, more are sent, and the first answer wins.
         """
         headers = {"connection": "Upgrade", "upgrade": protocol, **self.authorization()}
-        with self._connection(wanted) as dial:
-            headers |= self.nodes.proof(dial.url)
-            sent_at = time.monotonic()
-            dial.connection.request("GET", urlsplit(dial.url).path + "/api/stream", None, headers)
-            response = self._response(dial, SILENT_S, Counter())
-            if response.status != http.HTTPStatus.SWITCHING_PROTOCOLS:
-                self.nodes.shun(dial.url)
-                raise _failure(response.status, response.read())
+        deadline = time.monotonic() + HANDOFF_S
+        with contextlib.ExitStack() as dials, selectors.DefaultSelector() as selector:
+            answered: list[tuple[selectors.SelectorKey, int]] = []
+            while not answered:
+                if time.monotonic() >= deadline:
+                    raise unavailable(f"No node took a stream in {HANDOFF_S:g} s")
+                dial = self._find(None if selector.get_map() else wanted)
+                dials.callback(dial.connection.close)
+                with self._reaching(dial):
+                    path = urlsplit(dial.url).path + "/api/stream"
+                    proof = self.nodes.proof(dial.url)
+                    dial.connection.request("GET", path, None, {**headers, **proof})
+                sent = dial, time.monotonic()
+                selector.register(dial.connection.sock, selectors.EVENT_READ, sent)
+                answered = selector.select(head_start_s(dial))
+            dial, sent_at = answered[0][0].data
+            with self._reaching(dial):
+                response = dial.connection.getresponse()
+                if response.status != http.HTTPStatus.SWITCHING_PROTOCOLS:
+                    self.nodes.shun(dial.url)
+                    raise _failure(response.status, response.read())
             upgraded: socket.socket = dial.connection.sock
             dial.connection.sock = None
             return dial.url, upgraded, time.monotonic() - sent_at
@@ -88,7 +103,8 @@ class Cluster:
     ) -> Any:
         headers = {"content-type": "application/json", **self.authorization()}
         text = None if body is None else json.dumps(body)
-        with self._connection(None) as dial:
+        dial = self._find(None)
+        with contextlib.closing(dial.connection), self._reaching(dial):
             headers |= self.nodes.proof(dial.url)
             dial.connection.request(method, urlsplit(dial.url).path + path, text, headers)
             response = self._response(dial, timeout_s, silences)
@@ -98,16 +114,16 @@ class Cluster:
         self.nodes.heard(response)
         return json.loads(answer) if answer else None
 
+    def _find(self, wanted: str | None) -> Dial:
+        return self.nodes.find(wanted, min(HANDOFF_S, max(SILENT_S, self.give_up_after_s)))
+
     @contextlib.contextmanager
-    def _connection(self, wanted: str | None) -> Iterator[Dial]:
-        dial = self.nodes.find(wanted, min(HANDOFF_S, max(SILENT_S, self.give_up_after_s)))
+    def _reaching(self, dial: Dial) -> Iterator[None]:
         try:
-            yield dial
+            yield
         except NETWORK_ERRORS as error:
             self.nodes.shun(dial.url)
             raise unavailable(f"Cannot reach {dial.url}: {error}") from error
-        finally:
-            dial.connection.close()
 
     def _response(
         self, dial: Dial, timeout_s: float, silences: Counter[str]

@@ -3,7 +3,7 @@
 import json
 import struct
 from collections.abc import Iterator, Mapping
-from typing import Any
+from typing import Any, NamedTuple
 
 import pyarrow as pa
 
@@ -16,18 +16,28 @@ _DESCRIPTOR, _HEADER, _METADATA, _BODY = 1, 2, 3, 1000
 _PATH = 3
 
 
-def opening(table: str, uuid: str, schema: pa.Schema, revision: int) -> bytes:
+class Form(NamedTuple):
+    """What a node must know of a batch before it comes."""
+
+    schema: pa.Schema
+    revision: int
+    # Whether the batch will be given up if it is outdated, and not be converted again.
+    final: bool
+
+
+def opening(table: str, uuid: str, form: Form) -> bytes:
     path = b"".join(_field(_PATH, name.encode()) for name in table.rsplit(".", 1))
-    return _frame(_field(_DESCRIPTOR, path) + _header(uuid, schema, revision))
+    return _frame(_field(_DESCRIPTOR, path) + _header(uuid, form))
 
 
-def new_schema(uuid: str, schema: pa.Schema, revision: int) -> bytes:
-    return _frame(_header(uuid, schema, revision))
+def new_schema(uuid: str, form: Form) -> bytes:
+    return _frame(_header(uuid, form))
 
 
-def _header(uuid: str, schema: pa.Schema, revision: int) -> bytes:
-    message = pa.ipc.read_message(schema.serialize()).metadata.to_pybytes()
-    return _field(_HEADER, message) + _field(_METADATA, f"{uuid} {revision}".encode())
+def _header(uuid: str, form: Form) -> bytes:
+    message = pa.ipc.read_message(form.schema.serialize()).metadata.to_pybytes()
+    note = f"{uuid} {form.revision}{' final' if form.final else ''}"
+    return _field(_HEADER, message) + _field(_METADATA, note.encode())
 
 
 def serialized(rows: pa.RecordBatch) -> pa.Buffer:

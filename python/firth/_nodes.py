@@ -35,6 +35,11 @@ class Dial:
     error: Exception | None = None
 
 
+def head_start_s(answered: Dial) -> float:
+    """How long a request on this link is waited for before another node is tried as well."""
+    return max(_HEAD_START_S, 2 * answered.took_s)
+
+
 class Nodes:
     """The nodes that a client knows, and the search for one that answers. Safe for any thread.
 
@@ -109,7 +114,7 @@ class Nodes:
                 except queue.Empty:
                     continue
                 if not dial.error:
-                    self._head_start_s = min(max(_HEAD_START_S, 2 * dial.took_s), SILENT_S)
+                    self._head_start_s = min(head_start_s(dial), SILENT_S)
                     return dial
                 awaited.remove(dial.url)
                 if tries.total() < _PROMPT_DIALS and self._next(tries, awaited) not in tries:

@@ -1,4 +1,3 @@
-import contextlib
 import queue
 import random
 import threading
@@ -11,6 +10,7 @@ from typing import Any
 import pyarrow as pa
 
 from firth._errors import FirthError, from_json, unavailable
+from firth._messages import Form
 from firth._receipt import Part, Receipt
 from firth._rows import DictConverter, KeptDicts
 from firth._stream import Stream
@@ -35,13 +35,23 @@ class Write:
     submitted_at: float = field(default_factory=time.monotonic)
     # Whether a try has gone unanswered, or may have been taken in part.
     in_doubt: bool = False
+    # Why the dicts no longer fit. They may be in the table already, so the node is still asked.
+    misfit: FirthError | None = None
+
+    @property
+    def form(self) -> Form:
+        return Form(self.batch.schema, self.revision, final=self.misfit is not None)
 
     def convert_again(self, converter: DictConverter) -> None:
-        """Raises if the dicts no longer fit, and then leaves the write as it was."""
-        if self.dicts and self.revision < converter.revision:
+        if not self.dicts or self.misfit or self.revision >= converter.revision:
+            return
+        try:
             self.batch = converter.convert(self.dicts.rows()).combine_chunks().to_batches()[0]
-            self.size = pa.ipc.get_record_batch_size(self.batch)
-            self.revision = converter.revision
+        except FirthError as misfit:
+            self.misfit = misfit
+            return
+        self.size = pa.ipc.get_record_batch_size(self.batch)
+        self.revision = converter.revision
 
     def fail(self, error: FirthError) -> None:
         """A refusal says nothing of an earlier try, and one of the token nothing of the write."""
@@ -192,7 +202,7 @@ class Pipeline:
         A repeat may get `id_reused` instead, if their names have since come to mean other columns.
         """
         write = self._sent[0]
-        if error.code in ("conflict", "id_reused") and write.dicts:
+        if error.code in ("conflict", "id_reused") and write.dicts and not write.misfit:
             try:
                 self._reload_since(arrived_at)
             except FirthError as trouble:
@@ -201,7 +211,7 @@ class Pipeline:
             if write.revision < self._table.converter.revision:
                 self._convert_again(self._table.converter)
                 return
-        self._sent.popleft().fail(error)
+        self._sent.popleft().fail(write.misfit or error)
 
     def _reload_since(self, refused_at: float) -> None:
         """One look at the table serves all the refusals that had arrived before it."""
@@ -213,18 +223,15 @@ class Pipeline:
     def _convert_again(self, converter: DictConverter) -> None:
         # The write stays in a queue throughout, so that it ends whatever is raised here.
         refused = self._sent[0]
-        try:
-            refused.convert_again(converter)
-        except FirthError as misfit:
-            self._sent.popleft().fail(misfit)
+        refused.convert_again(converter)
+        if refused.misfit:
+            self._sent.popleft().fail(refused.misfit)
             return
         self._sent.popleft()
         self._rewind()
         self._waiting.appendleft(refused)
         for write in self._waiting:
-            # One that no longer fits may be in the table already. The node will say so in its turn.
-            with contextlib.suppress(FirthError):
-                write.convert_again(converter)
+            write.convert_again(converter)
 
     def _acknowledge(self, answer: Any) -> None:
         parts = tuple(
@@ -270,11 +277,8 @@ class Pipeline:
             if not self._stream:
                 if time.monotonic() < self._open_at:
                     return
-                node = self._table.best_node(self._rows_by_bucket, ask=self._failures > 1)
-                first = self._waiting[0]
-                self._stream = Stream(
-                    self._table, node, first.batch.schema, first.revision, self._deliver
-                )
+                form = self._waiting[0].form
+                self._stream = Stream(self._table, self._preferred_node(), form, self._deliver)
             if not self._sent:
                 self._heard_at = time.monotonic()
             write = self._waiting[0]
@@ -284,8 +288,17 @@ class Pipeline:
                 self._ask(self._stream)
                 return
             self._sent.append(self._waiting.popleft())
-            self._stream.send(write.id, write.batch, write.revision)
+            self._stream.send(write.id, write.batch, write.form)
         self._granted = 0
+
+    def _preferred_node(self) -> str | None:
+        """Any node will pass writes on, so a failed search for the best must not hold them up."""
+        try:
+            return self._table.best_node(self._rows_by_bucket, ask=self._failures > 1)
+        except FirthError as error:
+            if error.retry:
+                return None
+            raise
 
     def _ask(self, stream: Stream) -> None:
         self._asking = True

@@ -30,29 +30,28 @@ class Stream:
         self,
         table: Table,
         wanted: str | None,
-        schema: pa.Schema,
-        revision: int,
+        form: _messages.Form,
         deliver: Callable[["Stream", Any], None],
     ) -> None:
         self.wanted = wanted
         self.url: str | None = None
         self.round_trip_s = 0.0
-        self._form = schema, revision
+        self._form = form
         self._table = table
         self._deliver = deliver
         # A batch is encoded only when the socket has taken all before it.
         self._queued: deque[Iterable[bytes | memoryview]] = deque()
-        self._pieces = deque([memoryview(_messages.opening(table.name, table.uuid, *self._form))])
+        self._pieces = deque([memoryview(_messages.opening(table.name, table.uuid, form))])
         self._closed = False
         self._bell, self._ringer = socket.socketpair()
         self._ringer.setblocking(False)
         self._thread = threading.Thread(target=self._run, name="firth-stream", daemon=True)
         self._thread.start()
 
-    def send(self, write_id: str, batch: pa.RecordBatch, revision: int) -> None:
-        if (batch.schema, revision) != self._form:
-            self._form = batch.schema, revision
-            self._queued.append([_messages.new_schema(self._table.uuid, *self._form)])
+    def send(self, write_id: str, batch: pa.RecordBatch, form: _messages.Form) -> None:
+        if form != self._form:
+            self._form = form
+            self._queued.append([_messages.new_schema(self._table.uuid, form)])
         self._queued.append(_messages.batch(write_id, batch))
         self._ring()
 

@@ -36,12 +36,13 @@ final class Conversions {
   private final Inbox inbox;
   private final Executor home;
   private final int madeFor;
+  private final boolean isFinal;
   private BatchReader reader;
 
-  /** {@code madeFor} is the revision for which the sender has converted its values, or 0. */
-  Conversions(BatchReader reader, int madeFor, Intake intake, Inbox inbox, Executor home) {
+  Conversions(BatchReader reader, Notes.Meant meant, Intake intake, Inbox inbox, Executor home) {
     this.reader = reader;
-    this.madeFor = madeFor;
+    this.madeFor = meant.revision();
+    this.isFinal = meant.isFinal();
     this.intake = intake;
     this.inbox = inbox;
     this.home = home;
@@ -61,11 +62,11 @@ final class Conversions {
   }
 
   /**
-   * The sender converts outdated batches again and sends them again. So the stream must end before
-   * it takes a later batch that is not outdated in the same way.
+   * The sender converts outdated batches again and sends them again, unless they are final. So the
+   * stream must end before it takes a later batch that is not outdated in the same way.
    */
-  void requireNoOvertaking(int nextMadeFor) {
-    if (nextMadeFor != madeFor && outdated() != null) {
+  void requireNoOvertaking(Notes.Meant next) {
+    if (!isFinal && outdated() != null && (next.revision() != madeFor || next.isFinal())) {
       throw earlierWereOutdated();
     }
   }
@@ -138,7 +139,7 @@ final class Conversions {
     return madeFor == 0 || madeFor >= target().revision()
         ? null
         : new FirthException(
-            ErrorCode.CONFLICT,
+            isFinal ? ErrorCode.INVALID : ErrorCode.CONFLICT,
             "The rows were converted for revision %d of %s, which now has %d"
                 .formatted(madeFor, target().table().ref(), target().revision()));
   }

@@ -39,14 +39,20 @@ final class Notes {
   /**
    * What a sender says with a schema: its table's UUID and, after a space, the revision for which
    * it has converted its values. The first may be empty and the second 0.
+   *
+   * @param isFinal whether the sender gives up a batch that is outdated, as it cannot convert it
    */
-  record Meant(String uuid, int revision) {
-    static final Meant ANY = new Meant("", 0);
+  record Meant(String uuid, int revision, boolean isFinal) {
+    static final Meant ANY = new Meant("", 0, false);
 
     static Meant parse(ByteBuffer metadata) {
-      String[] words = StandardCharsets.UTF_8.decode(metadata).toString().split(" ", 2);
+      String[] words = StandardCharsets.UTF_8.decode(metadata).toString().split(" ", 3);
+      if (words.length == 3 && !words[2].equals("final")) {
+        throw new FirthException(ErrorCode.INVALID, "Only 'final' may follow a schema's revision");
+      }
       try {
-        return new Meant(words[0], words.length == 1 ? 0 : Integer.parseUnsignedInt(words[1]));
+        int revision = words.length == 1 ? 0 : Integer.parseUnsignedInt(words[1]);
+        return new Meant(words[0], revision, words.length == 3);
       } catch (NumberFormatException e) {
         throw new FirthException(ErrorCode.INVALID, "A schema's revision must be a number", e);
       }

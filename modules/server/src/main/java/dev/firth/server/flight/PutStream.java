@@ -121,7 +121,7 @@ final class PutStream extends ServerCall.Listener<byte[]> {
     inbox.keep(message.capacity());
     Notes.Meant meant = notes == null ? Notes.Meant.ANY : Notes.Meant.parse(data.metadata());
     if (conversions != null) {
-      conversions.requireNoOvertaking(meant.revision());
+      conversions.requireNoOvertaking(meant);
     }
     then(
         conversions == null ? intake.targets().fresh(name) : completedFuture(conversions.target()),
@@ -129,11 +129,7 @@ final class PutStream extends ServerCall.Listener<byte[]> {
           if (meant.is(target.table().ref())) {
             conversions =
                 new Conversions(
-                    new BatchReader(target, message, caller),
-                    meant.revision(),
-                    intake,
-                    inbox,
-                    home);
+                    new BatchReader(target, message, caller), meant, intake, inbox, home);
             next();
           } else {
             fail(tableChanged());
