@@ -92,6 +92,7 @@ final class Incarnation {
     closer = new Closer(context, tables, ingest, directory, health);
     doubler = new Doubler(context, tables, owners, directory, mover);
     revisions = new Revisions(context, tables, owners, directory);
+    ingest.awaitRevisionsBy(revisions::await);
     rounds = new Rounds(context, owners, ingest, directory);
     router = new Router(context, tables, owners, ingest, directory, health);
     ends = new StreamEnds(context, ingest, directory, pulse::provenMs);

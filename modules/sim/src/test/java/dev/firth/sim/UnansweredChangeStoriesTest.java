@@ -1,5 +1,7 @@
 package dev.firth.sim;
 
+import dev.firth.wire.Share;
+import dev.firth.wire.Basis;
 import static dev.firth.sim.Story.FOREVER;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -30,24 +32,59 @@ class UnansweredChangeStoriesTest {
         .noneMatch(Answer.Ack.class::isInstance);
   }
 
+  @Test
+  void noOwnerTakesRowsForADefinitionThatAnotherHasAcknowledgedTheEndOf() {
+    assertThat(LongStream.range(0, 6).mapToObj(UnansweredChangeStoriesTest::writeNewThenOld))
+        .noneMatch(Answer.Ack.class::isInstance);
+  }
+
+  private static Answer writeNewThenOld(long seed) {
+    Story story = new Story(seed, 16);
+    IntStream.range(0, 16).forEach(bucket -> story.write(story.stream(bucket)));
+    story.world.run(4_000);
+    // A load would have the owners told.
+    story.stopReaders();
+    Host committer = story.committer();
+    int first = bucketBesides(story, List.of(committer));
+    int second = bucketBesides(story, List.of(committer, story.owner(first)));
+    changeAndStop(story, committer);
+    Share old = OneTry.share(story, "new-columns", first, Place.ALONE);
+    Share changed = old.on(new Basis(old.basis().revision() + 1, 0, Basis.Claim.NEW));
+
+    assertThat(story.<Answer>await(then -> OneTry.send(story.owner(first), changed, then)))
+        .isInstanceOf(Answer.Ack.class);
+
+    return OneTry.submit(story, story.owner(second), second, Place.ALONE);
+  }
+
+  private static int bucketBesides(Story story, List<Host> hosts) {
+    return IntStream.range(0, 16)
+        .filter(bucket -> !hosts.contains(story.owner(bucket)))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static void changeAndStop(Story story, Host committer) {
+    long before = story.head().table().definition();
+    new Admin(story.rig.clients()).changeSchema(Story.TABLE);
+    story.until(() -> story.head().table().definition() > before);
+    story.faults.pause(committer, FOREVER);
+  }
+
   private static Answer writeAfterAnUnansweredChange(long seed, boolean byCatalog) {
     Story story = new Story(seed, 16);
     IntStream.range(0, 16).forEach(bucket -> story.write(story.stream(bucket)));
     story.world.run(4_000);
     Host committer = story.committer();
-    int bucket =
-        IntStream.range(0, 16).filter(b -> story.owner(b) != committer).findFirst().orElseThrow();
+    int bucket = bucketBesides(story, List.of(committer));
     Host owner = story.owner(bucket);
     Host other =
         story.rig.running().stream()
             .filter(h -> h != committer && h != owner)
             .findAny()
             .orElseThrow();
-    long before = story.head().table().definition();
 
-    new Admin(story.rig.clients()).changeSchema(Story.TABLE);
-    story.until(() -> story.head().table().definition() > before);
-    story.faults.pause(committer, FOREVER);
+    changeAndStop(story, committer);
     long pausedMs = story.world.nowMs();
     if (byCatalog) {
       List<String> path =

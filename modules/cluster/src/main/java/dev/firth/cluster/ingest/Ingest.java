@@ -45,6 +45,7 @@ public final class Ingest {
   private final Map<TableRef, OwnedTable> tables = new LinkedHashMap<>();
   private final Set<TableRef> dropped = new HashSet<>();
   private Consumer<OwnedTable> gathered = _ -> {};
+  private OwnedTable.Announced announced = (_, _) -> Futures.done();
   private long lastSampleMs;
   private long load;
   private Usage usage = Usage.NONE;
@@ -105,7 +106,7 @@ public final class Ingest {
               if (mayAdopt(known, number, epoch)) {
                 OwnedTable table =
                     tables.computeIfAbsent(
-                        known.ref(), _ -> new OwnedTable(context, known, log, admission, gathered));
+                        known.ref(), _ -> new OwnedTable(context, known, log, admission, gathered, announced));
                 table.add(
                     new OwnedBucket(
                         table,
@@ -158,6 +159,11 @@ public final class Ingest {
   /** Sets who is told when a table's gathered shares have changed, before any is adopted. */
   public void onGathered(Consumer<OwnedTable> listener) {
     gathered = listener;
+  }
+
+  /** Sets what new rows of a changed table wait for, before any table is adopted. */
+  public void awaitRevisionsBy(OwnedTable.Announced next) {
+    announced = next;
   }
 
   /** The write IDs of all that counts in the log below this slot are in the buckets' memory. */

@@ -206,6 +206,10 @@ public final class OwnedBucket {
                   .formatted(table.known(), table.known().revision())));
       return null;
     }
+    if (seen instanceof Sighting.Never
+        && table.announcement(share) instanceof CompletableFuture<Void> telling) {
+      return telling;
+    }
     boolean follows = followsGathered(share);
     Sighting previous = follows ? Sighting.LONG_AGO : previous(share.place());
     if (previous instanceof Sighting.Pending pending) {

@@ -1,5 +1,6 @@
 package dev.firth.cluster.ingest;
 
+import dev.firth.wire.TableRef;
 import dev.firth.cluster.Context;
 import dev.firth.cluster.Counters;
 import dev.firth.cluster.FlowLimits;
@@ -28,6 +29,11 @@ public final class OwnedTable {
    */
   public static final long TRUSTED_MS = 10_000;
 
+  /** Tells when no owner of a table will take new rows for an earlier revision. */
+  public interface Announced {
+    CompletableFuture<Void> await(TableRef table, int revision);
+  }
+
   /** A share in the log. */
   record Logged(Share share, long offset, int digest, long cost, long slot) {}
 
@@ -47,6 +53,8 @@ public final class OwnedTable {
   final Repeats repeats = new Repeats();
   final MapOrder maps = new MapOrder();
 
+  private final Announced announced;
+  private int announcedRevision;
   private CompletableFuture<Void> reloading = Futures.done();
   private final Gathering gathering;
   private @Nullable Vote vote;
@@ -57,7 +65,9 @@ public final class OwnedTable {
       KnownTable known,
       LogWriter log,
       Admission admission,
-      Consumer<OwnedTable> gathered) {
+      Consumer<OwnedTable> gathered,
+      Announced announced) {
+    this.announced = announced;
     this.gathering = new Gathering(this, context, gathered);
     this.context = context;
     this.known = known;
@@ -145,6 +155,22 @@ public final class OwnedTable {
       case REPEAT -> false;
       case BEGUN -> true;
     };
+  }
+
+  /**
+   * What a share that it {@link #takes} must wait for, if anything. An acknowledgement shows the
+   * revision as a load does, and this node may have found that by itself, before other owners.
+   */
+  @Nullable CompletableFuture<Void> announcement(Share share) {
+    int revision = share.basis().revision();
+    if (revision <= announcedRevision || share.basis().claim() != Basis.Claim.NEW) {
+      return null;
+    }
+    CompletableFuture<Void> told =
+        announced
+            .await(known.ref(), revision)
+            .thenRun(() -> announcedRevision = Math.max(announcedRevision, revision));
+    return told.isDone() ? null : told;
   }
 
   /** Puts a share in the log. It counts once it has been {@linkplain #owe owed}. */
