@@ -11,6 +11,8 @@ The nodes of a copy [cannot call those of the original](nodes-of-a-copy.md), so 
 We did not count a node as known once it has introduced itself. A copy accepts the original's introduction, and only the original hangs up.
 
 **No fix is possible** at a URL that the client was given. A copy that is made after every node has stopped, and started there, is byte for byte a restart, which the client must accept.
+A client could refuse a copy at one given URL while the original answers at another. But it cannot tell which is the original, and the manual says that given URLs are trusted, so no promise is broken.
+`ClusterTagTest.aClientRefusesACopyAtAUrlThatItWasGiven` shows it, and is expected to fail.
 
 **Cost.** After a stop of every node, learned addresses refuse a client until one that it was given has answered. A client whose given URLs have all gone for good is then stranded, where it used to carry on.
 A node keeps up to 10,000 incarnations, and an unknown tag waits up to a second for the answers.

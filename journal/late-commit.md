@@ -27,3 +27,5 @@ That alone changed nothing: the first to be offered again got a swap to itself, 
 **Tests:** `LateCommitTest`. Its racing commits are 32, as a head remembers no more changes than that; we have not tested more at once since the fix.
 
 **No fix.** A node can be paused between its last check and its put. If nothing else changes the table, that put lands when it wakes. A client that has had no answer, or 500, must take the outcome for unknown; any later commit settles it.
+No check can close that, since a pause can follow the last one, and the store's put knows no deadline. Nor would it help: a commit that is made and whose answer is lost looks the same to its client.
+It breaks no promise, and Iceberg's clients report it as a commit whose state is unknown. `aCommitThatWasGivenUpIsNotMadeThoughNoOtherFollows` shows it, and is expected to fail.

@@ -3,6 +3,9 @@ package dev.firth.server;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.firth.client.ClientSettings;
+import dev.firth.client.FirthClient;
+import dev.firth.client.TableWriter;
 import dev.firth.wire.Frames;
 import java.io.BufferedReader;
 import java.io.InputStreamReader;
@@ -11,10 +14,13 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A client shows its cluster's tag to other nodes. All the stores here go by one name. */
 @Timeout(120)
@@ -45,6 +51,25 @@ class ClusterTagTest {
   void aCopyOfTheSameNameRefusesIt() throws Exception {
     try (TestCluster copy = own.copy()) {
       assertThat(status(copy, 0)).isEqualTo(503);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A copy that runs after every node has stopped cannot be told from a restart",
+      withExceptions = AssertionError.class)
+  void aClientRefusesACopyAtAUrlThatItWasGiven() throws Exception {
+    try (TestCluster original = new TestCluster(1, null)) {
+      original.createTable("fleet.events", 1);
+      try (TestCluster copy = original.copy();
+          FirthClient client =
+              FirthClient.connect(ClientSettings.of(original.url(0), copy.url(0)))) {
+        TableWriter table = client.table("fleet.events");
+        original.server(0).close();
+
+        assertThat(table.write(List.of(Map.of("robot", "r"))).handle((_, e) -> e).join())
+            .isNotNull();
+      }
     }
   }
 

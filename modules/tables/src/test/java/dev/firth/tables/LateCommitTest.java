@@ -14,6 +14,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A commit or a create is still on its way when its sender has moved on. */
 final class LateCommitTest {
@@ -25,10 +26,32 @@ final class LateCommitTest {
 
   @Test
   void aCommitThatANodeHadBegunNeverUndoesALaterOne() {
+    var first = giveUpACommitOnItsWay();
+
+    assertThat(cluster.committer().call("POST", EVENTS, set("a", "later")).status()).isEqualTo(200);
+    deliverWhatWasHeld();
+
+    assertThat(cluster.loop.await(first).status()).isEqualTo(409);
+    assertThat(cluster.read().properties()).containsEntry("a", "later");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Nothing tells the committer that the client has gone",
+      withExceptions = AssertionError.class)
+  void aCommitThatWasGivenUpIsNotMadeThoughNoOtherFollows() {
+    var first = giveUpACommitOnItsWay();
+
+    deliverWhatWasHeld();
+    cluster.loop.await(first);
+
+    assertThat(cluster.read().properties()).doesNotContainKey("a");
+  }
+
+  private CompletableFuture<ApiResponse> giveUpACommitOnItsWay() {
     StreamTable table = cluster.create(1);
     cluster.commit(0, table, cluster.flush(table, 0, 0, 1));
-    TestNode committer = cluster.committer();
-    TestNode sender = cluster.node(1 - cluster.nodes.indexOf(committer));
+    TestNode sender = cluster.node(1 - cluster.nodes.indexOf(cluster.committer()));
     cluster.linksCut = true;
     var first =
         sender.tables.catalog().handle(post(EVENTS, Map.of(), set("a", "first"), () -> hungUp));
@@ -36,14 +59,13 @@ final class LateCommitTest {
       cluster.loop.advance(10);
     }
     hungUp = true;
+    return first;
+  }
 
-    assertThat(committer.call("POST", EVENTS, set("a", "later")).status()).isEqualTo(200);
+  private void deliverWhatWasHeld() {
     for (Supplier<?> call : List.copyOf(cluster.held)) {
       var _ = call.get();
     }
-
-    assertThat(cluster.loop.await(first).status()).isEqualTo(409);
-    assertThat(cluster.read().properties()).containsEntry("a", "later");
   }
 
   @Test
