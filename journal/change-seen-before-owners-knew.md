@@ -11,8 +11,9 @@ Whoever has told them puts a note on the store. A node that does not find the no
 | No note | Every process would read all of a changed table's bucket records at its first load, and wait for any dead owner |
 | Go by the change's time | A paused committer's swap can land at any time |
 
-Not covered: an owner that learns of the revision from its own commit takes rows for it at once, while an idle one may not know yet. Only a writer that uses a new column unseen could notice.
+At first an owner that found the revision by itself, from its own commit or from a share, took rows for it at once. A writer could then have a new column acknowledged, and afterwards an idle owner took rows under the old ones.
+That was found by reading. An acknowledgement shows a revision too, so an owner's first new share of one now waits as a load does. The rest of a begun write does not, as its first share has waited.
 
-Cost: a put for each change, and a read for each process and revision. A load just after a change whose node died waits for that node's takeover, if it owned buckets.
+Cost: a put for each change, and a read for each process and revision. The first write to a changed table on each incarnation waits for that read. A load or a write just after a change whose node died waits for that node's takeover, if it owned buckets.
 
 Test: `UnansweredChangeStoriesTest`.

@@ -34,6 +34,9 @@ final class Batch {
   private int size;
   private long endOffset;
 
+  /** See {@link Digest#buckets}. */
+  private int buckets;
+
   Batch(int expected) {
     entries = new long[(expected + expected / 8 + 1) * STRIDE];
     index = indexFor(entries);
@@ -50,13 +53,14 @@ final class Batch {
     return out.array();
   }
 
-  static List<Batch> decode(byte[] bytes) {
+  static List<Batch> decode(byte[] bytes, int buckets) {
     List<Batch> batches = new ArrayList<>();
     for (ByteBuffer in = ByteBuffer.wrap(bytes); in.hasRemaining(); ) {
       int marked = in.getInt();
       int count = marked & ~WHOLE_ENTRIES;
       int stored = count == marked ? EPOCH_AND_STUB : STRIDE;
       Batch batch = new Batch(count);
+      batch.buckets = buckets;
       batch.endOffset = in.getLong();
       LongBuffer longs = in.asLongBuffer();
       in.position(in.position() + 8 * stored * count);
@@ -112,7 +116,8 @@ final class Batch {
             (int) (both >> 32),
             (int) both,
             (int) (origin >> 32),
-            (int) origin);
+            (int) origin,
+            buckets);
       }
     }
     return null;

@@ -31,9 +31,17 @@ public record IdSnapshot(
   @JsonFormat(shape = JsonFormat.Shape.ARRAY)
   public record Run(String key, long position, long length) {}
 
-  /** The range of an object that holds the writes of one checkpoint, made at that time. */
+  /**
+   * The range of an object that holds the writes of one checkpoint, made at that time, and the
+   * {@link Digest#buckets} of them all.
+   */
   @JsonFormat(shape = JsonFormat.Shape.ARRAY)
-  public record Details(String key, int position, int length, int checksum, long wallMs) {}
+  public record Details(
+      String key, int position, int length, int checksum, long wallMs, int buckets) {
+    Details closedUnder(int count) {
+      return buckets == 0 ? new Details(key, position, length, checksum, wallMs, count) : this;
+    }
+  }
 
   /** A run of digests, the size of its blocks, and the {@link Digest#buckets} of them all. */
   @JsonFormat(shape = JsonFormat.Shape.ARRAY)
@@ -45,11 +53,12 @@ public record IdSnapshot(
 
   /**
    * What both halves of one of so many buckets start from. A half sees only its own rows of a
-   * retry, so it is given no offsets, and must know which digests are of a wider bucket's rows.
+   * retry, so it must know which offsets and digests are of a wider bucket's rows.
    */
   public IdSnapshot forHalves(int buckets) {
     List<Digests> inherited = digests.stream().map(run -> run.closedUnder(buckets)).toList();
-    return new IdSnapshot(through, runs, List.of(), inherited, sha256Only);
+    List<Details> details = recent.stream().map(some -> some.closedUnder(buckets)).toList();
+    return new IdSnapshot(through, runs, details, inherited, sha256Only);
   }
 
   /** Every object that the snapshot names. */

@@ -23,9 +23,15 @@ public sealed interface Sighting {
    * @param digest the CRC32C of its rows in that schema
    * @param epoch the one in which it was logged
    * @param stub tells which sending of the write was logged, or is 0
+   * @param buckets see {@link Digest#buckets}. Unless it is 0, the rest is of the wider bucket.
    */
-  record Recent(long offset, int rowCount, int schemaId, int digest, int epoch, int stub)
+  record Recent(
+      long offset, int rowCount, int schemaId, int digest, int epoch, int stub, int buckets)
       implements Sighting {
+    public Recent(long offset, int rowCount, int schemaId, int digest, int epoch, int stub) {
+      this(offset, rowCount, schemaId, digest, epoch, stub, 0);
+    }
+
     public Recent(long offset, int rowCount, int schemaId, int digest) {
       this(offset, rowCount, schemaId, digest, 0, 0);
     }

@@ -207,7 +207,7 @@ public final class StoredWriteIds implements WriteIds, AutoCloseable {
       added.add(
           new Added(
               runs.get(i),
-              new IdSnapshot.Details(part.key(), out.size(), bytes.length, checksum, wallMs),
+              new IdSnapshot.Details(part.key(), out.size(), bytes.length, checksum, wallMs, 0),
               digestRuns.get(i)));
       out.writeBytes(bytes);
     }

@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.firth.sim.faults.Mishap;
 import dev.firth.sim.faults.Step;
+import dev.firth.sim.load.Admin;
 import dev.firth.sim.load.Stream;
 import dev.firth.sim.world.Host;
 import dev.firth.sim.world.Network;
 import dev.firth.wire.Answer;
 import dev.firth.wire.Place;
+import dev.firth.wire.Share;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -37,6 +39,30 @@ class FirstTryStoriesTest {
     assertThat(answers)
         .noneMatch(answer -> answer instanceof Answer.Ack ack && ack.duplicate())
         .anyMatch(Answer.Ack.class::isInstance);
+  }
+
+  @Test
+  void itGetsTheAnswerThatWasLostBeforeADoubling() {
+    for (long seed = 0; seed < 6; seed++) {
+      Story story = new Story(seed, 1);
+      story.write(story.stream(0));
+      Share share =
+          OneTry.share(story, "once", 0, Place.first(Place.newTicket(story.world.random())));
+      Answer.Ack lost = send(story, share);
+      new Admin(story.rig.clients()).doubleBuckets(Story.TABLE);
+      story.untilMarked("a table is doubled");
+      Share repeat = share.at(Place.first(Place.newTicket(story.world.random())));
+
+      assertThat(send(story, share))
+          .extracting(Answer.Ack::duplicate, Answer.Ack::epoch, Answer.Ack::offset)
+          .containsExactly(false, lost.epoch(), lost.offset());
+      assertThat(send(story, repeat).duplicate()).isTrue();
+    }
+  }
+
+  private static Answer.Ack send(Story story, Share share) {
+    Host node = story.rig.running().getFirst();
+    return (Answer.Ack) story.<Answer>await(then -> OneTry.send(node, share, then));
   }
 
   @Test

@@ -1,7 +1,5 @@
 package dev.firth.sim;
 
-import dev.firth.wire.Share;
-import dev.firth.wire.Basis;
 import static dev.firth.sim.Story.FOREVER;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,7 +12,9 @@ import dev.firth.sim.load.Admin;
 import dev.firth.sim.world.Host;
 import dev.firth.tables.StreamTable;
 import dev.firth.wire.Answer;
+import dev.firth.wire.Basis;
 import dev.firth.wire.Place;
+import dev.firth.wire.Share;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;

@@ -32,4 +32,9 @@ public record Place(long ticket, @Nullable String after, long afterTicket) {
   public static long newTicket(RandomGenerator random) {
     return random.nextLong() | 1;
   }
+
+  /** A new ticket for rows that may have been logged under another. It has the same stub. */
+  public static long newTicket(RandomGenerator random, long earlier) {
+    return (earlier >>> Integer.SIZE << Integer.SIZE) | (newTicket(random) >>> Integer.SIZE) | 1;
+  }
 }

@@ -73,6 +73,7 @@ public final class Session {
     long nowMs = transport.nowMs();
     write.submittedAtMs = nowMs;
     write.number = started++;
+    write.sending = Place.newTicket(transport.random());
     int buckets = followDoubling(write);
     write.splitAgain(buckets);
     for (Part part : write.parts) {
@@ -84,7 +85,7 @@ public final class Session {
   }
 
   private Lane enter(Part part) {
-    part.ticket = Place.newTicket(transport.random());
+    part.ticket = Place.newTicket(transport.random(), part.write.sending);
     connections.count(part.route, part.bytes());
     return lanes.add(part);
   }

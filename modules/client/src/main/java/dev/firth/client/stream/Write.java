@@ -32,6 +32,9 @@ public final class Write {
   /** Its place among the session's writes. */
   long number;
 
+  /** Gives all its tickets one stub, so that an owner knows it again however it is split. */
+  long sending;
+
   /** Null if it is refused when its table is doubled. */
   @Nullable Splitter splitter;
 

@@ -7,6 +7,7 @@ import dev.firth.client.route.Route;
 import dev.firth.client.stream.FakeTransport.FakeLink;
 import dev.firth.wire.Answer;
 import dev.firth.wire.ErrorCode;
+import dev.firth.wire.Place;
 import dev.firth.wire.Share;
 import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
@@ -61,6 +62,22 @@ class SessionDoublingTest {
     answerAll();
 
     assertThat(ended).containsExactly("first", "second");
+  }
+
+  @Test
+  void aWriteThatIsSplitAgainIsStillTheSameSending() {
+    write("first", 2);
+    net.advance(100);
+    Place before = ((Share) net.last().last()).place();
+
+    buckets = 4;
+    write("second", 1);
+    List<Share> shares = net.last().requests().stream().map(Share.class::cast).toList();
+
+    assertThat(shares).extracting(Share::id).containsExactly("first", "first", "second");
+    assertThat(shares.get(1).place().ticket()).isNotEqualTo(before.ticket());
+    assertThat(shares.get(1).place().stub()).isEqualTo(before.stub());
+    assertThat(shares.get(2).place().stub()).isNotEqualTo(before.stub());
   }
 
   private void answerAll() {

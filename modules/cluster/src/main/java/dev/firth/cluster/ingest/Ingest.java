@@ -106,7 +106,8 @@ public final class Ingest {
               if (mayAdopt(known, number, epoch)) {
                 OwnedTable table =
                     tables.computeIfAbsent(
-                        known.ref(), _ -> new OwnedTable(context, known, log, admission, gathered, announced));
+                        known.ref(),
+                        _ -> new OwnedTable(context, known, log, admission, gathered, announced));
                 table.add(
                     new OwnedBucket(
                         table,

@@ -338,7 +338,7 @@ public final class OwnedBucket {
     long cost = length + FlowLimits.SHARE_COST + filesCost;
     load.add(cost);
     takenCost += cost;
-    return ack(epoch, logged.offset(), rowCount, false);
+    return ack(number, epoch, logged.offset(), rowCount, false);
   }
 
   /** Lets in the share that follows this one. */
@@ -355,18 +355,22 @@ public final class OwnedBucket {
         && logged.stub() != 0
         && logged.stub() == share.place().stub()) {
       // This very sending was logged and its answer lost, so it gets that answer.
-      return ack(logged.epoch(), logged.offset(), share.rowCount(), false);
+      int bucket = logged.buckets() == 0 ? number : number % logged.buckets();
+      return ack(bucket, logged.epoch(), logged.offset(), share.rowCount(), false);
     }
-    long offset = first instanceof Sighting.Recent recent ? recent.offset() : Answer.Ack.NO_OFFSET;
-    return ack(epoch, offset, share.rowCount(), true);
+    long offset =
+        first instanceof Sighting.Recent recent && recent.buckets() == 0
+            ? recent.offset()
+            : Answer.Ack.NO_OFFSET;
+    return ack(number, epoch, offset, share.rowCount(), true);
   }
 
-  private Answer ack(long inEpoch, long offset, int rowCount, boolean duplicate) {
+  private Answer ack(int bucket, long inEpoch, long offset, int rowCount, boolean duplicate) {
     boolean crowded = !table.admission().isCalm() && crowded(table.context().loop().nowMs());
     String url = inEpoch == epoch ? table.context().self().url() : Answer.Ack.FORMER_OWNER;
     int lingerMs = table.admission().backlog().lingerMs();
     return new Answer.Ack(
-        number, inEpoch, offset, rowCount, duplicate, url, crowded, false, lingerMs);
+        bucket, inEpoch, offset, rowCount, duplicate, url, crowded, false, lingerMs);
   }
 
   private boolean crowded(long nowMs) {

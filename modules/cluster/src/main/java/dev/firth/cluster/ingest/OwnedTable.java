@@ -1,6 +1,5 @@
 package dev.firth.cluster.ingest;
 
-import dev.firth.wire.TableRef;
 import dev.firth.cluster.Context;
 import dev.firth.cluster.Counters;
 import dev.firth.cluster.FlowLimits;
@@ -14,6 +13,7 @@ import dev.firth.rows.NestedValues;
 import dev.firth.runtime.Futures;
 import dev.firth.wire.Basis;
 import dev.firth.wire.Share;
+import dev.firth.wire.TableRef;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;

@@ -64,8 +64,8 @@ final class Repeats {
    * Whether the share's rows all fell in one bucket when the first try, now inherited, was made.
    */
   static boolean fitsEarlierBucket(StreamLayout layout, Share share, Sighting first) {
-    return first instanceof Sighting.Old old
-        && old.digests().stream()
+    return !(first instanceof Sighting.Never)
+        && digests(first).stream()
             .mapToInt(Digest::buckets)
             .anyMatch(
                 n ->
@@ -109,7 +109,9 @@ final class Repeats {
   }
 
   Verdict compare(StreamLayout layout, Share share, Sighting first) {
-    if (first instanceof Sighting.Recent recent && recent.rowCount() != share.rowCount()) {
+    if (first instanceof Sighting.Recent recent
+        && recent.buckets() == 0
+        && recent.rowCount() != share.rowCount()) {
       return Verdict.OTHER_ROWS;
     }
     return digests(first).stream()
@@ -190,7 +192,8 @@ final class Repeats {
 
   private static List<Digest> digests(Sighting first) {
     return switch (first) {
-      case Sighting.Recent recent -> List.of(new Digest(recent.schemaId(), recent.digest()));
+      case Sighting.Recent recent ->
+          List.of(new Digest(recent.schemaId(), recent.digest(), recent.buckets()));
       case Sighting.Old old -> old.digests();
       default -> throw new IllegalArgumentException("There is no first try in " + first);
     };
