@@ -3,7 +3,6 @@ package dev.firth.cluster;
 import static java.util.Objects.requireNonNull;
 
 import dev.firth.cluster.flush.Backlog;
-import dev.firth.cluster.flush.UnwritableTables;
 import dev.firth.cluster.membership.Comeback;
 import dev.firth.cluster.membership.Health;
 import dev.firth.cluster.membership.Kin;
@@ -391,7 +390,7 @@ public final class Cluster implements Writes, Owners {
         instanceof DamagedException found) {
       callback.accept(new Answer.Refusal(found.code(), found.getMessage()));
     } else if (current.ingest.backlog().unwritable().contains(request.table())) {
-      FirthException why = UnwritableTables.refusal(request.table());
+      FirthException why = current.ingest.backlog().unwritable().refusal(request.table());
       callback.accept(new Answer.Refusal(why.code(), why.getMessage()));
     } else {
       current.router.submit(request, mayForward, callback);

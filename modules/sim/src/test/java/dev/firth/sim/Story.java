@@ -24,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /**
  * The stage for a scripted scenario: three nodes, one table and a reader, with the shortest
@@ -76,10 +77,18 @@ final class Story {
 
   /** A stream to a new table of one bucket. */
   Stream another(String name) {
+    return another(name, 1).getFirst();
+  }
+
+  /** A stream to each bucket of a new table. */
+  List<Stream> another(String name, int buckets) {
     Admin admin = new Admin(rig.clients());
-    admin.create(Admin.name(name), 1, false, true);
+    admin.create(Admin.name(name), buckets, false, true);
     until(admin::idle);
-    return new Stream(rig.clients(), load(Admin.name(name)), 0, true);
+    StreamTable made = load(Admin.name(name));
+    return IntStream.range(0, buckets)
+        .mapToObj(bucket -> new Stream(rig.clients(), made, bucket, true))
+        .toList();
   }
 
   StreamTable load(TableName name) {

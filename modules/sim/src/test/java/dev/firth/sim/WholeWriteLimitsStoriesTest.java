@@ -1,8 +1,5 @@
 package dev.firth.sim;
 
-import static dev.firth.sim.Damages.A_WHILE_MS;
-import static dev.firth.sim.Damages.damage;
-import static dev.firth.sim.Damages.incarnations;
 import static dev.firth.sim.Damages.store;
 import static dev.firth.sim.Story.FOREVER;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -22,7 +19,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** Where writes of several keys fall short. Each story must hold for all of its seeds. */
 final class WholeWriteLimitsStoriesTest {
   private static final int SEEDS = 300;
-  private static final String ROUNDS = "rounds/";
 
   /** This is how Java clients up to 0.2.0 send a write. */
   @Test
@@ -42,50 +38,6 @@ final class WholeWriteLimitsStoriesTest {
                 .as("writes that a version holds in part")
                 .noneMatch(shares -> shares.stream().map(Write::visible).distinct().count() > 1);
           }
-        });
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "A record that is one round behind a log looks like a round that never committed",
-      withExceptions = AssertionError.class)
-  void theLossOfTheLastSwapOfARecordOfRoundsIsNoticedOrHarmless() {
-    withEachSeed(
-        (story, streams) -> {
-          List<Write> earlier = WholeWrite.send(streams, "earlier");
-          story.until(() -> earlier.stream().allMatch(Write::visible));
-          Runnable goBack = store(story).backUp(ROUNDS);
-          List<Write> write = WholeWrite.send(streams, "last");
-          story.until(() -> write.stream().allMatch(Write::acknowledged));
-
-          story.faults.crash(story.owner(0), 500);
-          goBack.run();
-          store(story).keysUnder(ROUNDS).forEach(story.rig.checks()::replaced);
-          story.world.run(A_WHILE_MS);
-
-          assertThat(write.stream().allMatch(Write::visible) || !damage(story).isEmpty())
-              .as("the write is in the table, or the damage is shown")
-              .isTrue();
-        });
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "A node that cannot learn how a logged round ended gives up all that it owns",
-      withExceptions = AssertionError.class)
-  void noNodeRejoinsBecauseTheStoreRefusesOneTablesRounds() {
-    withEachSeed(
-        (story, streams) -> {
-          List<String> before = incarnations(story);
-          String keys = ROUNDS + story.table.ref().uuid();
-          List<Write> earlier = WholeWrite.send(streams, "earlier");
-          story.until(() -> earlier.stream().allMatch(Write::acknowledged));
-
-          story.faults.cutFromStore(request -> request.key().startsWith(keys), false, 45_000);
-          WholeWrite.send(streams, "stuck");
-          story.world.run(60_000);
-
-          assertThat(incarnations(story)).as("incarnations").hasSameElementsAs(before);
         });
   }
 

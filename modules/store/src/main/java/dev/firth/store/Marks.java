@@ -25,7 +25,12 @@ public final class Marks {
   record Body(int format, long counter, String nonce) {}
 
   /** A mark as it was read. One that has never been raised is at 0. */
-  public record Mark(String key, long counter, @Nullable String etag) {}
+  public record Mark(String key, long counter, @Nullable String etag) {
+    /** What to raise first, for a record that is being created. */
+    public static Mark unraised(String key) {
+      return new Mark(key, 0, null);
+    }
+  }
 
   private final Loop loop;
   private final Storage storage;
@@ -46,16 +51,21 @@ public final class Marks {
     if (from.counter() >= counter) {
       return completedFuture(from.counter());
     }
+    return tryToRaise(from, counter).thenCompose(next -> raise(next, counter));
+  }
+
+  /** Answers with the mark as it then is, which another process may have moved first. */
+  public CompletableFuture<Mark> tryToRaise(Mark from, long counter) {
     byte[] next = Json.write(new Body(FORMAT, counter, loop.nonce()));
     return storage
         .swap(PREFIX + from.key(), from.etag(), next)
-        .thenCompose(swap -> raise(parse(from.key(), swap.current()), counter));
+        .thenApply(swap -> parse(from.key(), swap.current()));
   }
 
   private static Mark parse(String key, Optional<Blob> found) {
     return found
         .map(blob -> new Mark(key, counter(key, blob), blob.etag()))
-        .orElse(new Mark(key, 0, null));
+        .orElse(Mark.unraised(key));
   }
 
   private static long counter(String key, Blob blob) {

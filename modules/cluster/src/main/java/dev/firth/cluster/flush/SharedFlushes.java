@@ -124,7 +124,7 @@ public final class SharedFlushes {
   /** Fails if no node can write the table's files. */
   public void requireWritable(TableRef table) {
     if (backlog.unwritable().contains(table)) {
-      throw UnwritableTables.refusal(table);
+      throw backlog.unwritable().refusal(table);
     }
   }
 

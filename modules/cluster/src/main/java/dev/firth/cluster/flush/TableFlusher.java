@@ -16,6 +16,7 @@ import dev.firth.tables.StreamTable;
 import dev.firth.tables.Ticks;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
+import dev.firth.wire.Timeouts;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,6 +46,9 @@ public final class TableFlusher {
   /** So many files take seconds to store, and have no time to wait for their tick. */
   private static final long EARLY_FILES_COST =
       PartitionLimits.PARTITIONS / 2L * FlowLimits.FILE_COST;
+
+  /** By then a round that had not ended has been aborted, if the store allows that. */
+  private static final long ROUND_OVERDUE_MS = 2 * Timeouts.SILENT_MS;
 
   private static final long RETRY_MS = 500;
   private static final long SLOW_MS = 7_500;
@@ -108,6 +112,8 @@ public final class TableFlusher {
   /** While a round is undecided, the time that its shares will be later than. */
   private long heldWallMs = Long.MAX_VALUE;
 
+  private long heldSinceMs;
+
   /** Whether the time of the next cut has come, and it waits for the round. */
   private boolean cutIsHeld;
 
@@ -153,6 +159,17 @@ public final class TableFlusher {
   /** Dates no rows, and speaks for no time, after this one until {@link #resume}. */
   public void holdAt(long wallMs) {
     heldWallMs = wallMs;
+    heldSinceMs = context.loop().nowMs();
+    noteActivity();
+  }
+
+  /** Whether it has waited so long for a round's outcome that nothing else may wait with it. */
+  public boolean roundIsOverdue() {
+    return heldWallMs != Long.MAX_VALUE && context.loop().nowMs() - heldSinceMs > ROUND_OVERDUE_MS;
+  }
+
+  private void noteActivity() {
+    backlog.setActive(this, !closed && (!jobs.isEmpty() || heldWallMs != Long.MAX_VALUE));
   }
 
   /**
@@ -167,6 +184,7 @@ public final class TableFlusher {
     if (cutIsHeld && !closed) {
       tick();
     }
+    noteActivity();
   }
 
   private long wallMs() {
@@ -189,7 +207,7 @@ public final class TableFlusher {
       job = new Job(context.loop().nowMs(), earliestMs, account.files.openDebt());
       filling = job;
       jobs.addLast(job);
-      backlog.setActive(this, true);
+      noteActivity();
     }
     account.setFlushOpen(true);
     job.sections.add(section);
@@ -253,7 +271,7 @@ public final class TableFlusher {
     }
     List<Job> dropped = List.copyOf(jobs);
     jobs.clear();
-    backlog.setActive(this, false);
+    noteActivity();
     FirthException stopped = new FirthException(ErrorCode.UNAVAILABLE, "Flushing has stopped");
     dropped.forEach(job -> job.committed.completeExceptionally(stopped));
   }
@@ -278,7 +296,8 @@ public final class TableFlusher {
   /** Whether the table is in a trouble with which no other node would do better. */
   public boolean stuck() {
     return context.storage().damage().stops(table.ref().name())
-        || backlog.unwritable().contains(table.ref());
+        || backlog.unwritable().contains(table.ref())
+        || roundIsOverdue();
   }
 
   /** As {@link #oldestOwedMs}, but only since the table was last stuck. */
@@ -288,7 +307,7 @@ public final class TableFlusher {
 
   /** Looks at the table's state, so that a write need not. */
   void review() {
-    account.setLate(oldestInvisibleMs() > FlowLimits.LATE_MS);
+    account.setLate(oldestInvisibleMs() > FlowLimits.LATE_MS || roundIsOverdue());
     if (stuck()) {
       stuckMs = context.loop().nowMs();
       List.copyOf(jobs).forEach(job -> job.setAside.complete(null));
@@ -499,7 +518,7 @@ public final class TableFlusher {
     List<Job> done = jobs.stream().takeWhile(job -> job.covered).toList();
     done.forEach(_ -> jobs.removeFirst());
     backlog.committed();
-    backlog.setActive(this, !jobs.isEmpty());
+    noteActivity();
     done.forEach(job -> job.committed.complete(null));
   }
 

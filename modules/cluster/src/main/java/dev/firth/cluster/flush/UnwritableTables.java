@@ -5,10 +5,12 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.cluster.Context;
 import dev.firth.cluster.Member;
+import dev.firth.cluster.log.Round;
 import dev.firth.cluster.membership.Health;
 import dev.firth.cluster.membership.Timing;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
+import dev.firth.store.Marks;
 import dev.firth.store.StuckPuts;
 import dev.firth.tables.DataKey;
 import dev.firth.tables.head.Keys;
@@ -19,15 +21,16 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The tables of which the store takes no files from any node, as under a wrong policy or a
- * throttled prefix. Such a table takes no writes, nothing waits for it, and its puts say nothing
- * about this node's health.
+ * The tables of which the store takes no files, or no records of rounds, from any node, as under a
+ * wrong policy or a throttled prefix. Such a table takes no writes, nothing waits for it, and its
+ * puts say nothing about this node's health.
  *
  * <p>When a table's put is overdue or has failed, this node puts a small file beside it. If that
  * fails too, it asks a witness to do the same.
@@ -35,7 +38,10 @@ import org.slf4j.LoggerFactory;
 public final class UnwritableTables {
   private static final Logger LOG = LoggerFactory.getLogger(UnwritableTables.class);
   private static final String TRIAL = "trial-put";
-  private static final String TABLES = "tables/";
+
+  /** A table has a prefix in each of these, which is named by its UUID. */
+  private static final List<String> AREAS =
+      List.of("tables/", Round.PREFIX, Marks.PREFIX + Round.PREFIX);
 
   /** A put that is merely unlucky has been repeated or hedged by then. */
   private static final long OVERDUE_MS = 2 * Timing.ROUND_MS;
@@ -86,19 +92,28 @@ public final class UnwritableTables {
   }
 
   public boolean contains(TableRef table) {
-    if (!unwritable.isEmpty()
-        && unwritable.get(Keys.table(table.uuid())) instanceof Unwritable it) {
-      it.askedMs = context.loop().nowMs();
-      return true;
-    }
-    return false;
+    return !unwritable.isEmpty() && refused(table).isPresent();
   }
 
   /** What to tell whoever wants a file of such a table written. */
-  public static FirthException refusal(TableRef table) {
+  public FirthException refusal(TableRef table) {
     return new FirthException(
         ErrorCode.UNAVAILABLE,
-        "The store takes no files of %s, under %s".formatted(table, Keys.table(table.uuid())));
+        "The store takes no files of %s, under %s"
+            .formatted(table, refused(table).orElse(Keys.table(table.uuid()))));
+  }
+
+  /** One of the table's prefixes under which the store takes nothing. */
+  private Optional<String> refused(TableRef table) {
+    Optional<String> found = Optional.empty();
+    for (String area : AREAS) {
+      String prefix = area + table.uuid() + "/";
+      if (unwritable.get(prefix) instanceof Unwritable it) {
+        it.askedMs = context.loop().nowMs();
+        found = Optional.of(prefix);
+      }
+    }
+    return found;
   }
 
   /** Looks into a table's folder. Answers whether another node can write there and this cannot. */
@@ -118,9 +133,11 @@ public final class UnwritableTables {
 
   /** Looks into the puts that are overdue. */
   void review() {
-    for (String key : puts.overdueFor(OVERDUE_MS, TABLES)) {
-      if (inquiries.size() < MOST_INQUIRIES) {
-        var _ = othersDoBetter(key.substring(0, key.lastIndexOf('/') + 1));
+    for (String area : AREAS) {
+      for (String key : puts.overdueFor(OVERDUE_MS, area)) {
+        if (inquiries.size() < MOST_INQUIRIES) {
+          var _ = othersDoBetter(key.substring(0, key.lastIndexOf('/') + 1));
+        }
       }
     }
   }
@@ -217,7 +234,9 @@ public final class UnwritableTables {
         .exceptionally(_ -> false);
   }
 
-  /** The file is named as a flush's is, so one that is left behind is collected as an orphan. */
+  /**
+   * The file is named as a flush's is, so one that is left among those is collected as an orphan.
+   */
   private CompletableFuture<Boolean> put(String folder, int tries) {
     String key = DataKey.fresh(folder, context.loop(), context.self().id(), false);
     return context
@@ -228,6 +247,7 @@ public final class UnwritableTables {
   }
 
   private static String prefixOf(String folder) {
-    return folder.substring(0, folder.indexOf('/', TABLES.length()) + 1);
+    String area = AREAS.stream().filter(folder::startsWith).findFirst().orElseThrow();
+    return folder.substring(0, folder.indexOf('/', area.length()) + 1);
   }
 }

@@ -167,13 +167,33 @@ public final class Ingest {
     announced = next;
   }
 
-  /** The write IDs of all that counts in the log below this slot are in the buckets' memory. */
-  public long firstUnsettledSlot() {
+  /**
+   * The write IDs of all that counts in the log below this slot are in the buckets' memory, but for
+   * those of {@link #overdueVotes}.
+   *
+   * @param overdue that method's answer
+   */
+  public long firstUnsettledSlot(Map<TableRef, Long> overdue) {
     return tables.values().stream()
+        .filter(table -> !overdue.containsKey(table.known().ref()))
         .map(OwnedTable::vote)
         .filter(Objects::nonNull)
         .mapToLong(Vote::slot)
         .reduce(log.openSlot(), Math::min);
+  }
+
+  /** The slot of each table's vote whose outcome may be long in coming. */
+  public Map<TableRef, Long> overdueVotes() {
+    Map<TableRef, Long> slots = new LinkedHashMap<>();
+    tables.forEach(
+        (ref, table) -> {
+          if (table.vote() instanceof Vote vote
+              && vote.slot() != Long.MAX_VALUE
+              && table.flusher().roundIsOverdue()) {
+            slots.put(ref, vote.slot());
+          }
+        });
+    return slots;
   }
 
   public Optional<OwnedTable> table(TableRef ref) {

@@ -9,6 +9,7 @@ import dev.firth.cluster.log.Section;
 import dev.firth.cluster.log.Term;
 import dev.firth.runtime.Futures;
 import dev.firth.tables.Ticks;
+import dev.firth.wire.Timeouts;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -74,8 +75,14 @@ public final class Vote {
     return section == null ? Long.MAX_VALUE : section.slot();
   }
 
-  /** Finds the outcome on the store, as no word of it has come. */
+  /**
+   * Finds the outcome on the store, as no word of it has come. An heir would need the same record,
+   * so the node keeps its buckets however long that takes, and only this table waits.
+   */
   public void settle() {
+    if (decided) {
+      return;
+    }
     Futures.on(
         Term.settle(context, table.known().ref(), round),
         term -> {
@@ -86,9 +93,8 @@ public final class Vote {
           }
         },
         error -> {
-          if (!decided) {
-            context.life().end("the outcome of a round could not be read: " + error.getMessage());
-          }
+          context.storage().damage().report(table.known().ref().name(), error);
+          context.life().after(Timeouts.OVERDUE_MS, this::settle);
         });
   }
 

@@ -10,8 +10,10 @@ import java.util.HexFormat;
  * @param number from 1, within the term
  */
 public record Round(long term, long number) {
+  public static final String PREFIX = "rounds/";
+
   /** The key of its term's record. */
   String key(TableRef table) {
-    return "rounds/" + table.uuid() + "/" + HexFormat.of().toHexDigits(term);
+    return PREFIX + table.uuid() + "/" + HexFormat.of().toHexDigits(term);
   }
 }

@@ -95,15 +95,23 @@ public final class Checkpointer {
     return published.isEmpty() ? Map.of() : published.getLast().kept();
   }
 
-  /** A table goes on keeping slots until it needs none that the replay start may have passed. */
-  private Map<TableRef, List<Long>> toKeep() {
+  /**
+   * A table goes on keeping slots until it needs none that the replay start may have passed.
+   *
+   * @param votes those that were overdue when the IDs were taken. If one has ended since, its slot
+   *     is still the only place that has its IDs.
+   */
+  private Map<TableRef, List<Long>> toKeep(Map<TableRef, Long> votes) {
     Map<TableRef, List<Long>> slots = new LinkedHashMap<>();
     for (OwnedTable table : ingest.tables()) {
       TableFlusher flusher = table.flusher();
       TableRef ref = table.known().ref();
       if (flusher.oldestInvisibleMs() > FlowLimits.LATE_MS
+          || votes.containsKey(ref)
           || (kept().containsKey(ref) && flusher.firstNeededSlot() < idsSafeBelowSlot)) {
-        slots.put(ref, flusher.neededSlots());
+        Stream<Long> needed =
+            Stream.concat(flusher.neededSlots().stream(), Stream.ofNullable(votes.get(ref)));
+        slots.put(ref, needed.distinct().sorted().toList());
       }
     }
     return slots;
@@ -119,7 +127,8 @@ public final class Checkpointer {
 
   private CompletableFuture<Void> checkpoint() {
     List<OwnedBucket> buckets = ingest.buckets();
-    long slot = ingest.firstUnsettledSlot();
+    Map<TableRef, Long> votes = ingest.overdueVotes();
+    long slot = ingest.firstUnsettledSlot(votes);
     // The swap that hands a bucket on may name packs that have been merged away since.
     boolean moving = !buckets.stream().allMatch(OwnedBucket::accepting);
     long settledPacks = moving ? 0 : ingest.ids().settledPacks();
@@ -127,7 +136,7 @@ public final class Checkpointer {
     if (slot == idsSafeBelowSlot
         && buckets.equals(checkpointed)
         && settledPacks <= packsSettled
-        && toKeep().equals(kept())) {
+        && toKeep(votes).equals(kept())) {
       return Futures.done();
     }
     String key = Holdings.key(context.self().id(), slot, context.loop().nonce());
@@ -135,7 +144,7 @@ public final class Checkpointer {
         .thenCompose(
             ids -> {
               // Every section below the slot is durable by now, and so has reached its flusher.
-              Map<TableRef, List<Long>> kept = toKeep();
+              Map<TableRef, List<Long>> kept = toKeep(votes);
               kept.keySet()
                   .retainAll(buckets.stream().map(b -> b.table().known().ref()).collect(toSet()));
               aboutToKeep = kept;

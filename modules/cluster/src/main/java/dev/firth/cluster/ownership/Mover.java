@@ -1,5 +1,8 @@
 package dev.firth.cluster.ownership;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
 import dev.firth.cluster.Context;
 import dev.firth.cluster.Counters;
 import dev.firth.cluster.KnownTable;
@@ -8,6 +11,7 @@ import dev.firth.cluster.NodeStatus;
 import dev.firth.cluster.ingest.Ingest;
 import dev.firth.cluster.ingest.OwnedBucket;
 import dev.firth.cluster.ingest.OwnedTable;
+import dev.firth.cluster.ingest.Vote;
 import dev.firth.cluster.membership.Health;
 import dev.firth.ids.IdSnapshot;
 import dev.firth.runtime.Futures;
@@ -88,10 +92,20 @@ public final class Mover {
    * be finished the incarnation ends, so that its heirs finish it.
    */
   private CompletableFuture<Void> giveUp(List<OwnedBucket> chosen, Swap swap, String cause) {
-    List<OwnedBucket> buckets = chosen.stream().filter(OwnedBucket::accepting).toList();
-    if (buckets.isEmpty()) {
-      return Futures.done();
-    }
+    // The outcome of one table's vote may be long in coming, and other tables must not wait for it.
+    Map<Optional<Vote>, List<OwnedBucket>> byVote =
+        chosen.stream()
+            .filter(OwnedBucket::accepting)
+            .collect(
+                groupingBy(
+                    bucket -> Optional.ofNullable(bucket.table().vote()),
+                    LinkedHashMap::new,
+                    toList()));
+    return Futures.each(byVote.values(), buckets -> giveUpTogether(buckets, swap, cause));
+  }
+
+  private CompletableFuture<Void> giveUpTogether(
+      List<OwnedBucket> buckets, Swap swap, String cause) {
     long startMs = context.loop().nowMs();
     buckets.forEach(OwnedBucket::stopAccepting);
     // A vote that is under way may still add rows and IDs to the buckets.

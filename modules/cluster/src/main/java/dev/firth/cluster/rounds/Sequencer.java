@@ -12,7 +12,6 @@ import dev.firth.cluster.log.Term;
 import dev.firth.cluster.rounds.Messages.End;
 import dev.firth.cluster.rounds.Messages.Prepare;
 import dev.firth.runtime.Futures;
-import dev.firth.store.Stored;
 import dev.firth.wire.Limits;
 import dev.firth.wire.TableRef;
 import dev.firth.wire.Timeouts;
@@ -46,7 +45,7 @@ final class Sequencer {
   private final TableRef table;
   private final Map<String, Report> reports = new LinkedHashMap<>();
   private long term;
-  private @Nullable Stored<Term> record;
+  private Term.@Nullable Marked record;
   private int timeouts;
   private boolean running;
 
@@ -75,7 +74,7 @@ final class Sequencer {
       running = false;
       return;
     }
-    Round round = new Round(term, record == null ? 1 : record.value().committed() + 1);
+    Round round = new Round(term, record == null ? 1 : record.term().committed() + 1);
     List<Member> owners = List.copyOf(plan.keySet());
     Futures.on(
         votes(round, plan).thenCompose(timeMs -> commit(round, owners, timeMs)),
@@ -150,10 +149,10 @@ final class Sequencer {
         .thenApply(
             stored -> {
               record = stored;
-              if (stored.value().closed() || stored.value().timesMs().size() > Limits.BUCKETS) {
+              if (stored.term().closed() || stored.term().timesMs().size() > Limits.BUCKETS) {
                 newTerm();
               }
-              return timeMs.filter(_ -> stored.value().commits(round));
+              return timeMs.filter(_ -> stored.term().commits(round));
             });
   }
 

@@ -132,7 +132,9 @@ public final class Checks {
 
   private void dispatch(Request cause, String key, byte @Nullable [] bytes) {
     String[] path = key.split("/", -1);
-    if (path[0].equals("logs")) {
+    if (path[0].equals("rounds") && key.endsWith(".parquet")) {
+      world.mark("a trial put among rounds");
+    } else if (path[0].equals("logs")) {
       logs.changed(path[1], Long.parseLong(path[2], 16), bytes);
     } else if (bytes == null) {
       deleted(path, key);
