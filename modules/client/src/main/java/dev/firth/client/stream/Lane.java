@@ -24,8 +24,14 @@ import org.jspecify.annotations.Nullable;
  * <p>A fresh write to a calm bucket is simply sent. Otherwise the lane has one small batch out at a
  * time, so the owner's acks set its pace at no cost. For more than that it first sends an {@link
  * Ask}, and then only as much as the owner grants. So a backlog waits here, and not at a node.
+ *
+ * <p>An owner keeps a share only for a few seconds without its siblings. So lanes that have writes
+ * in common go in step, and a backlog leaves in about the order of its writes.
  */
 final class Lane {
+  /** So much may lie between a write's parts. It takes two seconds at 32 kB/s. */
+  private static final long LEAD_COST = 64 << 10;
+
   final Route route;
 
   /** Every part whose write has not ended. */
@@ -42,6 +48,7 @@ final class Lane {
   private final Deque<Part> waiting = new ArrayDeque<>(2);
   private final UnaskedWindow window = new UnaskedWindow();
   private long waitingBytes;
+  private long addedCost;
   private @Nullable Attempt ask;
   private long grantedBytes;
   private long grantedAtMs;
@@ -55,6 +62,8 @@ final class Lane {
 
   void add(Part part) {
     unfinished.add(part);
+    part.position = addedCost;
+    addedCost += part.cost();
     // A part that is added again after a doubling may have its answer, and only keeps its place.
     if (part.outcome == null) {
       waiting.add(part);
@@ -84,15 +93,23 @@ final class Lane {
     return grantedBytes > 0 && nowMs - grantedAtMs < Timeouts.REASSURE_MS / 2;
   }
 
-  /** Sends what has been granted or needs no grant, and asks for room for the rest. */
-  void send(Connection connection, long nowMs) {
+  /**
+   * Sends what has been granted or needs no grant, and asks for room for the rest. Tells whether
+   * any part was sent.
+   */
+  boolean send(Connection connection, long nowMs) {
+    int before = waiting.size();
     while (!waiting.isEmpty() && waiting.getFirst().bytes() <= grantedBytes && grantedBytes > 0) {
+      if (isAhead()) {
+        // The rest of the grant is kept for when the other lanes have caught up.
+        return waiting.size() < before;
+      }
       grantedBytes -= waiting.getFirst().bytes();
       sendNext(connection, true);
     }
     grantedBytes = 0;
     boolean asBatch = sent.isEmpty() && refusals == 0 && !worthAsking();
-    while (!waiting.isEmpty() && (asBatch || maySendUnasked(nowMs))) {
+    while (!waiting.isEmpty() && (asBatch || maySendUnasked(nowMs)) && !isAhead()) {
       sendNext(connection, false);
     }
     if (waiting.isEmpty()) {
@@ -101,6 +118,27 @@ final class Lane {
       // Other lanes' batches wait for this part, so it must not wait for this lane's.
       askForRoom(connection, nowMs);
     }
+    return waiting.size() < before;
+  }
+
+  /** Whether it has a grant that it could not use, as it was ahead of other lanes. */
+  boolean holdsGrant() {
+    return grantedBytes > 0;
+  }
+
+  /**
+   * Whether the siblings of its next part would follow only after much else. The oldest write that
+   * waits is first in all its lanes, so lanes never wait for each other in a circle.
+   */
+  private boolean isAhead() {
+    long between = 0;
+    for (Part sibling : waiting.getFirst().write.parts) {
+      Part next = sibling.lane().waiting.peekFirst();
+      if (sibling.outcome == null && next != null) {
+        between += Math.max(0, sibling.position - next.position);
+      }
+    }
+    return between > LEAD_COST;
   }
 
   private boolean worthAsking() {

@@ -24,6 +24,9 @@ final class Part extends Attempt {
 
   @Nullable Lane lane;
 
+  /** The cost of all that its lane had been given before it. */
+  long position;
+
   /** Its last answer: an ack, or a refusal that is not retried. */
   @Nullable Answer outcome;
 

@@ -12,8 +12,10 @@ import dev.firth.wire.FirthException;
 import dev.firth.wire.Place;
 import dev.firth.wire.TableRef;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.Consumer;
 
@@ -31,6 +33,9 @@ public final class Session {
 
   /** For each table that has been doubled, the N under which all its writes here are split. */
   private final Map<TableRef, Integer> doubled = new HashMap<>(0);
+
+  /** The lanes that have a grant, and wait for others to catch up. */
+  private final Set<Lane> ahead = new LinkedHashSet<>(0);
 
   private long started;
 
@@ -76,9 +81,8 @@ public final class Session {
     write.sending = Place.newTicket(transport.random());
     int buckets = followDoubling(write);
     write.splitAgain(buckets);
-    for (Part part : write.parts) {
-      pump(enter(part), nowMs);
-    }
+    write.parts.forEach(this::enter);
+    write.parts.forEach(part -> pump(part.lane(), nowMs));
     if (buckets > 0) {
       write.parts.forEach(part -> lanes.endWrites(part.lane()));
     }
@@ -146,14 +150,29 @@ public final class Session {
   }
 
   private void pump(Lane lane, long nowMs) {
-    if (lane.wantsToSend(nowMs)) {
-      Connection connection = connections.choose(lane.route, nowMs);
-      // A backlog that went through another node would cost the cluster twice.
-      boolean betterSoon = lane.hasFreshGrant(nowMs) && connections.isApproaching(lane.route);
-      if (connection != null && !betterSoon) {
-        lane.send(connection, nowMs);
+    boolean moved = send(lane, nowMs);
+    while (moved && !ahead.isEmpty()) {
+      List<Lane> waited = List.copyOf(ahead);
+      ahead.clear();
+      moved = false;
+      for (Lane next : waited) {
+        moved |= send(next, nowMs);
       }
     }
+  }
+
+  private boolean send(Lane lane, long nowMs) {
+    if (!lane.wantsToSend(nowMs)) {
+      return false;
+    }
+    Connection connection = connections.choose(lane.route, nowMs);
+    // A backlog that went through another node would cost the cluster twice.
+    boolean betterSoon = lane.hasFreshGrant(nowMs) && connections.isApproaching(lane.route);
+    boolean moved = connection != null && !betterSoon && lane.send(connection, nowMs);
+    if (lane.holdsGrant()) {
+      ahead.add(lane);
+    }
+    return moved;
   }
 
   private void pumpAll(long nowMs) {
@@ -238,7 +257,8 @@ public final class Session {
         refused(connection, attempt, wrong, nowMs);
       }
       if (attempt instanceof Part part) {
-        part.write.joinParted(part).forEach(joined -> pump(enter(joined), nowMs));
+        List<Lane> joined = part.write.joinParted(part).stream().map(Session.this::enter).toList();
+        joined.forEach(own -> pump(own, nowMs));
         part.write.veto().ifPresent(refusal -> withdraw(part.write, refusal, nowMs));
       }
       lanes.endWrites(lane);

@@ -29,14 +29,13 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** A Java client's backlog of 300 writes of 20 kB, which takes 24 s on a link of 2 Mbit/s. */
+/** A Java client's backlog of writes of 20 kB, of which a link of 2 Mbit/s takes 300 in 24 s. */
 final class SlowLinkTest {
   private static final String URL = "http://n0";
   private static final TableName TABLE = Admin.name("t");
-  private static final int BUCKETS = 2;
-  private static final int WRITES = 300;
   private static final int ROWS = 40;
   private static final byte[] PAYLOAD = new byte[500];
   private static final int SLOW_BYTES_PER_MS = 250;
@@ -51,42 +50,51 @@ final class SlowLinkTest {
 
   @Test
   void writesOfOneKeyLandOverASlowLink() {
-    assertAllLand(1, SLOW_BYTES_PER_MS);
+    assertAllLand(2, 300, 1, SLOW_BYTES_PER_MS, 0);
   }
 
   @Test
   void writesOfSeveralKeysLandOverAFastLink() {
-    assertAllLand(ROWS, 10 * SLOW_BYTES_PER_MS);
+    assertAllLand(2, 300, ROWS, 10 * SLOW_BYTES_PER_MS, 0);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "A backlog is sent bucket by bucket, and shares that wait 7 s are turned back",
-      withExceptions = AssertionError.class)
-  void writesOfSeveralKeysLandOverASlowLink() {
-    assertAllLand(ROWS, SLOW_BYTES_PER_MS);
+  @ParameterizedTest
+  @CsvSource({"2, 300, 40", "16, 300, 40", "4, 1000, 40", "16, 1000, 3"})
+  void writesOfSeveralKeysLandOverASlowLink(int buckets, int writes, int keys) {
+    assertAllLand(buckets, writes, keys, SLOW_BYTES_PER_MS, 0);
   }
 
-  private void assertAllLand(int keys, int bytesPerMs) {
-    TableRef table = createTable();
-    List<Route> routes = IntStream.range(0, BUCKETS).mapToObj(n -> new Route(table, n)).toList();
+  /** The shares that have arrived are turned back, while their siblings are still on the way. */
+  @ParameterizedTest
+  @CsvSource({"2", "16"})
+  void theyLandThoughTheLinkStandsStillForAWhile(int buckets) {
+    assertAllLand(buckets, 600, ROWS, SLOW_BYTES_PER_MS, 9_000);
+  }
+
+  private void assertAllLand(int buckets, int writes, int keys, int bytesPerMs, long stallMs) {
+    TableRef table = createTable(buckets);
+    List<Route> routes = IntStream.range(0, buckets).mapToObj(n -> new Route(table, n)).toList();
     SlowUplink uplink = new SlowUplink(new SimTransport(world, datacenter), bytesPerMs);
     Session session = new Session(uplink, new Nodes(List.of(URL)), 120_000);
     session.submit(write(0, ROWS, routes));
     until(() -> acknowledged == 1);
 
-    for (int n = 1; n < WRITES; n++) {
+    long startMs = world.nowMs();
+    for (int n = 1; n < writes; n++) {
       session.submit(write(n, keys, routes));
       world.run(5);
     }
-    until(() -> acknowledged + refusals.size() == WRITES);
+    uplink.stall(stallMs);
+    until(() -> acknowledged + refusals.size() == writes);
 
     assertThat(acknowledged)
         .as("acknowledged writes, beside %s", refusals.stream().findFirst())
-        .isEqualTo(WRITES);
+        .isEqualTo(writes);
+    long wireMs = (long) writes * ROWS * PAYLOAD.length / bytesPerMs;
+    assertThat(world.nowMs() - startMs).as("ms taken").isLessThan(wireMs * 5 / 4 + stallMs + 1_000);
   }
 
-  private TableRef createTable() {
+  private TableRef createTable(int buckets) {
     Host host = rig.start(URL);
     until(host::started);
     Api api = rig.clients().api();
@@ -94,7 +102,7 @@ final class SlowLinkTest {
         """
         {"name": "%s", "schema": %s, "properties": {"firth.bucket-key": "key",
          "firth.buckets": "%d"}}"""
-            .formatted(TABLE.name(), Robots.SCHEMA, BUCKETS);
+            .formatted(TABLE.name(), Robots.SCHEMA, buckets);
     CompletableFuture<Object> created = new CompletableFuture<>();
     api.catalog(
         "POST",
@@ -130,7 +138,7 @@ final class SlowLinkTest {
             .mapToObj(row -> (number + row % keys) % ROWS)
             .collect(
                 Collectors.groupingBy(
-                    key -> BucketHash.bucket(BucketHash.ofLong(key), BUCKETS),
+                    key -> BucketHash.bucket(BucketHash.ofLong(key), routes.size()),
                     TreeMap::new,
                     Collectors.toList()));
     keysByBucket.forEach(
@@ -148,10 +156,7 @@ final class SlowLinkTest {
     return write;
   }
 
-  /** Its failure is no assertion's, so that it cannot pass for the one that is expected. */
   private void until(BooleanSupplier condition) {
-    if (!world.runUntil(condition, 150_000)) {
-      throw new IllegalStateException("It did not happen in time: " + refusals);
-    }
+    assertThat(world.runUntil(condition, 150_000)).as("it happens in time").isTrue();
   }
 }

@@ -26,6 +26,11 @@ final class SlowUplink implements Transport {
     this.bytesPerMs = bytesPerMs;
   }
 
+  /** Passes no request for a while, though its connections stay alive. */
+  void stall(long ms) {
+    busyUntilMs += ms;
+  }
+
   @Override
   public long nowMs() {
     return fast.nowMs();
