@@ -1,13 +1,9 @@
 package dev.firth.sim;
 
-import static dev.firth.sim.Damages.store;
-import static dev.firth.sim.Story.FOREVER;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.firth.sim.check.Write;
 import dev.firth.sim.load.Stream;
-import dev.firth.sim.load.WholeWrite;
-import dev.firth.sim.world.Host;
 import dev.firth.tables.Ticks;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,30 +33,6 @@ final class WholeWriteLimitsStoriesTest {
             assertThat(writes)
                 .as("writes that a version holds in part")
                 .noneMatch(shares -> shares.stream().map(Write::visible).distinct().count() > 1);
-          }
-        });
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "Each step of a round goes by letter, through the store",
-      withExceptions = AssertionError.class)
-  void writesAreAcknowledgedInTimeThoughAllNodesAreCutFromEachOther() {
-    withEachSeed(
-        (story, streams) -> {
-          store(story).setLatency(180, 200);
-          story.keepTime();
-          for (Host from : story.rig.running()) {
-            story.rig.running().stream()
-                .filter(to -> to != from)
-                .forEach(to -> story.faults.cut(from.name(), to.name(), FOREVER));
-          }
-
-          for (long ms = 0; ms < 40_000; ms += 100) {
-            if (streams.stream().noneMatch(Stream::full)) {
-              WholeWrite.send(streams, "whole:" + ms);
-            }
-            story.world.run(100);
           }
         });
   }

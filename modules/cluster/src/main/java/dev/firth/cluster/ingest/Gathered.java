@@ -33,13 +33,21 @@ record Gathered(
     return new Candidates.Key(token, share.id());
   }
 
+  /** Whether it waits for the share before it in its stream. */
+  boolean follows() {
+    return callback != null && !bucket.tookPrevious(share);
+  }
+
   Slot slot() {
     return new Slot(keyOf(share), share.bucket());
   }
 
-  /** A parted share may yet prove to be a retry, so its siblings are turned back only for now. */
+  /**
+   * What its siblings are refused with. A parted share may yet prove to be a retry, so they are
+   * turned back only for now.
+   */
   Answer.@Nullable Refusal veto() {
-    if (!(answer instanceof Answer.Refusal refusal)) {
+    if (!share.siblings().any() || !(answer instanceof Answer.Refusal refusal)) {
       return null;
     }
     return refusal.code() == ErrorCode.SHARE_PARTED

@@ -60,6 +60,9 @@ public final class Gathering {
   /** When each of those writes last got a share that it did not have. */
   private final Map<Candidates.Key, Long> grownMs = new HashMap<>();
 
+  /** When each share was last seen to wait for the one before it, if it ever was. */
+  private final Map<Gathered.Slot, Long> followedMs = new HashMap<>();
+
   /** The tickets of the unanswered shares, here or in a vote. Tries of a write may share one. */
   private final Map<Long, Integer> tickets = new HashMap<>();
 
@@ -210,13 +213,12 @@ public final class Gathering {
 
   private Candidate describe(Gathered gathered) {
     Share share = gathered.share();
-    boolean waits = gathered.callback() != null && !gathered.bucket().tookPrevious(share);
     return new Candidate(
         Gathered.keyOf(share),
         share.siblings().count(),
         share.bucket(),
         share.place().ticket(),
-        waits ? share.place().afterTicket() : Place.NO_TICKET,
+        gathered.follows() ? share.place().afterTicket() : Place.NO_TICKET,
         gathered.fresh() == null
             ? 0
             : share.rows().remaining() + FlowLimits.SHARE_COST + gathered.filesCost(),
@@ -230,6 +232,9 @@ public final class Gathering {
     boolean full = !table.account().mayGather(true, false);
     for (Entry entry : List.copyOf(entries.values())) {
       Gathered gathered = entry.gathered();
+      if (gathered.follows()) {
+        followedMs.put(gathered.slot(), nowMs);
+      }
       long dueMs = full ? entry.sinceMs() + Timeouts.OVERDUE_MS : dueMs(gathered);
       boolean expired = nowMs > dueMs || table.closed();
       if ((isValid(gathered) && !expired) || !entries.remove(gathered.slot(), entry)) {
@@ -249,12 +254,16 @@ public final class Gathering {
   /**
    * A share cannot know its write's size, and takes its siblings to be as large as itself. So the
    * largest waits long enough, and those that are turned back too soon cost less to send again.
+   *
+   * <p>Its time begins when it is first in its stream. Until then it is only waiting its turn, and
+   * it goes back with the share that it follows.
    */
   private long dueMs(Gathered gathered) {
     Share share = gathered.share();
     long otherBytes = (long) share.rows().remaining() * (share.siblings().count() - 1);
     long uploadMs = Math.min(LONGEST_UPLOAD_MS, otherBytes / SLOW_BYTES_PER_SECOND * 1000);
-    return grownMs.getOrDefault(Gathered.keyOf(share), context.loop().nowMs())
+    long sinceMs = grownMs.getOrDefault(Gathered.keyOf(share), context.loop().nowMs());
+    return Math.max(sinceMs, followedMs.getOrDefault(gathered.slot(), sinceMs))
         + PATIENCE_MS
         + uploadMs;
   }
@@ -293,6 +302,9 @@ public final class Gathering {
 
   private void forget(Entry entry) {
     entry.forgetId().run();
+    if (!entries.containsKey(entry.gathered().slot())) {
+      followedMs.remove(entry.gathered().slot());
+    }
     Candidates.Key write = entry.gathered().slot().write();
     if (writes.computeIfPresent(write, (_, n) -> n == 1 ? null : n - 1) == null) {
       grownMs.remove(write);

@@ -133,6 +133,10 @@ public final class Rounds {
       Futures.on(directory.locate(table, report.sequencerBucket()), _ -> {}, _ -> {});
       return Reply.NO;
     }
+    if (!owners.reachesStore()) {
+      // It could commit no round, and would not hear that its bucket has been taken over.
+      return Reply.NO;
+    }
     sequencers
         .computeIfAbsent(table, _ -> new Sequencer(context, this, table))
         .hear(from, report.shares());
