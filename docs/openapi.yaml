@@ -30,6 +30,8 @@ paths:
     get:
       operationId: describeTable
       summary: What a client needs to encode and route rows
+      parameters:
+        - { name: earlier, in: query, schema: { type: boolean }, description: Whether to add `earlier_schemas` }
       responses:
         "200":
           description: The table as it is now
@@ -44,6 +46,7 @@ paths:
                   key_field_id: { type: integer }
                   inferred_columns: { type: boolean, description: Whether an import chose the types from a sample }
                   schema_id: { type: integer }
+                  earlier_schemas: { type: array, items: { type: object }, description: "Up to 16 that stored some values otherwise, latest first. Absent if there are none" }
                   revision: { type: integer, description: Rises with each change of the schema or the partition spec }
                   schema:
                     type: object

@@ -3,12 +3,6 @@
 Each test here is expected to fail, so CI turns red when its bug is fixed. Bugs that have a file of their own name their tests there.
 Writing these changed no product code, and no fix was tried for the purpose. "Reading" means that the bug was first found in the code, and that its test is the first run to show it.
 
-## Refusals
-
-| Bug | Found by | Cause | Test |
-|---|---|---|---|
-| A client's true repeat gets `conflict` after a double came back as a float | The work on revisions | It is rounded before it is compared | `TrueRetriesTest.aClientsRepeatAfterItsDoubleCameBackAsAFloat` |
-
 ## The 10 s and the 15 s
 
 The check of the record found these on real processes. The stories are in `TimeLimitStoriesTest`.

@@ -11,9 +11,21 @@ A first try of an older Java client with NaNs of mixed signs, or with payloads, 
 
 **Floats.** A double halfway between two floats goes to the even one, and its shortest text may go to the other. One rounding for all would break the stored checksums of the other, so values stay as they are.
 After a widening the owner tries both roundings. JSON that gets `id_reused` is compared once more, as its doubles would have been.
-Open: JSON first and then a client, which sends only the float. It is refused and adds nothing (`aDoubleThatLiesBetweenTwoFloatsAfterItsJson`).
+For JSON first and then a client, which sends only the float, see below.
 
 Tests: `TrueRetriesTest`, `MapOrderTest`. My first test of the widening passed without the fix, as the node still parsed by its old schema.
 
-**A double that came back as a float.** The work on revisions found that such a repeat is rounded before it is compared, and gets `conflict`. Over HTTP the node now converts it under up to eight earlier schemas, and asks again with the claim `REPEAT`.
-Open: the clients and Flight do not (`aClientsRepeatAfterItsDoubleCameBackAsAFloat`).
+**A double that came back as a float.** The work on revisions found that such a repeat is rounded before it is compared, and gets `conflict`. Over HTTP the node now converts it under up to 16 earlier schemas, and asks again with the claim `REPEAT`.
+Arrow doubles that a float cannot hold are a misfit, and so are compared in the earlier schema too, by our reading of the code. Arrow floats have been rounded by their sender, and are other rows.
+
+**From the Java client.** It rounds before it sends, so only it can mend either case. After `id_reused` or `conflict` it encodes its copy of the values again, with ties rounded as their text would be and,
+for `conflict`, in the table's earlier schemas. It sends each form that differs with the claim `REPEAT`, on lanes of its own (`OtherForms`). The refused write keeps its place meanwhile, so futures still end in order.
+
+| Option, not built | Why not |
+|---|---|
+| The owner widens the float by its shortest text | It finds 0.1, but no double with more digits than a float has |
+| The owner tries each float's neighbours | Other rows would pass for a duplicate |
+| JSON rounds as doubles do | `7.038531e-26` is a float's own shortest text, and would become another float |
+
+Cost: such a refusal comes one encoding later, and `conflict` also after a lookup and a trip for each form. If those fail, the first refusal stands. Writes that are taken pay nothing.
+Tests: `aDoubleThatLiesBetweenTwoFloatsAfterItsJson` and `aClientsRepeatAfterItsDoubleCameBackAsAFloat`, which were expected to fail, and `repeatsOfManyKeysThatAreComparedAgainEndInOrderAndAddNothing`.

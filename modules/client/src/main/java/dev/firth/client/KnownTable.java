@@ -1,6 +1,7 @@
 package dev.firth.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.firth.client.net.IoThread;
 import dev.firth.client.route.Nodes;
 import dev.firth.client.route.Route;
@@ -59,6 +60,21 @@ final class KnownTable {
     requireSame(fresh.table().uuid().toString());
     grow(fresh.buckets());
     return take(fresh);
+  }
+
+  /** The table with each earlier schema that stored some values otherwise, latest first. */
+  List<TableLayout> earlier(Api api) {
+    JsonNode description = api.get(path() + "?earlier=true");
+    requireSame(description.path("uuid").asText());
+    List<TableLayout> layouts = new ArrayList<>();
+    for (JsonNode schema : description.path("earlier_schemas")) {
+      ObjectNode then = ((ObjectNode) description).objectNode().setAll((ObjectNode) description);
+      then.set("schema", schema);
+      // Only rows that are in the table are made for it, so the limits on partitions do not apply.
+      then.remove("partition_spec");
+      layouts.add(new TableLayout(layout.table().name(), then));
+    }
+    return layouts;
   }
 
   /** Lookups may end in any order. */

@@ -44,6 +44,11 @@ final class Outbox {
     session.submit(write);
   }
 
+  /** Sends a write that only serves one which has been submitted, and so takes no room. */
+  void submitBeside(Write write) {
+    session.submit(write);
+  }
+
   /** Called once for each submitted write, before its future completes. */
   synchronized void ended(long writeBytes, @Nullable FirthException failure) {
     bytes -= writeBytes;

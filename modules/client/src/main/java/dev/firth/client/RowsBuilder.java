@@ -1,5 +1,7 @@
 package dev.firth.client;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.firth.client.schema.Snapshot;
 import dev.firth.wire.FirthException;
 import java.util.ArrayList;
@@ -14,7 +16,13 @@ public final class RowsBuilder {
   /** What a copied value takes in memory besides its own bytes. */
   private static final int VALUE_BYTES = 48;
 
-  private record Values(List<Object> rows, long bytes) implements Rows.Source {
+  record Values(List<Object> rows, long bytes) implements Rows.Source {
+    /** See {@link Snapshot#asText}. */
+    Values asText() {
+      return new Values(
+          rows.stream().map(row -> requireNonNull(Snapshot.asText(row))).toList(), bytes);
+    }
+
     @Override
     public Rows encode(TableLayout layout) {
       return RowsEncoder.of(layout, rows).build(this);

@@ -249,6 +249,14 @@ public final class TableWriter {
     }
 
     @Override
+    public @Nullable CompletableFuture<List<Answer.Ack>> compareOtherwise(
+        Write write, ErrorCode code) {
+      return all.source() instanceof RowsBuilder.Values values
+          ? new OtherForms(table, api, outbox, write.id()).compare(all, values, code)
+          : null;
+    }
+
+    @Override
     public void acknowledged(Write write, List<Answer.Ack> acks) {
       outbox.ended(write.bytes(), null);
       result.complete(new WriteResult(write.id(), acks));

@@ -11,6 +11,7 @@ import dev.firth.client.TableWriter;
 import dev.firth.wire.RowWriter;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -18,7 +19,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The same rows under the same ID are a duplicate, however their sender has spelled them. */
 @Timeout(120)
@@ -95,14 +95,12 @@ class TrueRetriesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A client sends only the float, so nothing shows that its double lay between two",
-      withExceptions = AssertionError.class)
   void aDoubleThatLiesBetweenTwoFloatsAfterItsJson() throws Exception {
     TableWriter table = create("t.mixed", "v float");
     post("t.mixed", Double.toString(TIE));
 
-    assertThat(table.write("w:1", row(TIE)).handle((_, failure) -> failure).join()).isNull();
+    assertThat(table.write("w:1", row(TIE)).join().duplicateRows()).isOne();
+    assertThatThrownBy(table.write("w:1", row(1.0))::join).hasMessageContaining("other rows");
   }
 
   @Test
@@ -114,21 +112,51 @@ class TrueRetriesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The client has rounded the repeat, and does not convert it again",
-      withExceptions = AssertionError.class)
   void aClientsRepeatAfterItsDoubleCameBackAsAFloat() throws Exception {
     writeADoubleAndMakeItAFloat("rounded");
 
     try (FirthClient later = cluster.client(0, null)) {
-      assertThat(later.table("t.rounded").write("w:1", row(0.1)).handle((_, e) -> e).join())
-          .isNull();
+      assertThat(later.table("t.rounded").write("w:1", row(0.1)).join().duplicateRows()).isOne();
     }
+  }
+
+  @Test
+  void repeatsOfManyKeysThatAreComparedAgainEndInOrderAndAddNothing() throws Exception {
+    client.catalog().createTable("t.spool", "robot string not null, v double", "robot", 4);
+    client.table("t.spool").write("w:1", rows(8, Math.PI)).join();
+    client.table("t.spool").write("w:2", rows(1, Math.PI)).join();
+    makeItAFloat("spool");
+    FirthClient later = cluster.client(0, null);
+    TableWriter table = later.table("t.spool");
+
+    var repeat = table.write("w:1", rows(8, Math.PI));
+    var wider = table.write("w:2", rows(8, Math.PI));
+    var other = table.write("w:1", rows(8, Math.nextUp(Math.PI)));
+    table.write("w:3", rows(8, 0)).join();
+
+    assertThat(repeat.getNow(null).duplicateRows()).isEqualTo(8);
+    assertThat(List.of(wider, other)).allMatch(CompletableFuture::isCompletedExceptionally);
+    for (int robot = 1; robot < 8; robot++) {
+      if (table.layout().bucketOf("r" + robot) != table.layout().bucketOf("r0")) {
+        assertThat(table.written("r" + robot, List.of("w:2"))).containsExactly(false);
+      }
+    }
+    assertThatThrownBy(later::close).hasMessageContaining("2 writes failed");
+  }
+
+  private static List<Map<String, Object>> rows(int robots, double value) {
+    return IntStream.range(0, robots)
+        .mapToObj(n -> Map.<String, Object>of("robot", "r" + n, "v", value))
+        .toList();
   }
 
   private static void writeADoubleAndMakeItAFloat(String table) throws Exception {
     create("t." + table, "v double");
     assertThat(post("t." + table, "0.1")).isEqualTo("new");
+    makeItAFloat(table);
+  }
+
+  private static void makeItAFloat(String table) throws Exception {
     cluster.changeSchema(
         "t",
         table,

@@ -1,6 +1,7 @@
 package dev.firth.client.schema;
 
 import java.lang.reflect.Array;
+import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -35,6 +36,35 @@ public final class Snapshot {
       return ofArray(value);
     }
     return value instanceof CharSequence text ? text.toString() : value;
+  }
+
+  /**
+   * A copy's values as JSON would carry them. A double that lies halfway between two floats is
+   * rounded to the even one, but its text lies a little to one side.
+   */
+  public static @Nullable Object asText(@Nullable Object copy) {
+    if (copy instanceof Double number && isTie(number)) {
+      return new BigDecimal(number.toString());
+    } else if (copy instanceof Map<?, ?> map) {
+      Map<@Nullable Object, @Nullable Object> spelled = new LinkedHashMap<>();
+      map.forEach((key, item) -> spelled.put(asText(key), asText(item)));
+      return spelled;
+    } else if (copy instanceof OfRecord record) {
+      return new OfRecord(record.type(), allAsText(record.values()));
+    } else if (copy instanceof double[] numbers) {
+      return allAsText(Arrays.stream(numbers).boxed().toList());
+    }
+    return copy instanceof List<?> items ? allAsText(items) : copy;
+  }
+
+  private static List<@Nullable Object> allAsText(List<? extends @Nullable Object> items) {
+    List<@Nullable Object> spelled = new ArrayList<>(items.size());
+    items.forEach(item -> spelled.add(asText(item)));
+    return spelled;
+  }
+
+  private static boolean isTie(double number) {
+    return Double.isFinite(number) && Float.parseFloat(Double.toString(number)) != (float) number;
   }
 
   private static Object ofArray(Object array) {

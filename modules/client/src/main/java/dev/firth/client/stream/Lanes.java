@@ -81,7 +81,7 @@ final class Lanes {
 
   private boolean canEnd(Write write) {
     for (Part part : write.parts) {
-      if (part.outcome == null || part.lane().unfinished.getFirst() != part) {
+      if (write.suspended || part.outcome == null || part.lane().unfinished.getFirst() != part) {
         return false;
       }
     }

@@ -16,6 +16,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.Consumer;
 
@@ -127,7 +128,7 @@ public final class Session {
   /** Until the table has been looked up again, the part is only retried. */
   private void turnedBack(Part part, Answer.Refusal refusal, long nowMs) {
     Write write = part.write;
-    Answer.Refusal last = write.turnedBack(part);
+    Answer.Refusal last = write.isOnlyARepeat() ? refusal : write.turnedBack(part);
     if (last != null) {
       part.lane().refused(part, last);
       return;
@@ -145,8 +146,26 @@ public final class Session {
   private void withdraw(Write write, Answer.Refusal refusal, long nowMs) {
     List<Part> unanswered = write.parts.stream().filter(part -> part.outcome == null).toList();
     unanswered.forEach(part -> part.lane().withdraw(part, refusal));
+    compareOtherwise(write);
     unanswered.forEach(part -> lanes.endWrites(part.lane()));
     unanswered.forEach(part -> pump(part.lane(), nowMs));
+  }
+
+  private void compareOtherwise(Write write) {
+    CompletableFuture<List<Answer.Ack>> compared = write.compareOtherwise();
+    if (compared != null) {
+      CompletableFuture<?> unused =
+          compared.whenComplete(
+              (acks, failure) ->
+                  transport.execute(() -> resume(write, acks == null ? List.of() : acks)));
+    }
+  }
+
+  private void resume(Write write, List<Answer.Ack> acks) {
+    if (write.suspended) {
+      write.resume(acks);
+      List.copyOf(write.parts).forEach(part -> lanes.endWrites(part.lane()));
+    }
   }
 
   private void pump(Lane lane, long nowMs) {
@@ -226,6 +245,7 @@ public final class Session {
 
   private void refuseAll(Lane lane, Answer.Refusal refusal) {
     lane.refuseAll(refusal);
+    List.copyOf(lane.unfinished).forEach(part -> resume(part.write, List.of()));
     lanes.endWrites(lane);
   }
 

@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** A write on its way. Once submitted, it belongs to the session's I/O thread. */
@@ -23,6 +24,15 @@ public final class Write {
     void acknowledged(Write write, List<Answer.Ack> acks);
 
     void refused(Write write, Answer.Refusal refusal);
+
+    /**
+     * Is told once that the owners know the write's ID, and not its rows. It may then have them
+     * compared in other forms. The write waits for that, and ends with any acks that it gives.
+     */
+    default @Nullable CompletableFuture<List<Answer.Ack>> compareOtherwise(
+        Write write, ErrorCode code) {
+      return null;
+    }
   }
 
   int schemaId;
@@ -61,6 +71,16 @@ public final class Write {
   /** Whether some of its rows are in two parts, as {@link #joinParted} leaves them. */
   private boolean overlapping;
 
+  /** If it may only be a duplicate, the revision of the table that it names. Else 0. */
+  private int repeatUnder;
+
+  private boolean comparedOtherwise;
+
+  /** Whether it has all its answers, but waits for {@link Listener#compareOtherwise}. */
+  boolean suspended;
+
+  private List<Answer.Ack> otherAcks = List.of();
+
   public Write(String id, int schemaId, Listener listener) {
     this.id = id;
     this.schemaId = schemaId;
@@ -87,7 +107,41 @@ public final class Write {
     bytes += keptBytes;
   }
 
+  /** Has it refused, with nothing written, by an owner that does not know its ID. */
+  public void onlyAsRepeat(int revision) {
+    repeatUnder = revision;
+  }
+
+  boolean isOnlyARepeat() {
+    return repeatUnder != 0;
+  }
+
+  /** Suspends it if it would end with its rows called other rows, and its listener doubts that. */
+  @Nullable CompletableFuture<List<Answer.Ack>> compareOtherwise() {
+    if (comparedOtherwise || logged || parts.stream().anyMatch(part -> part.outcome == null)) {
+      return null;
+    }
+    for (Part part : parts) {
+      if (part.outcome instanceof Answer.Refusal refusal
+          && (refusal.code() == ErrorCode.ID_REUSED || refusal.code() == ErrorCode.CONFLICT)) {
+        comparedOtherwise = true;
+        CompletableFuture<List<Answer.Ack>> acks = listener.compareOtherwise(this, refusal.code());
+        suspended = acks != null;
+        return acks;
+      }
+    }
+    return null;
+  }
+
+  void resume(List<Answer.Ack> acks) {
+    suspended = false;
+    otherAcks = acks;
+  }
+
   Basis basis() {
+    if (isOnlyARepeat()) {
+      return new Basis(repeatUnder, Basis.NO_SPEC, Basis.Claim.REPEAT);
+    }
     return reviser == null
         ? Basis.NONE
         : new Basis(reviser.revision(), Basis.NO_SPEC, begun ? Basis.Claim.BEGUN : Basis.Claim.NEW);
@@ -100,7 +154,7 @@ public final class Write {
    * counts until it has been compared, which keeps the others out of the table.
    */
   Siblings siblings() {
-    if (parts.size() < 2 || logged) {
+    if (parts.size() < 2 || logged || isOnlyARepeat()) {
       return Siblings.NONE;
     }
     boolean all = isComparing() || !(resent || anyParted);
@@ -284,6 +338,8 @@ public final class Write {
     }
     if (refusal == null) {
       listener.acknowledged(this, acks);
+    } else if (!otherAcks.isEmpty()) {
+      listener.acknowledged(this, otherAcks);
     } else {
       listener.refused(this, withWhatWasWritten(refusal));
     }

@@ -3,11 +3,13 @@ package dev.firth.server.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
 import dev.firth.cluster.Member;
 import dev.firth.node.Node;
+import dev.firth.rows.RowSchema;
 import dev.firth.rows.StreamLayout;
 import dev.firth.runtime.Json;
 import dev.firth.runtime.Loop;
@@ -48,6 +50,7 @@ final class TableApi {
       int schemaId,
       int revision,
       RawValue schema,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<RawValue> earlierSchemas,
       RawValue partitionSpec,
       boolean inferredColumns,
       List<Address> nodes) {}
@@ -85,25 +88,37 @@ final class TableApi {
   }
 
   CompletableFuture<?> describe(ApiRequest request, Caller caller) {
+    boolean withEarlier = "true".equals(request.query().get("earlier"));
     return targets
         .fresh(nameIn(request, caller))
         .thenCompose(
             target ->
                 printed
                     .computeIfAbsent(target.compiled(), _ -> loop.compute(() -> print(target)))
-                    .thenApply(text -> describe(target, text)));
+                    .thenCombine(
+                        withEarlier
+                            ? loop.compute(() -> printEarlier(target))
+                            : CompletableFuture.completedFuture(List.<RawValue>of()),
+                        (text, earlier) -> describe(target, text, earlier)));
   }
 
   private static Printed print(Target target) {
     StreamLayout layout = target.table().layout();
-    JsonNode schema =
-        withFormerNames(SchemaParser.toJson(layout.schema()), target.schema().formerNames());
     return new Printed(
-        new RawValue(new String(Json.write(schema), UTF_8)),
-        new RawValue(PartitionSpecParser.toJson(layout.spec())));
+        printSchema(target), new RawValue(PartitionSpecParser.toJson(layout.spec())));
   }
 
-  private Description describe(Target target, Printed text) {
+  private static List<RawValue> printEarlier(Target target) {
+    return target.earlier().limit(Target.MOST_EARLIER).map(TableApi::printSchema).toList();
+  }
+
+  private static RawValue printSchema(Target target) {
+    RowSchema rows = target.schema();
+    String schema = SchemaParser.toJson(target.table().layout().schemas().get(rows.schemaId()));
+    return new RawValue(new String(Json.write(withFormerNames(schema, rows.formerNames())), UTF_8));
+  }
+
+  private Description describe(Target target, Printed text, List<RawValue> earlier) {
     StreamTable table = target.table();
     StreamLayout layout = table.layout();
     return new Description(
@@ -114,6 +129,7 @@ final class TableApi {
         layout.schemaId(),
         layout.revision(),
         text.schema(),
+        earlier,
         text.spec(),
         table.inferredColumns(),
         someNodes());

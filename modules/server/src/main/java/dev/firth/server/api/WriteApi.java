@@ -57,9 +57,6 @@ public final class WriteApi implements Router.Upload {
           ErrorCode.STALE_TABLE,
           ErrorCode.STALE_REVISION);
 
-  /** Each costs a repeat that cannot be compared another trip to its owners. */
-  private static final int MOST_EARLIER = 16;
-
   private final Intake intake;
   private final Crowds crowds;
 
@@ -241,7 +238,7 @@ public final class WriteApi implements Router.Upload {
       FirthException misfit =
           new FirthException(ErrorCode.parse(problem.code()), problem.message());
       if (misfit.code() == ErrorCode.CONFLICT) {
-        return compareAsEarlier(fresh.earlier().limit(MOST_EARLIER).iterator(), refusal);
+        return compareAsEarlier(fresh.earlier().limit(Target.MOST_EARLIER).iterator(), refusal);
       } else if (!misfit.code().isMisfit()) {
         return CompletableFuture.completedFuture(refusal);
       }

@@ -6,6 +6,9 @@ import java.util.stream.Stream;
 
 /** A table, and the schema that writes to it are converted to. Safe for any thread. */
 public record Target(StreamTable table, RowSchema schema, Compiled compiled) {
+  /** A repeat is compared in at most so many of the {@link #earlier} schemas. */
+  public static final int MOST_EARLIER = 16;
+
   public Target(StreamTable table, RowSchema schema) {
     this(table, schema, new Compiled(table, schema));
   }
