@@ -195,3 +195,51 @@ def test_a_learned_address_is_used_only_if_its_node_knows_the_clusters_tag(
         url, connection, _ = inner.upgrade(learned, "firth-arrow/1")
         connection.close()
         assert url == cluster.url
+
+
+CHILD = """
+import multiprocessing, sys, threading
+import firth, pyarrow as pa
+
+def work(url, table, last):
+    writer = firth.Client(url).writer(table)
+    writer.write({"robot": "r", "n": 0})
+    def write():
+        threading.main_thread().join()
+        for n in range(100):
+            writer.write({"robot": "r", "n": n}, id=f"child:{n}")
+        writer.write(pa.table({"robot": ["r"], "n": [last]}))
+    threading.Thread(target=write).start()
+
+if __name__ == "__main__":
+    method, url, table, last = sys.argv[1:]
+    arguments = url, table, int(last) if last.isdigit() else last
+    child = multiprocessing.get_context(method).Process(target=work, args=arguments)
+    child.start()
+    child.join()
+    sys.exit(child.exitcode)
+"""
+
+
+@pytest.mark.parametrize("method", ["fork", "forkserver", "spawn"])
+@pytest.mark.parametrize(("last", "status"), [("1", 0), ("one", 1)])
+def test_a_child_of_multiprocessing_ends_as_a_program_does(
+    cluster: DevCluster,
+    client: firth.Client,
+    table: str,
+    tmp_path: Path,
+    method: str,
+    last: str,
+    status: int,
+) -> None:
+    (tmp_path / "child.py").write_text(CHILD)
+
+    done = subprocess.run(
+        [sys.executable, tmp_path / "child.py", method, cluster.url, table, last],
+        env={**clean_environment(), "PYTHONPATH": str(ROOT / "python")},
+        check=False,
+        timeout=120,
+    )
+
+    assert done.returncode == status
+    assert all(client.writer(table).written("r", [f"child:{n}" for n in range(100)]))

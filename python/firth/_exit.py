@@ -1,16 +1,22 @@
 """Closes the writers that a program leaves open, and fails the program if their writes fail."""
 
 import atexit
+import functools
+import multiprocessing
 import os
 import sys
+import threading
 import traceback
 from collections.abc import Callable
 
+_WATCHER = "firth-exit"
 _closes: dict[Callable[[], None], None] = {}
 
 
 def close_at_exit(close: Callable[[], None]) -> None:
     _closes[close] = None
+    if multiprocessing.parent_process() and multiprocessing.get_start_method() != "spawn":
+        _watch_forked_child(os.getpid())
 
 
 def forget(close: Callable[[], None]) -> None:
@@ -18,7 +24,32 @@ def forget(close: Callable[[], None]) -> None:
 
 
 @atexit.register
-def _close_all() -> None:
+def _end_program() -> None:
+    if _any_fails_to_close():
+        vars(sys)["_firth_failed_exit"] = _FailedExit()
+
+
+@functools.cache
+def _watch_forked_child(_process: int) -> None:
+    """A child that multiprocessing forks runs no exit handlers, but it waits for its threads."""
+    threading.Thread(target=_end_forked_child, name=_WATCHER, daemon=False).start()
+
+
+def _end_forked_child() -> None:
+    threading.main_thread().join()
+    while others := [
+        thread
+        for thread in threading.enumerate()
+        if thread.is_alive() and not thread.daemon and thread.name != _WATCHER
+    ]:
+        others[0].join()
+    if _any_fails_to_close():
+        sys.stdout.flush()
+        sys.stderr.flush()
+        os._exit(1)
+
+
+def _any_fails_to_close() -> bool:
     failed = False
     for close in list(_closes):
         try:
@@ -26,8 +57,7 @@ def _close_all() -> None:
         except Exception:
             traceback.print_exc()
             failed = True
-    if failed:
-        vars(sys)["_firth_failed_exit"] = _FailedExit()
+    return failed
 
 
 class _FailedExit:
