@@ -11,8 +11,8 @@ public interface BucketIds {
   Sighting recall(String id);
 
   /**
-   * Keeps what the store says of an ID until the action that this returns is run. A write that
-   * waits behind many others would otherwise have to ask again when its turn comes.
+   * Keeps what is known of an ID until the action that this returns is run. A write that waits
+   * behind many others would otherwise have to ask again when its turn comes.
    */
   Runnable keep(String id);
 

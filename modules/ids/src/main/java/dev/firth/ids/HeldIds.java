@@ -101,10 +101,7 @@ final class HeldIds implements BucketIds, Runs {
   }
 
   private Sighting find(IdKey key) {
-    Sighting sighting = filling == null ? null : filling.find(key);
-    if (sighting == null) {
-      sighting = findIn(unstored, key);
-    }
+    Sighting sighting = findUnstored(key);
     if (sighting == null && !verdicts.isEmpty()) {
       sighting = verdicts.get(key);
     }
@@ -112,6 +109,11 @@ final class HeldIds implements BucketIds, Runs {
       sighting = key.number() > ceiling(key) ? Sighting.NEVER : findStored(key);
     }
     return sighting instanceof Sighting.LongAgo ? withDetails(key) : sighting;
+  }
+
+  private @Nullable Sighting findUnstored(IdKey key) {
+    Sighting sighting = filling == null ? null : filling.find(key);
+    return sighting != null ? sighting : findIn(unstored, key);
   }
 
   private Sighting recall(IdKey key) {
@@ -161,7 +163,10 @@ final class HeldIds implements BucketIds, Runs {
     }
     filling.add(key, write);
     through += write.rowCount();
-    if (!verdicts.isEmpty()) {
+    // One of those that wait may be this write itself, and any other is a repeat of it.
+    if (!kept.isEmpty() && kept.getOrDefault(key, 0) > 1) {
+      keepFromEviction(key, write);
+    } else if (!verdicts.isEmpty()) {
       verdicts.remove(key);
     }
   }
@@ -314,10 +319,23 @@ final class HeldIds implements BucketIds, Runs {
   public Runnable keep(String id) {
     List<IdKey> keys =
         sha256Only ? List.of(IdKey.of(id)) : List.of(IdKey.of(id), IdKey.ofEarlierRelease(id));
-    keys.forEach(key -> kept.merge(key, 1, Integer::sum));
+    for (IdKey key : keys) {
+      kept.merge(key, 1, Integer::sum);
+      Sighting unstoredWrite = findUnstored(key);
+      if ((unstoredWrite != null ? unstoredWrite : findIn(recent, key)) instanceof Sighting write) {
+        keepFromEviction(key, write);
+      }
+    }
     return () ->
         keys.forEach(
             key -> kept.computeIfPresent(key, (_, count) -> count == 1 ? null : count - 1));
+  }
+
+  /** Writes that lost their details as they waited would read the store one after another. */
+  private void keepFromEviction(IdKey key, Sighting write) {
+    if (!write.equals(verdicts.put(key, write))) {
+      forgetLater(verdicts, key, write);
+    }
   }
 
   private void forgetLater(Map<IdKey, Sighting> answers, IdKey key, Sighting verdict) {
