@@ -310,6 +310,11 @@ public final class Cluster implements Writes, Owners {
   }
 
   @Override
+  public CompletableFuture<Void> awaitWriters(TableRef table, int buckets) {
+    return finishDoubling(table).thenCompose(_ -> current.router.awaitWriters(table, buckets));
+  }
+
+  @Override
   public CompletableFuture<Void> announceRevision(TableRef table) {
     return current.revisions.announce(table);
   }

@@ -47,8 +47,12 @@ final class Story {
   }
 
   Story(long seed, int buckets, long graceMs) {
+    this(seed, buckets, new Rig.Budgets(64 << 20, 1 << 20, graceMs));
+  }
+
+  Story(long seed, int buckets, Rig.Budgets budgets) {
     world = new World(seed, Boolean.getBoolean("firth.sim.trace") ? System.out : null);
-    rig = new Rig(world, new Rig.Budgets(64 << 20, 1 << 20, graceMs));
+    rig = new Rig(world, budgets);
     faults = rig.faults();
     List<Host> hosts = List.of(rig.start("node-0"), rig.start("node-1"), rig.start("node-2"));
     Admin admin = new Admin(rig.clients());

@@ -3,14 +3,10 @@ package dev.firth.sim;
 import static dev.firth.sim.Story.FOREVER;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.firth.sim.check.Write;
 import dev.firth.sim.faults.Mishap;
 import dev.firth.sim.faults.Step;
 import dev.firth.sim.load.Admin;
-import dev.firth.sim.load.Stream;
 import dev.firth.sim.world.Host;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -39,7 +35,7 @@ class TimeLimitStoriesTest {
           Story story = new Story(seed, 16);
           story.until(story.rig.start("node-3")::started);
           story.rig.store().setLatency(180, 200);
-          Writers writers = new Writers(story, 16);
+          TimedWriters writers = new TimedWriters(story, 16);
           story.world.run(5_000);
           String cut = story.owner(0).name();
           for (Host peer : story.rig.running()) {
@@ -95,7 +91,7 @@ class TimeLimitStoriesTest {
           Story story = new Story(seed, 1);
           IntStream.range(3, 12).forEach(n -> story.rig.start("node-" + n));
           story.rig.store().setLatency(150, 200);
-          Writers writers = new Writers(story, 1);
+          TimedWriters writers = new TimedWriters(story, 1);
           story.world.run(8_000);
           story.faults.pause(story.owner(0), FOREVER);
           for (int heir = 0; heir < 9; heir++) {
@@ -115,7 +111,7 @@ class TimeLimitStoriesTest {
         VISIBLE_MS,
         seed -> {
           Story story = new Story(seed, 16);
-          Writers writers = new Writers(story, 16);
+          TimedWriters writers = new TimedWriters(story, 16);
           story.world.run(5_000 + 350 * (seed % 6));
           story.faults.hold(request -> Integer.bitCount(request.key().hashCode()) % 2 == 0, 9_500);
           story.world.run(12_000);
@@ -125,7 +121,7 @@ class TimeLimitStoriesTest {
 
   private static long longestLagMsWhileRequestsFail(long seed, double share, long afterMs) {
     Story story = new Story(seed, 16);
-    Writers writers = new Writers(story, 16);
+    TimedWriters writers = new TimedWriters(story, 16);
     story.world.run(5_000);
     Runnable heal =
         story
@@ -153,57 +149,6 @@ class TimeLimitStoriesTest {
       assertThat(story.applyAsLong(seed))
           .as("the longest delay in ms, with seed %d", seed)
           .isLessThanOrEqualTo(limitMs);
-    }
-  }
-
-  /** Writes to each bucket twice a second, and times the writes. */
-  private static final class Writers {
-    private static final long STEP_MS = 100;
-    private static final int STEPS_BETWEEN_WRITES = 5;
-
-    private record Timed(Write write, long sinceMs) {}
-
-    long longestWaitMs;
-    long longestLagMs;
-
-    private final Story story;
-    private final List<Stream> streams;
-    private final List<Timed> unacknowledged = new ArrayList<>();
-    private final List<Timed> invisible = new ArrayList<>();
-    private boolean stopped;
-
-    Writers(Story story, int buckets) {
-      this.story = story;
-      streams = IntStream.range(0, buckets).mapToObj(story::stream).toList();
-      step(0);
-    }
-
-    /** Sends no more, and waits until all that was sent is visible. */
-    Writers stop() {
-      stopped = true;
-      story.until(() -> unacknowledged.isEmpty() && invisible.isEmpty());
-      return this;
-    }
-
-    private void step(int count) {
-      story.world.after(STEP_MS, () -> step(count + 1));
-      long nowMs = story.world.nowMs();
-      for (Timed sent : List.copyOf(unacknowledged)) {
-        if (sent.write().acknowledged()) {
-          unacknowledged.remove(sent);
-          invisible.add(new Timed(sent.write(), nowMs));
-        }
-      }
-      invisible.removeIf(timed -> timed.write().visible());
-      longestWaitMs = Math.max(longestWaitMs, ageMs(unacknowledged));
-      longestLagMs = Math.max(longestLagMs, ageMs(invisible));
-      if (!stopped && count % STEPS_BETWEEN_WRITES == 0) {
-        streams.forEach(stream -> unacknowledged.add(new Timed(story.send(stream), nowMs)));
-      }
-    }
-
-    private long ageMs(List<Timed> waiting) {
-      return waiting.isEmpty() ? 0 : story.world.nowMs() - waiting.getFirst().sinceMs();
     }
   }
 }

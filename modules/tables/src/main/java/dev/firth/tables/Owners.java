@@ -55,6 +55,11 @@ public interface Owners {
     return CompletableFuture.completedFuture(null);
   }
 
+  /** Completes once writers have had time to reach every owner of a table of so many buckets. */
+  default CompletableFuture<Void> awaitWriters(TableRef table, int buckets) {
+    return CompletableFuture.completedFuture(null);
+  }
+
   /**
    * Completes once no owner will take new rows for an earlier revision than the table has now.
    * Fails with {@link dev.firth.wire.ErrorCode#UNAVAILABLE} if that takes longer than a handoff.

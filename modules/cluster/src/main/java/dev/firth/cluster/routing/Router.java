@@ -35,6 +35,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -166,6 +167,17 @@ public final class Router {
     byte[] request = Json.write(new Question(table, bucket, ids));
     return askUntil(context.loop().nowMs() + Timeouts.HOLD_MS, table, bucket, request)
         .thenApply(answer -> List.of(Json.read(answer, Boolean[].class)));
+  }
+
+  /**
+   * See {@link Owners#awaitWriters}. Only an owner that takes writes answers a question, and no
+   * route or client pauses for longer than a silence before it tries again.
+   */
+  public CompletableFuture<Void> awaitWriters(TableRef table, int buckets) {
+    return Futures.map(
+            IntStream.range(0, buckets).boxed().toList(),
+            bucket -> written(table, bucket, List.of()))
+        .thenCompose(_ -> context.loop().sleep(Timeouts.SILENT_MS));
   }
 
   /** A question waits for a bucket's next owner for as long as a write does. */

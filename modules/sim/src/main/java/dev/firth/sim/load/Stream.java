@@ -108,6 +108,8 @@ public final class Stream {
 
   private Stream half(int number) {
     Stream half = new Stream(clients, table, number, 2 * buckets, seeksOwner, firstSchemas);
+    // A client keeps its connection, and does not go back to a node that it has found silent.
+    half.node = node;
     half.ticketed = ticketed;
     half.timeoutMs = timeoutMs;
     half.wholes = wholes;
@@ -183,10 +185,13 @@ public final class Stream {
     if (!halves.isEmpty()) {
       world.pick(halves).repeatInLine();
     } else if (ticketed && !acknowledged.isEmpty()) {
-      Write old = world.chance(0.5) ? acknowledged.getLast() : world.pick(acknowledged);
-      queue.add(new Queued(old, share(old), newTicket()));
-      pump();
+      repeatInLine(world.chance(0.5) ? acknowledged.getLast() : world.pick(acknowledged));
     }
+  }
+
+  public void repeatInLine(Write old) {
+    queue.add(new Queued(old, share(old), newTicket()));
+    pump();
   }
 
   /** Sends an acknowledged write once more, in the newest schema, or asks whether it is written. */

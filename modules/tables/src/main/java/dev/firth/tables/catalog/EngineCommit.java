@@ -10,6 +10,7 @@ import dev.firth.tables.commit.Commits;
 import dev.firth.tables.commit.Context;
 import dev.firth.tables.commit.Splice;
 import dev.firth.tables.head.Head;
+import dev.firth.tables.head.Progress;
 import dev.firth.tables.head.StoredHead;
 import dev.firth.tables.history.Thinner;
 import dev.firth.tables.rules.OutsideCommit;
@@ -41,6 +42,7 @@ final class EngineCommit {
   private final TableName name;
   private final Request request;
   private int expiryTries;
+  private boolean writersAwaited;
 
   /** Null until the next try has made it. */
   private @Nullable Prepared prepared;
@@ -96,6 +98,9 @@ final class EngineCommit {
     if (head.applied().latest().contains(once.id())) {
       return completedFuture(head);
     }
+    if (!writersAwaited && doublesAgain(table.progress())) {
+      return awaitWriters(table).thenCompose(_ -> read()).thenCompose(this::attempt);
+    }
     long waitingMs = context.loop().wallMs();
     if (request.sender().mayHaveGivenUp()) {
       throw new FirthException(
@@ -121,6 +126,24 @@ final class EngineCommit {
               var _ = awaitDoubling(head);
               return TableCalls.isConflict(error) ? maybeRetry(table, error) : failedFuture(error);
             });
+  }
+
+  private boolean doublesAgain(Progress progress) {
+    return (progress.doubling() || progress.doublings() > 0)
+        && request.commit().setsBuckets(2 * progress.bucketRecords());
+  }
+
+  /**
+   * Writes that have waited for one doubling must not wait for the next too. If they cannot be
+   * served in a handoff's time, then doublings are not what holds them up.
+   */
+  private CompletableFuture<Void> awaitWriters(Head.Table table) {
+    writersAwaited = true;
+    TableRef ref = new TableRef(table.uuid(), name);
+    CompletableFuture<Void> served =
+        context.owners().awaitWriters(ref, table.progress().bucketRecords());
+    return Futures.within(context.loop(), DOUBLING_MS, "Serving writers", served)
+        .exceptionally(_ -> null);
   }
 
   private CompletableFuture<List<Splice>> prepare(Head head, UUID table) {

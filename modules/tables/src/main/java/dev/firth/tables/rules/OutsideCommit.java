@@ -1,5 +1,6 @@
 package dev.firth.tables.rules;
 
+import static dev.firth.rows.StreamLayout.BUCKETS_PROPERTY;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -10,6 +11,7 @@ import dev.firth.tables.head.Metadata;
 import dev.firth.tables.head.Progress;
 import dev.firth.tables.head.Snap;
 import dev.firth.wire.ErrorCode;
+import dev.firth.wire.Limits;
 import dev.firth.wire.TableName;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -57,6 +59,16 @@ public final class OutsideCommit {
                     || update instanceof MetadataUpdate.SetCurrentSchema
                     || update instanceof MetadataUpdate.AddPartitionSpec
                     || update instanceof MetadataUpdate.SetDefaultPartitionSpec);
+  }
+
+  /** Whether it asks for this many buckets. */
+  public boolean setsBuckets(int buckets) {
+    return request.updates().stream()
+        .anyMatch(
+            update ->
+                update instanceof MetadataUpdate.SetProperties set
+                    && Settings.number(set.updated(), BUCKETS_PROPERTY, 0, Limits.BUCKETS)
+                        == buckets);
   }
 
   public boolean removesSnapshots() {

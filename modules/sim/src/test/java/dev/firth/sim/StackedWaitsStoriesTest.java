@@ -1,0 +1,83 @@
+package dev.firth.sim;
+
+import static dev.firth.sim.Story.TABLE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.firth.sim.check.Write;
+import dev.firth.sim.faults.Step;
+import dev.firth.sim.load.Admin;
+import dev.firth.sim.load.Stream;
+import dev.firth.sim.world.Request;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/** A write that has waited for one thing must not then wait for the next. */
+final class StackedWaitsStoriesTest {
+  private static final String DOUBLED = "a table is doubled";
+
+  @Stories
+  void writesThatWaitedForOneDoublingAreAnsweredBeforeTheNextBegins(long seed) {
+    Story story = new Story(seed, 1);
+    story.rig.store().setLatency(180, 200);
+    story.keepTime();
+    Stream stream = story.stream(0);
+    List<Admin> admins = List.of(new Admin(story.rig.clients()), new Admin(story.rig.clients()));
+    List<Write> waited = new ArrayList<>();
+    boolean wasDoubling = false;
+    for (int step = 0; step < 1_000 && story.count(DOUBLED) < 4; step++) {
+      admins.stream().filter(Admin::idle).forEach(admin -> admin.doubleBuckets(TABLE));
+      story.world.run(100);
+      boolean doubling = story.head().table().progress().doubling();
+      if (doubling && !wasDoubling) {
+        assertThat(waited).allMatch(Write::acknowledged);
+      } else if (doubling) {
+        waited.add(story.send(stream));
+      }
+      wasDoubling = doubling;
+    }
+
+    assertThat(story.count(DOUBLED)).isEqualTo(4);
+    story.end();
+  }
+
+  @Stories
+  void anOwnersLogHangsJustAsItsTableIsDoubled(long seed) {
+    Story story = new Story(seed, 16);
+    story.rig.store().setLatency(150, 200);
+    TimedWriters writers = new TimedWriters(story, 16);
+    story.world.run(5_000);
+    story.keepTime();
+    Predicate<Request> log = Story.at(story.owner(0), Step.SEGMENT);
+    if (seed % 2 == 0) {
+      story.faults.hold(log, 10_000);
+    } else {
+      story.faults.cutFromStore(log, false, 10_000);
+    }
+    story.world.run(story.world.between(0, 5_000));
+    new Admin(story.rig.clients()).doubleBuckets(TABLE);
+    story.untilMarked(DOUBLED);
+
+    writers.stop();
+    story.end();
+  }
+
+  @Stories
+  void repeatsThatWaitBehindASlowLookupNeedNoneOfTheirOwn(long seed) {
+    Story story = new Story(seed, 1, new Rig.Budgets(64 << 20, 2_000, 0));
+    Stream stream = story.stream(0).patient();
+    Write old = story.write(stream);
+    story.writeFor(stream, 20_000);
+    story.rig.store().setLatency(150, 200);
+    story.keepTime();
+    story.faults.hold(request -> Step.of(request) == Step.READ_IDS, 9_000);
+    List<Write> lately = IntStream.range(0, 60).mapToObj(_ -> story.send(stream)).toList();
+    story.until(lately.getLast()::acknowledged);
+    stream.repeatInLine(old);
+    lately.forEach(stream::repeatInLine);
+
+    story.write(stream);
+    story.end();
+  }
+}
