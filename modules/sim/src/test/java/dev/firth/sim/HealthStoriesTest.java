@@ -105,14 +105,26 @@ class HealthStoriesTest {
     Story story = new Story(seed, 16);
     List<Stream> streams = streams(story, 3);
     Host owner = story.owner(0);
-    story.rig.running().stream()
-        .filter(host -> host != owner)
-        .forEach(host -> story.faults.stutter(host, 600, 200, 2_400));
-    writeFor(story, streams, 2_400);
+    stutterAllBut(story, owner);
+    writeFor(story, streams, 1_750);
     story.faults.pause(owner, 2_400);
-    writeFor(story, streams, 8_000);
+    writeFor(story, streams, 9_000);
 
     assertThat(story.rig.running()).allMatch(host -> incarnations(host) == 1);
+    story.end();
+  }
+
+  @Stories
+  void watchersThatWereSlowWaitNoLongerOnceThatHasPassed(long seed) {
+    Story story = new Story(seed, 16);
+    List<Stream> streams = streams(story, 3);
+    Host owner = story.owner(0);
+    stutterAllBut(story, owner);
+    writeFor(story, streams, 4_900);
+    story.faults.pause(owner, FOREVER);
+    writeFor(story, streams, 2_800);
+
+    assertThat(story.count("an heir freezes a record")).isOne();
     story.end();
   }
 
@@ -347,6 +359,12 @@ class HealthStoriesTest {
     List<Stream> streams = IntStream.range(0, buckets).mapToObj(story::stream).toList();
     streams.forEach(story::write);
     return streams;
+  }
+
+  private static void stutterAllBut(Story story, Host spared) {
+    story.rig.running().stream()
+        .filter(host -> host != spared)
+        .forEach(host -> story.faults.stutter(host, 600, 200, 2_400));
   }
 
   private static void writeFor(Story story, List<Stream> streams, long ms) {

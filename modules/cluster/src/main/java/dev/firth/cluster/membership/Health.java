@@ -91,20 +91,16 @@ public final class Health {
   /** Whether a node has been seen to be gone, frozen, or to miss a heartbeat. */
   public boolean suspect(Member member) {
     return watcher.find(member) instanceof Watch watch
-        && (watch.seemsGone() || silentFor(watch, Timing.LATE_MS));
+        && (watch.seemsGone() || silentFor(watch, Timing.LATE_MS, false));
   }
 
   /** Whether an heir may freeze the node now. */
   public boolean dead(Watch watch) {
     // A heartbeat of our own that was sent well into the silence shows that the store takes puts.
     boolean weAreHeard = pulse.provenMs() >= watch.aliveMs() + Timing.BEAT_MS;
-    // A store that throttles can refuse one node several times in a row, as when many start at
-    // once.
-    boolean excused = watch.answers(context.loop().nowMs()) && !watch.owns();
-    long patienceMs = excused ? Timing.EXCUSED_MS : 0;
     return watch.state() != NodeRecord.State.LIVE
         || watch.died()
-        || (weAreHeard && silentFor(watch, Timing.SILENT_MS + patienceMs));
+        || (weAreHeard && silentFor(watch, Timing.SILENT_MS, !watch.owns()));
   }
 
   public boolean retired(Member member) {
@@ -282,14 +278,16 @@ public final class Health {
 
   /**
    * Silence counts only while this node's own heartbeats land, and its own slowness is taken off.
-   * So neither an outage of the store nor a watcher that is slow itself gets anybody accused. While
-   * the store loses this node's requests too, one that answers gets longer.
+   * So neither an outage of the store nor a watcher that is slow itself gets anybody accused. A
+   * node that answers gets longer, once, where nothing is gained by haste: the store loses this
+   * node's requests too, or the node holds nothing up.
    */
-  private boolean silentFor(Watch watch, long ms) {
+  private boolean silentFor(Watch watch, long ms, boolean holdsNothingUp) {
     if (watch.state() != NodeRecord.State.LIVE) {
       return true;
     }
-    boolean excused = context.storage().lossy() && watch.answers(context.loop().nowMs());
+    boolean excused =
+        watch.answers(context.loop().nowMs()) && (holdsNothingUp || context.storage().lossy());
     long silenceMs = watch.silenceMs(pulse.landingSinceMs()) - (excused ? Timing.EXCUSED_MS : 0);
     return silenceMs >= ms && silenceMs >= ms + stalls.lostMs() + pulse.slownessMs();
   }

@@ -43,14 +43,15 @@ final class Probes {
    * @param quiet whether it is a spare that is leaving heartbeats out
    * @param owns whether it has any bucket
    * @param well whether its heartbeats land, and nothing hinders it
-   * @param passed whether the trial succeeded, or with none, whether the store serves it without
-   *     losses
+   * @param lossy whether the store loses many of its requests, so that what gets through is luck
+   * @param passed whether the trial succeeded, if there was one
    */
   record Answer(
       @Nullable Stored<NodeRecord> record,
       boolean quiet,
       boolean owns,
       boolean well,
+      boolean lossy,
       boolean passed,
       Roster.@Nullable Update update,
       ClusterClock.@Nullable Time time) {}
@@ -59,7 +60,12 @@ final class Probes {
   sealed interface Outcome {
     /** The incarnation is running. */
     record Answered(
-        Stored<NodeRecord> record, boolean quiet, boolean owns, boolean well, boolean passed)
+        Stored<NodeRecord> record,
+        boolean quiet,
+        boolean owns,
+        boolean well,
+        boolean lossy,
+        boolean passed)
         implements Outcome {}
 
     /** Nothing listens at its address, or what does says that the incarnation is over. */
@@ -165,13 +171,14 @@ final class Probes {
     }
     return answer.record() instanceof Stored<NodeRecord> record
         ? new Outcome.Answered(
-            record, answer.quiet(), answer.owns(), answer.well(), answer.passed())
+            record, answer.quiet(), answer.owns(), answer.well(), answer.lossy(), answer.passed())
         : new Outcome.Gone();
   }
 
   private CompletableFuture<byte[]> answer(Request request) {
     if (context.life().over() || !request.to().equals(context.self().id())) {
-      return completedFuture(Json.write(new Answer(null, false, false, false, false, null, null)));
+      return completedFuture(
+          Json.write(new Answer(null, false, false, false, false, false, null, null)));
     }
     clock.hear(request.time());
     callers.put(request.from(), new Caller(context.loop().nowMs(), request.busy()));
@@ -187,6 +194,7 @@ final class Probes {
                         pulse.quiet(),
                         owns,
                         well.getAsBoolean(),
+                        context.storage().lossy(),
                         passed,
                         roster.since(request.roster()),
                         clock.time())));
@@ -206,10 +214,6 @@ final class Probes {
   private CompletableFuture<Boolean> trial(Request request) {
     if (request.reach() instanceof Member member) {
       return reaches(member);
-    }
-    if (context.storage().lossy()) {
-      // What gets through here is then luck, and shows no fault of the caller's.
-      return completedFuture(false);
     }
     if (request.read() instanceof String key) {
       // One read goes ahead, since each would hold a connection to a store machine that has

@@ -124,7 +124,7 @@ final class SelfCheck {
                   outcome -> {
                     if (outcome instanceof Outcome.Answered it
                         && it.well()
-                        && it.passed()
+                        && !it.lossy()
                         && --needed[0] == 0) {
                       enough.complete(null);
                     }

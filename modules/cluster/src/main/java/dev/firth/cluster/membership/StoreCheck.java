@@ -190,7 +190,9 @@ final class StoreCheck {
         .askToRead(witness, key)
         .thenApply(
             outcome -> {
-              if (outcome instanceof Outcome.Answered answer && answer.passed()) {
+              if (outcome instanceof Outcome.Answered answer
+                  && answer.passed()
+                  && !answer.lossy()) {
                 testimony.complete(Testimony.READABLE);
               }
               return outcome instanceof Outcome.Silent
