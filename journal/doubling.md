@@ -51,4 +51,4 @@ A share's frame grows by a byte or two, and its sender walks the write's parts o
 Its writes now have several keys, and the checkers split each write when its bucket is split. Of the first 1,200 seeds with doublings, one failed: in another table, after a clock was set back, which has since been mended. The next 900 passed.
 With faults, the longest wait for an acknowledgement in them was 12.3 s. A story that paused the node behind the request failed at first because its client went back to that node, and no doubling had begun.
 
-One seed in about 28,000 (14714 at 720272e) breaks the 15 s. An owner's log puts hang or fail for 10 s just as its table is doubled, and the owner does not give way. Its handover takes 9.2 s, and writes that were already waiting are then routed anew. This is not fixed.
+One seed in about 28,000 (14714 at 720272e) breaks the 15 s. An owner's log puts hang or fail for 10 s just as its table is doubled, and the owner does not give way. Its handover takes 9.2 s, and writes that were already waiting are then routed anew. [An owner now gives way for that](seeds-that-broke-the-15-s.md).

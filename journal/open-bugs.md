@@ -15,5 +15,4 @@ Each must hold for 30 seeds and stops at its first miss, so other random draws c
 
 ## Without a test
 
-- Ten doublings in a row kept a real Python writer waiting for 23 to 31 s. The simulation's streams waited 11.8 s at most, in four forms of the story, so `tests/test_doublings_in_a_row.py` shows it on real processes.
 - A third of the scenario `store-cut` (6 nodes, 1,000 tables) took 33 to 62 s to run, and kept its limits in both seeds.

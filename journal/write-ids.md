@@ -86,4 +86,4 @@ A profile showed mostly the JVM's own threads. And an ordered stream of UUIDs st
 
 Four of 100,000 seeds left a write unanswered for good. Each had 2 kB for IDs, and a client that resent a long pipeline of old ones every 2.5 s. A write starts its lookup on arrival, and the answer was kept for 5 s.
 Once the queue was longer than that, each write read the store again in its turn, one after another, while every resend made the queue longer. A longer life would only have moved the edge.
-An answer now stays for as long as a write waits for it, and the four seeds passed. One of them, 1082891, fails again at 29b227db on another write, which we have not traced.
+An answer now stays for as long as a write waits for it, and the four seeds passed. One of them, 1082891, fails again at 29b227db on another write, [for a like cause](seeds-that-broke-the-15-s.md).
