@@ -50,7 +50,7 @@ def test_a_repeated_write_leaves_the_first_ones_files(
     assert (during, after) == (False, False)
 
 
-@pytest.mark.parametrize("kind", ["generator", "iterator", "reader"])
+@pytest.mark.parametrize("kind", ["generator", "iterator", "reader", "readers"])
 def test_what_a_failed_write_left_of_an_iterator_is_refused(
     cluster: DevCluster, table: str, job: Any, kind: str
 ) -> None:
@@ -59,6 +59,7 @@ def test_what_a_failed_write_left_of_an_iterator_is_refused(
         "generator": (piece for piece in pieces),
         "iterator": iter(pieces),
         "reader": pa.concat_tables(pieces).to_reader(),
+        "readers": [piece.to_reader() for piece in pieces],
     }[kind]
     down = mock.Mock(**{"open_output_stream.side_effect": OSError("the store is down")})
     with pytest.raises(OSError, match="is down"):

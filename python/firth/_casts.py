@@ -24,7 +24,8 @@ def fit(table: pa.Table, schema: pa.Schema) -> pa.Table:
             values = (
                 _plain(table[field.name]) if given else pa.chunked_array([pa.nulls(len(table))])
             )
-            chunks = [_tidy(chunk, field.name) for chunk in values.cast(field.type).chunks]
+            loose = values.cast(_nullable(field.type))
+            chunks = [_tidy(chunk, field.type, field.name) for chunk in loose.chunks]
             columns.append(pa.chunked_array(chunks, field.type))
         except pa.ArrowException as error:
             raise invalid(f"Column '{field.name}': {error}") from error
@@ -33,13 +34,26 @@ def fit(table: pa.Table, schema: pa.Schema) -> pa.Table:
     return pa.Table.from_arrays(columns, schema=schema)
 
 
-def _tidy(values: pa.Array, path: str) -> pa.Array:
-    """Parquet's writer refuses items that lie hidden under a null, and takes a map's key twice."""
-    kind = values.type
+def _nullable(kind: pa.DataType) -> pa.DataType:
+    """A cast takes the null under a null struct for one that a required member cannot have."""
+    if not kind.num_fields:
+        return kind
+    if pa.types.is_map(kind):
+        return pa.map_(_nullable(kind.key_type), _nullable(kind.item_type))
+    if pa.types.is_struct(kind):
+        return pa.struct([(field.name, _nullable(field.type)) for field in kind])
+    return pa.list_(_nullable(kind.field(0).type))
+
+
+def _tidy(values: pa.Array, kind: pa.DataType, path: str) -> pa.Array:
+    """Gives values of the `_nullable` form of a type that type.
+
+    Parquet's writer refuses items that lie hidden under a null, and takes a map's key twice.
+    """
     if pa.types.is_struct(kind):
         members = [
-            _tidy(member, f"{path}.{kind[n].name}") if member.type.num_fields else values.field(n)
-            for n, member in enumerate(values.flatten())
+            _member(member, field, values.null_count, f"{path}.{field.name}")
+            for field, member in zip(kind, values.flatten(), strict=True)
         ]
         nulls = values.is_null() if values.null_count else None
         return pa.StructArray.from_arrays(members, fields=list(kind), mask=nulls)
@@ -51,9 +65,25 @@ def _tidy(values: pa.Array, path: str) -> pa.Array:
         values = values.take(pa.arange(0, len(values)))
     if pa.types.is_map(kind):
         _require_distinct_keys(values, path)
+    items = _member(values.values, kind.field(0), 0, path)
     return pa.Array.from_buffers(
-        kind, len(values), values.buffers()[:2], -1, values.offset, [_tidy(values.values, path)]
+        kind, len(values), values.buffers()[:2], -1, values.offset, [items]
     )
+
+
+def _member(values: pa.Array, field: pa.Field, null_parents: int, path: str) -> pa.Array:
+    """Under a null, the writer wants some value of a required member, and leaves it out."""
+    values = _tidy(values, field.type, path)
+    if field.nullable or not values.null_count:
+        return values
+    if values.null_count > null_parents:
+        raise invalid(f"Column '{path}': a value is required")
+    if pa.types.is_struct(field.type):
+        members = [values.field(n) for n in range(field.type.num_fields)]
+        return pa.StructArray.from_arrays(members, fields=list(field.type))
+    own = values.buffers()[1 : field.type.num_buffers]
+    items = [values.values] if field.type.num_fields else None
+    return pa.Array.from_buffers(field.type, len(values), [None, *own], 0, values.offset, items)
 
 
 def _require_distinct_keys(maps: pa.MapArray, path: str) -> None:
@@ -111,7 +141,7 @@ def _check(values: pa.ChunkedArray, wanted: pa.DataType, path: str) -> None:
         for field, child in zip(given, values.flatten(), strict=True):
             _check_field(field.name, child, wanted, f"{path}.")
     elif given.num_fields and wanted.num_fields and not pa.types.is_struct(given):
-        items = values.cast(pa.large_list(given.field(0)))
+        items = values.cast(pa.large_list(_nullable(given).field(0)))
         _check(pc.list_flatten(items), wanted.field(0).type, path)
     elif _is_number(given) and pa.types.is_temporal(wanted):
         raise invalid(f"Column '{path}': a number has no unit, so it cannot fill a {wanted}")

@@ -32,13 +32,14 @@ class Source:
     def __init__(self, data: Any, part: str, counted: bool) -> None:
         self._data = data
         self._part = part
-        self._in_memory = isinstance(data, Sequence) or hasattr(data, "shape")
+        self._in_memory = all(
+            hasattr(piece, "shape") for piece in (data if isinstance(data, Sequence) else [data])
+        )
         self._checked = not counted
         self._used = not self._in_memory and id(data) in _used
         self._iterator = isinstance(data, Iterator | pa.RecordBatchReader)
         if self._iterator:
-            if self._used:
-                raise invalid("Another write has taken rows from this iterator. Give a new one")
+            _require_unused(data)
             pyspark = sys.modules.get("pyspark")
             if not counted and pyspark and pyspark.TaskContext.get():
                 raise invalid(
@@ -81,6 +82,9 @@ class Source:
 def _tables(data: Any, target: pa.Schema) -> Iterator[pa.Table]:
     whole = None if isinstance(data, pa.RecordBatchReader) else as_arrow(data, target)
     for piece in data if whole is None else [whole]:
+        if isinstance(piece, pa.RecordBatchReader):
+            _require_unused(piece)
+            _note_use(piece)
         table = as_arrow(piece, target)
         if table is None:
             raise invalid(f"Expected an Arrow table or a frame, not {type(piece).__name__}")
@@ -90,6 +94,11 @@ def _tables(data: Any, target: pa.Schema) -> Iterator[pa.Table]:
 def _first_row(table: pa.Table) -> int:
     """A hash of its text, in which NaN equals itself, and which every value has."""
     return hash(tuple(str(column.combine_chunks()) for column in table.slice(0, 1).columns))
+
+
+def _require_unused(iterator: object) -> None:
+    if id(iterator) in _used:
+        raise invalid("Another write has taken rows from this iterator. Give a new one")
 
 
 def _note_use(data: object) -> None:
