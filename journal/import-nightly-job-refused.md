@@ -11,4 +11,11 @@
 
 **Test.** `NightlyJobsTest`. **Cost.** One number in a part's record. A repeat that deals a part's rows to its files in another way is no longer seen, unless it has a `fingerprint`.
 
-**Open.** Other rows with the same inputs, counts and bounds in every column need `append` or a `fingerprint`: `otherRowsWithinTheSameBoundsAreAdded`. Columns in lists and maps have no bounds.
+## Other rows within the same bounds
+
+These were still refused. A node decodes every page of a client that cannot say `append`, so it now adds up a hash of each value and its column, which depends on neither order nor encoding.
+Putting that into the load's digest would miss a repeat whose worker vouches for its pages, as after an upgrade of the client. So a load claims two keys, with and without its values, and passes the second only if both sums are known and differ.
+
+**Tests.** `otherRowsWithinTheSameBoundsAreAdded` and `aRepeatIsSeenThoughOnlyOneOfTheTwoHadItsPagesRead`.
+
+**Open.** A job that reports with `check_pages: false`, as today's Python `write` does, still needs `append` or a `fingerprint` for such rows: `otherRowsWithinTheSameBoundsAreAddedThoughTheirPagesAreNotRead`. So do the same values in other combinations.

@@ -9,6 +9,6 @@
 | The same, through Python's `write` into a `long` | The cast drops the unit, and no part sees another's | It is refused; the caller casts | `test_python_does_not_take_a_time_for_a_number` |
 | A CSV lost its first row | The name of a single column with bars in it, or a `#` header, passed for a title | Where both readings fit, inference asks | `TwoReadingsTest.aLineThatCouldBeTheHeaderIsNotSkipped` |
 
-**What stays open.** A single column is still cut at its bars if a later piece is a number and none of the first row's is, since that is just what a title over a table looks like. So is a `#` header with spaces in its names still taken for a comment. The note on the skipped line says so.
+**What stays open.** A single column is still cut at its bars if a later piece is a number and none of the first row's is, since that is just what a title over a table looks like. The note on the skipped line says so. A `#` header with spaces in its names was [taken up later](import-hash-header.md).
 
 **Cost.** A file of text alone with a title, and another delimiter than a comma, needs `--delimiter`.

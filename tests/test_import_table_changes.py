@@ -56,11 +56,11 @@ def test_a_column_may_be_renamed_to_suit_the_inputs(
     assert cluster.read(table, 0).to_pylist() == [{"north": 52}]
 
 
-def test_a_plan_that_pins_no_schema_outlasts_a_rename(
+def test_a_plan_that_pins_no_schema_outlasts_a_rename_and_a_drop(
     cluster: DevCluster, table: str, tmp_path: Path
 ) -> None:
-    live = cluster.catalog().create_table(table, pa.schema({"lat": pa.int64()}))
-    (tmp_path / "0.csv").write_text("lat\n52\n")
+    live = cluster.catalog().create_table(table, pa.schema({"lat": pa.int64(), "old": pa.int64()}))
+    (tmp_path / "0.csv").write_text("lat,old\n52,9\n")
     cluster.firth("import", "plan", table, str(tmp_path), "--id", table)
     options = cluster.request("GET", f"/api/imports/{table}")[1]["options"]
     inputs = cluster.request("GET", f"/api/imports/{table}/inputs")[1]["inputs"]
@@ -68,6 +68,7 @@ def test_a_plan_that_pins_no_schema_outlasts_a_rename(
     old = Bulk(cluster, table, 1, options=options, inputs=inputs)
 
     live.update_schema().rename_column("lat", "north").commit()
+    live.update_schema().delete_column("old").commit()
     cluster.firth("import", "work", old.status["id"])
     old.commit()
 

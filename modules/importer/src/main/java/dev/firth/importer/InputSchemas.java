@@ -47,8 +47,8 @@ final class InputSchemas {
 
   /**
    * For a plan that pins no schema: the current one, and then earlier ones in which each name means
-   * the column that had it last. Nothing shows whether a drop came after the plan, so a schema with
-   * a dropped column is left out, and that column's values are refused.
+   * the column that had it last. Nothing shows whether a drop came after the plan, but either way
+   * the table no longer wants that column's values.
    */
   private static List<Schema> underFormerNames(List<Schema> newestFirst, Schema now) {
     Map<String, Integer> meanings = new HashMap<>();
@@ -59,7 +59,6 @@ final class InputSchemas {
       boolean meansTheSame =
           names.entrySet().stream().allMatch(e -> e.getKey().equals(meanings.get(e.getValue())));
       if (meansTheSame
-          && now.idToName().keySet().containsAll(names.keySet())
           && usable.stream()
               .noneMatch(s -> s.idToName().entrySet().containsAll(names.entrySet()))) {
         usable.add(EarlierSchema.widened(schema, now));

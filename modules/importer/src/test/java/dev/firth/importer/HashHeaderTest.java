@@ -2,28 +2,37 @@ package dev.firth.importer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.firth.importer.text.ReadOptions;
-import dev.firth.wire.FirthException;
 import java.io.IOException;
 import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HashHeaderTest {
-  @Test
-  @ExpectedToFail(
-      value = "A line of # and several words is taken for a comment, and the next for the header",
-      withExceptions = AssertionError.class)
-  void aHeaderWithSpacesInItsNamesIsReadOrAskedAbout(@TempDir Path folder) throws IOException {
-    byte[] text = "# robot name,range in km\nrover,unknown\nscout,1.5\n".getBytes(UTF_8);
-    Sample sample = new Sample(folder, text, ReadOptions.NONE.forInferredColumns());
+  @TempDir Path folder;
 
-    try {
-      assertThat(sample.inferred()).contains("range in km");
-    } catch (FirthException refusal) {
-      assertThat(refusal).hasMessageContaining("a comment, or the header");
-    }
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "# robot name,range in km/rover,unknown/scout,1.5/",
+        "#robot name;range in km/rover;unknown/scout;1.5/",
+        "# today/# robot name, range in km/rover, unknown/scout, 1.5/"
+      })
+  void aHeaderWithSpacesInItsNamesIsAskedAbout(String text) {
+    assertThatThrownBy(() -> inferred(text)).hasMessageContaining("a comment, or the header");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"# made today, by hand", "# made today", "# one,two,three"})
+  void aSentenceIsAComment(String comment) throws IOException {
+    assertThat(inferred(comment + "/robot,km/scout,1.5/")).isEqualTo("robot string, km double");
+  }
+
+  private String inferred(String lines) throws IOException {
+    byte[] text = lines.replace('/', '\n').getBytes(UTF_8);
+    return new Sample(folder, text, ReadOptions.NONE.forInferredColumns()).inferred();
   }
 }

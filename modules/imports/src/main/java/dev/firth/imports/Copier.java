@@ -1,5 +1,6 @@
 package dev.firth.imports;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.firth.imports.Inspector.Checked;
@@ -34,10 +35,15 @@ final class Copier {
 
   private static final int TRIES = 8;
   private static final long FIRST_PAUSE_MS = 100;
+  private static final long LOOK_EVERY_MS = 1_000;
+
+  /** A store that has finished no late copy for so long is not working on any. */
+  private static final long QUIET_MS = 30_000;
 
   private final Loop loop;
   private final Storage storage;
   private final Gate copies = new Gate(PLACES);
+  private long landedLateMs = Long.MIN_VALUE;
 
   Copier(Loop loop, Storage storage) {
     this.loop = loop;
@@ -81,6 +87,7 @@ final class Copier {
   private CompletableFuture<String> copy(Checked file, String stem, int tried) {
     String uri = file.file().location();
     String to = stem + "-" + tried + ".parquet";
+    long begunMs = loop.nowMs();
     return storage
         .copy(storage.key(uri).orElseThrow(), file.etag(), file.file().fileSizeInBytes(), to)
         .thenApply(
@@ -100,8 +107,29 @@ final class Copier {
                     ErrorCode.UNAVAILABLE,
                     "The store failed to copy %s to %s: %s".formatted(uri, to, e.getMessage()));
               }
+              long failedMs = loop.nowMs();
               return loop.sleep(FIRST_PAUSE_MS << tried)
-                  .thenCompose(_ -> copy(file, stem, tried + 1));
+                  .thenCompose(_ -> lands(to, failedMs, Math.min(failedMs - begunMs, QUIET_MS)))
+                  .thenCompose(there -> there ? completedFuture(to) : copy(file, stem, tried + 1));
+            });
+  }
+
+  /**
+   * A slow store goes on with a copy that has timed out, and a second would only slow it further.
+   * So this looks for it as long again as its try took, and for as long as other late ones land.
+   */
+  private CompletableFuture<Boolean> lands(String key, long failedMs, long patienceMs) {
+    return storage
+        .getRange(key, -1, 1)
+        .thenCompose(
+            found -> {
+              if (found.isPresent()) {
+                landedLateMs = loop.nowMs();
+                return completedFuture(true);
+              }
+              return loop.nowMs() + LOOK_EVERY_MS > Math.max(failedMs, landedLateMs) + patienceMs
+                  ? completedFuture(false)
+                  : loop.sleep(LOOK_EVERY_MS).thenCompose(_ -> lands(key, failedMs, patienceMs));
             });
   }
 }

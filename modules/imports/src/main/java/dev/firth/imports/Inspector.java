@@ -43,8 +43,8 @@ final class Inspector {
    */
   private static final int COLUMN_BYTES = 125;
 
-  /** A file that fits. */
-  record Checked(DataFile file, boolean byName, long outline, String etag) {}
+  /** A file that fits. Its {@link PageCheck#content} covers only the pages that were read. */
+  record Checked(DataFile file, boolean byName, long outline, long content, String etag) {}
 
   private final Loop loop;
   private final Storage storage;
@@ -172,10 +172,11 @@ final class Inspector {
                 .filter(claim -> report.checksPages() || !claim.partitions().isEmpty())
                 .toList(),
             heapBytes);
-    Checked checked = new Checked(entry.file(), entry.byName(), entry.outline(), etag);
-    return check.isDone()
-        ? completedFuture(checked)
-        : openFiles.run(check.length(), () -> readOn(key, etag, check)).thenApply(_ -> checked);
+    return (check.isDone()
+            ? Futures.done()
+            : openFiles.run(check.length(), () -> readOn(key, etag, check)))
+        .thenApply(
+            _ -> new Checked(entry.file(), entry.byName(), entry.outline(), check.content(), etag));
   }
 
   private CompletableFuture<Void> readOn(String key, String etag, PageCheck check) {

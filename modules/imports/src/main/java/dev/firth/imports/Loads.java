@@ -10,6 +10,7 @@ import dev.firth.store.Storage;
 import dev.firth.tables.ImportTables.State;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -19,13 +20,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Tells a job that is run again under a new ID: it has the same table and fingerprint, or else the
- * same inputs, options, counts of rows and bounds of columns. An import claims that load before its
- * commit, so of two only one passes.
+ * same inputs, options, counts of rows, bounds of columns and, if nodes have read both, values. An
+ * import claims that load before its commit, so of two only one passes.
  */
 final class Loads {
   private static final String LOADS = "imports/loads/";
 
-  private record Claim(int format, String id) implements Versioned {}
+  private record Claim(int format, String id, @Nullable Long content) implements Versioned {}
 
   private final Storage storage;
   private final Records records;
@@ -47,7 +48,15 @@ final class Loads {
     if (load == null || progress.sum(PartRecord::rows) == 0) {
       return Futures.done();
     }
-    return claim(LOADS + open.mark().table() + "/" + UUID.nameUUIDFromBytes(load), null, plan.id())
+    String key = LOADS + open.mark().table() + "/" + UUID.nameUUIDFromBytes(load);
+    Claim own = new Claim(Versioned.FORMAT, plan.id(), content(plan, progress));
+    // The shorter key is held by the first of these loads, for those whose values are not known.
+    CompletableFuture<Optional<Standing>> exact =
+        own.content() == null
+            ? completedFuture(Optional.empty())
+            : claim(key + "-" + HexFormat.of().toHexDigits(own.content()), null, own);
+    return exact
+        .thenCompose(same -> same.isPresent() ? completedFuture(same) : claim(key, null, own))
         .thenAccept(
             holder -> {
               if (holder.isPresent() && !meant) {
@@ -77,23 +86,35 @@ final class Loads {
     return Json.write(List.of(inputs.digest(), plan.request().options(), rows, outline));
   }
 
+  /** Null if a fingerprint decides, or if a part's worker has vouched for its pages. */
+  private static @Nullable Long content(Plan plan, Progress progress) {
+    boolean known =
+        plan.request().fingerprint() == null
+            && progress.parts().values().stream().allMatch(part -> part.content() != null);
+    return known ? progress.sum(part -> requireNonNullElse(part.content(), 0L)) : null;
+  }
+
   /** Answers with the other import that has the load. One that was aborted gives it up. */
   private CompletableFuture<Optional<Standing>> claim(
-      String key, @Nullable String etag, String id) {
+      String key, @Nullable String etag, Claim own) {
     return storage
-        .swap(key, etag, Json.write(new Claim(Versioned.FORMAT, id)))
+        .swap(key, etag, Json.write(own))
         .thenApply(swap -> swap.current().orElseThrow(() -> DamagedException.missing(key)))
         .thenCompose(
             stored -> {
-              String holder = Versioned.parse(stored, Claim.class).id();
-              return holder.equals(id)
+              Claim holder = Versioned.parse(stored, Claim.class);
+              boolean otherValues =
+                  holder.content() != null
+                      && own.content() != null
+                      && !holder.content().equals(own.content());
+              return holder.id().equals(own.id()) || otherValues
                   ? completedFuture(Optional.empty())
-                  : unlessAborted(holder)
+                  : unlessAborted(holder.id())
                       .thenCompose(
                           other ->
                               other.isPresent()
                                   ? completedFuture(other)
-                                  : claim(key, stored.etag(), id));
+                                  : claim(key, stored.etag(), own));
             });
   }
 

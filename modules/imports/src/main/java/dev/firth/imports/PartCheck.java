@@ -5,12 +5,15 @@ import static java.util.stream.Collectors.toMap;
 
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Gate;
+import dev.firth.store.Blob;
 import dev.firth.store.Listed;
 import dev.firth.store.Storage;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
@@ -24,9 +27,12 @@ final class PartCheck {
   private static final int FILES_AT_ONCE = 100_000;
 
   private static final int PARTS_AT_ONCE = 256;
+  private static final int WINDOW_BYTES = 4 << 20;
+  private static final int WINDOWS_AT_ONCE = 8;
 
   private final Storage storage;
   private final Gate names = new Gate(FILES_AT_ONCE);
+  private final Gate windows = new Gate(WINDOWS_AT_ONCE);
 
   PartCheck(Storage storage) {
     this.storage = storage;
@@ -83,23 +89,62 @@ final class PartCheck {
         .get(listKey)
         .thenApply(blob -> blob.orElseThrow(() -> refusal.gone(listKey)))
         .thenApply(blob -> Versioned.parse(blob, PartRecord.FileList.class))
-        .thenAccept(
+        .thenCompose(
             list -> {
+              Map<String, String> copyOfChanged = new TreeMap<>();
               for (int i = 0; i < list.names().size(); i++) {
                 String key = won + list.names().get(i);
                 String now = etags.get(key);
                 if (now == null) {
                   throw refusal.gone(key);
                 }
-                if (list.copies() != null && !etags.containsKey(folder + list.copies().get(i))) {
-                  throw refusal.gone(folder + list.copies().get(i));
+                String copy = list.copies() == null ? null : folder + list.copies().get(i);
+                if (copy != null && !etags.containsKey(copy)) {
+                  throw refusal.gone(copy);
                 }
-                // Nothing short of the ETag tells that the rows are the same, not even the footer.
-                if (list.etags() != null && !bare(list.etags().get(i)).equals(bare(now))) {
-                  throw refusal.of(key, "has been written again since it was reported");
+                // A restore can change every ETag, but mostly gives equal bytes equal ones.
+                if (list.etags() != null
+                    && copy != null
+                    && !bare(list.etags().get(i)).equals(bare(now))
+                    && !now.equals(etags.get(copy))) {
+                  copyOfChanged.put(key, copy);
                 }
               }
+              CompletableFuture<Void> compared = Futures.done();
+              for (Map.Entry<String, String> pair : copyOfChanged.entrySet()) {
+                compared =
+                    compared.thenCompose(
+                        _ -> requireSame(pair.getKey(), pair.getValue(), 0, refusal));
+              }
+              return compared;
             });
+  }
+
+  /** Nothing short of all the bytes tells that the rows are the same, not even the footer. */
+  private CompletableFuture<Void> requireSame(
+      String key, String copy, long offset, Refusal refusal) {
+    return windows
+        .run(
+            1,
+            () ->
+                Futures.both(
+                    window(key, offset, refusal),
+                    window(copy, offset, refusal),
+                    (written, kept) -> {
+                      if (written.objectSize() != kept.objectSize()
+                          || !Arrays.equals(written.bytes(), kept.bytes())) {
+                        throw refusal.of(key, "has been written again since it was reported");
+                      }
+                      return completedFuture(offset + WINDOW_BYTES < kept.objectSize());
+                    }))
+        .thenCompose(
+            more -> more ? requireSame(key, copy, offset + WINDOW_BYTES, refusal) : Futures.done());
+  }
+
+  private CompletableFuture<Blob> window(String key, long offset, Refusal refusal) {
+    return storage
+        .getRange(key, offset, WINDOW_BYTES)
+        .thenApply(blob -> blob.orElseThrow(() -> refusal.gone(key)));
   }
 
   /** Not every store quotes an ETag in a listing as it does in a header. */

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param files how many of the reported files have rows; the others are left out
  * @param outline the sum of its files' outlines, which tells other rows of the same number; null in
  *     earlier releases
+ * @param content the sum of the hashes of its values; null unless a node has read them all
  * @param manifest null when no file has rows
  */
 record PartRecord(
@@ -31,6 +32,7 @@ record PartRecord(
     int files,
     long rows,
     @Nullable Long outline,
+    @Nullable Long content,
     @Nullable Part manifest)
     implements Versioned {
 

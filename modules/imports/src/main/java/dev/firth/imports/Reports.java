@@ -199,6 +199,9 @@ final class Reports {
                           names.size(),
                           rows,
                           filled.stream().mapToLong(Checked::outline).sum(),
+                          report.checksPages()
+                              ? filled.stream().mapToLong(Checked::content).sum()
+                              : null,
                           written));
             });
   }

@@ -38,6 +38,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What may happen to a table, a file or a record between an import's plan and its commit. */
@@ -185,6 +186,18 @@ class CommitChecksTest {
 
     store.put(key, reported).join();
     node.ask("POST night/commit");
+    assertThat(rows()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aPartIsCommittedThoughARestoreHasChangedItsETags(boolean ofContent) {
+    node.ask("PUT night", PLAN);
+    work("night", 1);
+
+    node.store.listedEtag = file -> "restored-" + (ofContent ? file.etag() : file.key());
+    node.ask("POST night/commit");
+
     assertThat(rows()).isEqualTo(1);
   }
 

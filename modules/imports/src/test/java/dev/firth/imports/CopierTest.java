@@ -16,7 +16,6 @@ import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.PartitionSpec;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** How reports share a node's copies. A client waits a minute for the first answer to one. */
 class CopierTest {
@@ -51,11 +50,23 @@ class CopierTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A copy that times out is begun again under a new name, while the first goes on",
-      withExceptions = AssertionError.class)
   void aSlowStoreCopiesEachFileOnce() {
     assertEachFileIsCopiedOnceAt(20_000);
+  }
+
+  @Test
+  void aStoreThatIsFarSlowerCopiesEachFileOnce() {
+    assertEachFileIsCopiedOnceAt(2_000);
+  }
+
+  @Test
+  void aCopyThatNeverLandsIsMadeAgain() {
+    slow.lostCopies = 1;
+    var part = copy(0, 1, 25 << 20);
+
+    loop.advance(40_000);
+
+    assertThat(part).isCompletedWithValue(List.of("0/0-1.parquet"));
   }
 
   private void assertEachFileIsCopiedOnceAt(long bytesPerMs) {
@@ -77,6 +88,7 @@ class CopierTest {
             .withFileSizeInBytes(bytes)
             .withRecordCount(1)
             .build();
-    return copier.copy(Collections.nCopies(count, new Checked(file, false, 0, etag)), part + "/");
+    return copier.copy(
+        Collections.nCopies(count, new Checked(file, false, 0, 0, etag)), part + "/");
   }
 }

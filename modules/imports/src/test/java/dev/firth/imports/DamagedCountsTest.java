@@ -83,7 +83,8 @@ class DamagedCountsTest {
             new ColumnMetaData().setCodec(CompressionCodec.UNCOMPRESSED),
             new Pages(List.of(new Pages.Page(header, 0, 0))),
             page.length);
-    new ChunkDecoder("v", new SchemaElement("v").setType(Type.BYTE_ARRAY), 1, 0, true, false, null)
+    new ChunkDecoder(
+            "v", new SchemaElement("v").setType(Type.BYTE_ARRAY), 1, 0, true, List.of(), null)
         .requireDecodable(pages, ROWS);
   }
 }

@@ -30,6 +30,7 @@ class NightlyJobsTest {
   private final ManualLoop loop = new ManualLoop(0);
   private final MemoryStore store = new MemoryStore(loop::wallMs);
   private final TestNode node = new TestNode(loop, store);
+  private boolean checkPages = true;
 
   @BeforeEach
   void loadMonday() {
@@ -51,10 +52,27 @@ class NightlyJobsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Loads are compared by their footers, which show only counts and bounds",
-      withExceptions = AssertionError.class)
   void otherRowsWithinTheSameBoundsAreAdded() {
+    assertThatCode(() -> load("tuesday", "1.5", "2.0", "3.5")).doesNotThrowAnyException();
+    assertThatThrownBy(() -> load("again", "2.0", "1.5", "3.5")).hasMessageContaining("tuesday");
+  }
+
+  @Test
+  void aRepeatIsSeenThoughOnlyOneOfTheTwoHadItsPagesRead() {
+    checkPages = false;
+    assertThatThrownBy(() -> load("again", "1.5", "2.5", "3.5")).hasMessageContaining("monday");
+    load("tuesday", "7.5");
+
+    checkPages = true;
+    assertThatThrownBy(() -> load("once-more", "7.5")).hasMessageContaining("tuesday");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Pages that a worker vouches for are not read, and footers show only their bounds",
+      withExceptions = AssertionError.class)
+  void otherRowsWithinTheSameBoundsAreAddedThoughTheirPagesAreNotRead() {
+    checkPages = false;
     assertThatCode(() -> load("tuesday", "1.5", "2.0", "3.5")).doesNotThrowAnyException();
   }
 
@@ -86,7 +104,8 @@ class NightlyJobsTest {
     store.put(key, rows.encode(UnpooledByteBufAllocator.DEFAULT).getFirst().bytes()).join();
     node.ask(
         "PUT " + id + "/parts/0",
-        Map.of("attempt", attempt.path("attempt"), "files", List.of(uri)));
+        Map.of(
+            "attempt", attempt.path("attempt"), "files", List.of(uri), "check_pages", checkPages));
     return node.ask("POST " + id + "/commit").path("state").asText();
   }
 }

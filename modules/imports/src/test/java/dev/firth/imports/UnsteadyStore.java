@@ -15,6 +15,7 @@ import io.netty.buffer.Unpooled;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** One node's way to the shared store: 50 to 200 ms, with replies lost and requests held. */
@@ -30,6 +31,11 @@ final class UnsteadyStore implements Store {
 
   /** How fast the store copies, one file after another. At 0, a copy's size does not matter. */
   long copiedBytesPerMs;
+
+  /** How many of the next copies never reach the store. */
+  int lostCopies;
+
+  Function<Listed, String> listedEtag = Listed::etag;
 
   private final Loop loop;
   private final Store shared;
@@ -85,6 +91,10 @@ final class UnsteadyStore implements Store {
 
   @Override
   public CompletableFuture<Boolean> copy(String from, String etag, long size, String to) {
+    if (lostCopies > 0) {
+      lostCopies--;
+      return timingOut(size);
+    }
     Supplier<CompletableFuture<Boolean>> copy =
         () -> slowly(() -> shared.copy(from, etag, size, to));
     return released(to).thenCompose(_ -> copiedBytesPerMs == 0 ? copy.get() : inTurn(size, copy));
@@ -92,7 +102,15 @@ final class UnsteadyStore implements Store {
 
   @Override
   public CompletableFuture<List<Listed>> list(String prefix, String after) {
-    return slowly(() -> shared.list(prefix, after));
+    return slowly(() -> shared.list(prefix, after))
+        .thenApply(
+            all ->
+                all.stream()
+                    .map(
+                        one ->
+                            new Listed(
+                                one.key(), one.size(), one.modifiedMs(), listedEtag.apply(one)))
+                    .toList());
   }
 
   @Override
@@ -108,8 +126,13 @@ final class UnsteadyStore implements Store {
   /** The caller gives up when the S3 client would, and the store still makes the copy. */
   private CompletableFuture<Boolean> inTurn(long size, Supplier<CompletableFuture<Boolean>> copy) {
     copyingUntilMs = Math.max(copyingUntilMs, loop.nowMs()) + size / copiedBytesPerMs;
-    CompletableFuture<Boolean> reply = new CompletableFuture<>();
+    CompletableFuture<Boolean> reply = timingOut(size);
     Futures.pipe(loop.sleep(copyingUntilMs - loop.nowMs()).thenCompose(_ -> copy.get()), reply);
+    return reply;
+  }
+
+  private CompletableFuture<Boolean> timingOut(long size) {
+    CompletableFuture<Boolean> reply = new CompletableFuture<>();
     loop.schedule(
         12_000 + size / 5_000,
         () -> reply.completeExceptionally(new StoreException("timed out", true)));

@@ -5,7 +5,9 @@ import static org.apache.parquet.format.Type.BYTE_ARRAY;
 import dev.firth.importer.parquet.StandardSchema.Column;
 import dev.firth.imports.footer.OldCalendar;
 import dev.firth.imports.pages.ChunkDecoder;
+import dev.firth.imports.pages.MapKeyCheck;
 import dev.firth.rows.format.BadValue;
+import java.util.List;
 import org.apache.iceberg.types.Types;
 import org.apache.parquet.column.ColumnWriteStore;
 import org.apache.parquet.column.ColumnWriter;
@@ -44,7 +46,8 @@ final class ChunkConverter {
   }
 
   /** Refuses a value that would change, and names its row, counting on from {@code rowsBefore}. */
-  ChunkWriter convert(Column column, PageReader pages, long rowsBefore, long rows) {
+  ChunkWriter convert(
+      Column column, List<MapKeyCheck> keys, PageReader pages, long rowsBefore, long rows) {
     Conversions.Conversion conversion =
         Conversions.of(
             column.source(), column.type(), column.stored(), calendar.appliesTo(column.source()));
@@ -61,7 +64,7 @@ final class ChunkConverter {
       ColumnWriter to = store.getColumnWriter(schema.getColumns().getFirst());
       int present = column.place().definition();
       long[] row = {0};
-      decoder(column)
+      decoder(column, keys)
           .forEach(
               pages,
               rows,
@@ -89,18 +92,18 @@ final class ChunkConverter {
   }
 
   /** Refuses a chunk that would make its table unreadable if it were copied. */
-  void requireDecodable(Column column, PageReader pages, long rows) {
-    decoder(column).requireDecodable(pages, rows);
+  void requireDecodable(Column column, List<MapKeyCheck> keys, PageReader pages, long rows) {
+    decoder(column, keys).requireDecodable(pages, rows);
   }
 
-  private ChunkDecoder decoder(Column column) {
+  private ChunkDecoder decoder(Column column, List<MapKeyCheck> keys) {
     return new ChunkDecoder(
         column.name(),
         column.source(),
         column.place().definition(),
         column.place().repetition(),
         column.type() instanceof Types.StringType && column.source().getType() == BYTE_ARRAY,
-        column.key(),
+        keys,
         createdBy);
   }
 

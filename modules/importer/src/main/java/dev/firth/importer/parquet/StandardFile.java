@@ -9,6 +9,7 @@ import dev.firth.imports.footer.FileCheck;
 import dev.firth.imports.footer.Footers;
 import dev.firth.imports.footer.Misfit;
 import dev.firth.imports.pages.ChunkReader;
+import dev.firth.imports.pages.MapKeyCheck;
 import dev.firth.imports.pages.Pages;
 import dev.firth.rows.format.Field;
 import io.netty.buffer.ByteBuf;
@@ -91,8 +92,10 @@ public final class StandardFile {
       long rowsBefore = slice.rowsBefore();
       for (RowGroup group : source.getRow_groups()) {
         List<ColumnMetaData> columns = new ArrayList<>();
+        List<List<MapKeyCheck>> keys = MapKeyCheck.ofLeaves(schema.elements());
         for (int leaf = 0; leaf < schema.columns().size(); leaf++) {
-          columns.add(writeChunk(group, leaf, rowsBefore, converter, file, forPages));
+          columns.add(
+              writeChunk(group, leaf, keys.get(leaf), rowsBefore, converter, file, forPages));
         }
         groups.add(group(group, columns));
         rowsBefore += group.getNum_rows();
@@ -112,6 +115,7 @@ public final class StandardFile {
   private ColumnMetaData writeChunk(
       RowGroup group,
       int leaf,
+      List<MapKeyCheck> keys,
       long rowsBefore,
       ChunkConverter converter,
       CopiedFile file,
@@ -128,7 +132,7 @@ public final class StandardFile {
       ChunkReader reader = new ChunkReader(input, from, pages, MAX_CONVERTED_PAGE_BYTES);
       ChunkWriter converted;
       try (var _ = forPages.reserve(pages.bytesToDecode())) {
-        converted = converter.convert(column, reader, rowsBefore, group.getNum_rows());
+        converted = converter.convert(column, keys, reader, rowsBefore, group.getNum_rows());
       }
       converted.describe(to);
       chunks.dropMisleadingBounds(column, to);
@@ -138,7 +142,7 @@ public final class StandardFile {
       if (pages.bytesToDecode() <= forPages.bytes()) {
         try (var _ = forPages.reserve(pages.bytesToDecode())) {
           ChunkReader reader = new ChunkReader(input, from, pages, forPages.bytes());
-          converter.requireDecodable(column, reader, group.getNum_rows());
+          converter.requireDecodable(column, keys, reader, group.getNum_rows());
         }
       } else if (pages.largestBytes() > from.getTotal_uncompressed_size()) {
         throw new Misfit("column '%s' is corrupt: a page is larger than its chunk", column.name());
@@ -146,7 +150,7 @@ public final class StandardFile {
         try (var _ = forPages.reserve(forPages.bytes());
             MappedMemory memory = new MappedMemory()) {
           var reader = new ChunkReader(input, from, pages, Integer.MAX_VALUE, memory::allocate);
-          converter.requireDecodable(column, reader, group.getNum_rows());
+          converter.requireDecodable(column, keys, reader, group.getNum_rows());
         }
       }
       file.append(List.of(input.nioBuffers(pages.start(), pages.length())));

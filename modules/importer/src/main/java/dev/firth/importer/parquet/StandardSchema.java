@@ -30,15 +30,8 @@ final class StandardSchema {
    * @param name the column's, for a message
    * @param type what {@code stored} holds
    * @param place the path and the greatest levels of its values
-   * @param key whether it is the whole key of a map
    */
-  record Column(
-      String name,
-      SchemaElement source,
-      Type type,
-      SchemaElement stored,
-      Place place,
-      boolean key) {}
+  record Column(String name, SchemaElement source, Type type, SchemaElement stored, Place place) {}
 
   /** A position in the standard schema, and the greatest levels of the values there. */
   record Place(List<String> path, int repetition, int definition) {
@@ -79,11 +72,11 @@ final class StandardSchema {
       if (!names.add(name)) {
         throw new Misfit("it has two columns named '%s'", name);
       }
-      add(child, name, field, place, false);
+      add(child, name, field, place);
     }
   }
 
-  private void add(SchemaTree node, String name, @Nullable Field field, Place parent, boolean key) {
+  private void add(SchemaTree node, String name, @Nullable Field field, Place parent) {
     SchemaElement element = node.named(name);
     if (field != null) {
       element.setField_id(field.id);
@@ -91,7 +84,7 @@ final class StandardSchema {
     elements.add(element);
     Place place = parent.below(name, node.optional(), false);
     switch (node) {
-      case SchemaTree.Leaf leaf -> leaf(leaf.element(), element, field, place, key);
+      case SchemaTree.Leaf leaf -> leaf(leaf.element(), element, field, place);
       case SchemaTree.Group group -> {
         Field same = field != null && field.typeId == group.kind() ? field : null;
         if (group.kind() == TypeID.STRUCT) {
@@ -117,17 +110,12 @@ final class StandardSchema {
         new SchemaElement(entry).setRepetition_type(REPEATED).setNum_children(names.size()));
     for (int i = 0; i < names.size(); i++) {
       Field child = field == null ? null : field.children[i];
-      add(
-          group.children().get(i),
-          names.get(i),
-          child,
-          place.below(entry, false, true),
-          !list && i == 0);
+      add(group.children().get(i), names.get(i), child, place.below(entry, false, true));
     }
   }
 
   private void leaf(
-      SchemaElement source, SchemaElement stored, @Nullable Field field, Place place, boolean key) {
+      SchemaElement source, SchemaElement stored, @Nullable Field field, Place place) {
     Type type = LeafTypes.towards(source, field == null ? null : field.type);
     if (!Conversions.isNeedless(source, type)) {
       LeafTypes.store(stored, type);
@@ -137,6 +125,6 @@ final class StandardSchema {
       stored.setType(source.getType());
     }
     String name = field == null ? String.join(".", place.path()) : field.path;
-    columns.add(new Column(name, source, type, LeafTypes.annotate(stored, type), place, key));
+    columns.add(new Column(name, source, type, LeafTypes.annotate(stored, type), place));
   }
 }

@@ -8,7 +8,6 @@ import dev.firth.rows.format.Field;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
@@ -18,9 +17,6 @@ import org.jspecify.annotations.Nullable;
 record CsvHeader(List<CsvRecord> titles, CsvRecord record) {
   static final String REPEATED =
       "this repeats the header. Import files that were joined as they were before";
-
-  /** As numpy writes a header. A comment in words has spaces. */
-  private static final Pattern NAMES_IN_COMMENT = Pattern.compile("# ?\\S+");
 
   /** A title fills a cell or two. The header is the first record to fill most of what rows do. */
   static CsvHeader among(List<CsvRecord> first) {
@@ -94,7 +90,8 @@ record CsvHeader(List<CsvRecord> titles, CsvRecord record) {
           "this could be a title, or a header with nameless columns. Remove a title, or give a --schema for the names under it. In a header, name every column");
     }
     if (above != null
-        && NAMES_IN_COMMENT.matcher(String.join(",", above.getFields())).matches()
+        && above.getField(0).startsWith("#")
+        && (!isSpaced(above) || isSpaced(record))
         && names.size() > 1
         && above.getFieldCount() == names.size()
         && CsvSyntax.filled(above) >= CsvSyntax.filled(record)) {
@@ -120,6 +117,11 @@ record CsvHeader(List<CsvRecord> titles, CsvRecord record) {
   private static int comments(List<CsvRecord> first) {
     int count = (int) first.stream().takeWhile(one -> one.getField(0).startsWith("#")).count();
     return count > 0 && isNamesOverData(first, count) ? count : 0;
+  }
+
+  /** A sentence has a space after each comma, and a header has them only if its rows do. */
+  private static boolean isSpaced(CsvRecord line) {
+    return line.getFields().stream().skip(1).allMatch(cell -> cell.startsWith(" "));
   }
 
   /** As pandas writes a series with its index. */

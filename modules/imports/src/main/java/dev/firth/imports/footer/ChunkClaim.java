@@ -1,7 +1,9 @@
 package dev.firth.imports.footer;
 
 import dev.firth.imports.pages.ChunkDecoder;
+import dev.firth.imports.pages.ValueHashes;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.apache.parquet.column.page.PageReader;
 import org.apache.parquet.format.ColumnMetaData;
 
@@ -11,6 +13,7 @@ import org.apache.parquet.format.ColumnMetaData;
  * @param deniesNan whether it has bounds, by which engines take it to have no NaN
  */
 public record ChunkClaim(
+    int fieldId,
     ChunkDecoder decoder,
     ColumnMetaData chunk,
     long rows,
@@ -19,11 +22,16 @@ public record ChunkClaim(
 
   /**
    * Throws {@link Misfit} unless it is true of these pages. Returns how many rows start in them.
+   *
+   * @param content gets the hashes of their values
    */
-  long check(PageReader pages) {
+  long check(PageReader pages, LongConsumer content) {
     return decoder.forEachValue(
         pages,
-        value -> {
+        (value, times) -> {
+          if (value != null) {
+            content.accept(times * ValueHashes.add(fieldId, value));
+          }
           if (deniesNan && value instanceof Number number && Double.isNaN(number.doubleValue())) {
             throw new Misfit(
                 "column '%s' has a NaN that its bounds leave out, so engines would skip rows that they look for."

@@ -5,6 +5,7 @@ import static dev.firth.rows.StreamLayout.OFFSET_COLUMN;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.firth.imports.pages.ChunkDecoder;
+import dev.firth.imports.pages.MapKeyCheck;
 import dev.firth.rows.PartitionTransform;
 import dev.firth.runtime.Json;
 import java.nio.ByteBuffer;
@@ -101,23 +102,27 @@ public final class FileCheck {
 
   private List<ChunkClaim> chunkClaims(List<PartitionClaim> partitions) {
     List<ChunkClaim> claims = new ArrayList<>();
+    var keys = groups.stream().map(_ -> MapKeyCheck.ofLeaves(footer.getSchema())).toList();
     for (int i = 0; i < match.leaves().size(); i++) {
       SchemaMatch.Leaf leaf = match.leaves().get(i);
-      ChunkDecoder decoder =
-          new ChunkDecoder(
-              leaf.path(),
-              leaf.element(),
-              leaf.level(),
-              leaf.repetition(),
-              leaf.field().type().typeId() == Type.TypeID.STRING,
-              leaf.key(),
-              footer.getCreated_by());
       List<PartitionClaim> own =
           partitions.stream().filter(p -> p.field().sourceId() == leaf.field().fieldId()).toList();
-      for (RowGroup group : groups) {
+      for (int g = 0; g < groups.size(); g++) {
+        RowGroup group = groups.get(g);
+        ChunkDecoder decoder =
+            new ChunkDecoder(
+                leaf.path(),
+                leaf.element(),
+                leaf.level(),
+                leaf.repetition(),
+                leaf.field().type().typeId() == Type.TypeID.STRING,
+                keys.get(g).get(i),
+                footer.getCreated_by());
         ColumnMetaData chunk = group.getColumns().get(i).getMeta_data();
         boolean deniesNan = !leaf.repeated() && BoundsOrder.deniesNan(chunk);
-        claims.add(new ChunkClaim(decoder, chunk, group.getNum_rows(), deniesNan, own));
+        claims.add(
+            new ChunkClaim(
+                leaf.field().fieldId(), decoder, chunk, group.getNum_rows(), deniesNan, own));
       }
     }
     return claims;

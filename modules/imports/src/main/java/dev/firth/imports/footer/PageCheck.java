@@ -27,6 +27,7 @@ public final class PageCheck {
   private long offset;
   private long values;
   private long rows;
+  private long content;
   private int window = WINDOW_BYTES;
   private byte[] dictionary = {};
 
@@ -42,6 +43,11 @@ public final class PageCheck {
 
   public boolean isDone() {
     return left.isEmpty();
+  }
+
+  /** The sum of the hashes of all values so far: the same in any order and encoding. */
+  public long content() {
+    return content;
   }
 
   /** Where in the file the next read starts. */
@@ -93,12 +99,21 @@ public final class PageCheck {
       return false;
     }
     long entries = pages.dictionaryValues();
+    long keyBytes =
+        claim.decoder().keys().stream().mapToLong(k -> k.bytesFor(values + pages.values())).sum();
+    if (keyBytes > maxDecodingBytes / 2) {
+      throw new Misfit(
+          "column '%s' has more nested keys than this node has room to compare. Write smaller row groups",
+          column);
+    }
     if (pages.bytesToDecode() + entries * DICTIONARY_VALUE_BYTES > maxDecodingBytes) {
       throw new Misfit(
           "column '%s' has pages or a dictionary that this node has no room to decode. Write smaller ones",
           column);
     }
-    rows += claim.check(new ChunkReader(bytes, claim.chunk(), pages, maxPageBytes));
+    rows +=
+        claim.check(
+            new ChunkReader(bytes, claim.chunk(), pages, maxPageBytes), hash -> content += hash);
     offset += pages.length() - dictionary.length;
     values += pages.values();
     if (pages.values() < valuesLeft) {
@@ -107,6 +122,7 @@ public final class PageCheck {
     } else if (pages.values() > valuesLeft || rows != claim.rows()) {
       throw new Misfit("column '%s' is corrupt: it does not have %d rows", column, claim.rows());
     }
+    claim.decoder().endChunk();
     return true;
   }
 

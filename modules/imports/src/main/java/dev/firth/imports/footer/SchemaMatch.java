@@ -22,15 +22,9 @@ import org.apache.parquet.format.SchemaElement;
 final class SchemaMatch {
   /**
    * A column of values. {@code repetition} counts the lists and maps around it, and {@code level}
-   * is the definition level of a value that is present. A {@code key} is a whole key of a map.
+   * is the definition level of a value that is present.
    */
-  record Leaf(
-      NestedField field,
-      SchemaElement element,
-      String path,
-      int repetition,
-      int level,
-      boolean key) {
+  record Leaf(NestedField field, SchemaElement element, String path, int repetition, int level) {
     boolean repeated() {
       return repetition > 0;
     }
@@ -50,7 +44,6 @@ final class SchemaMatch {
 
   private final Iterator<SchemaElement> elements;
   private final boolean hasIds;
-  private final Set<Integer> keyIds = new HashSet<>();
   private final List<Leaf> leaves = new ArrayList<>();
   private final List<Unproven> unproven = new ArrayList<>();
 
@@ -113,14 +106,7 @@ final class SchemaMatch {
       throw new Misfit(
           "column '%s' is %s, but the table's is %s", path, ParquetTypes.describe(element), type);
     } else if (type.isPrimitiveType()) {
-      leaves.add(
-          new Leaf(
-              field,
-              element,
-              path,
-              place.repetition(),
-              place.level(),
-              keyIds.contains(field.fieldId())));
+      leaves.add(new Leaf(field, element, path, place.repetition(), place.level()));
     } else if (type.isStructType()) {
       struct(element, type.asStructType(), place);
     } else {
@@ -147,9 +133,6 @@ final class SchemaMatch {
       boolean key = fields.size() > 1 && field.equals(fields.getFirst());
       if (key && child.getRepetition_type() == OPTIONAL) {
         throw legacy(path);
-      }
-      if (key) {
-        keyIds.add(field.fieldId());
       }
       field(child, field, new Place(place.prefix(), place.level() + 1, place.repetition() + 1));
     }

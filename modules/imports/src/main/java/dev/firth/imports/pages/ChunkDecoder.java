@@ -5,14 +5,18 @@ import dev.firth.rows.format.Utf8;
 import dev.firth.wire.FirthException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.Callable;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import org.apache.parquet.VersionParser;
 import org.apache.parquet.column.ColumnDescriptor;
 import org.apache.parquet.column.ColumnReader;
 import org.apache.parquet.column.impl.ColumnReaderImpl;
 import org.apache.parquet.column.page.PageReader;
 import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.io.api.Binary;
 import org.apache.parquet.io.api.PrimitiveConverter;
 import org.apache.parquet.schema.PrimitiveType;
 import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
@@ -20,11 +24,11 @@ import org.apache.parquet.schema.Type.Repetition;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decodes the chunks of one column, without the others of its file.
+ * Decodes one chunk of a column, without the others of its file.
  *
  * @param definition the column's greatest level, as is {@code repetition}
  * @param text whether its values must be UTF-8
- * @param key whether its values are the keys of maps, which must differ within each
+ * @param keys the keys of maps that its values are a part of
  * @param createdBy Parquet's reader works around the faults of some writers, if it knows which
  */
 public record ChunkDecoder(
@@ -33,7 +37,7 @@ public record ChunkDecoder(
     int definition,
     int repetition,
     boolean text,
-    boolean key,
+    List<MapKeyCheck> keys,
     @Nullable String createdBy) {
 
   public static PrimitiveType physical(SchemaElement leaf) {
@@ -46,58 +50,85 @@ public record ChunkDecoder(
   }
 
   /**
-   * Hands over each value as it is stored: a number, a boolean, Parquet's {@code Binary} or null.
-   * Returns how many rows start in the pages, and throws {@link Misfit} if they cannot be decoded.
+   * Hands over values as they are stored, in any order and each with a number of times: a number, a
+   * boolean, Parquet's {@code Binary} or null. Returns how many rows start in the pages, and throws
+   * {@link Misfit} if they cannot be decoded.
    */
-  public long forEachValue(PageReader pages, Consumer<@Nullable Object> action) {
-    return forEach(
-        pages,
+  public long forEachValue(PageReader pages, ObjLongConsumer<@Nullable Object> action) {
+    Consumer<ColumnReader> once =
         reader ->
-            action.accept(reader.getCurrentDefinitionLevel() == definition ? value(reader) : null));
+            action.accept(
+                reader.getCurrentDefinitionLevel() == definition ? value(reader) : null, 1);
+    PageReader bounded = new BoundedPages(pages, column());
+    if (!keys.isEmpty()) {
+      return decoding(() -> forEach(bounded, once));
+    }
+    return decoding(
+        () -> {
+          DictionaryTally tally = new DictionaryTally(bounded, column());
+          long rows =
+              tally.count(
+                  (value, times) -> {
+                    action.accept(value, times);
+                    if (text && value instanceof Binary bytes) {
+                      requireUtf8(bytes);
+                    }
+                  });
+          return tally.getTotalValueCount() == 0 ? rows : rows + forEach(tally, once);
+        });
+  }
+
+  /** Follows the last {@link #forEachValue} of a chunk, whose maps may span its pages. */
+  public void endChunk() {
+    keys.forEach(key -> key.endChunk(name));
   }
 
   /** Throws {@link Misfit} unless the pages decode to so many rows. */
   public void requireDecodable(PageReader pages, long rows) {
-    requireRows(forEachValue(pages, _ -> {}), rows);
+    requireRows(forEachValue(pages, (_, _) -> {}), rows);
   }
 
   /** As {@link #requireDecodable}, and hands over the reader, at each value in turn. */
   public void forEach(PageReader pages, long rows, Consumer<ColumnReader> action) {
-    requireRows(forEach(pages, action), rows);
+    requireRows(decoding(() -> forEach(new BoundedPages(pages, column()), action)), rows);
   }
 
   private long forEach(PageReader pages, Consumer<ColumnReader> action) {
-    var column = new ColumnDescriptor(new String[] {name}, physical(leaf), repetition, definition);
     long found = 0;
-    DistinctKeys keys = new DistinctKeys(name);
-    try {
-      ColumnReader reader =
-          new ColumnReaderImpl(
-              column, new BoundedPages(pages, column), new PrimitiveConverter() {}, writer());
-      for (long left = pages.getTotalValueCount(); left > 0; left--) {
-        found += reader.getCurrentRepetitionLevel() == 0 ? 1 : 0;
-        action.accept(reader);
-        if (text && reader.getCurrentDefinitionLevel() == definition) {
-          requireUtf8(reader.getBinary().toByteBuffer().order(ByteOrder.LITTLE_ENDIAN));
-        }
-        if (key && reader.getCurrentDefinitionLevel() == definition) {
-          if (reader.getCurrentRepetitionLevel() < repetition) {
-            keys.endMap();
-          }
-          keys.add(value(reader));
-        }
-        reader.consume();
+    ColumnReader reader =
+        new ColumnReaderImpl(column(), pages, new PrimitiveConverter() {}, writer());
+    for (long left = pages.getTotalValueCount(); left > 0; left--) {
+      found += reader.getCurrentRepetitionLevel() == 0 ? 1 : 0;
+      action.accept(reader);
+      if (text && reader.getCurrentDefinitionLevel() == definition) {
+        requireUtf8(reader.getBinary());
       }
-      keys.endMap();
-    } catch (Misfit | FirthException e) {
-      throw e;
-    } catch (RuntimeException e) {
-      throw new Misfit("column '%s' cannot be decoded (%s)", name, e.getMessage());
+      for (MapKeyCheck key : keys) {
+        int level = reader.getCurrentDefinitionLevel();
+        Object value = level == definition ? value(reader) : null;
+        key.add(name, reader.getCurrentRepetitionLevel(), level, value);
+      }
+      reader.consume();
     }
     return found;
   }
 
-  private void requireUtf8(ByteBuffer value) {
+  private ColumnDescriptor column() {
+    return new ColumnDescriptor(new String[] {name}, physical(leaf), repetition, definition);
+  }
+
+  private long decoding(Callable<Long> work) {
+    try {
+      return work.call();
+    } catch (Misfit | FirthException e) {
+      throw e;
+    } catch (Exception e) {
+      throw new Misfit("column '%s' cannot be decoded (%s)", name, e.getMessage());
+    }
+  }
+
+  private void requireUtf8(Binary bytes) {
+    ByteBuffer value = bytes.toByteBuffer().order(ByteOrder.LITTLE_ENDIAN);
     if (Utf8.firstError(value, value.position(), value.limit()) >= 0) {
       throw new Misfit("column '%s' has a string that is not UTF-8", name);
     }
@@ -107,6 +138,7 @@ public record ChunkDecoder(
     if (found != rows) {
       throw new Misfit("column '%s' is corrupt: it has %d rows, not %d", name, found, rows);
     }
+    endChunk();
   }
 
   private Object value(ColumnReader reader) {

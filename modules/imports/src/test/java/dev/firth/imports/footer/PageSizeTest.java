@@ -51,9 +51,10 @@ class PageSizeTest {
             length,
             4);
     SchemaElement leaf = new SchemaElement("jpeg").setType(type).setType_length(VALUE_BYTES);
-    ChunkDecoder decoder = new ChunkDecoder("jpeg", leaf, 0, 0, false, false, null);
+    ChunkDecoder decoder = new ChunkDecoder("jpeg", leaf, 0, 0, false, List.of(), null);
     PageCheck check =
-        new PageCheck(List.of(new ChunkClaim(decoder, chunk, VALUES, false, List.of())), heapBytes);
+        new PageCheck(
+            List.of(new ChunkClaim(1, decoder, chunk, VALUES, false, List.of())), heapBytes);
     while (!check.isDone()) {
       check.accept(Arrays.copyOf(header.toByteArray(), check.length()));
     }

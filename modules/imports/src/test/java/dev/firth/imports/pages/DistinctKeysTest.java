@@ -11,14 +11,14 @@ class DistinctKeysTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 100, 200_000})
   void keysOutsideTheHeapAreComparedLikeOthers(int length) {
-    DistinctKeys keys = new DistinctKeys("m");
+    DistinctKeys keys = new DistinctKeys();
     ByteBuffer page = ByteBuffer.allocateDirect(2 * length).put(2 * length - 1, (byte) 1);
-    keys.add(Binary.fromConstantByteBuffer(page, 0, length));
-    keys.add(Binary.fromConstantByteBuffer(page, length, length));
-    keys.endMap();
+    keys.add("m", ValueHashes.add(0, Binary.fromConstantByteBuffer(page, 0, length)));
+    keys.add("m", ValueHashes.add(0, Binary.fromConstantByteBuffer(page, length, length)));
+    keys.endMap("m");
 
-    keys.add(Binary.fromConstantByteBuffer(page, 0, length));
-    keys.add(Binary.fromConstantByteArray(new byte[length]));
-    assertThatThrownBy(keys::endMap).hasMessageContaining("the same key twice");
+    keys.add("m", ValueHashes.add(0, Binary.fromConstantByteBuffer(page, 0, length)));
+    keys.add("m", ValueHashes.add(0, Binary.fromConstantByteArray(new byte[length])));
+    assertThatThrownBy(() -> keys.endMap("m")).hasMessageContaining("the same key twice");
   }
 }
