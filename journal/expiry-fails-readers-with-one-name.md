@@ -9,4 +9,6 @@
 **Cost.** In more tables, the newest expired snapshot stays for a minute.
 
 **Open.** An expiry by ID sends the same commit as one by age. Sparing every parent would cover it, but then no expiry of any engine would remove all that it names. That was not tried.
+A second look found no third way. The library deletes the list of every snapshot whose parent differs between its two loads, and readers that loaded earlier have that list. So the child must keep its parent.
+That parent either stays, which is sparing, or is missing, and then a read from the start silently misses all earlier rows.
 `readersOfTheCurrentVersionGoOnWhenItsParentIsExpiredById` is expected to fail.

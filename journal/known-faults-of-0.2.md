@@ -7,7 +7,7 @@ These 92 were gathered from the journal, the manual and the tests of a6d0fe8. Ma
 |---|---|---|
 | K1 | Other rows under an ID of 0.1.0 are dropped | [Fixed](ids-without-a-digest.md), but for new rows that equal old ones |
 | K2 | A dead node's last segment is lost unseen | [Narrowed](last-segment-lost.md). The full fix was built, and missed the time limits. |
-| K3 | A head goes back unseen | [Fixed](marks.md), but for a head that lost only streamed rows |
+| K3 | A head goes back unseen | [Fixed](marks.md), also [for streamed rows](head-lost-streamed-rows.md) |
 | K4 | A disk is swapped between heartbeats | [Narrowed](disk-swapped-between-heartbeats.md) to one request |
 | K5 | The stand-in serves a stale disk | [Fixed](stand-in-stale-disk.md) |
 | K6 | A whole store goes back while all is stopped | No fix: nothing remembers the newer state |

@@ -28,5 +28,5 @@ Four older tests set a head back to show other evidence, or a restore. They now 
 **Costs.** One more read beside each read of a head, with no more trips. One more trip for a create, a drop, a doubling, an engine's commit and an import's open or close.
 A read and a put for each adoption, which may add a trip to a handoff, and a read before a bucket is assigned. One new kind of object. None of this was measured on real processes.
 
-**Left.** A head that lost only streamed rows is served by a process that has seen no later one, until their bucket changes hands or that node hears from one that has.
+**Left.** Streamed rows [got their mark later](head-lost-streamed-rows.md).
 A mark that is lost together with its record proves nothing.

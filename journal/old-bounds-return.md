@@ -12,5 +12,4 @@ Looking after every publication would be simpler, but Spark writes bounds of UUI
 
 **Cost.** In a table of an earlier release, the load after any rollback waits for a read of all manifests.
 
-**Open.** A delete on the old branch itself still goes by the old bounds: `aDeleteOnAnOldBranchDropsNoOtherRows` is expected to fail. No fix was tried. Firth writes snapshots only on the main branch, and would have to mend each of the others.
-A mending also moves the main branch, so `fast_forward` to an older branch is refused; `set_current_snapshot` works.
+Side branches were [mended later](old-branches-mended.md), with a narrower rule for when to look again.

@@ -8,14 +8,10 @@ Each test is expected to fail. No fix was tried here. The stories run over many 
 | The last swap of a record under `rounds/` is lost, and an owner dies | Its bucket changes hands with 108 of 111 rows | `theLossOfTheLastSwapOfARecordOfRoundsIsNoticedOrHarmless` |
 | The store refuses one table's `rounds/` keys for 45 s | All three nodes rejoin | `noNodeRejoinsBecauseTheStoreRefusesOneTablesRounds` |
 | All nodes are cut from each other | A write of several keys waits over 15 s | `writesAreAcknowledgedInTimeThoughAllNodesAreCutFromEachOther` |
-| A head lost only streamed rows | A new process serves it | `UnnoticedDamageStoriesTest.aHeadThatLostOnlyStreamedRowsIsNotServed` |
 | A disk is swapped during a write | It is acknowledged | `nothingIsAcknowledgedOnADiskThatIsSwappedDuringTheWrite` |
 | A job without pinned inputs is run again | It commits | `NightlyJobsTest.theSameRowsAreARepeatThoughNoInputsArePinned` |
 | A late copy of a write without `tableUuid` | The next table of that name takes it | `WriteByNameTest` |
 | Under an ID of 0.1.0, rows that equal another write's | "Duplicate" | `FirstReleaseIdsTest` |
-| A `#` header with spaces in its names | The first row names the columns | `HashHeaderTest` |
-| A map with one struct key twice | `firth import` and a node take it | `tests/test_import_nested_values.py` |
-| A null struct with a null in its required member | `BulkImport.write` refuses it | The same file |
 
 **The cut** shows only with a slow store, and in few seeds. At 150 to 200 ms a request, three seeds waited 10.8, 11.4 and 15.2 s, and at most 6 s with one key in a write.
 At the simulation's usual latency they waited 8.7 to 13 s.

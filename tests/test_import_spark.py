@@ -65,7 +65,7 @@ def test_sparks_own_files_are_taken_as_they_are(
     assert cluster.read(table, 0).sort_by("n").to_pylist() == history.toArrow().to_pylist()
 
 
-def test_sparks_search_for_orphans_spares_the_checkpoint_and_an_open_import(
+def test_sparks_search_for_orphans_spares_checkpoints_checksums_and_an_open_import(
     cluster: DevCluster, table: str, spark: Any
 ) -> None:
     rows = spark.range(1).toArrow()
@@ -83,8 +83,13 @@ def test_sparks_search_for_orphans_spares_the_checkpoint_and_an_open_import(
     search = iceberg.actions.SparkActions.get().deleteOrphanFiles(loaded).usePrefixListing(True)
 
     assert list(search.olderThan(2**42).execute().orphanFileLocations()) == [stray]
+    spark.sql(f"INSERT INTO firth.{table} VALUES (7)")
+    loaded.refresh()
+    # An earlier version's metadata file is garbage, but the checksums of Spark's files are not.
+    deleted = list(search.execute().orphanFileLocations())
+    assert [file for file in deleted if not file.endswith(".metadata.json")] == []
     second.commit()
-    assert cluster.read(table, 0).num_rows == 2
+    assert cluster.read(table, 0).num_rows == 3
 
 
 def test_spark_reads_pyarrows_files(cluster: DevCluster, table: str, spark: Any) -> None:

@@ -18,12 +18,34 @@ import dev.firth.runtime.Futures;
 import dev.firth.sim.check.Write;
 import dev.firth.sim.faults.Step;
 import dev.firth.sim.load.Admin;
+import dev.firth.sim.load.Stream;
 import dev.firth.sim.world.Host;
 import dev.firth.store.Marks;
 import dev.firth.tables.Owners;
+import java.util.concurrent.CompletableFuture;
 
 /** A record is lost or goes back at a time when only its mark can show that. */
 class MarkStoriesTest {
+  @Stories
+  void aHeadThatLostOnlyStreamedRowsIsNotServed(long seed) {
+    Story story = new Story(seed, 1, 600_000);
+    Stream stream = story.stream(0);
+    story.until(story.write(stream)::visible);
+    Runnable goBack = store(story).backUp(HEAD);
+    story.until(story.write(stream)::visible);
+    story.stopReaders();
+    drainAll(story);
+    goBack.run();
+
+    Host host = story.rig.start("node-0");
+    story.until(host::started);
+    CompletableFuture<?> load =
+        Futures.enter(host.loop(), () -> host.node().writes().reload(Story.TABLE));
+    story.until(load::isDone);
+
+    assertThat(load.isCompletedExceptionally()).as("the old head is refused").isTrue();
+  }
+
   @Stories
   void aBucketWhoseRecordIsLostBeforeItsFirstCommitGetsNoSecondOwner(long seed) {
     Story story = new Story(seed, 1);

@@ -1,49 +1,19 @@
 package dev.firth.sim;
 
-import static dev.firth.sim.Damages.HEAD;
-import static dev.firth.sim.Damages.drainAll;
 import static dev.firth.sim.Damages.store;
 import static dev.firth.sim.Story.FOREVER;
 import static dev.firth.sim.Story.at;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.firth.runtime.Futures;
 import dev.firth.sim.check.Write;
 import dev.firth.sim.faults.Step;
-import dev.firth.sim.load.Stream;
 import dev.firth.sim.world.Host;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Damage that a node answers past. Each story must hold for all of its seeds. */
 final class UnnoticedDamageStoriesTest {
   private static final int SEEDS = 30;
-
-  @Test
-  @ExpectedToFail(
-      value = "A commit of streamed rows leaves no mark that a load would compare with the head",
-      withExceptions = AssertionError.class)
-  void aHeadThatLostOnlyStreamedRowsIsNotServed() {
-    for (long seed = 0; seed < SEEDS; seed++) {
-      Story story = new Story(seed, 1, 600_000);
-      Stream stream = story.stream(0);
-      story.until(story.write(stream)::visible);
-      Runnable goBack = store(story).backUp(HEAD);
-      story.until(story.write(stream)::visible);
-      story.stopReaders();
-      drainAll(story);
-      goBack.run();
-
-      Host host = story.rig.start("node-0");
-      story.until(host::started);
-      CompletableFuture<?> load =
-          Futures.enter(host.loop(), () -> host.node().writes().reload(Story.TABLE));
-      story.until(load::isDone);
-
-      assertThat(load.isCompletedExceptionally()).as("the old head is refused").isTrue();
-    }
-  }
 
   @Test
   @ExpectedToFail(

@@ -304,8 +304,10 @@ class UnseenDamageStoriesTest {
     Story story = new Story(seed, 1, 600_000);
     story.until(story.write(story.stream(0))::visible);
     Stream stream = story.stream(0).via(story.owner(0).name()).patient();
+    story.stopReaders();
     story.faults.hold(at(story.owner(0), Step.HEARTBEAT), FOREVER);
     store(story).lose("");
+    story.rig.checks().storeIsGone();
     Write write = story.send(stream);
     story.world.run(900);
     assertThat(write.acknowledged()).isFalse();

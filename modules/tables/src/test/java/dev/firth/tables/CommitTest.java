@@ -75,7 +75,7 @@ final class CommitTest {
   }
 
   @Test
-  void aWarmedRescueIsThreePutsAndNoRead() {
+  void aWarmedRescueWaitsForThreePutsAndNoRead() {
     TestCluster cluster = new TestCluster(1, 2);
     StreamTable table = cluster.create(1);
     cluster.trickle(table, 3);
@@ -88,7 +88,7 @@ final class CommitTest {
     cluster.loop.await(heir.rescue(table.ref(), List.of(cluster.flush(table, 0, 3, 4)), "node-0"));
 
     assertThat(cluster.store.puts - puts).isEqualTo(3);
-    assertThat(cluster.store.gets).isEqualTo(gets);
+    assertThat(cluster.store.gets - gets).as("the mark, which follows the swap").isOne();
     assertThat(cluster.loop.nowMs() - startMs)
         .as("two trips of simulated time")
         .isLessThanOrEqualTo(400);

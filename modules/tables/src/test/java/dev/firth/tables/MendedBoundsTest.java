@@ -1,22 +1,32 @@
 package dev.firth.tables;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.firth.runtime.Json;
+import dev.firth.runtime.api.Access;
+import dev.firth.runtime.api.ApiRequest;
+import dev.firth.runtime.api.ApiResponse;
 import dev.firth.tables.head.Keys;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.Metrics;
 import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SnapshotParser;
 import org.apache.iceberg.Table;
+import org.apache.iceberg.TableScan;
+import org.apache.iceberg.Transaction;
 import org.apache.iceberg.exceptions.CommitFailedException;
+import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Types;
@@ -28,6 +38,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** A table comes from a release that wrote bounds which mislead engines. */
 final class MendedBoundsTest extends HistoryFixture {
   private static final int ROBOT = 1;
+  private static final Expression LOW_CHARGE = Expressions.lessThan("charge", 10);
 
   @Test
   void theFirstLoadGetsOnlyBoundsThatAreSound() {
@@ -107,15 +118,108 @@ final class MendedBoundsTest extends HistoryFixture {
     assertThat(boundedColumns()).containsExactly(ROBOT);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"level", "ahead", "behind", "alone", "made later"})
+  void aDeleteOnAnOldBranchDropsNoOtherRows(String where) {
+    Table before = create();
+    Snapshot old = before.currentSnapshot();
+    if (!where.equals("made later")) {
+      before.manageSnapshots().createBranch("audit").createBranch("twin").commit();
+    }
+    switch (where) {
+      case "ahead" -> before.newAppend().appendFile(newFile()).toBranch("audit").commit();
+      case "behind" -> before.newAppend().appendFile(newFile()).commit();
+      case "alone" -> before.manageSnapshots().rollbackTo(old.parentId()).commit();
+      default -> {}
+    }
+    upgrade();
+    if (where.equals("made later")) {
+      engine().manageSnapshots().createBranch("audit", old.snapshotId()).commit();
+    }
+    var files = locations(engine().newScan().useRef("audit"));
+
+    var delete = engine().newDelete().toBranch("audit").deleteFromRowFilter(LOW_CHARGE);
+
+    assertThatThrownBy(delete::commit).hasMessageContaining("some, but not all, rows match");
+    assertThat(boundedColumns("audit")).containsExactly(ROBOT);
+    assertThat(locations(engine().newScan().useRef("audit")))
+        .isEqualTo(files)
+        .hasSize(where.equals("ahead") ? 2 : 1);
+    Reachable.checkNothingIsMissing(cluster);
+  }
+
   @Test
-  @ExpectedToFail(value = "Only the main branch is mended", withExceptions = AssertionError.class)
-  void aDeleteOnAnOldBranchDropsNoOtherRows() {
+  void aBranchThatWasLevelWithTheMainOneCanStillBePublished() {
     create().manageSnapshots().createBranch("audit").commit();
     upgrade();
+    engine().newAppend().appendFile(newFile()).toBranch("audit").commit();
 
-    var delete = engine().newDelete().toBranch("audit");
-    assertThatThrownBy(delete.deleteFromRowFilter(Expressions.lessThan("charge", 10))::commit)
-        .hasMessageContaining("some, but not all, rows match");
+    engine().manageSnapshots().fastForwardBranch("main", "audit").commit();
+
+    assertThat(locations(engine().newScan())).hasSize(2);
+    assertThat(boundedColumns()).containsExactly(ROBOT);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The mending has moved the main branch",
+      withExceptions = AssertionError.class)
+  void aBranchThatWasAheadOfTheMainOneCanStillBePublished() {
+    Table before = create();
+    before.newAppend().appendFile(newFile()).toBranch("audit").commit();
+    upgrade();
+
+    assertThatCode(() -> engine().manageSnapshots().fastForwardBranch("main", "audit").commit())
+        .doesNotThrowAnyException();
+  }
+
+  @Test
+  void theAnswerToARollbackIsMendedAlready() {
+    long old = create().currentSnapshot().snapshotId();
+    upgrade();
+    Table engine = engine();
+
+    engine.manageSnapshots().rollbackTo(old).commit();
+
+    var delete = engine.newTransaction().newDelete().deleteFromRowFilter(LOW_CHARGE);
+    assertThatThrownBy(delete::commit).hasMessageContaining("some, but not all, rows match");
+  }
+
+  @Test
+  void aRollbackAndADeleteInOneCommitAreRefused() {
+    long old = create().currentSnapshot().snapshotId();
+    upgrade();
+    Transaction both = engine().newTransaction();
+    both.manageSnapshots().rollbackTo(old).commit();
+    both.newDelete().deleteFromRowFilter(LOW_CHARGE).commit();
+
+    assertThatThrownBy(both::commitTransaction).hasMessageContaining("Commit the rollback");
+    assertThat(locations(engine().newScan())).hasSize(1);
+  }
+
+  @Test
+  void aRollbackAndADeleteDoNotShareASwap() {
+    Table before = create();
+    long old = before.currentSnapshot().snapshotId();
+    Snapshot planned = before.newDelete().deleteFromRowFilter(LOW_CHARGE).apply();
+    upgrade();
+    ObjectNode delete = Json.read(SnapshotParser.toJson(planned).getBytes(UTF_8), ObjectNode.class);
+    delete.put("sequence-number", engine().currentSnapshot().sequenceNumber() + 1);
+    cluster.store.latency = true;
+
+    // The committer is busy with another swap while both arrive.
+    var _ = commit(List.of(), Map.of("action", "remove-properties", "removals", List.of("a")));
+    var rollback = commit(List.of(), setMain(old));
+    cluster.loop.advance(1);
+    var deleted =
+        commit(
+            List.of(Map.of("type", "assert-ref-snapshot-id", "ref", "main", "snapshot-id", old)),
+            Map.of("action", "add-snapshot", "snapshot", delete),
+            setMain(planned.snapshotId()));
+
+    assertThat(cluster.loop.await(rollback).status()).isEqualTo(200);
+    assertThat(cluster.loop.await(deleted).status()).isEqualTo(409);
+    assertThat(locations(engine().newScan())).hasSize(1);
   }
 
   @ParameterizedTest
@@ -142,9 +246,33 @@ final class MendedBoundsTest extends HistoryFixture {
     assertThat(boundedColumns()).containsExactly(ROBOT);
   }
 
+  private static Map<String, Object> setMain(long id) {
+    return Map.of(
+        "action", "set-snapshot-ref", "ref-name", "main", "type", "branch", "snapshot-id", id);
+  }
+
+  private CompletableFuture<ApiResponse> commit(List<?> requirements, Object... updates) {
+    byte[] body = Json.write(Map.of("requirements", requirements, "updates", List.of(updates)));
+    List<String> path = List.of("v1", "namespaces", "fleet", "tables", "events");
+    return cluster
+        .node(0)
+        .tables
+        .catalog()
+        .handle(new ApiRequest("POST", path, Map.of(), Map.of(), body, Access.OPEN, () -> false));
+  }
+
+  private static List<String> locations(TableScan scan) {
+    return TestCluster.files(scan).stream().map(DataFile::location).sorted().toList();
+  }
+
   private Set<Integer> boundedColumns() {
+    return boundedColumns("main");
+  }
+
+  private Set<Integer> boundedColumns(String branch) {
     Set<Integer> columns = new HashSet<>();
-    for (DataFile file : TestCluster.files(engine().newScan().includeColumnStats())) {
+    for (DataFile file :
+        TestCluster.files(engine().newScan().useRef(branch).includeColumnStats())) {
       if (file.recordCount() == 2) {
         assertThat(file.upperBounds().keySet()).isEqualTo(file.lowerBounds().keySet());
         columns.addAll(file.lowerBounds().keySet());

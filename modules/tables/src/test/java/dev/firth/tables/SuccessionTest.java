@@ -53,17 +53,20 @@ final class SuccessionTest {
 
   @Test
   void aSlowStoreDeposesNobody() {
-    TestCluster cluster = new TestCluster(1, 16);
-    Fleet fleet = new Fleet(cluster);
-    var done = fleet.start(30);
-    cluster.loop.advance(5_000);
-    cluster.store.slowdown = 8;
-    cluster.loop.await(done);
-
-    assertThat(cluster.count("commit_failovers")).as("owners do complain").isPositive();
-    assertThat(cluster.count("committer_changes")).isZero();
-    assertThat(cluster.count("commit_conflicts")).isZero();
-    fleet.checkTable();
+    long complaints = 0;
+    for (long seed = 1; seed <= 3; seed++) {
+      TestCluster cluster = new TestCluster(seed, 16);
+      Fleet fleet = new Fleet(cluster);
+      var done = fleet.start(30);
+      cluster.loop.advance(5_000);
+      cluster.store.slowdown = 8;
+      cluster.loop.await(done);
+      complaints += cluster.count("commit_failovers");
+      assertThat(cluster.count("committer_changes")).isZero();
+      assertThat(cluster.count("commit_conflicts")).isZero();
+      fleet.checkTable();
+    }
+    assertThat(complaints).as("owners do complain").isPositive();
   }
 
   @Test

@@ -35,6 +35,7 @@ public final class Checks {
   private final LogChecker logs;
   private final RecordChecker records;
   private final TableChecker tables;
+  private boolean gone;
 
   public Checks(World world, SimStore store, long graceMs) {
     this.world = world;
@@ -58,6 +59,11 @@ public final class Checks {
   /** A story has replaced a node's, bucket's or term's record, whose next move starts from it. */
   public void replaced(String key) {
     records.replaced(key);
+  }
+
+  /** A story has emptied the store, so what is put there from now on follows from nothing. */
+  public void storeIsGone() {
+    gone = true;
   }
 
   /** A cut in time may now be off by as much, up to the error of reading the store's clock. */
@@ -118,6 +124,9 @@ public final class Checks {
   }
 
   private void changed(Request cause, String key, byte @Nullable [] old, byte @Nullable [] now) {
+    if (gone) {
+      return;
+    }
     if (old != null && now != null && WRITTEN_ONCE.matcher(key).matches()) {
       world.fail("names are used once", key + " was replaced");
     }

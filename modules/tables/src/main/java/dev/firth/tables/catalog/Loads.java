@@ -187,9 +187,20 @@ final class Loads {
     return Futures.cause(error) instanceof DamagedException ? Futures.done() : failedFuture(error);
   }
 
-  /** The answer to a create or a commit. */
+  /**
+   * The answer to a create or a commit. An engine may plan its next delete by it, so it waits for a
+   * mending that the commit has made necessary. The commit stands however that ends.
+   */
   CompletableFuture<ApiResponse> respond(TableName name, Head.Table table) {
-    return respond(name, table, new Form(false, true)).thenApply(Rendered::response);
+    CompletableFuture<Head.Table> sound =
+        table.soundFrom() != null
+            ? completedFuture(table)
+            : readSound(name)
+                .thenApply(stored -> stored.head().visible(table.uuid()).orElse(table))
+                .exceptionally(_ -> table);
+    return sound
+        .thenCompose(latest -> respond(name, latest, new Form(false, true)))
+        .thenApply(Rendered::response);
   }
 
   /** The answer for a table that is only staged, and so has no metadata file. */

@@ -6,12 +6,16 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import dev.firth.runtime.Futures;
 import dev.firth.store.DamagedException;
 import dev.firth.tables.Definition;
+import dev.firth.tables.head.Contents;
 import dev.firth.tables.head.Head;
 import dev.firth.tables.head.Keys;
+import dev.firth.tables.head.Snap;
 import dev.firth.tables.head.Waves;
 import dev.firth.tables.manifest.EntryFormat;
 import dev.firth.tables.manifest.Manifest;
+import dev.firth.tables.manifest.ManifestList;
 import dev.firth.tables.manifest.SoundBounds;
+import dev.firth.tables.rules.ExpiryGuard;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.TableName;
@@ -24,11 +28,12 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.types.Type;
 
 /**
- * Gives a table of an earlier release a version with {@link SoundBounds}, before any engine plans a
- * query or a delete by it. Each table's manifests are looked through once.
+ * Gives each branch of a table of an earlier release a version with {@link SoundBounds}, before any
+ * engine plans a query or a delete by it. Each table's manifests are looked through once.
  */
 public final class BoundsMender {
   /** It starts again when another commit takes one of its manifests first. */
@@ -36,12 +41,15 @@ public final class BoundsMender {
 
   private final Context context;
   private final Commits commits;
-  private final Map<TableName, CompletableFuture<Void>> running = new HashMap<>();
+  private final Map<Job, CompletableFuture<Void>> running = new HashMap<>();
 
   /**
    * The manifests that have passed, so that a damaged one does not have each load read them all.
    */
   private final Map<TableName, Set<String>> sound = new HashMap<>();
+
+  /** A look that began before an engine's commit says nothing of what that has brought back. */
+  private record Job(TableName name, long definition) {}
 
   public BoundsMender(Context context, Commits commits) {
     this.context = context;
@@ -57,7 +65,9 @@ public final class BoundsMender {
       return Futures.done();
     }
     running.values().removeIf(CompletableFuture::isDone);
-    return running.computeIfAbsent(name, _ -> attempt(name, ATTEMPTS)).copy();
+    return running
+        .computeIfAbsent(new Job(name, table.definition()), _ -> attempt(name, ATTEMPTS))
+        .copy();
   }
 
   private CompletableFuture<Void> attempt(TableName name, int left) {
@@ -83,12 +93,10 @@ public final class BoundsMender {
     return context
         .heads()
         .contents(name, table)
-        .thenCompose(contents -> copy(head, contents.definition(), contents.manifests(), damage))
+        .thenCompose(contents -> plan(head, table, contents, damage))
         .thenCompose(
-            copies -> {
-              Change mend =
-                  new Change.Mend(table.uuid(), table.definition(), copies, damage.isEmpty());
-              boolean unchanged = copies.removed().isEmpty();
+            mend -> {
+              boolean unchanged = mend.changesNothing();
               if (!damage.isEmpty()) {
                 return (unchanged ? completedFuture(head) : commits.submit(name, mend))
                     .thenCompose(_ -> failedFuture(damage.getFirst()));
@@ -98,6 +106,53 @@ public final class BoundsMender {
               // Readers of a table that has nothing to mend need not wait for a committer.
               return unchanged ? Futures.done() : noted;
             });
+  }
+
+  private CompletableFuture<Change.Mend> plan(
+      Head head, Head.Table table, Contents contents, List<Throwable> damage) {
+    Map<String, Long> branches = contents.checkpoint().branches();
+    branches.keySet().removeAll(Set.of(SnapshotRef.MAIN_BRANCH, ExpiryGuard.BRANCH));
+    List<Snap> tips =
+        contents.checkpoint().snapshots().stream()
+            .filter(snap -> branches.containsValue(snap.id()))
+            .toList();
+    Definition definition = contents.definition();
+    return Waves.flatMap(tips, 1, tip -> orNoteDamage(side(head, definition, tip, damage), damage))
+        .thenCompose(
+            sides ->
+                copy(head, definition, contents.manifests(), damage)
+                    .thenApply(
+                        main ->
+                            new Change.Mend(
+                                table.uuid(), table.definition(), main, sides, damage.isEmpty())));
+  }
+
+  /** Empty if the tip has nothing to mend. */
+  private CompletableFuture<List<Change.Mend.Side>> side(
+      Head head, Definition table, Snap tip, List<Throwable> damage) {
+    return context
+        .heads()
+        .parse(tip.manifestList(), file -> context.loop().background(() -> ManifestList.read(file)))
+        .thenCompose(
+            all ->
+                copy(head, table, all, damage)
+                    .thenApply(
+                        copies ->
+                            copies.removed().isEmpty()
+                                ? List.of()
+                                : List.of(new Change.Mend.Side(tip.id(), all, copies))));
+  }
+
+  private static <T> CompletableFuture<List<T>> orNoteDamage(
+      CompletableFuture<List<T>> work, List<Throwable> damage) {
+    return work.exceptionallyCompose(
+        error -> {
+          if (!(Futures.cause(error) instanceof DamagedException)) {
+            return failedFuture(error);
+          }
+          damage.add(error);
+          return completedFuture(List.of());
+        });
   }
 
   private CompletableFuture<Replacement> copy(
@@ -111,23 +166,17 @@ public final class BoundsMender {
             all.stream().filter(manifest -> !passed.contains(manifest.uri())).toList(),
             Waves.FILES,
             manifest ->
-                misleads(table, manifest)
-                    .thenApply(
-                        found -> {
-                          if (found) {
-                            return List.of(manifest);
-                          }
-                          passed.add(manifest.uri());
-                          return List.<Manifest>of();
-                        })
-                    .exceptionallyCompose(
-                        error -> {
-                          if (!(Futures.cause(error) instanceof DamagedException)) {
-                            return failedFuture(error);
-                          }
-                          damage.add(error);
-                          return completedFuture(List.of());
-                        }))
+                orNoteDamage(
+                    misleads(table, manifest)
+                        .thenApply(
+                            found -> {
+                              if (found) {
+                                return List.of(manifest);
+                              }
+                              passed.add(manifest.uri());
+                              return List.<Manifest>of();
+                            }),
+                    damage))
         .thenCompose(found -> copier.merge(ManifestCopier.split(found)));
   }
 

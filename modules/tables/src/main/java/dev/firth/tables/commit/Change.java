@@ -8,6 +8,7 @@ import dev.firth.tables.Flush;
 import dev.firth.tables.ImportTables;
 import dev.firth.tables.Peer;
 import dev.firth.tables.head.Head;
+import dev.firth.tables.manifest.Manifest;
 import dev.firth.tables.manifest.ManifestLayout;
 import dev.firth.tables.rules.UpkeepRules;
 import java.util.List;
@@ -155,10 +156,19 @@ public sealed interface Change {
   /**
    * Replaces manifests whose bounds mislead, unless an engine has committed meanwhile.
    *
+   * @param manifests those of the main branch
    * @param complete whether all the others could be read
    */
-  record Mend(UUID table, long definition, Replacement manifests, boolean complete)
-      implements Change {}
+  record Mend(
+      UUID table, long definition, Replacement manifests, List<Side> sides, boolean complete)
+      implements Change {
+    /** The tip of other branches, with all its manifests. */
+    record Side(long tip, List<Manifest> manifests, Replacement copies) {}
+
+    boolean changesNothing() {
+      return manifests.removed().isEmpty() && sides.isEmpty();
+    }
+  }
 
   /** Ends the doubling that leads to this many buckets. */
   record Doubled(UUID table, int buckets) implements Change {}

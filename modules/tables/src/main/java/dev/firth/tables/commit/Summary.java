@@ -23,6 +23,7 @@ import dev.firth.tables.manifest.Manifest.Count;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import org.apache.iceberg.DataOperations;
 
 /**
  * What one snapshot does to its parent.
@@ -35,6 +36,10 @@ record Summary(
     List<String> removed,
     long addedBytes,
     long removedBytes) {
+  /** For manifests that are written again, with the same files. */
+  static Summary of(Replacement copies) {
+    return new Summary(DataOperations.REPLACE, copies.added(), copies.removed(), 0, 0);
+  }
 
   /**
    * The snapshot's summary, in Iceberg's terms.

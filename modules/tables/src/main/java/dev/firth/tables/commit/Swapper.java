@@ -7,6 +7,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Loop;
 import dev.firth.store.Blob;
+import dev.firth.store.Marks;
 import dev.firth.store.Storage;
 import dev.firth.store.Swap;
 import dev.firth.tables.Peer;
@@ -34,6 +35,9 @@ final class Swapper {
   private final TableName name;
   private final Merger merger;
   private long watchedUntilMs = Long.MIN_VALUE;
+
+  /** The counter to which the head's mark is being raised, or 0. */
+  private long toMark;
 
   private record Drafted(Optional<Draft.Next> next, List<Answer.@Nullable Refusal> refusals) {
     List<Outcome> outcomes(Head head) {
@@ -63,6 +67,33 @@ final class Swapper {
   CompletableFuture<List<Outcome>> swap(
       List<Change> changes, @Nullable Cut cut, @Nullable String replacing, Peer successor) {
     return new Batch(changes, cut, replacing, successor).start();
+  }
+
+  /**
+   * Has the head's mark follow streamed rows, so that a process which never saw them can tell that
+   * they are gone. No commit waits for it, and one raise serves all that came during the last.
+   */
+  private void markLater(long counter) {
+    boolean raising = toMark != 0;
+    toMark = counter;
+    if (!raising) {
+      raiseMark();
+    }
+  }
+
+  private void raiseMark() {
+    Marks marks = context.storage().marks();
+    Futures.on(
+        marks.read(Keys.head(name)).thenCompose(mark -> marks.raise(mark, toMark)),
+        reached -> {
+          if (reached < toMark) {
+            raiseMark();
+          } else {
+            toMark = 0;
+          }
+        },
+        // The next version tries again.
+        _ -> toMark = 0);
   }
 
   private final class Batch {
@@ -138,6 +169,7 @@ final class Swapper {
                       c instanceof Change.Outside
                           || c instanceof Change.Expire
                           || c instanceof Change.Thin
+                          || (c instanceof Change.Mend mend && !mend.sides().isEmpty())
                           || (c instanceof Change.Drop drop && !drop.purge())
                           || (c instanceof Change.Doubled && table.progress().dropping()))) {
         return outlined.thenCombine(heads.checkpoint(name, table), Contents::withHistory);
@@ -217,6 +249,9 @@ final class Swapper {
       context
           .heads()
           .wrote(name, stored, next.definition(), next.newCheckpoint(), next.manifests());
+      if (cut != null) {
+        markLater(next.head().counter());
+      }
       if (next.newCheckpoint() != null) {
         context.checkpointed().accept(name);
       }

@@ -1,8 +1,8 @@
 package dev.firth.tables.commit;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.firth.runtime.Json;
 import dev.firth.tables.Definition;
 import dev.firth.tables.ImportTables;
@@ -34,10 +34,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
-import java.util.stream.Stream;
 import org.apache.iceberg.DataOperations;
 import org.jspecify.annotations.Nullable;
 
@@ -64,6 +64,9 @@ final class TableDraft {
   private boolean byName;
   private @Nullable Long soundFrom;
   private boolean mustCheckpoint;
+
+  /** No snapshot can follow in the same batch, as the table must be mended first. */
+  private boolean revivedOldEntries;
 
   /** Whether {@link #checkpoint} has its history, without which no metadata file is written. */
   private final boolean whole;
@@ -218,16 +221,36 @@ final class TableDraft {
     }
     Replacement copies = mend.manifests();
     if (mend.definition() != definitionCounter
-        || !copies.appliesTo(requireNonNull(manifests), uploads.counter())) {
+        || !copies.appliesTo(requireNonNull(manifests), uploads.counter())
+        || mend.sides().stream().anyMatch(side -> side.copies().deadline() < uploads.counter())) {
       throw new FirthException(ErrorCode.CONFLICT, "The table changed while it was being mended");
     }
     if (!copies.removed().isEmpty()) {
-      addSnapshot(new Summary(DataOperations.REPLACE, copies.added(), copies.removed(), 0, 0));
+      addSnapshot(Summary.of(copies));
+    }
+    for (Change.Mend.Side side : mend.sides()) {
+      mendSide(side, !copies.removed().isEmpty());
     }
     if (mend.complete()) {
-      soundFrom = tail.isEmpty() ? checkpoint.sequence() : tail.getLast().sequence();
+      soundFrom = lastSequence();
     }
     return true;
+  }
+
+  /** Branches that were level with the main one stay so, and can still be published by a move. */
+  private void mendSide(Change.Mend.Side side, boolean mainMended) {
+    Metadata before = history().append(tail);
+    Optional<Snap> parent = Optional.ofNullable(new Ancestry(before).get(side.tip()));
+    Snap tip =
+        before
+            .current()
+            .filter(main -> mainMended && Objects.equals(main.parent(), side.tip()))
+            .orElseGet(
+                () ->
+                    nextWriter()
+                        .write(parent, side.manifests(), Summary.of(side.copies()), Map.of())
+                        .snap());
+    replaceMetadata(before, before.advanceSideBranches(tip));
   }
 
   void commitOutside(Change.Outside outside, boolean importOpen) {
@@ -236,11 +259,21 @@ final class TableDraft {
       throw new FirthException(
           ErrorCode.CONFLICT, "Another commit to " + name + " came first. Try again");
     }
+    OutsideCommit commit = new OutsideCommit(outside.request());
+    if (revivedOldEntries && !commit.addedSnapshots().isEmpty()) {
+      throw new FirthException(
+          ErrorCode.CONFLICT, "An old version of " + name + " has just come back. Try again");
+    }
     Metadata before = history().append(tail);
-    Metadata after =
-        new OutsideCommit(outside.request()).apply(name, uploads.root(), before, progress, nowMs);
+    Metadata after = commit.apply(name, uploads.root(), before, progress, nowMs);
     MetadataSize.check(before, after, outside.memoryBytes());
-    boolean revivesOldEntries = soundFrom != null && OldEntries.mayReturn(before, after, soundFrom);
+    OldEntries old =
+        new OldEntries(before, after, requireNonNullElse(soundFrom, before.sequence()));
+    if (old.mayHaveMisled()) {
+      throw new FirthException(
+          ErrorCode.INVALID,
+          "This takes rows from a version whose bounds, from an earlier release, may mislead. Commit the rollback or the new branch first, by itself");
+    }
     for (Splice root : outside.roots()) {
       after = root.apply(after, Set.of(), uploads.counter()).orElse(after);
     }
@@ -265,7 +298,8 @@ final class TableDraft {
     if (progress.buckets() == 0) {
       progress = Progress.start(StreamRules.buckets(definition.properties()), nowMs);
     }
-    if (revivesOldEntries) {
+    if (old.mayReturn()) {
+      revivedOldEntries = true;
       soundFrom = null;
     }
     manifests = null;
@@ -395,29 +429,19 @@ final class TableDraft {
 
   private void addSnapshot(Summary change) {
     Optional<Snap> parent = tail.isEmpty() ? checkpoint.current() : Optional.of(tail.getLast());
-    long sequence = 1 + (tail.isEmpty() ? checkpoint.sequence() : tail.getLast().sequence());
-    long lastMs = tail.isEmpty() ? checkpoint.updatedMs() : tail.getLast().timestampMs();
-    // The entries of a new manifest already name their snapshot.
-    long id =
-        change.added().isEmpty() ? uploads.snapshotId() : change.added().getFirst().snapshotId();
-    List<Manifest> before = requireNonNull(manifests);
-    Set<String> removed = Set.copyOf(change.removed());
-    List<Manifest> kept =
-        before.stream().filter(m -> m.liveFiles() > 0 && !removed.contains(m.uri())).toList();
-    List<Manifest> after =
-        Stream.concat(change.added().stream().map(m -> m.addedBy(id, sequence)), kept.stream())
-            .toList();
-    String key = uploads.name(uuid(), Keys.MANIFEST_LIST);
-    uploads.add(key, ManifestList.write(uploads.root() + key, id, sequence, after));
+    SnapshotWriter.Written written =
+        nextWriter().write(parent, requireNonNull(manifests), change, progress.summary());
+    tail.add(written.snap());
+    manifests = written.manifests();
+  }
 
-    ObjectNode summary = change.toJson(parent, after, before.size() - kept.size());
-    progress.summary().forEach(summary::put);
-    ObjectNode snapshot = Json.MAPPER.createObjectNode();
-    snapshot.put("sequence-number", sequence).put("snapshot-id", id);
-    parent.ifPresent(snap -> snapshot.put("parent-snapshot-id", snap.id()));
-    snapshot.put("timestamp-ms", Math.max(nowMs, lastMs)).set("summary", summary);
-    snapshot.put("manifest-list", uploads.root() + key).put("schema-id", definition.schemaId());
-    tail.add(Snap.of(snapshot));
-    manifests = after;
+  private SnapshotWriter nextWriter() {
+    long lastMs = tail.isEmpty() ? checkpoint.updatedMs() : tail.getLast().timestampMs();
+    return new SnapshotWriter(
+        uploads, uuid(), definition.schemaId(), lastSequence() + 1, Math.max(nowMs, lastMs));
+  }
+
+  private long lastSequence() {
+    return tail.isEmpty() ? checkpoint.sequence() : tail.getLast().sequence();
   }
 }

@@ -19,9 +19,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
@@ -132,6 +134,37 @@ public record Metadata(
   /** The snapshots that branches and tags name. */
   public Set<Long> referenced() {
     return refs.valueStream().map(r -> r.get(SNAPSHOT_ID).asLong()).collect(Collectors.toSet());
+  }
+
+  /** The ID of each branch's tip, by the branch's name. */
+  public Map<String, Long> branches() {
+    Map<String, Long> tips = new TreeMap<>();
+    refs.propertyStream()
+        .filter(ref -> ref.getValue().path("type").asText().equals("branch"))
+        .forEach(ref -> tips.put(ref.getKey(), ref.getValue().get(SNAPSHOT_ID).asLong()));
+    return tips;
+  }
+
+  /** With a snapshot as the tip of the side branches that ended at its parent. It may be new. */
+  public Metadata advanceSideBranches(Snap tip) {
+    ObjectNode newRefs = refs.deepCopy();
+    branches()
+        .forEach(
+            (name, id) -> {
+              if (id.equals(tip.parent()) && !name.equals(SnapshotRef.MAIN_BRANCH)) {
+                newRefs.withObjectProperty(name).put(SNAPSHOT_ID, tip.id());
+              }
+            });
+    return tip.sequence() <= sequence
+        ? new Metadata(rest, sequence, updatedMs, newRefs, snapshots, log, previous)
+        : new Metadata(
+            rest,
+            tip.sequence(),
+            tip.timestampMs(),
+            newRefs,
+            Stream.concat(snapshots.stream(), Stream.of(tip)).toList(),
+            log,
+            previous);
   }
 
   /** The IDs of the current snapshot and its ancestors, up to the first that is missing here. */

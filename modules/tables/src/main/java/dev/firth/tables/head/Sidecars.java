@@ -20,7 +20,8 @@ import java.util.function.Supplier;
  * another try of its commit just adds a second.
  */
 public final class Sidecars {
-  private static final String MARK = "meta/checksum-";
+  /** An engine's search for orphans passes over names that start with an underscore. */
+  private static final String MARK = "meta/_checksum-";
 
   private Sidecars() {}
 

@@ -3,37 +3,60 @@ package dev.firth.tables.rules;
 import dev.firth.tables.head.Ancestry;
 import dev.firth.tables.head.Metadata;
 import dev.firth.tables.head.Snap;
+import java.util.List;
 import java.util.Set;
-import java.util.function.Predicate;
 
-/** Only the current version's bounds are mended, so other snapshots may have some that mislead. */
+/**
+ * Only the tips of branches are mended, so other snapshots may have bounds that mislead. This tells
+ * what an engine's commit does with those.
+ */
 public final class OldEntries {
-  private OldEntries() {}
+  private final Metadata after;
+  private final Ancestry earlier;
+  private final Ancestry later;
+  private final Set<Long> soundTips;
+  private final List<Snap> added;
+  private final long mendedAt;
+
+  /** For a table whose last number was {@code mendedAt} at its mending, or 0 if it needed none. */
+  public OldEntries(Metadata before, Metadata after, long mendedAt) {
+    this.after = after;
+    this.mendedAt = mendedAt;
+    earlier = new Ancestry(before);
+    later = new Ancestry(after);
+    soundTips = Set.copyOf(before.branches().values());
+    added = after.snapshots().stream().filter(snap -> earlier.get(snap.id()) == null).toList();
+  }
 
   /**
-   * Whether an engine's commit may bring such entries to the main branch: by a rollback, or by
-   * publishing an old snapshot or one that was built on it.
-   *
-   * @param mendedAt the table's last number when it was mended, or 0 if it had no older snapshot
+   * Whether it may bring them back into use: by a rollback, by a new branch, or by a snapshot that
+   * copies an old one or is built on one.
    */
-  public static boolean mayReturn(Metadata before, Metadata after, long mendedAt) {
-    if (mendedAt == 0) {
-      return false;
+  public boolean mayReturn() {
+    return after.branches().values().stream().anyMatch(this::restsOnOld)
+        || added.stream()
+            .anyMatch(s -> restsOnOld(s.id()) || Writers.source(s).filter(this::isOld).isPresent());
+  }
+
+  /** Whether it takes rows away from a snapshot that has not been mended. */
+  public boolean mayHaveMisled() {
+    return added.stream().anyMatch(snap -> snap.changesRows() && restsOnOld(snap.id()));
+  }
+
+  private boolean restsOnOld(long id) {
+    Long base = id;
+    while (earlier.get(base) == null && later.get(base) instanceof Snap snap) {
+      base = snap.parent();
     }
-    Set<Long> earlier = before.lineage();
-    Set<Long> lineage = after.lineage();
-    if (before.current().filter(tip -> !lineage.contains(tip.id())).isPresent()) {
-      return true;
-    }
-    Ancestry ancestry = new Ancestry(after);
-    // A synthetic snapshot has the number of the last one that it stands for.
-    Predicate<Long> old =
-        id ->
-            !(ancestry.get(id) instanceof Snap snap)
-                || snap.sequence() <= mendedAt
-                || snap.synthetic();
-    return after.snapshots().stream()
-        .filter(snap -> lineage.contains(snap.id()) && !earlier.contains(snap.id()))
-        .anyMatch(snap -> old.test(snap.id()) || Writers.source(snap).filter(old).isPresent());
+    return base != null && isOld(base);
+  }
+
+  /** A synthetic snapshot has the number of the last one that it stands for. */
+  private boolean isOld(long id) {
+    return mendedAt > 0
+        && !soundTips.contains(id)
+        && (!(earlier.get(id) instanceof Snap snap)
+            || snap.sequence() <= mendedAt
+            || snap.synthetic());
   }
 }

@@ -1,0 +1,23 @@
+# A DELETE on a branch from before the upgrade dropped rows that it did not match
+
+**Found by** the test of the fixes for history. `DELETE WHERE charge < 10` on such a branch dropped the rows whose charge was null.
+
+**Cause.** Only the main branch was [mended](bounds-of-uuids.md).
+
+**Fix.** One change now mends the tip of every branch. A branch that was level with the main one gets the same new snapshot, so `fast_forward` to it works.
+The rule for looking again is now one: a branch or a new snapshot rests on a snapshot from before the mending that was no branch's tip.
+
+Reading that code showed four more ways for a delete to meet old bounds:
+
+| Way | Fix | Test, in `MendedBoundsTest` |
+|---|---|---|
+| A branch is made later, from an old version | It is mended too | `aDeleteOnAnOldBranchDropsNoOtherRows` |
+| An engine plans by the answer to its rollback, without a load | The answer waits for the mending | `theAnswerToARollbackIsMendedAlready` |
+| A rollback and a delete are one transaction | It is refused | `aRollbackAndADeleteInOneCommitAreRefused` |
+| They share one swap of the head | The delete goes back, and then fails its own requirement | `aRollbackAndADeleteDoNotShareASwap` |
+
+**Cost.** The first load reads the manifests of all branches, and copies them for each tip. In a table of an earlier release, a transaction that rolls back and deletes is refused even if the bounds are sound.
+
+**Open.** `fast_forward` to a branch that was ahead of the main one is still refused if the main one was mended, since that has then moved. `set_current_snapshot` works.
+Putting the mended snapshot under the branch would give two versions one number, and changing a snapshot in place would let a delete that was planned before pass its requirement. Neither was built.
+Test, expected to fail: `aBranchThatWasAheadOfTheMainOneCanStillBePublished`.
