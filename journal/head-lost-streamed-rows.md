@@ -21,5 +21,5 @@
 
 - `CommitTest` counts a rescue's reads, which now include the mark's. Its limit on time is the same.
 - `SuccessionTest.aSlowStoreDeposesNobody` needs owners to complain, which they now do in seven seeds of eight, but not in its own. It runs three, and holds each to its limits.
-- `nothingIsAcknowledgedOnADiskThatWasSwappedWithoutAPause` failed in 72 of 300 seeds before this change, though never by an acknowledgement: the checkers judged the emptied store by what it had held. They and the readers now stop there.
+- `nothingIsAcknowledgedOnADiskThatWasSwappedWithoutAPause` failed in 73 of 300 seeds before this change, though never by an acknowledgement: the checkers judged the emptied store by what it had held. They and the readers now stop there.
   In 3 of 300 seeds it still fails, as a node says that the table does not exist before its next heartbeat shows it the empty disk.

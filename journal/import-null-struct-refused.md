@@ -1,6 +1,6 @@
 # `BulkImport.write` refused a null struct with a required member
 
-**Found by** the test of the fixes to imports.
+**Found by** the second test of the clients, in [the Spark example](imports-of-nested-nulls.md).
 
 **Cause.** Arrow lets a null struct hide a null in a required member. pyarrow's cast and its Parquet writer both refuse that.
 
