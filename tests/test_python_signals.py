@@ -56,6 +56,44 @@ with writer._room:
         print("closed")
 """
 
+IN_A_CLOSE = """
+import signal, sys, threading, firth
+from firth._pipeline import Pipeline
+
+url, table, close, name = sys.argv[1:]
+may_send = threading.Event()
+may_send.set()
+writer = firth.Client(url, token=lambda: may_send.wait() and "").writer(table)
+signal.signal(signal.SIGTERM, lambda *_: sys.exit(0))
+signal.signal(signal.SIGINT, signal.default_int_handler)
+may_send.clear()
+write = writer.write(dict(robot="r"))
+write.add_done_callback(lambda done: print("lost" if done.exception() else "written"))
+finish, stop = Pipeline.finish, Pipeline.stop
+
+def interrupted(pipeline):
+    Pipeline.finish = lambda again: (finish(again), may_send.set())
+    signal.raise_signal(signal.Signals[name])
+
+Pipeline.finish = interrupted
+Pipeline.stop = lambda pipeline: (stop(pipeline), may_send.set())
+if close == "by the program":
+    try:
+        writer.close()
+    except KeyboardInterrupt:
+        pass
+"""
+
+
+@pytest.mark.parametrize("close", ["by the program", "at exit"])
+@pytest.mark.parametrize(
+    ("name", "outcome", "status"), [("SIGTERM", "written", 0), ("SIGINT", "lost", 1)]
+)
+def test_a_close_that_is_interrupted_hides_no_write(
+    cluster: DevCluster, table: str, close: str, name: str, outcome: str, status: int
+) -> None:
+    assert run(IN_A_CLOSE, cluster, table, close, name, status=status) == [outcome]
+
 
 @pytest.mark.parametrize(
     ("moment", "outcome"), [("before", "The writer is closed"), ("after", "written 1")]
@@ -72,7 +110,9 @@ def test_a_signal_handler_closes_a_writer_within_a_method_of_a_future(
     assert run(IN_A_FUTURE, cluster, table) == ["closed", "written 1"]
 
 
-def run(source: str, cluster: DevCluster, table: str, *arguments: str) -> list[str]:
+def run(
+    source: str, cluster: DevCluster, table: str, *arguments: str, status: int = 0
+) -> list[str]:
     with firth.Client(cluster.url) as client:
         client.create_table(table, pa.schema([("robot", pa.string())]), key="robot", buckets=1)
 
@@ -82,7 +122,8 @@ def run(source: str, cluster: DevCluster, table: str, *arguments: str) -> list[s
         capture_output=True,
         text=True,
         timeout=30,
-        check=True,
+        check=False,
     )
 
+    assert program.returncode == status, program.stderr
     return program.stdout.splitlines()

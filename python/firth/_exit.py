@@ -51,12 +51,17 @@ def _end_forked_child() -> None:
 
 def _any_fails_to_close() -> bool:
     failed = False
-    for close in list(_closes):
+    closes = list(_closes)
+    while closes:
         try:
-            close()
+            closes[0]()
+        except (SystemExit, KeyboardInterrupt):
+            # A signal has interrupted it, and only another close tells what became of its writes.
+            continue
         except Exception:
             traceback.print_exc()
             failed = True
+        del closes[0]
     return failed
 
 

@@ -145,11 +145,17 @@ class Writer:
                 # Only the pipeline knows whether an interrupted `write` has handed its rows over.
                 self._pipeline.finish()
                 self._wait_until(lambda: not self._pipeline.is_running(), _CLOSING_POLL_S)
-            finally:
+            except SystemExit:
+                # A signal handler is ending the program, whose exit will wait for these writes.
+                raise
+            except BaseException:
+                # The writer stays on the list for the exit, which reports what is given up here.
                 self._pipeline.stop()
                 self._wait_until(self._has_told_all_it_can, _CLOSING_POLL_S)
-                if not self._outcomes.is_running():
-                    _exit.forget(self.close)
+                raise
+            self._wait_until(self._has_told_all_it_can, _CLOSING_POLL_S)
+            if not self._outcomes.is_running():
+                _exit.forget(self.close)
             self._report(failures)
 
     def __enter__(self) -> Self:
