@@ -52,6 +52,7 @@ final class Incarnation {
   private final StoredRoster storedRoster;
 
   private final Pulse pulse;
+  private final ClusterClock clock;
   private final Checkpointer checkpointer;
   private final Heir heir;
   private final Mover mover;
@@ -69,6 +70,7 @@ final class Incarnation {
       Cluster.Settings settings) {
     this.context = context;
     this.pulse = pulse;
+    this.clock = clock;
     this.bornMs = context.loop().nowMs();
     StoredWriteIds ids =
         new StoredWriteIds(
@@ -193,7 +195,7 @@ final class Incarnation {
         ingest.tables().stream().mapToLong(table -> table.flusher().unexcusedMs()).max().orElse(0);
     health.reportBusy(backlog.busy());
     health.report(
-        checkpointer.progress(),
+        checkpointer.progress().withClock(clock.time().setting()),
         ingest.tables().stream().anyMatch(table -> !table.buckets().isEmpty()),
         Math.min(oldestMs, backlog.sinceLastCommitMs()));
   }

@@ -31,6 +31,10 @@ public final class Fixtures {
   }
 
   public static Context context(Loop loop, Store store, String id, Peers peers) {
+    return context(loop, store, id, peers, 1 << 30);
+  }
+
+  public static Context context(Loop loop, Store store, String id, Peers peers, long bufferBytes) {
     return new Context(
         new Member(id, id, "http://" + id, "grpc://" + id),
         new Lifetime(loop),
@@ -41,7 +45,7 @@ public final class Fixtures {
         null,
         new Counters(),
         new Overload(loop, new Counters()),
-        1 << 30);
+        bufferBytes);
   }
 
   /** A table of two buckets, whose rows can be logged but not flushed. */

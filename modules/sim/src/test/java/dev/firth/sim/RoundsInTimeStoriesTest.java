@@ -2,14 +2,18 @@ package dev.firth.sim;
 
 import static dev.firth.sim.Damages.store;
 import static dev.firth.sim.Story.FOREVER;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.firth.sim.check.Write;
+import dev.firth.sim.load.Admin;
 import dev.firth.sim.load.Stream;
 import dev.firth.sim.load.WholeWrite;
 import dev.firth.sim.world.Host;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** Writes of several keys keep the 15 s and the 10 s, as others do. */
+/** Writes of several keys keep their times through cuts, repeats and wrong clocks. */
 final class RoundsInTimeStoriesTest {
   @Stories
   void writesAreAcknowledgedInTimeThoughAllNodesAreCutFromEachOther(long seed) {
@@ -18,11 +22,7 @@ final class RoundsInTimeStoriesTest {
     story.writeFor(streams, 4_000);
     store(story).setLatency(180, 200);
     story.keepTime();
-    for (Host from : story.rig.running()) {
-      story.rig.running().stream()
-          .filter(to -> to != from)
-          .forEach(to -> story.faults.cut(from.name(), to.name(), FOREVER));
-    }
+    cutAllApart(story);
 
     for (long ms = 0; ms < 40_000; ms += 100) {
       if (streams.stream().noneMatch(Stream::full)) {
@@ -30,5 +30,89 @@ final class RoundsInTimeStoriesTest {
       }
       story.world.run(100);
     }
+  }
+
+  /** It cannot learn that it has been replaced, and goes on answering its peers. */
+  @Stories
+  void aSequencerThatIsCutFromTheStoreIsLeft(long seed) {
+    for (int bucket = 0; bucket < 3; bucket++) {
+      Story story = new Story(seed, 16);
+      List<Stream> streams = IntStream.range(0, 6).mapToObj(story::stream).toList();
+      story.writeFor(streams, 4_000);
+      assertAcknowledged(story, WholeWrite.send(streams, "before"), 2_000);
+      Host cut = story.owner(bucket);
+
+      story.faults.cutFromStore(request -> request.from() == cut, false, FOREVER);
+      story.until(() -> IntStream.range(0, 16).noneMatch(n -> owns(story, cut, n)));
+
+      assertAcknowledged(story, WholeWrite.send(streams, "after"), 5_000);
+    }
+  }
+
+  /** Each repeat is of a write that a doubling has parted, and waits behind a new write. */
+  @Stories
+  void partedRepeatsDoNotBreakAStreamsPipeline(long seed) {
+    Story story = new Story(seed, 16);
+    List<Stream> streams = IntStream.range(0, 6).mapToObj(story::stream).toList();
+    streams.forEach(
+        stream -> stream.patient().tells(found -> streams.forEach(s -> s.describe(found))));
+    story.writeFor(streams, 4_000);
+    new Admin(story.rig.clients()).doubleBuckets(Story.TABLE);
+    story.untilMarked("a table is doubled");
+    story.writeFor(streams, 4_000);
+    story.world.run(8_000);
+    long before = story.count("a stream is told that it is out of order");
+
+    for (int n = 0; n < 20; n++) {
+      WholeWrite.send(streams, "whole:" + n);
+      streams.forEach(Stream::repeatInLine);
+      story.world.run(100);
+    }
+    story.end();
+
+    assertThat(story.count("a parted share is joined again")).isPositive();
+    assertThat(story.count("a stream is told that it is out of order")).isEqualTo(before);
+  }
+
+  /** The timekeeper's probes reach no other node. */
+  @Stories
+  void versionsHoldWholeWritesThoughTheStoresClockJumpsDuringACut(long seed) {
+    Story story = new Story(seed, 16);
+    List<Stream> streams = IntStream.range(0, 6).mapToObj(story::stream).toList();
+    story.writeFor(streams, 4_000);
+    story.rig.checks().storeClockIsWrong(Story.DAY_MS);
+    cutAllApart(story);
+    story.rig.store().setStamps(ms -> ms + 10_000);
+
+    List<List<Write>> writes = new ArrayList<>();
+    for (long ms = 0; ms < 45_000; ms += 500) {
+      writes.add(WholeWrite.send(streams, "whole:" + ms));
+      story.world.run(500);
+      assertThat(writes)
+          .as("writes that a version holds in part")
+          .noneMatch(shares -> shares.stream().map(Write::visible).distinct().count() > 1);
+    }
+
+    assertThat(story.head().table().progress().throughMs())
+        .allMatch(ms -> ms > story.world.wallMs());
+  }
+
+  private static void cutAllApart(Story story) {
+    for (Host from : story.rig.running()) {
+      story.rig.running().stream()
+          .filter(to -> to != from)
+          .forEach(to -> story.faults.cut(from.name(), to.name(), FOREVER));
+    }
+  }
+
+  private static boolean owns(Story story, Host host, int bucket) {
+    return store(story).peek("buckets/" + story.table.ref().uuid() + "/" + bucket) != null
+        && story.owner(bucket) == host;
+  }
+
+  private static void assertAcknowledged(Story story, List<Write> shares, long ms) {
+    assertThat(story.world.runUntil(() -> shares.stream().allMatch(Write::acknowledged), ms))
+        .as("it is acknowledged within %d ms", ms)
+        .isTrue();
   }
 }

@@ -10,6 +10,7 @@ import dev.firth.wire.ErrorCode;
 import dev.firth.wire.Timeouts;
 import dev.firth.wire.UnaskedWindow;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
@@ -199,13 +200,17 @@ final class Lane {
     settle(part, ack);
   }
 
-  /** Takes a refusal that is not retried. That of an ask holds for all that it was made for. */
-  void refused(Attempt attempt, Answer.Refusal refusal) {
+  /**
+   * Takes a refusal that is not retried. That of an ask holds for all that it was made for. Returns
+   * the parts that it has ended.
+   */
+  List<Part> refused(Attempt attempt, Answer.Refusal refusal) {
     if (attempt instanceof Part part) {
       settle(part, refusal);
-    } else {
-      refuseWaiting(refusal);
+      return List.of(part);
     }
+    withdrawAsk();
+    return waiting.isEmpty() ? List.of() : refuseFrom(waiting.getFirst(), refusal);
   }
 
   /** Ends a part whose write has been refused elsewhere. Those behind it are sent without it. */
@@ -253,12 +258,23 @@ final class Lane {
     }
   }
 
-  /** Ends every unanswered part, so that none is written after a gap. */
-  void refuseAll(Answer.Refusal refusal) {
-    if (!sent.isEmpty()) {
-      rewindTo(sent.getFirst());
+  /**
+   * Ends an unanswered part and all those behind it, so that none is written after a gap. Returns
+   * them.
+   */
+  List<Part> refuseFrom(Part first, Answer.Refusal refusal) {
+    if (sent.contains(first)) {
+      rewindTo(first);
     }
-    refuseWaiting(refusal);
+    withdrawAsk();
+    List<Part> ended = new ArrayList<>();
+    while (first.outcome == null) {
+      Part part = waiting.removeLast();
+      waitingBytes -= part.bytes();
+      part.outcome = refusal;
+      ended.add(part);
+    }
+    return ended;
   }
 
   /** The oldest part that has no last answer. */
@@ -274,13 +290,6 @@ final class Lane {
     }
     refusals = 0;
     lastRefusal = null;
-  }
-
-  private void refuseWaiting(Answer.Refusal refusal) {
-    withdrawAsk();
-    waiting.forEach(part -> part.outcome = refusal);
-    waiting.clear();
-    waitingBytes = 0;
   }
 
   private void rewindTo(Part first) {

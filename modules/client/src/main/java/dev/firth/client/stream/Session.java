@@ -11,10 +11,13 @@ import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.Place;
 import dev.firth.wire.TableRef;
+import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -243,10 +246,23 @@ public final class Session {
     List.copyOf(lanes.all()).forEach(lane -> refuseAll(lane, refusal));
   }
 
+  /** Ends a lane's writes in all their lanes, and with them those that follow in any. */
   private void refuseAll(Lane lane, Answer.Refusal refusal) {
-    lane.refuseAll(refusal);
+    Set<Lane> changed = new LinkedHashSet<>(List.of(lane));
+    Set<Write> ended = new HashSet<>();
+    Queue<Part> doomed = new ArrayDeque<>();
+    for (Part part = lane.oldest(); part != null; part = doomed.poll()) {
+      if (part.outcome == null) {
+        changed.add(part.lane());
+        for (Part behind : part.lane().refuseFrom(part, refusal)) {
+          if (ended.add(behind.write)) {
+            doomed.addAll(behind.write.parts);
+          }
+        }
+      }
+    }
     List.copyOf(lane.unfinished).forEach(part -> resume(part.write, List.of()));
-    lanes.endWrites(lane);
+    changed.forEach(lanes::endWrites);
   }
 
   private final class Events implements Connection.Events {
@@ -319,7 +335,10 @@ public final class Session {
         attempt.lane().retry(attempt, refusal, nowMs, transport.random());
         followDoubling(part.write);
       } else {
-        attempt.lane().refused(attempt, refusal);
+        List<Part> ended = attempt.lane().refused(attempt, refusal);
+        if (!(attempt instanceof Part)) {
+          ended.forEach(part -> withdraw(part.write, refusal, nowMs));
+        }
       }
     }
 

@@ -151,13 +151,14 @@ public final class Write {
    * What ties its parts together. Tickets are drawn anew whenever the parts change. An owner
    * remembers for a while what it has answered, for the siblings to go by. That may be gone when a
    * part is sent again, so from then on only the unanswered parts are tied. A parted one still
-   * counts until it has been compared, which keeps the others out of the table.
+   * counts until it has been compared, and a refused one for good, which keeps the others out of
+   * the table.
    */
   Siblings siblings() {
     if (parts.size() < 2 || logged || isOnlyARepeat()) {
       return Siblings.NONE;
     }
-    boolean all = isComparing() || !(resent || anyParted);
+    boolean all = isComparing() || !(resent || anyParted) || veto().isPresent();
     int count =
         (int) parts.stream().filter(p -> !p.comparison && (all || p.outcome == null)).count();
     // The unanswered parts only ever get fewer, so their number tells one tie from another.

@@ -27,6 +27,7 @@ public final class Backlog {
   public final class Account {
     public final FileAccount files = new FileAccount(context.loop(), fileBacklog);
     private long debt;
+    private long stalled;
     private boolean late;
     private boolean flushOpen;
 
@@ -49,7 +50,18 @@ public final class Backlog {
      */
     public boolean mayGather(boolean first, boolean awaited) {
       long limit = Math.max(LEAST_GATHERED_BYTES, context.bufferBytes() / 4);
-      return gatheredBytes < (first ? limit + (awaited ? Limits.WRITE_BYTES : 0) : limit / 2);
+      return first
+          ? gatheredBytes < limit + (awaited ? Limits.WRITE_BYTES : 0)
+          : gatheredBytes < limit && gatheredBytes - stalledBytes < limit / 2;
+    }
+
+    /**
+     * Sets how much of what the table has gathered waits for a sender that is slow or dead. That
+     * may last minutes, so it keeps no other share out.
+     */
+    public void setStalled(long memoryBytes) {
+      stalledBytes += memoryBytes - stalled;
+      stalled = memoryBytes;
     }
 
     /** Adds to the debt or, with a negative cost, takes off what will never need paying. */
@@ -148,6 +160,7 @@ public final class Backlog {
   private long reserved;
   private long bytes;
   private long gatheredBytes;
+  private long stalledBytes;
   private long replayUse;
   private double idleCpu = 1;
   private boolean readsLate;

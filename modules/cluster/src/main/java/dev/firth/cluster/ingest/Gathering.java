@@ -249,23 +249,42 @@ public final class Gathering {
       }
       changed.accept(table);
     }
+    table.account().setStalled(stalledBytes(nowMs));
+  }
+
+  /** Those of the shares that stay only because they are large, and of all that follow them. */
+  private long stalledBytes(long nowMs) {
+    Set<Long> stalled = new HashSet<>();
+    long bytes = 0;
+    for (Entry entry : entries.values()) {
+      Share share = entry.gathered().share();
+      if (nowMs > waitsSinceMs(entry.gathered()) + PATIENCE_MS
+          || (entry.gathered().follows() && stalled.contains(share.place().afterTicket()))) {
+        stalled.add(share.place().ticket());
+        bytes += share.rows().remaining();
+      }
+    }
+    return bytes;
   }
 
   /**
    * A share cannot know its write's size, and takes its siblings to be as large as itself. So the
    * largest waits long enough, and those that are turned back too soon cost less to send again.
-   *
-   * <p>Its time begins when it is first in its stream. Until then it is only waiting its turn, and
-   * it goes back with the share that it follows.
    */
   private long dueMs(Gathered gathered) {
     Share share = gathered.share();
     long otherBytes = (long) share.rows().remaining() * (share.siblings().count() - 1);
     long uploadMs = Math.min(LONGEST_UPLOAD_MS, otherBytes / SLOW_BYTES_PER_SECOND * 1000);
-    long sinceMs = grownMs.getOrDefault(Gathered.keyOf(share), context.loop().nowMs());
-    return Math.max(sinceMs, followedMs.getOrDefault(gathered.slot(), sinceMs))
-        + PATIENCE_MS
-        + uploadMs;
+    return waitsSinceMs(gathered) + PATIENCE_MS + uploadMs;
+  }
+
+  /**
+   * A share's time begins when it is first in its stream. Until then it is only waiting its turn,
+   * and it goes back with the share that it follows.
+   */
+  private long waitsSinceMs(Gathered gathered) {
+    long sinceMs = grownMs.getOrDefault(Gathered.keyOf(gathered.share()), context.loop().nowMs());
+    return Math.max(sinceMs, followedMs.getOrDefault(gathered.slot(), sinceMs));
   }
 
   private boolean isValid(Gathered gathered) {

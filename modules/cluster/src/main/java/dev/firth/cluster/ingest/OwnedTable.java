@@ -59,6 +59,7 @@ public final class OwnedTable {
   private final Gathering gathering;
   private @Nullable Vote vote;
   private boolean closed;
+  private final CompletableFuture<Void> whenClosed = new CompletableFuture<>();
 
   OwnedTable(
       Context context,
@@ -127,6 +128,10 @@ public final class OwnedTable {
     return closed;
   }
 
+  public CompletableFuture<Void> whenClosed() {
+    return whenClosed;
+  }
+
   void close() {
     closed = true;
     buckets().forEach(this::remove);
@@ -135,6 +140,7 @@ public final class OwnedTable {
       // Through the loop, as the answers may come back to whoever is closing the table.
       context.loop().execute(open::abort);
     }
+    whenClosed.complete(null);
   }
 
   /** See {@link FileAccount#charge}. */

@@ -46,7 +46,7 @@ public final class Health {
     this.pulse = pulse;
     this.stalls = stalls;
     this.probes = new Probes(context, roster, pulse, clock, this::selfIsWell);
-    this.watcher = new Watcher(context, roster, pulse, probes, this::suspect);
+    this.watcher = new Watcher(context, roster, pulse, probes, clock, this::suspect);
     this.selfCheck = new SelfCheck(context, this, probes, pulse, stalls);
   }
 

@@ -3,6 +3,7 @@ package dev.firth.cluster.membership;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.firth.cluster.Usage;
+import dev.firth.cluster.time.ClusterClock;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param usage tells how much load the node could carry
  * @param heirsBusy how busy each of its heirs was, in percent and by ID. The heirs share out a
  *     takeover by these figures, since all of them see the same.
+ * @param clock the latest setting that it knows, for watchers that its probes do not reach
  */
 public record Progress(
     long position,
@@ -24,8 +26,10 @@ public record Progress(
     long load,
     Usage usage,
     boolean draining,
-    Map<String, Integer> heirsBusy) {
-  public static final Progress START = new Progress(0, 0, null, 0, Usage.NONE, false, Map.of());
+    Map<String, Integer> heirsBusy,
+    ClusterClock.@Nullable Setting clock) {
+  public static final Progress START =
+      new Progress(0, 0, null, 0, Usage.NONE, false, Map.of(), null);
 
   /** A record of format 1 may lack some of these. */
   public Progress {
@@ -35,15 +39,19 @@ public record Progress(
 
   Progress reaching(long slot) {
     return new Progress(
-        Math.max(position, slot), replayStart, holdings, load, usage, draining, heirsBusy);
+        Math.max(position, slot), replayStart, holdings, load, usage, draining, heirsBusy, clock);
   }
 
   Progress withHeirs(Map<String, Integer> busy) {
-    return new Progress(position, replayStart, holdings, load, usage, draining, busy);
+    return new Progress(position, replayStart, holdings, load, usage, draining, busy, clock);
+  }
+
+  public Progress withClock(ClusterClock.Setting setting) {
+    return new Progress(position, replayStart, holdings, load, usage, draining, heirsBusy, setting);
   }
 
   /** What is left to say of an incarnation whose log ends at this slot, and is no longer needed. */
   public static Progress retired(long end) {
-    return new Progress(end, end, null, 0, Usage.NONE, false, Map.of());
+    return new Progress(end, end, null, 0, Usage.NONE, false, Map.of(), null);
   }
 }

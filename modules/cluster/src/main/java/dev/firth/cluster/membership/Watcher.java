@@ -4,6 +4,7 @@ import static dev.firth.cluster.membership.Timing.HEIRS;
 
 import dev.firth.cluster.Context;
 import dev.firth.cluster.Member;
+import dev.firth.cluster.time.ClusterClock;
 import dev.firth.runtime.Futures;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -25,16 +26,24 @@ final class Watcher {
   private final Roster roster;
   private final Pulse pulse;
   private final Probes probes;
+  private final ClusterClock clock;
   private final Predicate<Member> suspect;
   private final Map<String, Watch> watches = new LinkedHashMap<>();
   private Runnable changed = () -> {};
   private int farStep;
 
-  Watcher(Context context, Roster roster, Pulse pulse, Probes probes, Predicate<Member> suspect) {
+  Watcher(
+      Context context,
+      Roster roster,
+      Pulse pulse,
+      Probes probes,
+      ClusterClock clock,
+      Predicate<Member> suspect) {
     this.context = context;
     this.roster = roster;
     this.pulse = pulse;
     this.probes = probes;
+    this.clock = clock;
     this.suspect = suspect;
   }
 
@@ -178,6 +187,10 @@ final class Watcher {
         record -> {
           watch.reading = false;
           watch.saw(record, sentMs, context.loop().nowMs());
+          // However nodes are split, some node on each side reads a record of the other.
+          if (record.value().progress().clock() instanceof ClusterClock.Setting setting) {
+            clock.hear(setting);
+          }
           if (suspect.test(watch.member()) && !context.life().over()) {
             changed.run();
           }

@@ -72,7 +72,8 @@ public final class Checkpointer {
         ingest.load(),
         ingest.usage(),
         ingest.draining(),
-        Map.of());
+        Map.of(),
+        null);
   }
 
   /** Tells the backlog what is stored, and checkpoints early to spare writes a refusal. */

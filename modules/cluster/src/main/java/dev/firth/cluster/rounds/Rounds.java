@@ -23,6 +23,7 @@ import dev.firth.wire.Timeouts;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * Commits the writes whose shares have several owners. Those report what they have gathered to the
@@ -40,7 +41,7 @@ public final class Rounds {
   private final Ingest ingest;
   private final Directory directory;
   private final Map<OwnedTable, Reporter> reporters = new HashMap<>();
-  private final Map<TableRef, Sequencer> sequencers = new HashMap<>();
+  private final Map<OwnedTable, Sequencer> sequencers = new HashMap<>();
 
   public Rounds(Context context, Owners owners, Ingest ingest, Directory directory) {
     this.context = context;
@@ -137,8 +138,10 @@ public final class Rounds {
       // It could commit no round, and would not hear that its bucket has been taken over.
       return Reply.NO;
     }
-    sequencers
-        .computeIfAbsent(table, _ -> new Sequencer(context, this, table))
+    untilClosed(
+            sequencers,
+            ingest.table(table).orElseThrow(),
+            () -> new Sequencer(context, this, table))
         .hear(from, report.shares());
     return Reply.YES;
   }
@@ -183,7 +186,22 @@ public final class Rounds {
   }
 
   private Reporter reporter(OwnedTable table) {
-    return reporters.computeIfAbsent(
-        table, _ -> new Reporter(context, this, ingest, directory, table));
+    return untilClosed(
+        reporters, table, () -> new Reporter(context, this, ingest, directory, table));
+  }
+
+  private static <T> T untilClosed(Map<OwnedTable, T> kept, OwnedTable table, Supplier<T> make) {
+    T found = kept.get(table);
+    if (found == null) {
+      found = make.get();
+      kept.put(table, found);
+      Futures.on(table.whenClosed(), _ -> kept.remove(table), _ -> {});
+    }
+    return found;
+  }
+
+  /** How many reporters and sequencers it keeps. */
+  int roles() {
+    return reporters.size() + sequencers.size();
   }
 }
