@@ -1,0 +1,60 @@
+"""A true repeat is a duplicate, though its first try was stored with other digits."""
+
+import contextlib
+import json
+import math
+from collections.abc import Iterator
+from urllib.request import Request, urlopen
+
+import pyarrow as pa
+import pytest
+from pyiceberg.types import FloatType
+
+import firth
+from dev_cluster import DevCluster
+
+ROUNDED = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="The client rounds dicts, and sends only the floats"
+)
+ROW = {"key": "k", "v": math.pi}
+
+
+@pytest.fixture
+def client(cluster: DevCluster) -> Iterator[firth.Client]:
+    opened = firth.Client(cluster.url)
+    yield opened
+    with contextlib.suppress(firth.FirthError):
+        opened.close()
+
+
+def first_try(cluster: DevCluster, table: str, kind: pa.DataType, row: object) -> None:
+    schema = pa.schema([("key", pa.string()), ("v", kind)])
+    cluster.catalog().create_table(table, schema, properties={"firth.bucket-key": "key"})
+    headers = {"Idempotency-Key": "w:1", "Content-Type": "application/json"}
+    url = f"{cluster.url}/api/tables/{table}/writes"
+    urlopen(Request(url, json.dumps(row).encode(), headers)).close()
+
+
+@pytest.mark.parametrize("as_arrow", [True, pytest.param(False, marks=ROUNDED)])
+def test_after_its_double_came_back_as_a_float(
+    cluster: DevCluster, table: str, client: firth.Client, as_arrow: bool
+) -> None:
+    first_try(cluster, table, pa.float64(), ROW)
+    live = cluster.catalog().load_table(table)
+    live.update_schema().delete_column("v").commit()
+    live.update_schema().add_column("v", FloatType()).commit()
+
+    repeat = client.writer(table).write(pa.Table.from_pylist([ROW]) if as_arrow else ROW, id="w:1")
+
+    assert repeat.exception() is None
+    assert repeat.result().duplicate_rows == 1
+
+
+@ROUNDED
+def test_after_json_of_a_value_between_two_floats(
+    cluster: DevCluster, table: str, client: firth.Client
+) -> None:
+    row = {"key": "k", "v": 1 + 2**-24}
+    first_try(cluster, table, pa.float32(), row)
+
+    assert client.writer(table).write(row, id="w:1").exception() is None
