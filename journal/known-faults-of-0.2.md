@@ -17,7 +17,7 @@ These 92 were gathered from the journal, the manual and the tests of a6d0fe8. Ma
 | K11 | A worker writes a reported file again | [Fixed](import-file-replaced-after-commit.md) |
 | K12 | Two IDs with one hash | [Fixed](ids-with-one-hash.md). Rows under a used ID are still compared by 32 bits. |
 | K13 | A dropped column's values are taken and lost | [Fixed](table-revisions.md) |
-| K14 | One ID adds other rows in other buckets | [Half fixed](one-id-in-other-buckets.md). The rest has a design, and no attempt. |
+| K14 | One ID adds other rows in other buckets | [Half fixed](one-id-in-other-buckets.md). A trial of a fix for the rest was measured, and not kept. |
 | K15 | A write of several keys is not atomic | [Fixed](version-holds-part-of-a-write.md), but for earlier Java clients |
 | K16 | A Java write is refused in part | [Fixed](refused-but-written.md), with K15 |
 | K17 | Versions stop being cuts | [Fixed](version-is-not-a-cut.md) |

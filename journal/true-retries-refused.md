@@ -16,7 +16,7 @@ For JSON first and then a client, which sends only the float, see below.
 Tests: `TrueRetriesTest`, `MapOrderTest`. My first test of the widening passed without the fix, as the node still parsed by its old schema.
 
 **A double that came back as a float.** The work on revisions found that such a repeat is rounded before it is compared, and gets `conflict`. Over HTTP the node now converts it under up to 16 earlier schemas, and asks again with the claim `REPEAT`.
-Arrow doubles that a float cannot hold are a misfit, and so are compared in the earlier schema too, by our reading of the code. Arrow floats have been rounded by their sender, and are other rows.
+Arrow doubles that a float cannot hold are a misfit, and so are compared in the earlier schema too. Arrow floats have been rounded by their sender, and are other rows.
 
 **From the Java client.** It rounds before it sends, so only it can mend either case. After `id_reused` or `conflict` it encodes its copy of the values again, with ties rounded as their text would be and,
 for `conflict`, in the table's earlier schemas. It sends each form that differs with the claim `REPEAT`, on lanes of its own (`OtherForms`). The refused write keeps its place meanwhile, so futures still end in order.
@@ -29,3 +29,5 @@ for `conflict`, in the table's earlier schemas. It sends each form that differs 
 
 Cost: such a refusal comes one encoding later, and `conflict` also after a lookup and a trip for each form. If those fail, the first refusal stands. Writes that are taken pay nothing.
 Tests: `aDoubleThatLiesBetweenTwoFloatsAfterItsJson` and `aClientsRepeatAfterItsDoubleCameBackAsAFloat`, which were expected to fail, and `repeatsOfManyKeysThatAreComparedAgainEndInOrderAndAddNothing`.
+
+**Open: Python's dicts**, in both cases (`tests/test_rounded_repeats.py`). They are refused, and add nothing. Sending the write again on its stream would send all later ones again too, for each such repeat, so it needs a way beside the stream, as Java has.
