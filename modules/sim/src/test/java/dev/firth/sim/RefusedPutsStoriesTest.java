@@ -12,6 +12,8 @@ import dev.firth.wire.Answer;
 import dev.firth.wire.Place;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The store refuses some of a table's puts, from every node, and takes others. */
 class RefusedPutsStoriesTest {
@@ -56,14 +58,34 @@ class RefusedPutsStoriesTest {
     assertThat(story.owner(0)).isNotSameAs(owner);
   }
 
-  @Stories
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1, 2, 3, 4, 5})
   void noNodeGivesWayWhenOnlyATablesHeadCannotBeWritten(long seed) {
     refuseCommits(new Story(seed, 16), Step.HEAD);
   }
 
-  @Stories
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1, 2, 3, 4, 5})
   void noNodeGivesWayWhenOnlyATablesMetadataCannotBeWritten(long seed) {
     refuseCommits(new Story(seed, 16), Step.MANIFEST);
+  }
+
+  /** No other table's commits show here that the nodes are well. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1, 2, 3, 4, 5})
+  void noNodeGivesWayWhenNoHeadAtAllCanBeWritten(long seed) {
+    Story story = new Story(seed, 16);
+    List<Stream> streams = IntStream.range(0, 16).mapToObj(story::stream).toList();
+    streams.forEach(story::write);
+    story.world.run(4_000);
+    List<String> before = Damages.incarnations(story);
+
+    story.faults.cutFromStore(request -> Step.of(request) == Step.HEAD, false, FOREVER);
+    Write[] writes = streams.stream().map(story::send).toArray(Write[]::new);
+    story.world.run(30_000);
+
+    assertThat(Damages.incarnations(story)).isEqualTo(before);
+    Damages.endWith(story, writes);
   }
 
   private static void refuseCommits(Story story, Step step) {

@@ -16,14 +16,16 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SeedsTest {
   private static final int THREADS = Math.min(8, Runtime.getRuntime().availableProcessors());
 
-  /** Seeds that always run, however slow the machine is. */
+  /** These alone must reach every kind of fault. */
   private static final int FIRST_SEEDS = 150;
+
+  /** A count and not a time, so that a faster machine runs no seed that a slower one has not. */
+  private static final int ALL_SEEDS = Integer.getInteger("firth.sim.seeds", 500);
 
   private static final int WHOLE_SEEDS = 50;
 
   @Test
   void seedsPassAndReachWhatTheyAreFor() {
-    long startNs = System.nanoTime();
     Seeds first = requirePass(Seeds.run(0, FIRST_SEEDS, THREADS, Duration.ofDays(1), 1));
     assertThat(first.reached().keySet())
         .containsAll(Arrays.stream(Trouble.values()).map(Trouble::name).toList())
@@ -47,10 +49,8 @@ class SeedsTest {
             "an orphan is collected",
             "write IDs are collected");
 
-    Duration left =
-        Duration.ofSeconds(Long.getLong("firth.sim.seconds", 20))
-            .minusNanos(System.nanoTime() - startNs);
-    requirePass(Seeds.run(FIRST_SEEDS, Long.MAX_VALUE, THREADS, left, 1)).print(System.out);
+    requirePass(Seeds.run(FIRST_SEEDS, ALL_SEEDS - FIRST_SEEDS, THREADS, Duration.ofDays(1), 1))
+        .print(System.out);
   }
 
   @Test

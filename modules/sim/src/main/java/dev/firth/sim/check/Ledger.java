@@ -92,9 +92,15 @@ public final class Ledger {
       write.firstSendings.retainAll(Set.of(sending));
     }
     // An epoch is that of the bucket that answered, and not of each half that the answer holds for.
-    Map<Long, String> answerers = history(write.history.table, ack.bucket()).answerers;
-    if (!ack.owner().equals(Answer.Ack.FORMER_OWNER)
-        && !answerers.computeIfAbsent(ack.epoch(), _ -> ack.owner()).equals(ack.owner())) {
+    History bucket = history(write.history.table, ack.bucket());
+    if (ack.owner().equals(Answer.Ack.FORMER_OWNER)) {
+      if (ack.duplicate() || ack.epoch() >= bucket.epoch) {
+        world.fail("P6 one owner", ack + " names no owner, and is no lost answer of a past epoch");
+      }
+    } else if (!bucket
+        .answerers
+        .computeIfAbsent(ack.epoch(), _ -> ack.owner())
+        .equals(ack.owner())) {
       world.fail("P6 one owner", "two nodes have answered for the epoch of " + ack);
     }
     credit(write, ack);
