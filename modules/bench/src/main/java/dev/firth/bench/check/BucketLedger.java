@@ -144,6 +144,9 @@ final class BucketLedger {
       return;
     }
     boolean duplicate = ack.result() == Outcome.Result.DUPLICATE;
+    if (duplicate && !claims) {
+      report(Breach.TWO_OWNERS, position, "was called a duplicate in no owner's name");
+    }
     if (ack.offset() != offset(position) && !(duplicate && ack.offset() < 0)) {
       report(Breach.WRONG_OFFSET, position, "was acknowledged at offset " + ack.offset());
     }

@@ -318,6 +318,14 @@ class CheckerTest {
         .containsExactly(Breach.TWO_OWNERS);
   }
 
+  @Test
+  void aDuplicateIsThePresentOwnersAnswerAndMustNameIt() {
+    long write = run.takeWrite();
+    int former = Answer.Ack.FORMER_OWNER.hashCode();
+    run.ack(write, true, run.log(write), run.now, run.now + 1, 1, former);
+    assertThat(run.finish()).containsExactly(Breach.TWO_OWNERS);
+  }
+
   private static ForgedRun acknowledgedInOneEpochBy(int... owners) {
     ForgedRun forged = new ForgedRun(1, 1);
     for (int owner : owners) {

@@ -94,7 +94,8 @@ public final class Ledger {
     // An epoch is that of the bucket that answered, and not of each half that the answer holds for.
     History bucket = history(write.history.table, ack.bucket());
     if (ack.owner().equals(Answer.Ack.FORMER_OWNER)) {
-      if (ack.duplicate() || ack.epoch() >= bucket.epoch) {
+      // After a doubling, the epoch may be that of the bucket which was split.
+      if (ack.duplicate() || (bucket.splitUnder == 0 && ack.epoch() >= bucket.epoch)) {
         world.fail("P6 one owner", ack + " names no owner, and is no lost answer of a past epoch");
       }
     } else if (!bucket
