@@ -20,6 +20,7 @@ from pyiceberg.types import LongType
 import all_types
 import firth
 from dev_cluster import ROOT, DevCluster, clean_environment, dev_cluster, eventually
+from test_python_endings import Gate
 
 EVENTS = pa.schema([("robot", pa.string()), ("n", pa.int64())])
 
@@ -138,7 +139,7 @@ def test_former_names_still_work_once_the_writer_knows_the_new_ones(
 
 
 def test_dropping_a_column_refuses_only_the_dicts_that_use_it(
-    cluster: DevCluster, client: firth.Client, table: str
+    cluster: DevCluster, client: firth.Client, table: str, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     client.create_table(table, all_types.SCHEMA, key="robot")
     writer = client.writer(table)
@@ -147,8 +148,11 @@ def test_dropping_a_column_refuses_only_the_dicts_that_use_it(
         schema.delete_column("pose.x")
     rows = [{**row, "robot": "r", "flag": None} for row in all_types.rows(range(3))]
 
+    # Once the first write's answer has told the writer of the drop, `write` itself would refuse.
+    gate = Gate(monkeypatch)
     writer.write(rows[:2])
     uses_it = writer.write({"robot": "r", "flag": True})
+    gate.opened.set()
     writer.wait_visible(writer.write({"robot": "r", "n": 2}))
 
     stored = cluster.read(table, 0).sort_by("_offset").to_pylist()

@@ -31,6 +31,7 @@ class ReportRoomTest {
   @Test
   void aReportThatWouldNotFitIsRefusedAndLeavesItsRoomFree() {
     assertThatThrownBy(() -> inspect(120)).hasMessageContaining("may have 40 columns between them");
+    assertThatThrownBy(() -> inspect(41)).hasMessageContaining("may have 40 columns between them");
 
     assertThat(inspect(40)).hasSize(40);
     assertThat(inspect(40)).hasSize(40);

@@ -322,7 +322,9 @@ class CheckerTest {
   void aDuplicateIsThePresentOwnersAnswerAndMustNameIt() {
     long write = run.takeWrite();
     int former = Answer.Ack.FORMER_OWNER.hashCode();
-    run.ack(write, true, run.log(write), run.now, run.now + 1, 1, former);
+    long[] offsets = run.log(write);
+    run.ack(write, false, offsets);
+    run.ack(write, true, offsets, run.now, run.now + 1, 1, former);
     assertThat(run.finish()).containsExactly(Breach.TWO_OWNERS);
   }
 
