@@ -48,7 +48,7 @@ Every promise held in all twelve. But with claims the cluster fell behind after 
 | Check of the trial | Result |
 |---|---|
 | Seeds -100 to 899 | No lost, doubled or reordered row. Seeds 169 and 713 missed the 15 s; in the first, a write met two doublings and silent nodes. We did not find the causes. |
-| 685 tests of the simulation, about half of its classes | 7 failed. None showed a wrong row: they assume that a write touches only its own owner, or count objects, and we did not trace them all. |
+| 685 tests of the simulation, most of its classes | 7 failed. None showed a wrong row: they assume that a write touches only its own owner, or count objects, and we did not trace them all. |
 | 62 tests of the server | 3 failed. Two are of writes that are in the table in part, and must be finished. |
 
 **Why it was not kept.** Those two look like a fault of the design. The rest of a write that an earlier client or release left in part has no claim, or another, and is just what claims refuse. So an unacknowledged write could no longer be completed.

@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -112,6 +113,32 @@ final class ChangedTableTest {
       assertThat(writer.written(robot, List.of("java:1", "http:1", "java:2", "http:2")))
           .containsExactly(true, true, false, false);
     }
+  }
+
+  @Test
+  void aWriteThatOneBucketRefusesIsNotFinishedThoughAnotherHasItsShare() throws Exception {
+    Map<Integer, String> byBucket = new TreeMap<>();
+    ROBOTS.forEach(robot -> byBucket.put(writer.layout().bucketOf(robot), robot));
+    List<String> robots = List.copyOf(byBucket.values());
+    String same = robots.get(0);
+    String changed = robots.get(1);
+    String added = robots.get(2);
+    for (String id : List.of("java:1", "http:1")) {
+      writer.write(id, List.of(valued(same, 7), valued(changed, 7))).join();
+    }
+    Rows other = writer.encode(List.of(valued(same, 7), valued(changed, 8), valued(added, 8)));
+    String json =
+        TestCluster.row(same, 7) + TestCluster.row(changed, 8) + TestCluster.row(added, 8);
+    dropValue();
+
+    assertThatThrownBy(writer.write("java:1", other)::join).hasMessageContaining("other rows");
+    assertThat(cluster.write(0, table, "http:1", json).code()).isEqualTo("id_reused");
+
+    assertThat(writer.written(added, List.of("java:1", "http:1"))).containsExactly(false, false);
+  }
+
+  private static Map<String, Object> valued(String robot, int value) {
+    return Map.of("robot", robot, "value", value);
   }
 
   @Test

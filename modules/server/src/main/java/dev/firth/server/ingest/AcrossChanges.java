@@ -47,7 +47,8 @@ public final class AcrossChanges {
   }
 
   /**
-   * Has the shares that were turned back taken after all, if others of their write were.
+   * Has the shares that were turned back taken after all, if all others of their write were. Any
+   * other refusal may mean that the ID is that of other rows.
    *
    * @param shares gives again the shares that these are the answers to
    */
@@ -57,7 +58,8 @@ public final class AcrossChanges {
       Supplier<CompletableFuture<List<Share>>> shares,
       Executor io) {
     if (answers.stream().noneMatch(AcrossChanges::turnedBack)
-        || answers.stream().noneMatch(Answer.Ack.class::isInstance)) {
+        || allTurnedBack(answers)
+        || !answers.stream().allMatch(one -> one instanceof Answer.Ack || turnedBack(one))) {
       return completedFuture(answers);
     }
     List<Integer> back =
