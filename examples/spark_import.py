@@ -115,6 +115,8 @@ def write(batches: Iterator[pa.RecordBatch], uri: str, store: dict[str, str]) ->
         "compression": "zstd",
         "store_schema": False,
         "write_statistics": bounded,
+        # A page ends only after so many values, and a node takes no page that is too large for it.
+        "write_batch_size": 16,
     }
     with pq.ParquetWriter(uri.removeprefix("s3://"), first.schema, **options) as file:
         group, size = [], 0

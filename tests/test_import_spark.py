@@ -1,8 +1,13 @@
 """Spark as an import's worker, and as the reader of files that have no field IDs."""
 
+import os
 import runpy
 from pathlib import Path
 from typing import Any
+from unittest import mock
+
+import pyarrow as pa
+import pyarrow.parquet as pq
 
 import all_types
 from bulk import Bulk, parquet
@@ -46,6 +51,17 @@ def test_the_example_takes_null_structs(cluster: DevCluster, table: str, spark: 
     import_frame(cluster.url, table, table, frame, 1)
 
     assert spark.table(f"firth.{table}").sort("id").collect() == frame.collect()
+
+
+def test_the_example_writes_small_pages_of_large_values(tmp_path: Path) -> None:
+    write = runpy.run_path(str(ROOT / "examples" / "spark_import.py"))["write"]
+    frames = pa.record_batch({"frame": [os.urandom(100_000) for _ in range(200)]})
+    with mock.patch.dict(write.__globals__, S3FileSystem=lambda **_: None):
+        (file,) = write(iter([frames]), str(tmp_path / "0.parquet"), {"s3.region": ""})
+
+    # The first page is the dictionary, which takes values until the writer looks at its size.
+    chunk = pq.read_metadata(file).row_group(0).column(0)
+    assert chunk.data_page_offset - chunk.dictionary_page_offset < 4 << 20
 
 
 def test_sparks_own_files_are_taken_as_they_are(

@@ -58,6 +58,8 @@ def _tidy(values: pa.Array, kind: pa.DataType, path: str) -> pa.Array:
         nulls = values.is_null() if values.null_count else None
         return pa.StructArray.from_arrays(members, fields=list(kind), mask=nulls)
     if not kind.num_fields:
+        # Arrow can hold a time of 24:00, or more digits than a decimal's type has.
+        values.validate(full=True)
         return values
     if values.null_count or values.offsets[-1].as_py() - values.offsets[0].as_py() < len(
         values.values

@@ -8,10 +8,12 @@ import dev.firth.imports.footer.Misfit;
 import dev.firth.imports.pages.ChunkDecoder;
 import dev.firth.imports.pages.ChunkReader;
 import dev.firth.imports.pages.Pages;
+import dev.firth.imports.pages.ValueCheck;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.util.List;
+import org.apache.iceberg.types.Types;
 import org.apache.parquet.bytes.ByteBufferAllocator;
 import org.apache.parquet.bytes.BytesInput;
 import org.apache.parquet.bytes.HeapByteBufferAllocator;
@@ -84,7 +86,13 @@ class DamagedCountsTest {
             new Pages(List.of(new Pages.Page(header, 0, 0))),
             page.length);
     new ChunkDecoder(
-            "v", new SchemaElement("v").setType(Type.BYTE_ARRAY), 1, 0, true, List.of(), null)
+            "v",
+            new SchemaElement("v").setType(Type.BYTE_ARRAY),
+            1,
+            0,
+            ValueCheck.of(Types.StringType.get()),
+            List.of(),
+            null)
         .requireDecodable(pages, ROWS);
   }
 }

@@ -1,11 +1,10 @@
 package dev.firth.importer.parquet;
 
-import static org.apache.parquet.format.Type.BYTE_ARRAY;
-
 import dev.firth.importer.parquet.StandardSchema.Column;
 import dev.firth.imports.footer.OldCalendar;
 import dev.firth.imports.pages.ChunkDecoder;
 import dev.firth.imports.pages.MapKeyCheck;
+import dev.firth.imports.pages.ValueCheck;
 import dev.firth.rows.format.BadValue;
 import java.util.List;
 import org.apache.iceberg.types.Types;
@@ -102,7 +101,10 @@ final class ChunkConverter {
         column.source(),
         column.place().definition(),
         column.place().repetition(),
-        column.type() instanceof Types.StringType && column.source().getType() == BYTE_ARRAY,
+        // A conversion checks the values that it makes.
+        Conversions.isNeedless(column.source(), column.type())
+            ? ValueCheck.of(column.type())
+            : null,
         keys,
         createdBy);
   }

@@ -8,6 +8,7 @@ import static org.apache.parquet.format.Type.INT96;
 import dev.firth.imports.footer.Annotations;
 import dev.firth.imports.footer.OldCalendar;
 import dev.firth.imports.footer.ParquetTypes;
+import dev.firth.imports.pages.ValueCheck;
 import dev.firth.rows.format.Utf8;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -99,7 +100,11 @@ final class Conversions {
               ? (from, to, r, d) -> to.write(from.getFloat(), r, d)
               : (from, to, r, d) -> to.write(Float.float16ToFloat(bytes(from).getShort()), r, d);
       case DOUBLE -> (from, to, r, d) -> to.write(from.getDouble(), r, d);
-      case TIME, TIMESTAMP -> {
+      case TIME -> {
+        ToLongFunction<ColumnReader> micros = micros(leaf, logical);
+        yield longs(from -> withinADay(micros.applyAsLong(from)));
+      }
+      case TIMESTAMP -> {
         ToLongFunction<ColumnReader> micros = micros(leaf, logical);
         yield longs(oldCalendar ? from -> sameInstant(micros.applyAsLong(from)) : micros);
       }
@@ -140,6 +145,13 @@ final class Conversions {
     } catch (ArithmeticException _) {
       throw new Inexact("the timestamp is too far from 1970 for 64 bits of microseconds");
     }
+  }
+
+  private static long withinADay(long micros) {
+    if (!ValueCheck.isTime(micros)) {
+      throw new Inexact("it is a time that is not within a day");
+    }
+    return micros;
   }
 
   private static long wholeMicros(long nanos) {

@@ -80,7 +80,7 @@ final class StandardFileTest {
           """
           int64 v (TIMESTAMP(NANOS,true)) | 1001 | timestamptz | fraction of a microsecond
           int64 v (TIMESTAMP_MILLIS) | 9223372036854776 | timestamptz | too far from 1970
-          int64 v (TIME_MICROS) | 86400000000 | time | no time of day
+          int32 v (TIME_MILLIS) | 86400000 | time | not within a day
           int64 v (DECIMAL(18,2)) | 101 | decimal(9, 1) | 1.01 does not fit
           int64 v (DECIMAL(18,0)) | 1000 | decimal(3, 0) | 1000 does not fit
           int64 v (DECIMAL(18,17)) | 12345678901234567 | float | would be changed as a float
@@ -91,6 +91,12 @@ final class StandardFileTest {
       throws IOException {
     ParquetSample sample = number(field, stored);
     refused(() -> sample.convertRows("v " + type), "row 1, column 'v': ", reason);
+  }
+
+  @Test
+  void aTimeThatNeedsNoConversionMustBeWithinADayToo() throws IOException {
+    ParquetSample sample = number("int64 v (TIME_MICROS)", 86_400_000_000L);
+    refused(() -> sample.convertRows("v time"), "column 'v'", "not within a day");
   }
 
   @Test

@@ -6,6 +6,7 @@ import static dev.firth.rows.StreamLayout.OFFSET_COLUMN;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.firth.imports.pages.ChunkDecoder;
 import dev.firth.imports.pages.MapKeyCheck;
+import dev.firth.imports.pages.ValueCheck;
 import dev.firth.rows.PartitionTransform;
 import dev.firth.runtime.Json;
 import java.nio.ByteBuffer;
@@ -24,6 +25,7 @@ import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.Types;
 import org.apache.iceberg.util.BinaryUtil;
 import org.apache.iceberg.util.UnicodeUtil;
 import org.apache.parquet.format.ColumnMetaData;
@@ -105,6 +107,13 @@ public final class FileCheck {
     var keys = groups.stream().map(_ -> MapKeyCheck.ofLeaves(footer.getSchema())).toList();
     for (int i = 0; i < match.leaves().size(); i++) {
       SchemaMatch.Leaf leaf = match.leaves().get(i);
+      // A file's decimals may have fewer digits than the table's.
+      Type type = leaf.field().type();
+      ValueCheck check =
+          ValueCheck.of(
+              type instanceof Types.DecimalType
+                  ? ParquetTypes.of(leaf.element()).orElseThrow()
+                  : type);
       List<PartitionClaim> own =
           partitions.stream().filter(p -> p.field().sourceId() == leaf.field().fieldId()).toList();
       for (int g = 0; g < groups.size(); g++) {
@@ -115,7 +124,7 @@ public final class FileCheck {
                 leaf.element(),
                 leaf.level(),
                 leaf.repetition(),
-                leaf.field().type().typeId() == Type.TypeID.STRING,
+                check,
                 keys.get(g).get(i),
                 footer.getCreated_by());
         ColumnMetaData chunk = group.getColumns().get(i).getMeta_data();

@@ -1,10 +1,7 @@
 package dev.firth.imports.pages;
 
 import dev.firth.imports.footer.Misfit;
-import dev.firth.rows.format.Utf8;
 import dev.firth.wire.FirthException;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -16,7 +13,6 @@ import org.apache.parquet.column.ColumnReader;
 import org.apache.parquet.column.impl.ColumnReaderImpl;
 import org.apache.parquet.column.page.PageReader;
 import org.apache.parquet.format.SchemaElement;
-import org.apache.parquet.io.api.Binary;
 import org.apache.parquet.io.api.PrimitiveConverter;
 import org.apache.parquet.schema.PrimitiveType;
 import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
@@ -27,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * Decodes one chunk of a column, without the others of its file.
  *
  * @param definition the column's greatest level, as is {@code repetition}
- * @param text whether its values must be UTF-8
+ * @param check what its values must pass, if anything
  * @param keys the keys of maps that its values are a part of
  * @param createdBy Parquet's reader works around the faults of some writers, if it knows which
  */
@@ -36,7 +32,7 @@ public record ChunkDecoder(
     SchemaElement leaf,
     int definition,
     int repetition,
-    boolean text,
+    @Nullable ValueCheck check,
     List<MapKeyCheck> keys,
     @Nullable String createdBy) {
 
@@ -69,10 +65,10 @@ public record ChunkDecoder(
           long rows =
               tally.count(
                   (value, times) -> {
-                    action.accept(value, times);
-                    if (text && value instanceof Binary bytes) {
-                      requireUtf8(bytes);
+                    if (check != null && value != null) {
+                      check.require(name, value);
                     }
+                    action.accept(value, times);
                   });
           return tally.getTotalValueCount() == 0 ? rows : rows + forEach(tally, once);
         });
@@ -100,8 +96,8 @@ public record ChunkDecoder(
     for (long left = pages.getTotalValueCount(); left > 0; left--) {
       found += reader.getCurrentRepetitionLevel() == 0 ? 1 : 0;
       action.accept(reader);
-      if (text && reader.getCurrentDefinitionLevel() == definition) {
-        requireUtf8(reader.getBinary());
+      if (check != null && reader.getCurrentDefinitionLevel() == definition) {
+        check.require(name, value(reader));
       }
       for (MapKeyCheck key : keys) {
         int level = reader.getCurrentDefinitionLevel();
@@ -124,13 +120,6 @@ public record ChunkDecoder(
       throw e;
     } catch (Exception e) {
       throw new Misfit("column '%s' cannot be decoded (%s)", name, e.getMessage());
-    }
-  }
-
-  private void requireUtf8(Binary bytes) {
-    ByteBuffer value = bytes.toByteBuffer().order(ByteOrder.LITTLE_ENDIAN);
-    if (Utf8.firstError(value, value.position(), value.limit()) >= 0) {
-      throw new Misfit("column '%s' has a string that is not UTF-8", name);
     }
   }
 

@@ -51,7 +51,7 @@ class PageSizeTest {
             length,
             4);
     SchemaElement leaf = new SchemaElement("jpeg").setType(type).setType_length(VALUE_BYTES);
-    ChunkDecoder decoder = new ChunkDecoder("jpeg", leaf, 0, 0, false, List.of(), null);
+    ChunkDecoder decoder = new ChunkDecoder("jpeg", leaf, 0, 0, null, List.of(), null);
     PageCheck check =
         new PageCheck(
             List.of(new ChunkClaim(1, decoder, chunk, VALUES, false, List.of())), heapBytes);

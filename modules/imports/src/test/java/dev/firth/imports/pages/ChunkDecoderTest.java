@@ -120,7 +120,7 @@ class ChunkDecoderTest {
   }
 
   private static ChunkDecoder decoder(List<MapKeyCheck> keys) {
-    return new ChunkDecoder("n", LEAF, 1, 1, false, keys, null);
+    return new ChunkDecoder("n", LEAF, 1, 1, null, keys, null);
   }
 
   /** A value below 0 stands for none. */
