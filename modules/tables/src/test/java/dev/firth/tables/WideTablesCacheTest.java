@@ -24,6 +24,25 @@ final class WideTablesCacheTest {
   }
 
   @Test
+  void propertiesCountAgainstTheBudgetToo() {
+    Map<String, String> properties = Map.of("notes", "x".repeat(400_000));
+    cluster.node(0).call("POST", "v1/namespaces", Map.of("namespace", List.of("fleet")));
+    for (TableName name : List.of(FIRST, SECOND)) {
+      cluster
+          .node(0)
+          .call(
+              "POST", "v1/namespaces/fleet/tables", TestCluster.creation(name.name(), properties));
+    }
+    cluster.memoryBytes = 1 << 20;
+    ImportTables tables = new TestNode(cluster, 1).tables.imports();
+
+    Definition first = cluster.loop.await(tables.read(FIRST)).table();
+    cluster.loop.await(tables.read(SECOND));
+
+    assertThat(cluster.loop.await(tables.read(FIRST)).table()).isNotNull().isNotSameAs(first);
+  }
+
+  @Test
   void theMarksOfImportsAreReadWithoutTheMetadata() {
     ImportTables tables = nodeWithRoomForOneWideTable();
     cluster.store.memory.delete(cluster.store.keys("tables/")).join();

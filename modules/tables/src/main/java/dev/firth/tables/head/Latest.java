@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 public final class Latest<T> {
   private @Nullable Object key;
   private @Nullable CompletableFuture<T> value;
+  private long measured;
 
   public CompletableFuture<T> get(Object wanted, Supplier<CompletableFuture<T>> load) {
     CompletableFuture<T> result = value;
@@ -19,21 +20,24 @@ public final class Latest<T> {
       result = load.get();
       key = wanted;
       value = result;
+      measured = 0;
     }
     return result;
   }
 
-  /** A measure of the value, or 0 while there is none. */
+  /** A measure of the value, or 0 while there is none. Each value is measured only once. */
   public long measure(ToLongFunction<T> measure) {
-    return value != null && value.state() == Future.State.SUCCESS
-        ? measure.applyAsLong(value.resultNow())
-        : 0;
+    if (measured == 0 && value != null && value.state() == Future.State.SUCCESS) {
+      measured = measure.applyAsLong(value.resultNow());
+    }
+    return measured;
   }
 
   void offer(@Nullable Object newKey, @Nullable T newValue) {
     if (newKey != null && newValue != null) {
       key = newKey;
       value = completedFuture(newValue);
+      measured = 0;
     }
   }
 }

@@ -268,10 +268,19 @@ public record Metadata(
     return retain(referenced()).withLogs(updatedMs, log, previous);
   }
 
-  /** About what the snapshots and their log take in memory. */
+  /** About what the snapshots, their log, the properties and all other text take in memory. */
   public long memoryBytes() {
     return snapshots.stream().mapToLong(snap -> snap.json().length() + 120).sum()
-        + 40L * log.size();
+        + 40L * log.size()
+        + 200L * rest.path("properties").size()
+        // A table's definition holds the text a second time.
+        + 4 * characters(rest);
+  }
+
+  private static long characters(JsonNode node) {
+    return node.propertyStream().mapToLong(field -> field.getKey().length()).sum()
+        + (node.isTextual() ? node.asText().length() : 0)
+        + node.valueStream().mapToLong(Metadata::characters).sum();
   }
 
   public Metadata withSnapshots(List<Snap> newSnapshots) {
