@@ -151,6 +151,13 @@ final class EngineCommit {
       return completedFuture(prepared.roots());
     }
     return AddedSnapshots.check(context, table, request.commit())
+        .thenCompose(
+            _ ->
+                KeptPartitions.check(
+                    context,
+                    name,
+                    TableCalls.visible(name, head),
+                    request.commit().addedSnapshots()))
         .thenCompose(_ -> thinner.rootsFor(name, head, request.commit()))
         .thenApply(
             roots -> {

@@ -1,0 +1,158 @@
+package dev.firth.tables.catalog;
+
+import dev.firth.runtime.Futures;
+import dev.firth.tables.Definition;
+import dev.firth.tables.commit.Context;
+import dev.firth.tables.head.Ancestry;
+import dev.firth.tables.head.Head;
+import dev.firth.tables.head.Snap;
+import dev.firth.tables.head.Waves;
+import dev.firth.tables.manifest.EntryFormat;
+import dev.firth.tables.manifest.Manifest;
+import dev.firth.tables.manifest.ManifestList;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import dev.firth.wire.TableName;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.types.Type;
+
+/**
+ * Refuses a commit that moves a file which it keeps to another partition. PyIceberg 0.11 reads a
+ * partition's {@code double} as a {@code float}, and writes it back so when it copies a manifest.
+ * Engines take such a column from the manifest, so its rows would change for good.
+ */
+final class KeptPartitions {
+  private final Context context;
+  private final Definition table;
+
+  private KeptPartitions(Context context, Definition table) {
+    this.context = context;
+    this.table = table;
+  }
+
+  /** For snapshots that have passed {@link AddedSnapshots}. */
+  static CompletableFuture<Void> check(
+      Context context, TableName name, Head.Table table, List<Snapshot> added) {
+    return added.isEmpty()
+        ? Futures.done()
+        : context
+            .heads()
+            .definition(name, table)
+            .thenCompose(found -> new KeptPartitions(context, found).check(table, added));
+  }
+
+  private CompletableFuture<Void> check(Head.Table head, List<Snapshot> added) {
+    if (table.specs().keySet().stream().noneMatch(this::hasDouble)) {
+      return Futures.done();
+    }
+    return context
+        .heads()
+        .checkpoint(table.ref().name(), head)
+        .thenCompose(
+            checkpoint -> {
+              Ancestry earlier = new Ancestry(checkpoint.append(head.history().tail()));
+              Map<Long, String> lists = new HashMap<>();
+              added.forEach(one -> lists.put(one.snapshotId(), one.manifestListLocation()));
+              return Waves.each(
+                  added,
+                  1,
+                  one -> {
+                    String parent =
+                        earlier.get(one.parentId()) instanceof Snap snap
+                            ? snap.manifestList()
+                            : lists.get(one.parentId());
+                    return parent == null
+                        ? Futures.done()
+                        : Futures.both(
+                            manifests(parent),
+                            manifests(one.manifestListLocation()),
+                            this::compare);
+                  });
+            });
+  }
+
+  private CompletableFuture<Void> compare(List<Manifest> before, List<Manifest> after) {
+    Map<String, String> kept = new HashMap<>();
+    return Waves.each(
+            onlyIn(after, before),
+            Waves.FILES,
+            manifest -> partitions(manifest, true).thenAccept(kept::putAll))
+        .thenCompose(
+            _ ->
+                Waves.each(
+                    kept.isEmpty() ? List.of() : onlyIn(before, after),
+                    Waves.FILES,
+                    manifest ->
+                        partitions(manifest, false).thenAccept(was -> requireSame(was, kept))));
+  }
+
+  private static void requireSame(Map<String, String> before, Map<String, String> after) {
+    before.forEach(
+        (file, partition) -> {
+          if (!after.getOrDefault(file, partition).equals(partition)) {
+            throw new FirthException(
+                ErrorCode.INVALID,
+                "The commit would move %s from the partition %s to %s, and so change its rows. PyIceberg 0.11 rounds a partition's double: use another engine"
+                    .formatted(file, partition, after.get(file)));
+          }
+        });
+  }
+
+  private static List<Manifest> onlyIn(List<Manifest> these, List<Manifest> others) {
+    Set<String> shared = others.stream().map(Manifest::uri).collect(Collectors.toSet());
+    return these.stream().filter(manifest -> !shared.contains(manifest.uri())).toList();
+  }
+
+  private CompletableFuture<List<Manifest>> manifests(String list) {
+    return read(list, ManifestList::read)
+        .thenApply(all -> all.stream().filter(m -> !m.deletes() && hasDouble(m.specId())).toList());
+  }
+
+  /** By the URI of each live file, or only of those that an earlier snapshot added. */
+  private CompletableFuture<Map<String, String>> partitions(Manifest manifest, boolean onlyOld) {
+    PartitionSpec spec = table.specWithItsColumns(manifest.specId());
+    return read(
+        manifest.uri(),
+        bytes -> {
+          Map<String, String> found = new HashMap<>();
+          EntryFormat.read(
+              bytes,
+              manifest,
+              spec,
+              entry -> {
+                DataFile file = entry.file();
+                if (!onlyOld || entry.snapshotId() != manifest.snapshotId()) {
+                  found.put(file.location(), spec.partitionToPath(file.partition()));
+                }
+              });
+          return found;
+        });
+  }
+
+  private boolean hasDouble(int specId) {
+    return table.specs().containsKey(specId)
+        && table.specWithItsColumns(specId).partitionType().fields().stream()
+            .anyMatch(field -> field.type().typeId() == Type.TypeID.DOUBLE);
+  }
+
+  /** An engine's file is not the table's yet, so one that cannot be read is no damage. */
+  private <T> CompletableFuture<T> read(String uri, Function<byte[], T> parser) {
+    return context
+        .storage()
+        .get(context.storage().key(uri).orElseThrow())
+        .thenApply(
+            blob ->
+                blob.orElseThrow(
+                    () -> new FirthException(ErrorCode.CONFLICT, uri + " is gone. Try again")))
+        .thenCompose(blob -> context.loop().compute(() -> parser.apply(blob.bytes())));
+  }
+}

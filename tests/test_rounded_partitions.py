@@ -1,0 +1,28 @@
+"""PyIceberg rounds a partition's double when it copies a manifest."""
+
+import pyarrow as pa
+import pytest
+from pyiceberg.exceptions import BadRequestError
+
+import firth
+from dev_cluster import DevCluster
+
+
+@pytest.mark.parametrize("kept", [0.1, 0.25])
+def test_a_delete_cannot_change_the_partition_of_another_row(
+    cluster: DevCluster, table: str, kept: float
+) -> None:
+    columns = "k string not null, v double"
+    options = ["--key", "k", "--buckets", "1", "--partition-by", "v"]
+    cluster.firth("table", "create", table, columns, *options)
+    with firth.Client(cluster.url) as client:
+        writer = client.writer(table)
+        writer.wait_visible(writer.write(pa.table({"k": ["a", "b"], "v": [kept, 0.5]})))
+    live = cluster.catalog().load_table(table)
+
+    if kept == 0.25:
+        live.delete("k = 'b'")
+        assert cluster.read(table, 0)["v"].to_pylist() == [kept]
+    else:
+        with pytest.raises(BadRequestError, match="would move"):
+            live.delete("k = 'b'")
