@@ -1,6 +1,6 @@
 # Known issues that had no test
 
-Each test is expected to fail. No fix was tried here. The stories run over many seeds and stop at their first miss, so other random draws cannot make them pass.
+Each test was written to be expected to fail, and no fix was tried here. The three of rounds have been fixed since: [the lost swap](lost-swap-of-a-round.md), [the refused keys](refused-rounds-stopped-every-node.md) and [the cut](backlogs-of-whole-writes.md). The stories run over many seeds and stop at their first miss, so other random draws cannot make them pass.
 
 | Bug | What the test sees | Test |
 |---|---|---|

@@ -29,6 +29,8 @@ None of these was built.
 
 ## What it costs
 
+These figures are from before [each round got a mark](lost-swap-of-a-round.md), which adds a trip to the store.
+
 Four nodes shared five busy cores with other work, over a store of 50 to 200 ms. Six HTTP writers sent 40 keys at a time to a table of 32 buckets, and three sent one key, each waiting for its answer.
 
 | Time to be acknowledged | Median | Longest |
@@ -49,10 +51,7 @@ None of that run's 49 versions held part of a write, and each of its 1,157 write
 ## What remains
 
 - Java clients up to 0.2.0 send shares that nothing ties together. No node can tell whether more will come, so those stay as they were.
-- A record of a term that the store loses or sets back is noticed if it is two or more rounds behind a log. If only its last swap is lost, and an owner dies before it has committed those rows, its heir drops them.
-- Of the first 1,000 seeds below 0, one misses the 15 s: in -640, a node with a buffer of 11 kB works off a storm's backlog too slowly. It passed when its shares were not tied, so rounds or gathering are to blame.
-  Before other fixes changed the seeds, two more missed a limit: one with three pauses in a row, and one with a doubling beside a node that was cut off. No seed has shown part of a write.
-- Large writes, overload and cuts between nodes have not been tried on real processes.
+- A few seeds in a thousand below 0 miss a limit: see [backlogs of whole writes](backlogs-of-whole-writes.md). No seed has shown part of a write.
 
 ## Mistakes, and other bugs that the new seeds found
 
