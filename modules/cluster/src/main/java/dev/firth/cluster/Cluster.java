@@ -105,7 +105,7 @@ public final class Cluster implements Writes, Owners {
     this.kin = new Kin(world.storage());
     this.current = incarnate();
     serveLetters(Doubler.CLOSE, request -> current.doubler.closeAsked(request));
-    serveLetters(Rounds.OPERATION, request -> current.rounds.asked(request));
+    serveLetters(Rounds.OPERATION, request -> current.rounds.askedByLetter(request));
     serveLetters(Revisions.LEARN, request -> current.revisions.learnAsked(request));
   }
 

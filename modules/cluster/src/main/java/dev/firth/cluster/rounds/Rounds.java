@@ -52,8 +52,15 @@ public final class Rounds {
     ingest.onGathered(table -> reporter(table).changed());
   }
 
-  public CompletableFuture<byte[]> asked(byte[] request) {
+  private CompletableFuture<byte[]> asked(byte[] request) {
     return answer(Json.read(request, Envelope.class)).thenApply(Json::write);
+  }
+
+  /** The way back is probably cut too, and finding that out by a vote would cost a whole round. */
+  public CompletableFuture<byte[]> askedByLetter(byte[] request) {
+    Envelope envelope = Json.read(request, Envelope.class);
+    owners.doubt(envelope.from().id());
+    return answer(envelope).thenApply(Json::write);
   }
 
   /** How long a node may take to answer if it answers within so long when called directly. */

@@ -9,6 +9,7 @@ import dev.firth.wire.Answer;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.Frames;
 import dev.firth.wire.Request;
+import dev.firth.wire.Share;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -26,7 +27,10 @@ import java.util.function.Predicate;
 final class Detours {
   private static final long CHECK_MS = 200;
 
-  private record Sent(Member to, Consumer<Answer> callback, long atMs) {}
+  /** A share with siblings also waits for the round under way, and its own, which go by letter. */
+  private static final long TIED_PATIENCE_MS = 2 * Letterbox.PATIENCE_MS;
+
+  private record Sent(Member to, Consumer<Answer> callback, long untilMs) {}
 
   private final Context context;
 
@@ -63,7 +67,9 @@ final class Detours {
     }
     context.counters().add(Counters.Name.DETOURED, 1);
     lastTag = Frames.nextTag(lastTag);
-    unanswered.put(lastTag, new Sent(owner, callback, context.loop().nowMs()));
+    boolean tied = request instanceof Share share && share.siblings().any();
+    long patienceMs = tied ? TIED_PATIENCE_MS : Letterbox.PATIENCE_MS;
+    unanswered.put(lastTag, new Sent(owner, callback, context.loop().nowMs() + patienceMs));
     letterbox.send(owner.id(), Letter.Frame.of(lastTag, request, scratch));
     if (outOfReach) {
       health.doubt(owner);
@@ -118,10 +124,10 @@ final class Detours {
 
   /** Shares are also called back when their owner is in reach again, or later ones would pass. */
   private void giveUp() {
-    long lateMs = context.loop().nowMs() - Letterbox.PATIENCE_MS;
+    long nowMs = context.loop().nowMs();
     failed.removeIf(owner -> !health.outOfReach(owner));
     refuse(sent -> !outOfReach(sent.to()), ErrorCode.NOT_OWNER, "its way has changed");
-    refuse(sent -> sent.atMs() < lateMs, ErrorCode.UNAVAILABLE, "no answer came through the store");
+    refuse(sent -> sent.untilMs() < nowMs, ErrorCode.UNAVAILABLE, "no answer came through the store");
   }
 
   private void refuse(Predicate<Sent> which, ErrorCode code, String why) {
