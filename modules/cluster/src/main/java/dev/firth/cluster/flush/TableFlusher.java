@@ -1,7 +1,6 @@
 package dev.firth.cluster.flush;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.cluster.Context;
 import dev.firth.cluster.FlowLimits;
@@ -12,7 +11,6 @@ import dev.firth.runtime.Futures;
 import dev.firth.runtime.Loop;
 import dev.firth.tables.Flush;
 import dev.firth.tables.Owners;
-import dev.firth.tables.StreamTable;
 import dev.firth.tables.Ticks;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
@@ -50,52 +48,18 @@ public final class TableFlusher {
   /** By then a round that had not ended has been aborted, if the store allows that. */
   private static final long ROUND_OVERDUE_MS = 2 * Timeouts.SILENT_MS;
 
-  private static final long RETRY_MS = 500;
   private static final long SLOW_MS = 7_500;
   private static final long NO_CUT = Long.MAX_VALUE;
-
-  private static final class Job {
-    final List<Section> sections = new ArrayList<>();
-    final List<Long> slots = new ArrayList<>();
-    final CompletableFuture<Void> committed = new CompletableFuture<>();
-
-    /** Completes when the table is found stuck. The node then no longer counts on the job's end. */
-    final CompletableFuture<Void> setAside = new CompletableFuture<>();
-
-    final FileAccount.Debt files;
-    final long sinceMs;
-    final long oldestAckWallMs;
-    long newestAckWallMs;
-    long throughMs;
-    long bytes;
-    long cost;
-    long cutMs;
-    long encodedMs;
-    long uploadedMs;
-    boolean due;
-    boolean urgent;
-    boolean offered;
-    boolean covered;
-    @Nullable Flush uploaded;
-
-    Job(long sinceMs, long oldestAckWallMs, FileAccount.Debt files) {
-      this.files = files;
-      this.sinceMs = sinceMs;
-      this.oldestAckWallMs = oldestAckWallMs;
-    }
-  }
-
-  private record Uploading(CompletableFuture<Flush> flush) {}
 
   private final Context context;
   private final KnownTable table;
   private final Backlog backlog;
   private final Backlog.Account account;
-  private final FlushWriter writer;
+  private final JobUploads uploads;
   private final FlushOffers offers;
   private final CompactionWait compaction;
-  private final ArrayDeque<Job> jobs = new ArrayDeque<>();
-  private @Nullable Job filling;
+  private final ArrayDeque<FlushJob> jobs = new ArrayDeque<>();
+  private @Nullable FlushJob filling;
 
   private long bytesSinceTick;
   private long lastTickMs;
@@ -119,9 +83,6 @@ public final class TableFlusher {
 
   private Loop.Timer timer = () -> {};
 
-  /** Failed flushes are written again one at a time, in order. */
-  private CompletableFuture<Void> rewrites = Futures.done();
-
   private long stuckMs;
   private boolean closed;
 
@@ -130,7 +91,7 @@ public final class TableFlusher {
     this.table = table;
     this.backlog = backlog;
     this.account = backlog.openAccount();
-    this.writer = new FlushWriter(context);
+    this.uploads = new JobUploads(context, table, backlog, account, () -> closed, this::stored);
     this.offers = new FlushOffers(context, table, backlog);
     this.compaction = new CompactionWait(context, table.ref(), account.files);
     this.lastTickMs = context.loop().nowMs();
@@ -202,9 +163,9 @@ public final class TableFlusher {
       // The timer is late, and this section belongs to the next version.
       tick();
     }
-    Job job = filling;
+    FlushJob job = filling;
     if (job == null) {
-      job = new Job(context.loop().nowMs(), earliestMs, account.files.openDebt());
+      job = new FlushJob(context.loop().nowMs(), earliestMs, account.files.openDebt());
       filling = job;
       jobs.addLast(job);
       noteActivity();
@@ -266,10 +227,10 @@ public final class TableFlusher {
     cutWallMs = NO_CUT;
     account.files.close();
     if (filling != null) {
-      discard(filling);
+      uploads.discard(filling);
       filling = null;
     }
-    List<Job> dropped = List.copyOf(jobs);
+    List<FlushJob> dropped = List.copyOf(jobs);
     jobs.clear();
     noteActivity();
     FirthException stopped = new FirthException(ErrorCode.UNAVAILABLE, "Flushing has stopped");
@@ -371,7 +332,7 @@ public final class TableFlusher {
     cutWallMs = NO_CUT;
     cutIsHeld = false;
     cut(throughMs);
-    if (jobs.peekLast() instanceof Job last && !last.due) {
+    if (jobs.peekLast() instanceof FlushJob last && !last.due) {
       last.throughMs = throughMs;
       account.setFlushOpen(false);
       backlog.oweCommit(last.committed.acceptEither(last.setAside, _ -> {}));
@@ -382,127 +343,31 @@ public final class TableFlusher {
 
   private void cut(long throughMs) {
     if (filling != null) {
-      Job job = filling;
+      FlushJob job = filling;
       filling = null;
       account.files.flushWasCut();
       job.cutMs = context.loop().nowMs();
       job.throughMs = throughMs;
-      write(job);
+      uploads.write(job);
     }
   }
 
-  private void write(Job job) {
-    Futures.on(
-        account
-            .pay(job.cost, job.sinceMs, () -> takeTurn(job))
-            .thenCompose(
-                uploading -> {
-                  job.cost = 0;
-                  return uploading.flush();
-                }),
-        flush -> {
-          discard(job);
-          stored(job, flush);
-        },
-        error -> {
-          if (job.sections.isEmpty()) {
-            discard(job);
-            rewrites = rewrites.thenCompose(_ -> rewrite(job, error));
-          } else {
-            LOG.error("Could not encode rows of {}; they stay in the log", table, error);
-            context.loop().schedule(RETRY_MS, closed ? () -> discard(job) : () -> write(job));
-          }
-        });
-  }
-
-  /** A stuck table's flush gives up its turn and its debts, or other tables would wait for it. */
-  private CompletableFuture<Uploading> takeTurn(Job job) {
-    CompletableFuture<Uploading> turn = store(job);
-    return turn.applyToEither(
-        job.setAside.thenApply(
-            _ -> {
-              job.files.close();
-              return new Uploading(turn.thenCompose(Uploading::flush));
-            }),
-        uploading -> uploading);
-  }
-
-  private void stored(Job job, Flush flush) {
+  private void stored(FlushJob job, Flush flush) {
     compaction.after(flush);
     job.uploaded = flush;
     job.uploadedMs = context.loop().nowMs();
     maybeOffer();
   }
 
-  /** After a failed upload the rows are only in the log. */
-  private CompletableFuture<Void> rewrite(Job job, Throwable failure) {
-    SharedFlushes.Request rows =
-        new SharedFlushes.Request(
-            table.ref(),
-            context.self().id(),
-            job.slots,
-            job.bytes,
-            job.oldestAckWallMs,
-            job.throughMs);
-    return new Rewrite(context, backlog, table.current().dataPrefix(), rows, () -> closed)
-        .after(failure)
-        .thenAccept(flush -> stored(job, flush));
-  }
-
-  /** A flush of many files is not left to a helper, which could not answer in time. */
-  private CompletableFuture<Uploading> store(Job job) {
-    if (job.files.cost() > 0) {
-      return encodeAndUpload(job);
-    }
-    return backlog
-        .sharedFlushes()
-        .delegate(job.sections, job.oldestAckWallMs, job.throughMs)
-        .thenCompose(
-            helped -> {
-              if (helped.isEmpty()) {
-                return encodeAndUpload(job);
-              }
-              job.encodedMs = context.loop().nowMs();
-              job.sections.forEach(Section::release);
-              job.sections.clear();
-              return completedFuture(new Uploading(completedFuture(helped.get())));
-            });
-  }
-
-  /** A flush of very many files leaves the queue of flushes early, as it would block it. */
-  private CompletableFuture<Uploading> encodeAndUpload(Job job) {
-    StreamTable current = table.current();
-    List<Section> sections = List.copyOf(job.sections);
-    return writer
-        .encode(current.layout(), () -> sections.stream().flatMap(s -> s.rows().stream()).toList())
-        .thenCompose(
-            encoded -> {
-              job.encodedMs = context.loop().nowMs();
-              encoded.whenRowsAreFree(() -> sections.forEach(Section::release));
-              job.sections.clear();
-              encoded.afterEachFile(job.files::payOne);
-              CompletableFuture<Flush> upload =
-                  writer.upload(
-                      current, context.self().id(), encoded, job.oldestAckWallMs, job.throughMs);
-              return encoded.leadingFilesStored().thenApply(_ -> new Uploading(upload));
-            });
-  }
-
-  private void discard(Job job) {
-    job.sections.forEach(Section::release);
-    account.hold(-job.bytes);
-    account.owe(-job.cost);
-    job.files.close();
-  }
-
   private void maybeOffer() {
-    List<Job> due = jobs.stream().dropWhile(job -> job.offered).takeWhile(job -> job.due).toList();
-    List<Job> ready = due.stream().takeWhile(job -> job.uploaded != null).toList();
+    List<FlushJob> due =
+        jobs.stream().dropWhile(job -> job.offered).takeWhile(job -> job.due).toList();
+    List<FlushJob> ready = due.stream().takeWhile(job -> job.uploaded != null).toList();
     if (ready.isEmpty() || (ready.size() < due.size() && oldestOwedMs() < GATHER_MS)) {
       return;
     }
     List<Flush> flushes = new ArrayList<>();
-    for (Job job : ready) {
+    for (FlushJob job : ready) {
       job.offered = true;
       Flush flush = requireNonNull(job.uploaded);
       flushes.add(new Flush(flush.ranges(), flush.files(), job.oldestAckWallMs, job.throughMs));
@@ -512,17 +377,17 @@ public final class TableFlusher {
         "Committing to " + table);
   }
 
-  private void settle(List<Job> offered) {
+  private void settle(List<FlushJob> offered) {
     reportIfSlow(offered.getFirst());
     offered.forEach(job -> job.covered = true);
-    List<Job> done = jobs.stream().takeWhile(job -> job.covered).toList();
+    List<FlushJob> done = jobs.stream().takeWhile(job -> job.covered).toList();
     done.forEach(_ -> jobs.removeFirst());
     backlog.committed();
     noteActivity();
     done.forEach(job -> job.committed.complete(null));
   }
 
-  private void reportIfSlow(Job job) {
+  private void reportIfSlow(FlushJob job) {
     long tookMs = context.loop().nowMs() - job.sinceMs;
     if (tookMs > SLOW_MS) {
       LOG.warn(

@@ -18,8 +18,6 @@ import dev.firth.wire.Place;
 import dev.firth.wire.Share;
 import dev.firth.wire.Siblings;
 import java.nio.ByteBuffer;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -30,7 +28,6 @@ import org.jspecify.annotations.Nullable;
  * It accepts from its creation until {@link #stopAccepting}, and never again.
  */
 public final class OwnedBucket {
-  private static final int MAX_HELD = 10_000;
   private static final ByteBuffer NO_ROWS = ByteBuffer.allocate(0);
 
   private final OwnedTable table;
@@ -42,9 +39,7 @@ public final class OwnedBucket {
   private final Tickets taken;
   private final long adoptedMs;
 
-  /** Writes that wait for an ID lookup, and behind which their retries and successors wait. */
-  private final Map<String, CompletableFuture<Void>> held = new HashMap<>();
-
+  private final HeldShares held = new HeldShares(this);
   private final Rate bytes = new Rate();
   private final Rate load = new Rate();
   final Line shares = new Line(this);
@@ -53,7 +48,6 @@ public final class OwnedBucket {
   private @Nullable FirstWrite firstWrite;
   private long nextOffset;
   private long takenCost;
-  private int heldCount;
   private boolean accepting = true;
 
   OwnedBucket(
@@ -133,14 +127,14 @@ public final class OwnedBucket {
   }
 
   private void decideOrHold(Share share, Consumer<Answer> callback) {
-    CompletableFuture<Void> ahead = held.isEmpty() || !accepting ? null : heldAhead(share);
+    CompletableFuture<Void> ahead = accepting ? held.ahead(share) : null;
     if (ahead != null) {
       // Its lookup starts now, or a stream of cold IDs would move at one write for each trip.
       ids.recall(share.id());
     }
     CompletableFuture<Void> wait = ahead != null ? ahead : decide(share, callback);
     if (wait != null) {
-      hold(share.detached(), callback, wait);
+      held.add(share.detached(), callback, wait);
     }
   }
 
@@ -158,7 +152,7 @@ public final class OwnedBucket {
   }
 
   /** Answers the share, or returns what to wait for before asking again. */
-  private @Nullable CompletableFuture<Void> decide(Share share, Consumer<Answer> callback) {
+  @Nullable CompletableFuture<Void> decide(Share share, Consumer<Answer> callback) {
     if (!accepting) {
       callback.accept(notOwner());
       return null;
@@ -384,56 +378,6 @@ public final class OwnedBucket {
   Answer overloaded(String reason) {
     table.context().overload().note(reason);
     return new Answer.Refusal(ErrorCode.OVERLOADED, this + " takes no writes for now: " + reason);
-  }
-
-  private @Nullable CompletableFuture<Void> heldAhead(Share share) {
-    CompletableFuture<Void> sameId = held.get(share.id());
-    String after = share.place().after();
-    CompletableFuture<Void> previous = after == null ? null : held.get(after);
-    if (sameId != null && previous != null) {
-      return CompletableFuture.allOf(sameId, previous);
-    }
-    return sameId != null ? sameId : previous;
-  }
-
-  private void hold(Share share, Consumer<Answer> callback, CompletableFuture<Void> wait) {
-    if (heldCount >= MAX_HELD) {
-      callback.accept(overloaded("too many writes wait for their IDs to be looked up"));
-      return;
-    }
-    CompletableFuture<Void> answered = new CompletableFuture<>();
-    held.put(share.id(), answered);
-    heldCount++;
-    int length = share.rows().remaining();
-    table.account().hold(length);
-    Runnable forget = ids.keep(share.id());
-    Runnable release =
-        () -> {
-          forget.run();
-          held.remove(share.id(), answered);
-          heldCount--;
-          table.account().hold(-length);
-          // Through the loop, as a long chain of successors would otherwise overflow the stack.
-          table.context().loop().execute(() -> answered.complete(null));
-        };
-    Futures.on(
-        decideAfter(wait, share, callback),
-        _ -> release.run(),
-        error -> {
-          ids.lookupFailed(share.id(), error);
-          callback.accept(
-              new Answer.Refusal(ErrorCode.UNAVAILABLE, String.valueOf(error.getMessage())));
-          release.run();
-        });
-  }
-
-  private CompletableFuture<Void> decideAfter(
-      CompletableFuture<Void> wait, Share share, Consumer<Answer> callback) {
-    return wait.thenCompose(
-        _ -> {
-          CompletableFuture<Void> again = decide(share, callback);
-          return again == null ? Futures.done() : decideAfter(again, share, callback);
-        });
   }
 
   private Damage damage() {

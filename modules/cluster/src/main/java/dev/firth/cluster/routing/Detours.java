@@ -127,7 +127,8 @@ final class Detours {
     long nowMs = context.loop().nowMs();
     failed.removeIf(owner -> !health.outOfReach(owner));
     refuse(sent -> !outOfReach(sent.to()), ErrorCode.NOT_OWNER, "its way has changed");
-    refuse(sent -> sent.untilMs() < nowMs, ErrorCode.UNAVAILABLE, "no answer came through the store");
+    refuse(
+        sent -> sent.untilMs() < nowMs, ErrorCode.UNAVAILABLE, "no answer came through the store");
   }
 
   private void refuse(Predicate<Sent> which, ErrorCode code, String why) {

@@ -1,0 +1,40 @@
+package dev.firth.cluster.flush;
+
+import dev.firth.cluster.log.Section;
+import dev.firth.tables.Flush;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The rows of one flush, from the first that joins it until a head covers them. */
+final class FlushJob {
+  final List<Section> sections = new ArrayList<>();
+  final List<Long> slots = new ArrayList<>();
+  final CompletableFuture<Void> committed = new CompletableFuture<>();
+
+  /** Completes when the table is found stuck. The node then no longer counts on the job's end. */
+  final CompletableFuture<Void> setAside = new CompletableFuture<>();
+
+  final FileAccount.Debt files;
+  final long sinceMs;
+  final long oldestAckWallMs;
+  long newestAckWallMs;
+  long throughMs;
+  long bytes;
+  long cost;
+  long cutMs;
+  long encodedMs;
+  long uploadedMs;
+  boolean due;
+  boolean urgent;
+  boolean offered;
+  boolean covered;
+  @Nullable Flush uploaded;
+
+  FlushJob(long sinceMs, long oldestAckWallMs, FileAccount.Debt files) {
+    this.files = files;
+    this.sinceMs = sinceMs;
+    this.oldestAckWallMs = oldestAckWallMs;
+  }
+}
