@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Gathering {
   /** A sibling may wait out a handoff on its way, and it is refused first if that takes longer. */
-  private static final long PATIENCE_MS = Timeouts.HOLD_MS + Timeouts.OVERDUE_MS;
+  public static final long PATIENCE_MS = Timeouts.HOLD_MS + Timeouts.OVERDUE_MS;
 
   /** A large write gets time to come over a link this slow, up to {@link #LONGEST_UPLOAD_MS}. */
   private static final long SLOW_BYTES_PER_SECOND = 32_000;

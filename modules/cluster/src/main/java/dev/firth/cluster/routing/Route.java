@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.cluster.Context;
 import dev.firth.cluster.Member;
+import dev.firth.cluster.ingest.Gathering;
 import dev.firth.cluster.ingest.OwnedBucket;
 import dev.firth.cluster.ownership.BucketRecord;
 import dev.firth.cluster.ownership.Closer;
@@ -138,6 +139,22 @@ final class Route {
 
   void refuseAll(Answer.Refusal refusal) {
     List.copyOf(unanswered).forEach(pending -> finish(pending, refusal));
+  }
+
+  /**
+   * Gives up the shares that have waited long for their siblings, as their memory is needed. An
+   * owner keeps a large one for minutes, in case its sender is only slow.
+   */
+  void shedStranded() {
+    long nowMs = context.loop().nowMs();
+    Answer.Refusal refusal =
+        new Answer.Refusal(
+            ErrorCode.UNAVAILABLE, "The rest of the write did not come in time. Send it again");
+    unanswered.stream()
+        .takeWhile(pending -> nowMs - pending.arrivedMs > Gathering.PATIENCE_MS)
+        .filter(pending -> pending.request instanceof Share share && share.siblings().any())
+        .toList()
+        .forEach(pending -> finish(pending, refusal));
   }
 
   /** Takes in news of an owner, which is as good as a read of the record. */

@@ -44,6 +44,7 @@ import org.jspecify.annotations.Nullable;
 public final class Router {
   private static final String WRITTEN = "written";
   private static final long CALL_TIMEOUT_MS = 5_000;
+  private static final long SHED_MS = 200;
 
   record Question(TableRef table, int bucket, List<String> ids) {}
 
@@ -60,6 +61,7 @@ public final class Router {
   private final Tickets settled;
 
   private final ForwardingMemory memory;
+  private boolean sheddingIsDue;
 
   final RandomGenerator tickets;
 
@@ -118,7 +120,7 @@ public final class Router {
 
   private void passOn(Share share, boolean mayForward, Consumer<Answer> callback) {
     Route route = route(share);
-    if (memory.room(route.ownerUrl(), share.table()) <= 0) {
+    if (!memory.admits(route.ownerUrl(), share)) {
       refuseForMemory(callback);
     } else {
       route.add(share.detached(), memory.hold(route.ownerUrl(), share, callback), mayForward);
@@ -151,8 +153,20 @@ public final class Router {
 
   private void refuseForMemory(Consumer<Answer> callback) {
     context.overload().note("too many are waiting for their owners");
+    if (!sheddingIsDue) {
+      sheddingIsDue = true;
+      context.life().after(SHED_MS, this::shed);
+    }
     callback.accept(
         new Answer.Refusal(ErrorCode.OVERLOADED, "Too many writes are waiting for their owners"));
+  }
+
+  private void shed() {
+    sheddingIsDue = false;
+    routes.values().stream()
+        .flatMap(ofTable -> ofTable.values().stream())
+        .toList()
+        .forEach(Route::shedStranded);
   }
 
   static void deliver(OwnedBucket local, Request request, Consumer<Answer> callback) {

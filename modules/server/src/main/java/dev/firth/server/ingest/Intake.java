@@ -217,7 +217,8 @@ public final class Intake {
     }
 
     void handIn() {
-      for (int i = 0; i < answers.length; i++) {
+      // A refusal may have ended the write already, and the rest would then only be stranded.
+      for (int i = 0; i < answers.length && missing > 0; i++) {
         int index = i;
         try {
           writes.submit(shares.get(i), answer -> answered(index, answer));
