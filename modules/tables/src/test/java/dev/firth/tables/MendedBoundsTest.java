@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.firth.runtime.Json;
 import dev.firth.runtime.api.Access;
@@ -177,12 +178,14 @@ final class MendedBoundsTest extends HistoryFixture {
   void theAnswerToARollbackIsMendedAlready() {
     long old = create().currentSnapshot().snapshotId();
     upgrade();
-    Table engine = engine();
+    engine();
 
-    engine.manageSnapshots().rollbackTo(old).commit();
+    ApiResponse answer = cluster.loop.await(commit(List.of(), setMain(old)));
 
-    var delete = engine.newTransaction().newDelete().deleteFromRowFilter(LOW_CHARGE);
-    assertThatThrownBy(delete::commit).hasMessageContaining("some, but not all, rows match");
+    assertThat(
+            Json.read(answer.body(), JsonNode.class).at("/metadata/current-snapshot-id").asLong())
+        .isNotEqualTo(old)
+        .isEqualTo(engine().currentSnapshot().snapshotId());
   }
 
   @Test
@@ -205,10 +208,20 @@ final class MendedBoundsTest extends HistoryFixture {
     upgrade();
     ObjectNode delete = Json.read(SnapshotParser.toJson(planned).getBytes(UTF_8), ObjectNode.class);
     delete.put("sequence-number", engine().currentSnapshot().sequenceNumber() + 1);
-    cluster.store.latency = true;
 
-    // The committer is busy with another swap while both arrive.
-    var _ = commit(List.of(), Map.of("action", "remove-properties", "removals", List.of("a")));
+    // The committer is held up in another swap while both arrive.
+    cluster.store.slowdown = 5;
+    cluster.store.refuse =
+        key -> {
+          cluster.store.latency = key.equals(Keys.head(TestCluster.EVENTS));
+          return false;
+        };
+    var _ = commit(List.of(), Map.of("action", "set-properties", "updates", Map.of("a", "b")));
+    while (!cluster.store.latency) {
+      cluster.loop.advance(1);
+    }
+    cluster.store.latency = false;
+    cluster.store.refuse = _ -> false;
     var rollback = commit(List.of(), setMain(old));
     cluster.loop.advance(1);
     var deleted =
