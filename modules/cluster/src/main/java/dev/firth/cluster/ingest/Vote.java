@@ -32,6 +32,7 @@ public final class Vote {
   private final CompletableFuture<Long> cast;
   private final CompletableFuture<Void> over = new CompletableFuture<>();
   private @Nullable Section section;
+  private boolean settling;
   private boolean decided;
 
   Vote(OwnedTable table, Round round, List<Gathering.Settling> shares) {
@@ -80,6 +81,13 @@ public final class Vote {
    * so the node keeps its buckets however long that takes, and only this table waits.
    */
   public void settle() {
+    if (!settling) {
+      settling = true;
+      readOutcome();
+    }
+  }
+
+  private void readOutcome() {
     if (decided) {
       return;
     }
@@ -94,7 +102,7 @@ public final class Vote {
         },
         error -> {
           context.storage().damage().report(table.known().ref().name(), error);
-          context.life().after(Timeouts.OVERDUE_MS, this::settle);
+          context.life().after(Timeouts.OVERDUE_MS, this::readOutcome);
         });
   }
 

@@ -15,7 +15,9 @@ import dev.firth.cluster.rounds.Messages.Report;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Loop;
 import dev.firth.wire.TableRef;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +34,9 @@ final class Reporter {
 
   private static final long REPEAT_MS = 500;
 
+  /** As many as can end while a call is on its way. */
+  private static final int ENDS_KEPT = 32;
+
   private final Context context;
   private final Rounds rounds;
   private final Ingest ingest;
@@ -39,7 +44,7 @@ final class Reporter {
   private final OwnedTable table;
   private final int bucket;
   private @Nullable Member sequencer;
-  private @Nullable Round lastEnded;
+  private final Queue<Round> ended = new ArrayDeque<>();
   private Loop.Timer repeat = () -> {};
   private int reported;
   private boolean running;
@@ -65,14 +70,17 @@ final class Reporter {
 
   /** The sequencer forgets the reports of all who were asked to vote. */
   void ended(Round round) {
-    lastEnded = round;
+    ended.add(round);
+    if (ended.size() > ENDS_KEPT) {
+      ended.remove();
+    }
     reported = 0;
     changed();
   }
 
-  /** A request for a vote may come after the round's end. */
+  /** A request for a vote may come after the round's end, and after that of later ones. */
   boolean hasEnded(Round round) {
-    return round.equals(lastEnded);
+    return ended.contains(round);
   }
 
   private void report() {

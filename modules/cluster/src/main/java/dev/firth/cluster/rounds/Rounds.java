@@ -155,8 +155,13 @@ public final class Rounds {
 
   private CompletableFuture<Reply> vote(OwnedTable table, Member sequencer, Prepare prepare) {
     Reporter reporter = reporter(table);
-    if (table.vote() == null
-        && !reporter.hasEnded(prepare.round())
+    if (reporter.hasEnded(prepare.round())) {
+      return completedFuture(Reply.NO);
+    }
+    if (table.vote() instanceof Vote earlier && !earlier.round().equals(prepare.round())) {
+      // Its sequencer has gone on, or has been replaced, and every round fails while it lasts.
+      earlier.settle();
+    } else if (table.vote() == null
         && table.beginVote(prepare.round(), prepare.writes()) instanceof Vote vote) {
       // The sequencer may take all of its patience, and then has the round's record to swap.
       watch(vote, sequencer, context.loop().nowMs() + prepare.patienceMs() + Timeouts.OVERDUE_MS);
