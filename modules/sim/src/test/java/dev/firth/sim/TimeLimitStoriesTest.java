@@ -7,6 +7,8 @@ import dev.firth.sim.faults.Mishap;
 import dev.firth.sim.faults.Step;
 import dev.firth.sim.load.Admin;
 import dev.firth.sim.world.Host;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -82,22 +84,46 @@ class TimeLimitStoriesTest {
 
   @Test
   @ExpectedToFail(
-      value = "Each heir's silence must be noticed, and the next begins the rescue again",
+      value = "Once four heirs are lost, the next four must notice that, and begin again",
       withExceptions = AssertionError.class)
   void rowsAreVisibleInTimeThoughEachHeirIsPausedInItsTurn() {
+    assertWithin(VISIBLE_MS, seed -> longestLagMsWhenHeirsArePaused(seed, 9));
+  }
+
+  @Test
+  void heirsThatArePausedAtWorkCostOneWaitBetweenThem() {
+    long oneMs = 0;
+    long threeMs = 0;
+    for (long seed = 0; seed < 10; seed++) {
+      oneMs += longestLagMsWhenHeirsArePaused(seed, 1);
+      threeMs += longestLagMsWhenHeirsArePaused(seed, 3);
+    }
+
+    assertThat((threeMs - oneMs) / 10).as("what two more add, in ms").isLessThan(1_000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A version needs every bucket, and another owner is lost before each takeover ends",
+      withExceptions = AssertionError.class)
+  void rowsAreVisibleInTimeThoughASpreadTablesCommittersArePausedInTurn() {
     assertWithin(
         VISIBLE_MS,
         seed -> {
-          Story story = new Story(seed, 1);
-          IntStream.range(3, 12).forEach(n -> story.rig.start("node-" + n));
+          Story story = new Story(seed, 16);
+          IntStream.range(3, 8).forEach(n -> story.rig.start("node-" + n));
           story.rig.store().setLatency(150, 200);
-          TimedWriters writers = new TimedWriters(story, 1);
-          story.world.run(8_000);
-          story.faults.pause(story.owner(0), FOREVER);
-          for (int heir = 0; heir < 9; heir++) {
-            story.faults.trap(r -> Step.of(r) == Step.HEAD, Mishap.PAUSE_BEFORE, FOREVER);
+          story.world.run(5_000);
+          TimedWriters writers = new TimedWriters(story, 16);
+          story.world.run(story.world.between(8_000, 9_800));
+          List<Host> running = new ArrayList<>(story.rig.running());
+          while (running.size() > 2) {
+            Host next =
+                running.contains(story.committer()) ? story.committer() : running.getFirst();
+            running.remove(next);
+            story.faults.pause(next, FOREVER);
+            story.world.run(2_600);
           }
-          story.world.run(25_000);
           return writers.stop().longestLagMs;
         });
   }
@@ -117,6 +143,21 @@ class TimeLimitStoriesTest {
           story.world.run(12_000);
           return writers.stop().longestLagMs;
         });
+  }
+
+  /** The owner is paused, and then so many nodes just before they swap the head. */
+  private static long longestLagMsWhenHeirsArePaused(long seed, int heirs) {
+    Story story = new Story(seed, 1);
+    IntStream.range(3, 12).forEach(n -> story.rig.start("node-" + n));
+    story.rig.store().setLatency(150, 200);
+    TimedWriters writers = new TimedWriters(story, 1);
+    story.world.run(8_000);
+    story.faults.pause(story.owner(0), FOREVER);
+    for (int heir = 0; heir < heirs; heir++) {
+      story.faults.trap(r -> Step.of(r) == Step.HEAD, Mishap.PAUSE_BEFORE, FOREVER);
+    }
+    story.world.run(25_000);
+    return writers.stop().longestLagMs;
   }
 
   private static long longestLagMsWhileRequestsFail(long seed, double share, long afterMs) {

@@ -184,12 +184,14 @@ public final class Storage {
 
   /**
    * As {@link #swap}, but it reads the object before it repeats a put that is still out. On a full
-   * link it is mostly the answer that is late, and a second put would only lose to the first.
+   * link it is mostly the answer that is late, and a second put would only lose to the first. It
+   * reads only once: where requests are lost, a try that needs two fails nearly twice as often.
    */
   public CompletableFuture<Swap> swapSparingly(String key, @Nullable String etag, byte[] record) {
     byte[] bytes = Checksums.add(record);
     ByteBuf body = Unpooled.wrappedBuffer(bytes);
     AtomicInteger unanswered = new AtomicInteger();
+    AtomicBoolean hasRead = new AtomicBoolean();
     AtomicBoolean overtaken = new AtomicBoolean();
     Function<Optional<Blob>, CompletableFuture<PutResult>> putIfUnchanged =
         found -> {
@@ -201,7 +203,7 @@ public final class Storage {
         };
     Supplier<CompletableFuture<PutResult>> attempt =
         () ->
-            (unanswered.getAndIncrement() > 0
+            (unanswered.getAndIncrement() > 0 && !hasRead.getAndSet(true)
                     ? store.get(key).thenComposeAsync(putIfUnchanged, loop)
                     : store.putIf(key, etag, body))
                 .whenComplete((_, _) -> unanswered.decrementAndGet());

@@ -29,6 +29,24 @@ class SparingSwapTest {
   }
 
   @Test
+  void aReadThatIsLostTooDoesNotHoldUpTheNextPut() {
+    Store store =
+        (Store)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {Store.class},
+                (_, method, arguments) ->
+                    method.getName().equals("get") || puts++ == 0
+                        ? new CompletableFuture<>()
+                        : method.invoke(memory, arguments));
+
+    CompletableFuture<Swap> swap = new Storage(loop, store).swapSparingly("key", null, RECORD);
+    loop.advance(1_000);
+
+    assertThat(swap).isCompletedWithValueMatching(Swap.Won.class::isInstance);
+  }
+
+  @Test
   void aPutThatAnotherHasOvertakenStillCountsAsStuck() {
     Storage storage = storage(false);
     CompletableFuture<Swap> swap = storage.swapSparingly("key", null, RECORD);

@@ -50,7 +50,7 @@ final class CoHeirs {
   private final Context context;
   private final Health health;
   private final Watch watch;
-  private final Map<TableRef, Member> claimants = new HashMap<>();
+  private final Map<TableRef, Set<Member>> claimants = new HashMap<>();
   private final Set<TableRef> recovered = new HashSet<>();
   private final Map<TableRef, LongRescue> longRescues = new HashMap<>();
   private final Map<TableRef, Long> nextAdvanceWordMs = new HashMap<>();
@@ -80,7 +80,12 @@ final class CoHeirs {
 
   /** Whether another heir, which still seems well, has said that it is at work on the table. */
   boolean claimed(TableRef table) {
-    return claimants.get(table) instanceof Member heir && !health.suspect(heir);
+    return !claimants.getOrDefault(table, Set.of()).stream().allMatch(health::suspect);
+  }
+
+  /** Whether any heir that has begun on the table has since fallen silent. */
+  boolean lostAnHeir(TableRef table) {
+    return claimants.getOrDefault(table, Set.of()).stream().anyMatch(health::suspect);
   }
 
   /** Until when a table is left to another heir's long rescue of it, if there has been one. */
@@ -99,13 +104,13 @@ final class CoHeirs {
 
   void hear(Word word) {
     for (TableRef table : word.claimed()) {
-      claimants.put(table, word.from());
+      claimants.computeIfAbsent(table, _ -> new HashSet<>()).add(word.from());
       if (longRescues.containsKey(table)) {
         await(table, word.from());
       }
     }
     for (TableRef table : word.advanced()) {
-      claimants.put(table, word.from());
+      claimants.computeIfAbsent(table, _ -> new HashSet<>()).add(word.from());
       await(table, word.from());
     }
     recovered.addAll(word.recovered());

@@ -122,7 +122,9 @@ final class SealedLog {
     if (tools.rescue().slow()) {
       return nowMs - startMs >= 2 * Timing.TURN_MS * rank;
     }
-    return nowMs - startMs >= rank * Timing.TURN_MS
+    // There is no time to find one heir after another silent, so all that are left go at once.
+    return others.lostAnHeir(table)
+        || nowMs - startMs >= rank * Timing.TURN_MS
         || (!others.claimed(table) && nowMs - sealedMs >= rank * UNCLAIMED_TURN_MS);
   }
 
