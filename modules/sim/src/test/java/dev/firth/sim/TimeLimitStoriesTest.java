@@ -13,8 +13,6 @@ import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
@@ -23,7 +21,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class TimeLimitStoriesTest {
   private static final int SEEDS = 30;
 
-  /** For a rare miss, which must not go unseen by luck. A test stops at its first. */
+  /** For a rare miss, which must not go unseen by luck. */
   private static final int MANY_SEEDS = 1_000;
 
   private static final long VISIBLE_MS = 10_000;
@@ -53,25 +51,26 @@ class TimeLimitStoriesTest {
         });
   }
 
-  /** Every seed once missed the limit. The two tests after this show that a few still do. */
-  @ParameterizedTest
-  @CsvSource({"0.25, 5000", "0.7, 100"})
-  void mostRunsKeepTheirTimeThoughTheStoreFailsRequests(double share, long afterMs) {
+  @Test
+  void rowsAreVisibleInTimeThoughTheStoreLeavesAQuarterOfAllRequestsUnanswered() {
+    LongStream seeds = LongStream.range(0, MANY_SEEDS).parallel();
+
+    assertThat(
+            seeds.filter(s -> longestLagMsWhileRequestsFail(s, 0.25, 5_000) > VISIBLE_MS).toArray())
+        .as("the seeds that miss the limit")
+        .isEmpty();
+  }
+
+  /** Every seed once missed the limit. The test after this shows that a few still do. */
+  @Test
+  void mostRunsKeepTheirTimeThoughTheStoreRefusesMostRequests() {
     long[] lagsMs =
         LongStream.range(0, SEEDS)
-            .map(seed -> longestLagMsWhileRequestsFail(seed, share, afterMs))
+            .map(seed -> longestLagMsWhileRequestsFail(seed, 0.7, 100))
             .sorted()
             .toArray();
 
     assertThat(lagsMs[SEEDS * 2 / 3]).isLessThanOrEqualTo(VISIBLE_MS);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "In one run of a hundred, too many of one commit's requests are lost",
-      withExceptions = AssertionError.class)
-  void rowsAreVisibleInTimeThoughTheStoreLeavesAQuarterOfAllRequestsUnanswered() {
-    assertWithin(VISIBLE_MS, MANY_SEEDS, seed -> longestLagMsWhileRequestsFail(seed, 0.25, 5_000));
   }
 
   @Test

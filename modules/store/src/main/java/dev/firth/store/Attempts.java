@@ -11,7 +11,16 @@ import java.util.function.Supplier;
 final class Attempts<T> {
   private static final long DEADLINE_MS = 30_000;
   private static final long MAX_BACKOFF_MS = 400;
-  private static final int MAX_IN_FLIGHT = 6;
+
+  /**
+   * As many as go out before the first is given up for lost, after 5 s. With fewer, a run of losses
+   * would have to wait for that. It is {@link Hedges} that bounds the copies of all requests.
+   */
+  private static final int MAX_IN_FLIGHT = 12;
+
+  /** A process that was paused past the deadline still owes the request a few tries. */
+  private static final int OWED_TRIES = 6;
+
   private static final long HEDGE_RETRY_MS = 200;
 
   private final Loop loop;
@@ -69,8 +78,7 @@ final class Attempts<T> {
     if (sent > 0) {
       slow.run();
     }
-    // A process that was paused past the deadline still owes the request a few tries.
-    if (pastDeadline() && (sent > MAX_IN_FLIGHT || inFlight == MAX_IN_FLIGHT)) {
+    if (pastDeadline() && (sent > OWED_TRIES || inFlight >= OWED_TRIES)) {
       fail(lastProblem);
       return;
     }
