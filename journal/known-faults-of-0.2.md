@@ -45,7 +45,9 @@ These 92 were gathered from the journal, the manual and the tests of a6d0fe8. Ma
 | K44, K45 | One secret signs all tokens, and cannot be rotated | Not reached |
 | K46 | Workers can replace committed files | [Fixed](import-file-replaced-after-commit.md) for new imports. Readers' grants are unchanged. |
 | K47, K48 | Room is not shared by token; the stand-in's ETag can be forged | Not reached |
-| K49 to K68 | Misses of the 10 s and the 15 s | Not reached, but for a part of K53 and K68: [a store that loses requests](store-loses-requests.md) |
+| K57 | Chains of failures | In part: [lost heirs cost one wait, and a spread table's owners one each](failures-in-turn.md) |
+| K58, K59 | Three seeds that broke the 15 s | [Traced](seeds-that-broke-the-15-s.md). One is fixed, one had been, and one was the simulation's client. |
+| The rest of K49 to K68 | Misses of the 10 s and the 15 s | Not reached, but for a part of K53 and K68: [a store that loses requests](store-loses-requests.md), and [one that stalls](store-stalls.md) |
 | K69 | The code calls itself 0.1.0 | Fixed |
 | K70 | A node of 0.1.0 still serves the catalog | It [harms nothing](woken-old-node-makes-tables.md) that has rows. It can still make empty tables. |
 | K71, K72 | The upgrade's first load; a Spark stream that stops for minutes | Not reached |

@@ -5,13 +5,7 @@ Writing these changed no product code, and no fix was tried for the purpose. "Re
 
 ## The 10 s and the 15 s
 
-The check of the record found these on real processes. The stories are in `TimeLimitStoriesTest`.
-Each must hold for 30 seeds and stops at its first miss, so other random draws cannot make it pass. The figures are from 8 or 12 seeds.
-
-| Fault | Cause | Longest delay | Control | Test |
-|---|---|---|---|---|
-| An owner and nine heirs are paused in turn | Probably that each silence must be noticed, and each heir begins again | 14 to 17 s; 9 to 11 s with five heirs | 4.4 s for the owner alone | `rowsAreVisibleInTimeThoughEachHeirIsPausedInItsTurn` |
-| Half of the store stalls for 9.5 s | A tick and a flush are added to the stall | 10.5 to 11.9 s | 7.5 s for a stall of 5 s | `rowsAreVisibleInTimeThoughHalfOfTheStoreStallsForUnderTenSeconds` |
+See [failures in turn](failures-in-turn.md), [a stall of the store](store-stalls.md) and [a store that refuses most requests](store-loses-requests.md).
 
 ## Without a test
 
