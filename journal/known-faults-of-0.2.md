@@ -61,5 +61,8 @@ These 92 were gathered from the journal, the manual and the tests of a6d0fe8. Ma
 | K82 | The client does not build on JDK 17 | [Fixed](client-build-failed-on-17.md) |
 | K83 | Trino cannot create a table | Not reached |
 | K85 | Things that were never checked | Not reached. S3 itself is still untested. |
-| K86 to K91 | Tests that fail now and then | Not reached, but for [one story](live-spares-deposed-at-a-start.md) of K87's kind |
+| K86 | A failing seed can move into the tested range | [Fixed](tests-that-fail-now-and-then.md) in that every machine runs the same seeds. Rare seeds still miss a time limit. |
+| K87 | Stories pass by the luck of their seeds | [One story](live-spares-deposed-at-a-start.md) did. [None fails](tests-that-fail-now-and-then.md) for three other seeds. |
+| K88, K89, K90 | Two tests failed once, and the check of UTF-8 was suspected | [Not seen again](tests-that-fail-now-and-then.md) in 30, 4 and 5 runs on busy cores |
+| K91 | Time limits on a busy machine; three scenarios miss their limits | Not fixed. `overload` still misses two of its limits. The rest was not measured again. |
 | K92 | Tests skip themselves | Fixed: `.ci/run` names MinIO, and fails a Python test that skips |
