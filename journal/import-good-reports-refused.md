@@ -10,4 +10,4 @@ They are now arrays (`PackedMap`), of under 90 bytes for a column with bounds of
 **Open: a large part outlasts 0.2.0's clients.** A part of 0.9 GB had 3.5 billion small values, and a node decodes value by value. Those clients cannot send `check_pages`.
 Taking a report unchecked after some time would commit damaged files again, which is worse. Checking after the report only moves the wait to the commit.
 So the check now counts how often pages use each entry of their dictionary, run by run, and judges each entry once (`DictionaryTally`, tested by `ChunkDecoderTest`). That is where billions of values fit into a gigabyte.
-Other encodings and the keys of maps are decoded as before, and any check takes some time. So `ReportRoomTest.aLargePartIsAnsweredBeforeAClientGivesUp`, whose store takes 150 s for a read, is still expected to fail.
+The part of 0.9 GB is now accepted after 33 s, in one run on a busy machine. Other encodings and the keys of maps are decoded as before, and any check takes some time. So `ReportRoomTest.aLargePartIsAnsweredBeforeAClientGivesUp`, whose store takes 150 s for a read, is still expected to fail.

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Gate;
 import dev.firth.runtime.Json;
+import dev.firth.runtime.SharedReads;
 import dev.firth.store.Blob;
 import dev.firth.store.DamagedException;
 import dev.firth.store.Listed;
@@ -50,15 +51,20 @@ final class Records {
   private final Storage storage;
   private final SequencedMap<String, Remembered> remembered = new LinkedHashMap<>(16, 0.75f, true);
   private final Gate partReads = new Gate(PART_READS);
+
+  /** All of a job's workers ask at once, and each parsed copy of a plan can take megabytes. */
+  private final SharedReads<String, Optional<Plan>> planReads;
+
   private long rememberedBytes;
   private long inputBytes;
 
   Records(Storage storage) {
     this.storage = storage;
+    planReads = new SharedReads<>(id -> read(PLANS + id, Plan.class, storage::find));
   }
 
   CompletableFuture<Optional<Plan>> findPlan(String id) {
-    return read(PLANS + id, Plan.class, storage::find);
+    return planReads.read(id);
   }
 
   CompletableFuture<Plan> plan(String id) {
