@@ -11,4 +11,15 @@ Letters could have carried it, but they flow only while a table is written acros
 
 **Cost.** About 120 bytes in each heartbeat.
 
-**Left.** A side whose nodes have never heard the cluster's time ignores the setting. The base of the clock is not carried, so the sides drift apart as their quartz does.
+## A step back during a round
+
+The same test set the store's clock 60 s back while two pairs were cut, and 2 to 6 writes were parted. A round that was voted before the step had a time that no owner then reached, so each dated its shares by when it heard of the end.
+
+A sequencer now takes no reports in the 4 s between the announcement of such a step and the step. Writes with several owners wait that long, once. `soDoTheyWhenItIsSetBackAtOneStroke` failed in 3 of 12 seeds without this.
+
+That narrows the fault and does not close it: a round that a second fault holds up for those 4 s still spans the step. Two stories that held a round's record or mark until after the step did not part a write in 20 seeds each, so it has no test.
+The whole fix is to date rounds by the clock's base, which never goes back. It was not tried, as heirs and holds would have to convert their times too.
+
+## Left
+
+A side whose nodes have never heard the cluster's time ignores the setting. The base of the clock is not carried, so the sides drift apart as their quartz does.

@@ -51,7 +51,7 @@ None of that run's 49 versions held part of a write, and each of its 1,157 write
 ## What remains
 
 - Java clients up to 0.2.0 send shares that nothing ties together. No node can tell whether more will come, so those stay as they were.
-- A few seeds in a thousand below 0 miss a limit: see [backlogs of whole writes](backlogs-of-whole-writes.md). No seed has shown part of a write.
+- For the seeds below 0 that missed a limit, see [backlogs of whole writes](backlogs-of-whole-writes.md). No seed has shown part of a write.
 
 ## Mistakes, and other bugs that the new seeds found
 

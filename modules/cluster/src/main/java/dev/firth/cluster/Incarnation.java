@@ -95,7 +95,7 @@ final class Incarnation {
     doubler = new Doubler(context, tables, owners, directory, mover);
     revisions = new Revisions(context, tables, owners, directory);
     ingest.awaitRevisionsBy(revisions::await);
-    rounds = new Rounds(context, owners, ingest, directory);
+    rounds = new Rounds(context, owners, ingest, directory, clock);
     router = new Router(context, tables, owners, ingest, directory, health);
     ends = new StreamEnds(context, ingest, directory, pulse::provenMs);
     atlas = new Atlas(context, directory);

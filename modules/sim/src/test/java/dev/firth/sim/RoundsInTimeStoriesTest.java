@@ -77,12 +77,25 @@ final class RoundsInTimeStoriesTest {
   /** The timekeeper's probes reach no other node. */
   @Stories
   void versionsHoldWholeWritesThoughTheStoresClockJumpsDuringACut(long seed) {
+    assertWholeThroughAJump(seed, 10_000);
+  }
+
+  /** A round by letter takes seconds, and its owners hear of its end at different times. */
+  @Stories
+  void soDoTheyWhenItIsSetBackAtOneStroke(long seed) {
+    // Only about one step in four falls in a round in such a way as to part it.
+    for (int n = 0; n < 4; n++) {
+      assertWholeThroughAJump(4 * seed + n, -60_000);
+    }
+  }
+
+  private static void assertWholeThroughAJump(long seed, long jumpMs) {
     Story story = new Story(seed, 16);
     List<Stream> streams = IntStream.range(0, 6).mapToObj(story::stream).toList();
     story.writeFor(streams, 4_000);
     story.rig.checks().storeClockIsWrong(Story.DAY_MS);
     cutAllApart(story);
-    story.rig.store().setStamps(ms -> ms + 10_000);
+    story.rig.store().setStamps(ms -> ms + jumpMs);
 
     List<List<Write>> writes = new ArrayList<>();
     for (long ms = 0; ms < 45_000; ms += 500) {
@@ -94,7 +107,7 @@ final class RoundsInTimeStoriesTest {
     }
 
     assertThat(story.head().table().progress().throughMs())
-        .allMatch(ms -> ms > story.world.wallMs());
+        .allMatch(ms -> Math.abs(story.world.wallMs() + jumpMs - ms) < 9_000);
   }
 
   private static void cutAllApart(Story story) {

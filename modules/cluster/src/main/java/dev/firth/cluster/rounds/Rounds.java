@@ -15,6 +15,7 @@ import dev.firth.cluster.rounds.Messages.Envelope;
 import dev.firth.cluster.rounds.Messages.Prepare;
 import dev.firth.cluster.rounds.Messages.Reply;
 import dev.firth.cluster.rounds.Messages.Report;
+import dev.firth.cluster.time.ClusterClock;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
 import dev.firth.tables.Owners;
@@ -40,14 +41,17 @@ public final class Rounds {
   private final Owners owners;
   private final Ingest ingest;
   private final Directory directory;
+  private final ClusterClock clock;
   private final Map<OwnedTable, Reporter> reporters = new HashMap<>();
   private final Map<OwnedTable, Sequencer> sequencers = new HashMap<>();
 
-  public Rounds(Context context, Owners owners, Ingest ingest, Directory directory) {
+  public Rounds(
+      Context context, Owners owners, Ingest ingest, Directory directory, ClusterClock clock) {
     this.context = context;
     this.owners = owners;
     this.ingest = ingest;
     this.directory = directory;
+    this.clock = clock;
     context.peers().serve(OPERATION, this::asked);
     ingest.onGathered(table -> reporter(table).changed());
   }
@@ -139,6 +143,10 @@ public final class Rounds {
     if (!ingest.holds(table, report.sequencerBucket())) {
       // A node may have been given a bucket without hearing of it, and adopts it by looking.
       Futures.on(directory.locate(table, report.sequencerBucket()), _ -> {}, _ -> {});
+      return Reply.NO;
+    }
+    if (clock.stepsBackSoon()) {
+      // A round that spanned the step would have a time that none of its owners then reaches.
       return Reply.NO;
     }
     if (!owners.reachesStore()) {

@@ -115,6 +115,14 @@ public final class ClusterClock {
     hear(told);
   }
 
+  /** Whether the time is about to be set back at one stroke. */
+  public boolean stepsBackSoon() {
+    Time now = time();
+    Setting setting = now.setting();
+    return now.baseMs() < setting.fromMs()
+        && setting.beforeMs() - setting.afterMs() > MOST_SLEWED_MS;
+  }
+
   /** Begins with a lead over the monotonic clock, before any peer is heard. */
   void start(long leadMs) {
     state = unset(leadMs);

@@ -11,6 +11,7 @@ import dev.firth.cluster.log.Round;
 import dev.firth.cluster.rounds.Messages.End;
 import dev.firth.cluster.rounds.Messages.Prepare;
 import dev.firth.cluster.rounds.Messages.Report;
+import dev.firth.cluster.time.ClusterClock;
 import dev.firth.ids.IdSnapshot;
 import dev.firth.ids.StoredWriteIds;
 import dev.firth.runtime.Futures;
@@ -35,7 +36,8 @@ class RoundsTest {
   private final Ingest ingest =
       new Ingest(
           context, new StoredWriteIds(loop, context.storage(), "owner", 1 << 20), () -> true);
-  private final Rounds rounds = new Rounds(context, agreeable(Owners.class), ingest, null);
+  private final Rounds rounds =
+      new Rounds(context, agreeable(Owners.class), ingest, null, new ClusterClock(loop));
   private final TableRef table = new TableRef(new UUID(1, 1), new TableName("a", "t"));
   private List<Candidates.Candidate> shares = List.of();
 
