@@ -25,7 +25,7 @@ We did not build that, as it would multiply the work just when many nodes have f
 
 ## A version needs every bucket
 
-The fix did nothing for the fault as it was found. There the table is spread, and each node that is paused is both an owner and the committer.
+The fix did nothing for the fault as it was found, which took 15.5 s in one more run on real processes. There the table is spread, and each node that is paused is both an owner and the committer.
 A paused owner's rows can be committed about 3 s later: 1.5 s of silence, the freeze, the seal, the rescue's file, the manifests and the head. The version also needs every other owner's rows up to that time.
 If the next owner is paused within those 3 s, its offers go with it, and the version waits for its takeover too. So the wait lasts as long as the failures do.
 

@@ -45,3 +45,4 @@ The story's store refuses the same share whatever it is sent, so it cannot show 
 In `TimeLimitStoriesTest`, the test with a quarter unanswered requires 1,000 seeds to be in time. With most refused, one test guards what was gained, and the one that wants every seed in time is expected to fail. See also `SparingSwapTest`.
 
 A node that fails in part while the store is losing requests is replaced 4 or 5 s later, or when the losses end. A request that hangs may hold twelve connections, where it held three. The budget for all copies is as it was.
+In two seeds of the scenario `store-stall`, twelve in place of six made rows no later and took no more connections. The longest wait for an acknowledgement rose by 0.4 and 0.7 s.
