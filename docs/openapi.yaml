@@ -72,7 +72,7 @@ paths:
           in: header
           required: true
           description: The write ID. The form writer:number is the cheapest.
-          schema: { type: string, maxLength: 256, examples: ["robot-17:42"] }
+          schema: { type: string, maxLength: 256, description: At most 256 bytes of UTF-8, examples: ["robot-17:42"] }
         - name: tableUuid
           in: query
           description: If the table of this name has another UUID, the answer is 404.
@@ -366,7 +366,12 @@ components:
         parts: { type: integer }
         missing: { type: array, items: { type: integer } }
         rows: { type: integer, format: int64 }
+        files: { type: integer, format: int64 }
+        bytes: { type: integer, format: int64 }
         version: { type: [integer, "null"], format: int64 }
+        schema: { type: object, description: The Iceberg schema that files must have }
+        partition_spec: { type: object }
+        options: { type: object, description: "The planner's own, as it gave them" }
 
   responses:
     Import:
