@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What every table must look like, whoever creates or changes it. */
 public final class TableRules {
+  private static final int WIDEST_TRUNCATED_INT = 1 << 30;
   private static final int FORMAT_VERSION = 2;
   private static final List<String> PATH_PROPERTIES =
       List.of(TableProperties.WRITE_DATA_LOCATION, TableProperties.WRITE_METADATA_LOCATION);
@@ -97,6 +98,7 @@ public final class TableRules {
     checkTransforms(after.spec());
     if (before == null || before.defaultSpecId() != after.defaultSpecId()) {
       checkSpec(after.spec());
+      checkWidths(after.spec());
     }
     checkFieldIds(before, after);
     checkNewColumns(before, after.schema());
@@ -158,6 +160,20 @@ public final class TableRules {
           "No manifest can hold this partition spec. Its fields need IDs of their own, from 1000 up, and names that differ in Avro too: "
               + e.getMessage(),
           e);
+    }
+  }
+
+  /** Iceberg's Java library adds a width to a remainder as ints, and its other libraries do not. */
+  private static void checkWidths(PartitionSpec spec) {
+    for (PartitionField field : spec.fields()) {
+      String[] transform = field.transform().toString().split("[\\[\\]]", -1);
+      if (transform[0].equals("truncate")
+          && spec.schema().findType(field.sourceId()) instanceof Types.IntegerType
+          && Integer.parseInt(transform[1]) > WIDEST_TRUNCATED_INT) {
+        throw invalid(
+            "The partition field '%s' may truncate an int to a width of at most %d"
+                .formatted(field.name(), WIDEST_TRUNCATED_INT));
+      }
     }
   }
 

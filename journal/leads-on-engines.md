@@ -1,0 +1,13 @@
+# Four leads on engines, tried
+
+The tests of the engines and of the specs had each seen these once. The test of the clients then showed all four again.
+
+**`truncate[2000000000]` of an `int`: fixed.** PyIceberg's filter missed a row. Iceberg's Java library computes `v - (v % W + W) % W` in ints, which overflows for a width over 2^30, and PyIceberg's does not.
+Whichever value Firth stored, one of them would miss the row. So the catalog refuses such a new spec (`WideTruncationTest`, which fails without the check). A table that has one keeps working as it did, and the changelog has the step.
+
+**Spark's `min()` gives -0.0 for 0.0: left.** Firth's bounds of zero cover both zeros. Spark takes the two for equal, so the answer is the same number to it.
+Exact bounds would be worse, by our reading: the Java library orders -0.0 below 0.0, so `v = 0` would skip a file whose greatest value is -0.0.
+
+**Spark's `DROP TABLE ... PURGE` fails a query under way: no fix in Firth.** Spark asks for a plain drop, and then deletes the files from the store itself. The catalog cannot tell that from a drop that keeps them. The manual says so.
+
+**`+49` is inferred as 49: [left on purpose](codes-inferred-as-numbers.md).**
