@@ -14,9 +14,19 @@ import java.util.stream.Stream;
  * @param oldestAckMs the time of the first share
  * @param throughMs no share in the flush is later than this, and no later share of these buckets is
  *     earlier
+ * @param ties one for each round of which it holds a part
  */
-public record Flush(List<Range> ranges, List<Entries> files, long oldestAckMs, long throughMs) {
+public record Flush(
+    List<Range> ranges, List<Entries> files, long oldestAckMs, long throughMs, List<Tie> ties) {
   private static final long UNDATED = -1;
+
+  /** A round whose shares lie in so many flushes. A version takes all of those or none. */
+  public record Tie(long term, long round, int parts) {}
+
+  /** A flush that holds no part of a round. */
+  public Flush(List<Range> ranges, List<Entries> files, long oldestAckMs, long throughMs) {
+    this(ranges, files, oldestAckMs, throughMs, List.of());
+  }
 
   /** The offsets {@code from} up to, but not including, {@code to}. */
   public record Range(int bucket, long from, long to) {
@@ -32,7 +42,11 @@ public record Flush(List<Range> ranges, List<Entries> files, long oldestAckMs, l
 
   /** The same, with nothing known of its shares' times but that none is later than this one. */
   public Flush undated(long latestMs) {
-    return new Flush(ranges, files, UNDATED, latestMs);
+    return new Flush(ranges, files, UNDATED, latestMs, ties);
+  }
+
+  public Flush tiedBy(List<Tie> rounds) {
+    return new Flush(ranges, files, oldestAckMs, throughMs, rounds);
   }
 
   /** Whether its times also tell of the shares that are not in it. */

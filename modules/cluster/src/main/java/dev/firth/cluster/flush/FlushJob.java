@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 final class FlushJob {
   final List<Section> sections = new ArrayList<>();
   final List<Long> slots = new ArrayList<>();
+  final List<Flush.Tie> ties = new ArrayList<>();
   final CompletableFuture<Void> committed = new CompletableFuture<>();
 
   /** Completes when the table is found stuck. The node then no longer counts on the job's end. */

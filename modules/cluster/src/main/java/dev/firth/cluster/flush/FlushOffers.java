@@ -70,7 +70,11 @@ final class FlushOffers {
       ends.replace(range.bucket(), range.to());
     }
     return new Flush(
-        List.copyOf(ranges.values()), flush.files(), flush.oldestAckMs(), flush.throughMs());
+        List.copyOf(ranges.values()),
+        flush.files(),
+        flush.oldestAckMs(),
+        flush.throughMs(),
+        flush.ties());
   }
 
   private void send(List<Flush> flushes, boolean urgent, CompletableFuture<Void> committed) {

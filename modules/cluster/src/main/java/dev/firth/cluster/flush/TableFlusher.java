@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.firth.cluster.Context;
 import dev.firth.cluster.FlowLimits;
 import dev.firth.cluster.KnownTable;
+import dev.firth.cluster.log.Round;
 import dev.firth.cluster.log.Section;
 import dev.firth.rows.PartitionLimits;
 import dev.firth.runtime.Futures;
@@ -173,6 +174,9 @@ public final class TableFlusher {
     account.setFlushOpen(true);
     job.sections.add(section);
     job.slots.add(section.slot());
+    if (section.round() instanceof Round round) {
+      job.ties.add(round.tie());
+    }
     job.newestAckWallMs = wallMs;
     job.bytes += section.memoryBytes();
     job.cost += section.cost();
@@ -370,7 +374,8 @@ public final class TableFlusher {
     for (FlushJob job : ready) {
       job.offered = true;
       Flush flush = requireNonNull(job.uploaded);
-      flushes.add(new Flush(flush.ranges(), flush.files(), job.oldestAckWallMs, job.throughMs));
+      flushes.add(
+          new Flush(flush.ranges(), flush.files(), job.oldestAckWallMs, job.throughMs, job.ties));
     }
     Futures.logFailure(
         offers.offer(flushes, ready.getLast().urgent).thenRun(() -> settle(ready)),

@@ -38,7 +38,12 @@ public final class Gathering {
   private static final int MOST_SHARES = 100_000;
 
   /** A write's shares on this node, and the refusal that all of them get, if any. */
-  public record Verdict(List<Candidate> shares, Answer.@Nullable Refusal refusal) {}
+  public record Verdict(List<Candidate> shares, Answer.@Nullable Refusal refusal) {
+    /** An owner votes only if its shares still cost what it said, so this is known beforehand. */
+    public boolean addsRows() {
+      return refusal == null && shares.stream().anyMatch(share -> share.cost() > 0);
+    }
+  }
 
   /** A share that has left the gathering to be logged, or else to be answered without that. */
   record Settling(Gathered gathered, Answer.@Nullable Refusal refusal) {

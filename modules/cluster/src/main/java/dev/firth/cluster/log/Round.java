@@ -1,5 +1,6 @@
 package dev.firth.cluster.log;
 
+import dev.firth.tables.Flush;
 import dev.firth.wire.TableRef;
 import java.util.HexFormat;
 
@@ -8,9 +9,15 @@ import java.util.HexFormat;
  * count.
  *
  * @param number from 1, within the term
+ * @param parts how many logs get shares in it. An owner that has only repeats logs nothing.
  */
-public record Round(long term, long number) {
+public record Round(long term, long number, int parts) {
   public static final String PREFIX = "rounds/";
+
+  /** What keeps its parts in one version. */
+  public Flush.Tie tie() {
+    return new Flush.Tie(term, number, parts);
+  }
 
   /** The key of its term's record. */
   String key(TableRef table) {

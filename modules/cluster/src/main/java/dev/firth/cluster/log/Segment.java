@@ -40,7 +40,11 @@ public record Segment(boolean seal, List<Part> parts) {
   private static final short FORMAT_WITH_ROUNDS = 2;
 
   private static final int ROUND_BYTES = 2 * Long.BYTES;
-  private static final Round NO_ROUND = new Round(0, 0);
+  private static final Round NO_ROUND = new Round(0, 0, 0);
+
+  /** A round's number has the low bits of a long, and the count of its parts the rest. */
+  private static final int NUMBER_BITS = 48;
+
   private static final short DATA = 0;
   private static final short SEAL = 1;
   private static final int SLOT_AT = 8;
@@ -93,7 +97,7 @@ public record Segment(boolean seal, List<Part> parts) {
       putText(front, section.table().name().toString());
       if (rounds) {
         Round round = requireNonNullElse(section.round(), NO_ROUND);
-        front.putLong(round.term()).putLong(round.number());
+        front.putLong(round.term()).putLong((long) round.parts() << NUMBER_BITS | round.number());
       }
       front.putLong(section.wallMs(wallMs)).putInt(section.rowBytes());
       front.putInt(section.entries().remaining()).put(section.entries());
@@ -168,7 +172,7 @@ public record Segment(boolean seal, List<Part> parts) {
   private static Part readPart(ByteBuffer in, long slot, long position) {
     TableRef table =
         new TableRef(new UUID(in.getLong(), in.getLong()), TableName.parse(getText(in)));
-    Round round = in.getShort(4) == FORMAT ? NO_ROUND : new Round(in.getLong(), in.getLong());
+    Round round = in.getShort(4) == FORMAT ? NO_ROUND : readRound(in);
     long loggedWallMs = in.getLong();
     int rowBytes = in.getInt();
     int entryBytes = in.getInt();
@@ -183,6 +187,12 @@ public record Segment(boolean seal, List<Part> parts) {
         position,
         rowBytes,
         Entry.readAll(entries));
+  }
+
+  private static Round readRound(ByteBuffer in) {
+    long term = in.getLong();
+    long both = in.getLong();
+    return new Round(term, both & ((1L << NUMBER_BITS) - 1), (int) (both >>> NUMBER_BITS));
   }
 
   private static ByteBuffer checkHeader(String key, byte[] start) {

@@ -9,6 +9,7 @@ import dev.firth.cluster.flush.FlushWriter;
 import dev.firth.cluster.flush.SharedFlushes;
 import dev.firth.cluster.log.DeadLog;
 import dev.firth.cluster.log.Part;
+import dev.firth.cluster.log.Round;
 import dev.firth.rows.LoggedRows;
 import dev.firth.rows.StreamLayout;
 import dev.firth.runtime.Futures;
@@ -206,14 +207,19 @@ final class Rescue {
     return Futures.map(
         pieces,
         piece ->
-            piece.equals(pieces.getFirst())
-                ? flush(head, log, piece)
-                : share(head, log, piece)
-                    .thenApply(
-                        flush -> {
-                          advanced.accept(log.incarnation(), head.ref());
-                          return flush;
-                        }));
+            (piece.equals(pieces.getFirst())
+                    ? flush(head, log, piece)
+                    : share(head, log, piece)
+                        .thenApply(
+                            flush -> {
+                              advanced.accept(log.incarnation(), head.ref());
+                              return flush;
+                            }))
+                .thenApply(flush -> flush.tiedBy(ties(piece))));
+  }
+
+  private static List<Flush.Tie> ties(List<Part> piece) {
+    return piece.stream().flatMap(part -> Stream.ofNullable(part.round())).map(Round::tie).toList();
   }
 
   /**

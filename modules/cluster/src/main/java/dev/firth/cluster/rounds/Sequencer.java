@@ -74,7 +74,11 @@ final class Sequencer {
       running = false;
       return;
     }
-    Round round = new Round(term, record == null ? 1 : record.term().committed() + 1);
+    long parts =
+        plan.values().stream()
+            .filter(own -> own.stream().anyMatch(Gathering.Verdict::addsRows))
+            .count();
+    Round round = new Round(term, record == null ? 1 : record.term().committed() + 1, (int) parts);
     List<Member> owners = List.copyOf(plan.keySet());
     Futures.on(
         votes(round, plan).thenCompose(timeMs -> commit(round, owners, timeMs)),

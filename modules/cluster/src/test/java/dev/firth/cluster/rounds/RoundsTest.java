@@ -52,20 +52,20 @@ class RoundsTest {
   @Test
   void aLateRequestBeginsNoVoteForARoundThatHasEnded() {
     gatherAShare();
-    rounds.end(context.self(), table, new End(new Round(1, 1), null));
-    rounds.end(context.self(), table, new End(new Round(2, 1), null));
+    rounds.end(context.self(), table, new End(new Round(1, 1, 1), null));
+    rounds.end(context.self(), table, new End(new Round(2, 1, 1), null));
 
-    assertThat(votesFor(new Round(1, 1))).isFalse();
-    assertThat(votesFor(new Round(3, 1))).isTrue();
+    assertThat(votesFor(new Round(1, 1, 1))).isFalse();
+    assertThat(votesFor(new Round(3, 1, 1))).isTrue();
   }
 
   @Test
   void aVoteWhoseEndWasLostFailsOnlyOneMoreRound() {
     gatherAShare();
-    assertThat(votesFor(new Round(1, 1))).isTrue();
+    assertThat(votesFor(new Round(1, 1, 1))).isTrue();
 
-    assertThat(votesFor(new Round(2, 1))).isFalse();
-    assertThat(votesFor(new Round(3, 1))).isTrue();
+    assertThat(votesFor(new Round(2, 1, 1))).isFalse();
+    assertThat(votesFor(new Round(3, 1, 1))).isTrue();
   }
 
   private void gatherAShare() {
@@ -85,12 +85,12 @@ class RoundsTest {
   @Test
   void nothingIsKeptOfADroppedTable() {
     var _ = rounds.report(context.self(), table, new Report(0, List.of()));
-    rounds.end(context.self(), table, new End(new Round(1, 1), null));
+    rounds.end(context.self(), table, new End(new Round(1, 1, 1), null));
     loop.advance(100);
     assertThat(rounds.roles()).isEqualTo(2);
 
     ingest.drop(table);
-    rounds.end(context.self(), table, new End(new Round(1, 2), null));
+    rounds.end(context.self(), table, new End(new Round(1, 2, 1), null));
     loop.advance(100);
 
     assertThat(rounds.roles()).isZero();

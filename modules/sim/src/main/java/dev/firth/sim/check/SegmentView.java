@@ -37,7 +37,8 @@ public final class SegmentView {
       text(in);
       boolean hasRound = whole.getShort(4) == 2;
       long term = hasRound ? in.getLong() : 0;
-      long round = hasRound ? in.getLong() : 0;
+      // The top 16 bits count the round's parts.
+      long round = hasRound ? in.getLong() << Short.SIZE >>> Short.SIZE : 0;
       skip(in, Long.BYTES + Integer.BYTES);
       int entryBytes = in.getInt();
       for (int end = in.position() + entryBytes; in.position() < end; ) {

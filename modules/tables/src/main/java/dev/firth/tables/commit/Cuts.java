@@ -23,6 +23,9 @@ import java.util.stream.Stream;
  * cut at time T if it holds exactly the shares whose time is before T. That takes two things: no
  * flush in it goes past T, and every bucket is <i>complete</i> through T, meaning that its next
  * share, if there is one, is not before T.
+ *
+ * <p>A round's shares have one time, so a cut holds all of them or none while clocks are right. But
+ * a clock may be set back, so the parts of each round are counted too.
  */
 final class Cuts {
   private static final long UNKNOWN = Long.MIN_VALUE;
@@ -97,12 +100,23 @@ final class Cuts {
     for (long cutMs : times()) {
       Taken taken = take(cutMs);
       if (!taken.flushes().isEmpty()
+          && holdWholeRounds(taken.flushes())
           && Arrays.stream(taken.completeMs()).allMatch(ms -> ms >= cutMs)) {
         Progress to = new Progress(taken.offsets(), Collections.nCopies(head.buckets(), cutMs));
         return Optional.of(new Cut(table, head.offsets(), taken.flushes(), to));
       }
     }
     return Optional.empty();
+  }
+
+  /** No head holds a round in part, so a part that is not among these is not in the version. */
+  private static boolean holdWholeRounds(List<Flush> flushes) {
+    return flushes.stream()
+        .flatMap(flush -> flush.ties().stream())
+        .collect(Collectors.groupingBy(tie -> tie, Collectors.counting()))
+        .entrySet()
+        .stream()
+        .allMatch(found -> found.getValue() >= found.getKey().parts());
   }
 
   /** Where the buckets would end with every flush that continues the head. */

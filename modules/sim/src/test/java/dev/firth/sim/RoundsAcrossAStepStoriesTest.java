@@ -1,0 +1,64 @@
+package dev.firth.sim;
+
+import static dev.firth.sim.Story.FOREVER;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.firth.cluster.log.Round;
+import dev.firth.sim.check.Write;
+import dev.firth.sim.load.Stream;
+import dev.firth.sim.load.WholeWrite;
+import dev.firth.sim.world.Host;
+import dev.firth.store.Marks;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+
+/**
+ * A round is voted, the store's clock is set back, and only then do its owners learn the outcome,
+ * one of them long before the rest. The checks of each version find a write that it holds in part.
+ */
+final class RoundsAcrossAStepStoriesTest {
+  private static final long STEP_MS = -600_000;
+
+  @Stories
+  void noVersionHoldsTheSharesOfTheOwnerThatLearnsFirst(long seed) {
+    tell(seed, (_, _) -> {});
+  }
+
+  @Stories
+  void norDoesOneIfThatOwnerDiesAndItsSharesAreRescued(long seed) {
+    tell(seed, (story, first) -> story.faults.crash(first, 5_000));
+  }
+
+  private static void tell(long seed, BiConsumer<Story, Host> meanwhile) {
+    for (int node = 0; node < 3; node++) {
+      Story story = new Story(seed, 16);
+      List<Stream> streams = IntStream.range(0, 16).mapToObj(story::stream).toList();
+      story.writeFor(streams, 4_000);
+      List<Write> before = WholeWrite.send(streams, "before");
+      story.until(() -> before.stream().allMatch(Write::visible));
+      List<Host> blind = new ArrayList<>(story.rig.running());
+      story.faults.cutFromStore(
+          request ->
+              blind.contains(request.from())
+                  && request.key().startsWith(Marks.PREFIX + Round.PREFIX),
+          false,
+          FOREVER);
+      List<Write> shares = WholeWrite.send(streams, "across");
+      story.world.run(1_000);
+      story.rig.checks().storeClockIsWrong(Story.DAY_MS);
+      story.rig.store().setStamps(ms -> ms + STEP_MS);
+      story.world.run(40_000);
+      assertThat(shares).noneMatch(Write::acknowledged);
+
+      meanwhile.accept(story, blind.remove(node));
+      story.world.run(15_000);
+      story.faults.heal();
+
+      story.until(() -> shares.stream().allMatch(Write::visible));
+      List<Write> after = WholeWrite.send(streams, "after");
+      story.until(() -> after.stream().allMatch(Write::visible));
+    }
+  }
+}
