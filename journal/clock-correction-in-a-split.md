@@ -17,8 +17,7 @@ The same test set the store's clock 60 s back while two pairs were cut, and 2 to
 
 A sequencer now takes no reports in the 4 s between the announcement of such a step and the step. Writes with several owners wait that long, once. `soDoTheyWhenItIsSetBackAtOneStroke` failed in 3 of 12 seeds without this.
 
-That narrows the fault and does not close it: a round that a second fault holds up for those 4 s still spans the step. Two stories that held a round's record or mark until after the step did not part a write in 20 seeds each, so it has no test.
-The whole fix is to date rounds by the clock's base, which never goes back. It was not tried, as heirs and holds would have to convert their times too.
+That only narrowed the fault. It is closed by [counting the parts of a round](round-parted-by-a-step-back.md).
 
 ## Left
 

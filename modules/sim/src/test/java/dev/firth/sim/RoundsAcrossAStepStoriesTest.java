@@ -1,6 +1,5 @@
 package dev.firth.sim;
 
-import static dev.firth.sim.Story.FOREVER;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.firth.cluster.log.Round;
@@ -39,12 +38,7 @@ final class RoundsAcrossAStepStoriesTest {
       List<Write> before = WholeWrite.send(streams, "before");
       story.until(() -> before.stream().allMatch(Write::visible));
       List<Host> blind = new ArrayList<>(story.rig.running());
-      story.faults.cutFromStore(
-          request ->
-              blind.contains(request.from())
-                  && request.key().startsWith(Marks.PREFIX + Round.PREFIX),
-          false,
-          FOREVER);
+      refuseMarks(story, blind);
       List<Write> shares = WholeWrite.send(streams, "across");
       story.world.run(1_000);
       story.rig.checks().storeClockIsWrong(Story.DAY_MS);
@@ -54,11 +48,22 @@ final class RoundsAcrossAStepStoriesTest {
 
       meanwhile.accept(story, blind.remove(node));
       story.world.run(15_000);
-      story.faults.heal();
+      blind.clear();
 
       story.until(() -> shares.stream().allMatch(Write::visible));
       List<Write> after = WholeWrite.send(streams, "after");
       story.until(() -> after.stream().allMatch(Write::visible));
     }
+  }
+
+  /** Nobody acts on a round's outcome without its mark. */
+  private static void refuseMarks(Story story, List<Host> hosts) {
+    var _ = story.rig.store().intercept(exchange -> {
+      boolean refused = exchange.request().writes() && hosts.contains(exchange.request().from()) && exchange.request().key().startsWith(Marks.PREFIX + Round.PREFIX);
+      if (refused) {
+        exchange.failAfter(20);
+      }
+      return refused;
+    });
   }
 }
