@@ -58,12 +58,20 @@ final class RoundsAcrossAStepStoriesTest {
 
   /** Nobody acts on a round's outcome without its mark. */
   private static void refuseMarks(Story story, List<Host> hosts) {
-    var _ = story.rig.store().intercept(exchange -> {
-      boolean refused = exchange.request().writes() && hosts.contains(exchange.request().from()) && exchange.request().key().startsWith(Marks.PREFIX + Round.PREFIX);
-      if (refused) {
-        exchange.failAfter(20);
-      }
-      return refused;
-    });
+    var _ =
+        story
+            .rig
+            .store()
+            .intercept(
+                exchange -> {
+                  boolean refused =
+                      exchange.request().writes()
+                          && hosts.contains(exchange.request().from())
+                          && exchange.request().key().startsWith(Marks.PREFIX + Round.PREFIX);
+                  if (refused) {
+                    exchange.failAfter(20);
+                  }
+                  return refused;
+                });
   }
 }
