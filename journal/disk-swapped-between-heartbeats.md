@@ -8,4 +8,7 @@
 
 **Costs.** One read for each segment, at about a twelfth of a put's price. A write takes the slower of two requests, and waits while its owner's record cannot be read. This was not measured on real processes.
 
+**The same mistake in reads.** In 3 of 300 seeds of that story, a node that had never seen the table said that it did not exist, which is a final refusal. A node now reads its own record after it finds a head absent, and fails with "retry" on another disk.
+That is one more trip for a create and for a 404. `aNodeThatNeverSawATableDoesNotDenyItOnASwappedDisk` fails without it.
+
 **Left.** A disk that is swapped between the read and the put, or that lacks only what came after the last heartbeat. A read after the put would close the first, for one more trip on every write.

@@ -104,6 +104,9 @@ public final class Cluster implements Writes, Owners {
     this.address = new OwnAddress(world.loop(), world.peers(), settings.url());
     this.kin = new Kin(world.storage());
     this.current = incarnate();
+    world
+        .storage()
+        .witnessedBy(() -> lastHeartbeat.requireOnStore(current.context.self(), current.beats()));
     serveLetters(Doubler.CLOSE, request -> current.doubler.closeAsked(request));
     serveLetters(Rounds.OPERATION, request -> current.rounds.askedByLetter(request));
     serveLetters(Revisions.LEARN, request -> current.revisions.learnAsked(request));

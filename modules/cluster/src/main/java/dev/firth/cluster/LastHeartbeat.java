@@ -28,11 +28,21 @@ final class LastHeartbeat {
    * Completes once the store holds the last heartbeat of this incarnation, or of an earlier one.
    */
   CompletableFuture<Void> awaitOnStore(Member ended, long beats) {
+    landed(ended, beats);
+    return counter == 0 ? Futures.done() : await(incarnation, counter);
+  }
+
+  /** As {@link #awaitOnStore}, but it fails where that waits. */
+  CompletableFuture<?> requireOnStore(Member current, long beats) {
+    landed(current, beats);
+    return counter == 0 ? Futures.done() : NodeRecord.read(storage, incarnation, counter);
+  }
+
+  private void landed(Member by, long beats) {
     if (beats > 0) {
-      incarnation = ended.id();
+      incarnation = by.id();
       counter = beats;
     }
-    return counter == 0 ? Futures.done() : await(incarnation, counter);
   }
 
   private CompletableFuture<Void> await(String id, long least) {

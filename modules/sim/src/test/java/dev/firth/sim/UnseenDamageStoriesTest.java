@@ -33,6 +33,7 @@ import dev.firth.sim.load.Stream;
 import dev.firth.sim.world.Host;
 import dev.firth.tables.Owners;
 import dev.firth.wire.Answer;
+import dev.firth.wire.FirthException;
 import dev.firth.wire.Place;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -311,6 +312,22 @@ class UnseenDamageStoriesTest {
     Write write = story.send(stream);
     story.world.run(900);
     assertThat(write.acknowledged()).isFalse();
+  }
+
+  @Stories
+  void aNodeThatNeverSawATableDoesNotDenyItOnASwappedDisk(long seed) {
+    Story story = new Story(seed, 1, 600_000);
+    story.stopReaders();
+    Host newcomer = story.rig.start("node-3");
+    story.until(newcomer::started);
+    story.rig.running().forEach(host -> story.faults.hold(at(host, Step.HEARTBEAT), FOREVER));
+    store(story).lose("");
+    story.rig.checks().storeIsGone();
+
+    CompletableFuture<?> load = call(story, newcomer, node -> node.writes().reload(Story.TABLE));
+
+    assertThat(load.handle((_, error) -> Futures.cause(error)).join())
+        .isInstanceOfSatisfying(FirthException.class, e -> assertThat(e.code().retry()).isTrue());
   }
 
   /** Commits two versions, stops the nodes and takes the head back. The result restores it. */

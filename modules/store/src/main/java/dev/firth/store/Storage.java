@@ -45,6 +45,7 @@ public final class Storage {
   private final StuckPuts stuckPuts;
   private final Marks marks;
   private Consumer<String> slow = _ -> {};
+  private Supplier<CompletableFuture<?>> witness = Futures::done;
 
   public Storage(Loop loop, Store store) {
     this.loop = loop;
@@ -77,6 +78,16 @@ public final class Storage {
   /** Sets who is told the keys of reads and puts that are slow or have failed. */
   public void onSlow(Consumer<String> listener) {
     slow = listener;
+  }
+
+  /** Sets a read that fails unless the store has the latest thing that this process wrote. */
+  public void witnessedBy(Supplier<CompletableFuture<?>> read) {
+    witness = read;
+  }
+
+  /** Fails on an old or empty disk, where an absence that was just read proves nothing. */
+  public CompletableFuture<?> requireSameDisk() {
+    return witness.get();
   }
 
   /** Reads an object of up to a few megabytes. Read larger ones by range. */

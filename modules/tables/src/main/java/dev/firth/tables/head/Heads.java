@@ -381,7 +381,7 @@ public final class Heads {
                 return fetch(name);
               }
               known.forget(name);
-              return completedFuture(stored);
+              return storage.requireSameDisk().thenApply(_ -> stored);
             });
   }
 
