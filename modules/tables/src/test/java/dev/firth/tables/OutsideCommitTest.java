@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.DataFile;
@@ -39,6 +40,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Iceberg's own client commits, through a node that is not the committer, to a streaming table. */
@@ -61,8 +63,14 @@ final class OutsideCommitTest {
     server.close();
   }
 
-  @Test
-  void aSlowWriterGetsInOnItsFirstRetryWhileFlushesWait() {
+  static LongStream pointsInATick() {
+    return LongStream.iterate(0, ms -> ms < Ticks.TICK_MS, ms -> ms + 50);
+  }
+
+  @ParameterizedTest
+  @MethodSource("pointsInATick")
+  void aSlowWriterGetsInOnItsFirstRetryWhileFlushesWait(long startMs) {
+    cluster.loop.advance(startMs);
     cluster.store.latency = true;
     Fleet fleet = new Fleet(cluster);
     CompletableFuture<Void> streaming = fleet.start(8);

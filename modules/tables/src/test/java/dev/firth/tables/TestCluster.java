@@ -78,10 +78,10 @@ final class TestCluster {
     }
   }
 
-  /** A cluster whose wall clock starts now, as Iceberg's own client needs. */
+  /** Its wall clock is about now, as Iceberg's client needs, and always at one point in a tick. */
   static TestCluster inRealTime(int size) {
-    TestCluster cluster =
-        new TestCluster(new ManualLoop(1, System.currentTimeMillis()), size, GRACE_MS);
+    long startMs = System.currentTimeMillis() / Ticks.TICK_MS * Ticks.TICK_MS;
+    TestCluster cluster = new TestCluster(new ManualLoop(1, startMs), size, GRACE_MS);
     cluster.store.latency = false;
     return cluster;
   }

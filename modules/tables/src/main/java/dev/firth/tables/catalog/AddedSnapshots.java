@@ -50,8 +50,11 @@ final class AddedSnapshots {
       throw invalid(
           "A snapshot's manifest list must lie under " + prefix + "metadata/, not at " + uri);
     }
-    return read(uri, "manifest list", ManifestList::read)
-        .thenCompose(all -> Waves.each(all, Waves.FILES, manifest -> check(snapshot, manifest)));
+    return read(
+        uri,
+        "manifest list",
+        ManifestList::read,
+        all -> Waves.each(all, Waves.FILES, manifest -> check(snapshot, manifest)));
   }
 
   private CompletableFuture<Void> check(Snapshot snapshot, Manifest manifest) {
@@ -62,13 +65,16 @@ final class AddedSnapshots {
       return Futures.done();
     }
     return read(
-            manifest.uri(),
-            "manifest",
-            file ->
-                manifest.added().files() == 0
-                    ? List.<String>of()
-                    : otherFolders(EntryFormat.liveUris(file)))
-        .thenAccept(lenders::addAll);
+        manifest.uri(),
+        "manifest",
+        file ->
+            manifest.added().files() == 0
+                ? List.<String>of()
+                : otherFolders(EntryFormat.liveUris(file)),
+        folders -> {
+          lenders.addAll(folders);
+          return Futures.done();
+        });
   }
 
   private List<String> otherFolders(List<String> files) {
@@ -98,7 +104,12 @@ final class AddedSnapshots {
             });
   }
 
-  private <T> CompletableFuture<T> read(String uri, String kind, Function<byte[], T> parser) {
+  /** The checksum is stored beside the next step, as an engine's retry has little time. */
+  private <T> CompletableFuture<Void> read(
+      String uri,
+      String kind,
+      Function<byte[], T> parser,
+      Function<T, CompletableFuture<Void>> next) {
     String key = storage.key(uri).orElseThrow();
     return storage
         .get(key)
@@ -111,7 +122,8 @@ final class AddedSnapshots {
                     .compute(() -> parse(uri, kind, blob.bytes(), parser))
                     .thenCompose(
                         parsed ->
-                            Sidecars.record(storage, key, blob.bytes()).thenApply(_ -> parsed)));
+                            CompletableFuture.allOf(
+                                Sidecars.record(storage, key, blob.bytes()), next.apply(parsed))));
   }
 
   private static <T> T parse(String uri, String kind, byte[] file, Function<byte[], T> parser) {

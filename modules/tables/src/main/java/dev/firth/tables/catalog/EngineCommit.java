@@ -1,5 +1,6 @@
 package dev.firth.tables.catalog;
 
+import static java.util.Objects.requireNonNullElseGet;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -19,7 +20,9 @@ import dev.firth.wire.FirthException;
 import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
 import dev.firth.wire.Timeouts;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +46,9 @@ final class EngineCommit {
   private final Request request;
   private int expiryTries;
   private boolean writersAwaited;
+
+  /** A check of the added files that began before the first try, by the table that it is for. */
+  private final Map<UUID, CompletableFuture<Void>> checkedAhead = new HashMap<>();
 
   /** Null until the next try has made it. */
   private @Nullable Prepared prepared;
@@ -77,6 +83,13 @@ final class EngineCommit {
 
   /** Answers with a head that holds the commit. */
   CompletableFuture<Head> run() {
+    // Flushes are held only briefly for an engine's retry, so the files do not wait for the head.
+    context
+        .heads()
+        .cached(name)
+        .head()
+        .visible()
+        .ifPresent(t -> checkedAhead.put(t.uuid(), checkFiles(t.uuid())));
     return read()
         .thenCompose(this::attempt)
         .thenCompose(
@@ -150,7 +163,7 @@ final class EngineCommit {
     if (prepared != null && prepared.table().equals(table)) {
       return completedFuture(prepared.roots());
     }
-    return AddedSnapshots.check(context, table, request.commit())
+    return requireNonNullElseGet(checkedAhead.remove(table), () -> checkFiles(table))
         .thenCompose(
             _ ->
                 KeptPartitions.check(
@@ -166,26 +179,27 @@ final class EngineCommit {
             });
   }
 
+  private CompletableFuture<Void> checkFiles(UUID table) {
+    return Futures.done().thenCompose(_ -> AddedSnapshots.check(context, table, request.commit()));
+  }
+
   /** Only the commit's own requirements can tell whether another that came first is in its way. */
   private CompletableFuture<Head> maybeRetry(Head.Table tried, Throwable conflict) {
-    return read()
-        .exceptionallyCompose(_ -> failedFuture(conflict))
-        .thenCompose(
-            head -> {
-              boolean overtaken =
-                  head.visible(tried.uuid())
-                          .filter(table -> table.definition() != tried.definition())
-                          .isPresent()
-                      && prepared != null
-                      && context.loop().nowMs() - prepared.readyMs() < Timeouts.HANDOFF_MS;
-              if (overtaken) {
-                return attempt(head);
-              }
-              prepared = null;
-              return request.commit().removesSnapshots() && ++expiryTries < EXPIRY_TRIES
-                  ? attempt(head)
-                  : failedFuture(conflict);
-            });
+    boolean overtaken =
+        commits
+                .latest(name)
+                .visible(tried.uuid())
+                .filter(table -> table.definition() != tried.definition())
+                .isPresent()
+            && prepared != null
+            && context.loop().nowMs() - prepared.readyMs() < Timeouts.HANDOFF_MS;
+    if (!overtaken) {
+      prepared = null;
+      if (!request.commit().removesSnapshots() || ++expiryTries >= EXPIRY_TRIES) {
+        return failedFuture(conflict);
+      }
+    }
+    return read().exceptionallyCompose(_ -> failedFuture(conflict)).thenCompose(this::attempt);
   }
 
   /** A write that follows the answer must not be taken by an owner that has the old definition. */

@@ -76,6 +76,11 @@ public final class Commits {
     return change.isAskedFor() ? context.heads().marked(name, made) : made;
   }
 
+  /** The latest head that this node has read, or that came with an answer or a refusal. */
+  public Head latest(TableName name) {
+    return role(name).head();
+  }
+
   /** For flushes, the head in the answer may lack its snapshots. */
   CompletableFuture<Head> submit(TableName name, Change change, boolean urgent) {
     Role role = role(name);
