@@ -3,10 +3,12 @@ package dev.firth.sim;
 import static dev.firth.sim.Story.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.firth.runtime.Futures;
 import dev.firth.sim.check.Write;
 import dev.firth.sim.faults.Step;
 import dev.firth.sim.load.Admin;
 import dev.firth.sim.load.Stream;
+import dev.firth.sim.world.Host;
 import dev.firth.sim.world.Request;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,6 +42,27 @@ final class StackedWaitsStoriesTest {
 
     assertThat(story.count(DOUBLED)).isEqualTo(4);
     story.end();
+  }
+
+  @Stories
+  void aBucketThatWasGivenToASilentNodeMovesOnWithoutBeingSoughtAgain(long seed) {
+    Story story = new Story(seed, 16);
+    story.stopReaders();
+    Host seeker = story.rig.running().getFirst();
+    Host silent = story.rig.running().getLast();
+    Runnable seek =
+        () -> {
+          var _ = Futures.enter(seeker.loop(), () -> seeker.node().buckets(TABLE));
+        };
+    story.faults.pause(silent, Story.FOREVER);
+    seek.run();
+    story.world.run(1_200);
+    assertThat(IntStream.range(0, 16).mapToObj(story::owner)).contains(silent);
+
+    seek.run();
+    story.world.run(5_000);
+
+    assertThat(IntStream.range(0, 16).mapToObj(story::owner)).doesNotContain(silent);
   }
 
   @Stories

@@ -21,9 +21,11 @@ import dev.firth.wire.FirthException;
 import dev.firth.wire.TableRef;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -49,6 +51,8 @@ public final class Directory {
 
   /** What the sealed incarnations that this node is taking over have left. */
   private final Map<Member, List<TableRecovery>> sealedLogs = new HashMap<>();
+
+  private final Map<Member, Set<BucketLoad.Key>> soughtOfSuspects = new HashMap<>();
 
   private final SharedReads<String, NodeRecord.State> states;
   private Consumer<TableRef> onClosed = _ -> {};
@@ -163,10 +167,18 @@ public final class Directory {
   /** Takes note of everything that a sealed incarnation may have written to. */
   void sealed(Member dead, List<TableRecovery> left) {
     sealedLogs.put(dead, left);
+    // Those who asked for these are waiting, and would only ask again in their own time.
+    for (BucketLoad.Key key : soughtOfSuspects.getOrDefault(dead, Set.of())) {
+      if (neverWrote(dead, key.table(), key.number())) {
+        var _ = locate(key.table(), key.number());
+      }
+    }
+    soughtOfSuspects.remove(dead);
   }
 
   void forgetSealedExcept(Collection<Member> kept) {
     sealedLogs.keySet().retainAll(kept);
+    soughtOfSuspects.keySet().retainAll(kept);
   }
 
   /** The listener hears of each table in which a bucket is found closed for a doubling. */
@@ -211,10 +223,15 @@ public final class Directory {
     if (context.isSelf(owner)) {
       return adopt(table, read).thenApply(_ -> read);
     }
-    if (neverWrote(owner, read)) {
+    if (neverWrote(owner, read.table(), read.bucket())) {
       return assign(table, read);
     }
     if (roster.contains(owner) && !health.retired(owner)) {
+      if (health.suspect(owner)) {
+        soughtOfSuspects
+            .computeIfAbsent(owner, _ -> new LinkedHashSet<>())
+            .add(new BucketLoad.Key(read.table(), read.bucket()));
+      }
       return completedFuture(read);
     }
     return retired(owner)
@@ -259,9 +276,9 @@ public final class Directory {
   }
 
   /** No heir will hand on a bucket that was given to a node just as it died. */
-  private boolean neverWrote(Member owner, Read read) {
+  private boolean neverWrote(Member owner, TableRef ref, int bucket) {
     return sealedLogs.get(owner) instanceof List<TableRecovery> left
-        && left.stream().noneMatch(table -> table.has(read.table(), read.bucket()));
+        && left.stream().noneMatch(table -> table.has(ref, bucket));
   }
 
   private CompletableFuture<Read> assign(KnownTable table, Read read) {
