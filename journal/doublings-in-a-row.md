@@ -14,6 +14,6 @@ The same loop now keeps the Python writer waiting for 6.0 s at most, and HTTP fo
 | Keep the time of the last doubling in the head, and wait only if it is near | It saves 3 s of a command that a table sees ten times at most, for a new field |
 
 **Tests.** `StackedWaitsStoriesTest.writesThatWaitedForOneDoublingAreAnsweredBeforeTheNextBegins` failed in 30 of 30 seeds before, and holds for 200. We first wrote it with a limit of 8 s, which only 3 of 30 broke, as the simulation's streams come back faster than real clients.
-`tests/test_doublings_in_a_row.py` passed as it was, with ten doublings and a limit of 8 s, but took 104 s. It now makes five, and counts the doublings that a write outlasts, so that no clock decides it.
+`tests/test_doublings_in_a_row.py` passes as it was, with ten doublings and a limit of 8 s. As it takes 104 s, we cut it to five and a check of order. The check of the fix found that weaker, and we put it back.
 
 **Cost.** Every doubling but a table's first takes about 3 s longer, in which writes go on. The loop takes 59 s. A doubling that is asked for during another now waits for it, where it got `conflict`.

@@ -4,9 +4,11 @@
 
 **Cause.** Writers were closed by a handler in `atexit`. A child of `fork` or `forkserver` drops those handlers, and ends with `os._exit`.
 
-**Fix.** Such a child does wait for its threads. Its first writer starts one that waits for the main thread and all others, closes the writers, and ends the child with status 1 if a write failed.
+**Fix.** Such a child does run `multiprocessing`'s finalizers. The last of them closes the writers, and ends the child with status 1 if a write failed. Before Python 3.12.4 they run ahead of the child's other threads, so there it starts a thread that waits for those.
 
-`multiprocessing.util.Finalize` was rejected, from reading: before Python 3.13 it runs ahead of the child's other threads, and would close writers that they still use.
+**A first fix was wrong.** It started that thread with the first writer, on every Python. The check of the fix found that a child which joins all its threads then hung, and that its own exit handlers found the writer closed.
+
+**Beside it,** that check found an older fault. A program's main thread returned, and another thread's first write failed with "can't register atexit after shutdown": pyarrow imports pandas then, and pandas a thread pool. The client now imports that module itself.
 
 **Test:** `test_a_child_of_multiprocessing_ends_as_a_program_does`. Its four cases with a fork fail without the fix.
 

@@ -13,6 +13,23 @@ SCHEMA = pa.schema([("key", pa.string()), ("old", pa.int64())])
 
 def test_they_hold_up_no_good_write(cluster: DevCluster, table: str) -> None:
     live = cluster.catalog().create_table(table, SCHEMA, properties={"firth.bucket-key": "key"})
+    writer = firth.Client(cluster.url, give_up_after_s=10).writer(table)
+    writer.write({"key": "k"}).result()
+    live.update_schema().delete_column("old").commit()
+    good = []
+
+    for n in range(1500):
+        good.append(writer.write({"key": "k"}))
+        with contextlib.suppress(firth.FirthError):
+            writer.write({"key": "k", "old": n})
+    with contextlib.suppress(firth.FirthError):
+        writer.close()
+
+    assert sum(write.exception() is not None for write in good) == 0
+
+
+def test_a_whole_backlog_of_them_ends_in_order(cluster: DevCluster, table: str) -> None:
+    live = cluster.catalog().create_table(table, SCHEMA, properties={"firth.bucket-key": "key"})
     may_look = threading.Event()
     may_look.set()
 

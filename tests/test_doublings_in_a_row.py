@@ -4,8 +4,6 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-import pytest
-
 import firth
 from dev_cluster import dev_cluster
 
@@ -13,15 +11,6 @@ from dev_cluster import dev_cluster
 FEW_S = 8
 
 
-class WaitedTooLongError(AssertionError):
-    pass
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=WaitedTooLongError,
-    reason="The next doubling begins before writers have found the last one's owners",
-)
 def test_writers_get_their_turn_between_doublings(tmp_path: Path) -> None:
     with dev_cluster(tmp_path, nodes=3, latency="200-200") as cluster, ThreadPoolExecutor() as pool:
         cluster.firth(
@@ -46,5 +35,4 @@ def test_writers_get_their_turn_between_doublings(tmp_path: Path) -> None:
                 waits_s.append(time.monotonic() - began)
             doubled.result()
 
-    if max(waits_s) > FEW_S:
-        raise WaitedTooLongError(f"A write waited {max(waits_s):.1f} s")
+    assert max(waits_s) <= FEW_S, f"A write waited {max(waits_s):.1f} s"

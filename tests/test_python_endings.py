@@ -198,12 +198,14 @@ def test_a_learned_address_is_used_only_if_its_node_knows_the_clusters_tag(
 
 
 CHILD = """
-import multiprocessing, sys, threading
+import atexit, multiprocessing, sys, threading
 import firth, pyarrow as pa
 
 def work(url, table, last):
+    atexit.register(lambda: writer.write({"robot": "r"}, id="child:100"))
     writer = firth.Client(url).writer(table)
-    writer.write({"robot": "r", "n": 0})
+    for thread in threading.enumerate():
+        assert thread.daemon or thread is threading.current_thread(), "A join of all would hang"
     def write():
         threading.main_thread().join()
         for n in range(100):
@@ -242,4 +244,4 @@ def test_a_child_of_multiprocessing_ends_as_a_program_does(
     )
 
     assert done.returncode == status
-    assert all(client.writer(table).written("r", [f"child:{n}" for n in range(100)]))
+    assert all(client.writer(table).written("r", [f"child:{n}" for n in range(101)]))

@@ -1,15 +1,18 @@
 """Closes the writers that a program leaves open, and fails the program if their writes fail."""
 
 import atexit
+
+# pyarrow imports pandas at a first write, which needs this. It is refused once main has returned.
+import concurrent.futures.thread  # noqa: F401
 import functools
 import multiprocessing
+import multiprocessing.util
 import os
 import sys
 import threading
 import traceback
 from collections.abc import Callable
 
-_WATCHER = "firth-exit"
 _closes: dict[Callable[[], None], None] = {}
 
 
@@ -31,18 +34,32 @@ def _end_program() -> None:
 
 @functools.cache
 def _watch_forked_child(_process: int) -> None:
-    """A child that multiprocessing forks runs no exit handlers, but it waits for its threads."""
-    threading.Thread(target=_end_forked_child, name=_WATCHER, daemon=False).start()
+    """A child that multiprocessing forks drops its parent's exit handlers, but runs finalizers."""
+    if multiprocessing.util.is_exiting():
+        _finalize_forked_child()
+    else:
+        multiprocessing.util.Finalize(None, _finalize_forked_child, exitpriority=-sys.maxsize)
 
 
-def _end_forked_child() -> None:
-    threading.main_thread().join()
+def _finalize_forked_child() -> None:
+    if threading.current_thread().is_alive():
+        # Before Python 3.12.4, a child waits for its threads only after its finalizers.
+        threading.Thread(target=_end_after_other_threads, daemon=False).start()
+    else:
+        _end_forked_child()
+
+
+def _end_after_other_threads() -> None:
     while others := [
         thread
         for thread in threading.enumerate()
-        if thread.is_alive() and not thread.daemon and thread.name != _WATCHER
+        if thread.is_alive() and not thread.daemon and thread is not threading.current_thread()
     ]:
         others[0].join()
+    _end_forked_child()
+
+
+def _end_forked_child() -> None:
     if _any_fails_to_close():
         sys.stdout.flush()
         sys.stderr.flush()
