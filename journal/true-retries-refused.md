@@ -30,4 +30,7 @@ for `conflict`, in the table's earlier schemas. It sends each form that differs 
 Cost: such a refusal comes one encoding later, and `conflict` also after a lookup and a trip for each form. If those fail, the first refusal stands. Writes that are taken pay nothing.
 Tests: `aDoubleThatLiesBetweenTwoFloatsAfterItsJson` and `aClientsRepeatAfterItsDoubleCameBackAsAFloat`, which were expected to fail, and `repeatsOfManyKeysThatAreComparedAgainEndInOrderAndAddNothing`.
 
-**Open: Python's dicts**, in both cases (`tests/test_rounded_repeats.py`). They are refused, and add nothing. Sending the write again on its stream would send all later ones again too, for each such repeat, so it needs a way beside the stream, as Java has.
+**Python's dicts** were refused in both cases, as the client sent only the floats. Sending the write again on its stream would send all later ones again too, for each such repeat.
+So a refused write is compared on a stream of its own (`_repeats.py`): with its ties rounded as JSON's text rounds them and, after a `conflict`, in each earlier schema. A form whose bytes have been tried is left out.
+Sending every `float` as a `double` was the first idea. It would fail where another column has always been a `float`.
+Cost: in a table with a `float`, the writer waits for a lookup and for a connection for each form before it reports such a refusal. Test: `tests/test_rounded_repeats.py`, of which two were expected to fail.

@@ -13,9 +13,6 @@ from pyiceberg.types import FloatType
 import firth
 from dev_cluster import DevCluster
 
-ROUNDED = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="The client rounds dicts, and sends only the floats"
-)
 ROW = {"key": "k", "v": math.pi}
 
 
@@ -35,7 +32,7 @@ def first_try(cluster: DevCluster, table: str, kind: pa.DataType, row: object) -
     urlopen(Request(url, json.dumps(row).encode(), headers)).close()
 
 
-@pytest.mark.parametrize("as_arrow", [True, pytest.param(False, marks=ROUNDED)])
+@pytest.mark.parametrize("as_arrow", [True, False])
 def test_after_its_double_came_back_as_a_float(
     cluster: DevCluster, table: str, client: firth.Client, as_arrow: bool
 ) -> None:
@@ -50,11 +47,35 @@ def test_after_its_double_came_back_as_a_float(
     assert repeat.result().duplicate_rows == 1
 
 
-@ROUNDED
+@pytest.mark.parametrize("nested", [False, True])
 def test_after_json_of_a_value_between_two_floats(
+    cluster: DevCluster, table: str, client: firth.Client, nested: bool
+) -> None:
+    ties = [sign * (1 + n * 2**-24) for sign in (1, -1) for n in range(1, 40, 2)]
+    row = {"key": "k", "v": [*ties, 0.1, 0.5] if nested else ties[0]}
+    first_try(cluster, table, pa.list_(pa.float32()) if nested else pa.float32(), row)
+
+    repeat = client.writer(table).write(row, id="w:1")
+
+    assert repeat.exception() is None
+    assert repeat.result().duplicate_rows == 1
+
+
+def test_other_digits_are_still_refused_and_later_writes_go_on(
     cluster: DevCluster, table: str, client: firth.Client
 ) -> None:
-    row = {"key": "k", "v": 1 + 2**-24}
-    first_try(cluster, table, pa.float32(), row)
+    first_try(cluster, table, pa.float64(), ROW)
+    live = cluster.catalog().load_table(table)
+    live.update_schema().delete_column("v").commit()
+    live.update_schema().add_column("v", FloatType()).commit()
+    writer = client.writer(table)
 
-    assert client.writer(table).write(row, id="w:1").exception() is None
+    other = writer.write({"key": "k", "v": math.nextafter(math.pi, 4)}, id="w:1")
+    repeat = writer.write(ROW, id="w:1")
+    fresh = writer.write(ROW, id="w:2")
+
+    refusal = other.exception()
+    assert isinstance(refusal, firth.FirthError)
+    assert refusal.code == "conflict"
+    assert repeat.result().duplicate_rows == 1
+    assert [(part.offset, part.duplicate) for part in fresh.result().parts] == [(1, False)]

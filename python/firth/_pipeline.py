@@ -12,6 +12,7 @@ import pyarrow as pa
 from firth._errors import FirthError, from_json, unavailable
 from firth._messages import Form
 from firth._receipt import Part, Receipt
+from firth._repeats import other_roundings, send_aside
 from firth._rows import DictConverter, KeptDicts
 from firth._stream import Stream
 from firth._table import Table
@@ -211,7 +212,22 @@ class Pipeline:
             if write.revision < self._table.converter.revision:
                 self._convert_again(self._table.converter)
                 return
+            if answer := self._compare_again(write, write.dicts, error.code):
+                self._acknowledge(answer)
+                return
         self._sent.popleft().fail(write.misfit or error)
+
+    def _compare_again(self, write: Write, dicts: KeptDicts, code: str) -> Any:
+        """A true repeat may have been rounded otherwise than its first try."""
+
+        def is_wanted() -> bool:
+            return not self._stopped and self._waited_s(write) < self._table.cluster.give_up_after_s
+
+        for batch in other_roundings(self._table, dicts, write.batch, code):
+            answer = send_aside(self._table, self._url, write.id, batch, write.revision, is_wanted)
+            if answer:
+                return answer
+        return None
 
     def _reload_since(self, refused_at: float) -> None:
         """One look at the table serves all the refusals that had arrived before it."""

@@ -32,18 +32,29 @@ def listed(rows: Any) -> list[Any]:
     return [_copy(row) for row in ([rows] if isinstance(rows, Mapping) else rows)]
 
 
-def _copy(value: Any, mapping: Callable[[Any], Any] = dict) -> Any:
+def rounded_as_json(rows: list[Any]) -> list[Any]:
+    """A copy of kept rows whose fractions go to the `float` that is nearest to their text."""
+    return [_copy(row, _Accepted, _Text) for row in rows]
+
+
+def _copy(
+    value: Any, mapping: Callable[[Any], Any] = dict, fraction: type[float] | None = None
+) -> Any:
     if value is None or isinstance(value, str | int | float | bytes):
-        return value
+        return fraction(value) if fraction and isinstance(value, float) else value
     if isinstance(value, Mapping):
-        return mapping({name: _copy(item, mapping) for name, item in value.items()})
+        return mapping({name: _copy(item, mapping, fraction) for name, item in value.items()})
     if isinstance(value, bytearray | memoryview):
         return bytes(value)
     if isinstance(value, tuple):
-        return tuple(_copy(item, mapping) for item in value)
+        return tuple(_copy(item, mapping, fraction) for item in value)
     # A frame would give the names of its columns.
     is_list = isinstance(value, Iterable) and not hasattr(value, "columns")
-    return [_copy(item, mapping) for item in value] if is_list else value
+    return [_copy(item, mapping, fraction) for item in value] if is_list else value
+
+
+class _Text(float):
+    """Stands for its shortest text, which may lie to one side of a tie between two floats."""
 
 
 class _Accepted(dict[Any, Any]):
@@ -240,6 +251,11 @@ def _single(value: Any) -> float:
     must_equal = isinstance(value, numbers.Integral) or nearest == 0 or math.isinf(nearest)
     if must_equal and nearest != double:
         raise _MisfitError(f"{value} does not fit a float")
+    if isinstance(value, _Text) and math.isfinite(double):
+        other = 2 * double - nearest
+        text, tie = decimal.Decimal(repr(double)), decimal.Decimal.from_float(double)
+        if array.array("f", [other])[0] == other and text != tie:
+            return max(nearest, other) if text > tie else min(nearest, other)
     return double
 
 

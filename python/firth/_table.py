@@ -27,6 +27,11 @@ class Table:
         """As `reload`, but with one short try."""
         self._take(self._look_up(self.path))
 
+    def earlier(self) -> list[DictConverter]:
+        """For each earlier schema that stored some values otherwise, latest first."""
+        description = self._same(self._look_up(f"{self.path}?earlier=true"))
+        return [DictConverter(to_arrow(one)) for one in description.get("earlier_schemas", [])]
+
     def committed(self) -> dict[int, int]:
         """Each bucket's first offset that readers do not see yet."""
         answer = self._same(self.cluster.call("GET", f"{self.path}/buckets"))
