@@ -6,7 +6,7 @@ import dev.firth.rows.format.Kind;
 import dev.firth.rows.format.RowBytes;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.Comparator;
+import java.util.function.IntBinaryOperator;
 import java.util.stream.IntStream;
 
 /**
@@ -28,6 +28,31 @@ public final class Spellings {
   /** A copy whose every NaN is the standard one, or that with the sign that x86 gives 0.0 / 0.0. */
   public ByteBuffer withPlainNans(ByteBuffer rows, boolean negative) {
     return new Copy(rows, false, negative ? -1 : 1).rewrite();
+  }
+
+  /**
+   * The numbers below {@code count} in a stable order. The library sorts only objects by a
+   * comparator, and boxes would take many times the memory of a map's entries.
+   */
+  private static int[] order(int count, IntBinaryOperator comparator) {
+    int[] from = IntStream.range(0, count).toArray();
+    int[] to = new int[count];
+    for (int run = 1; run < count; run *= 2) {
+      for (int start = 0; start < count; start += 2 * run) {
+        int middle = Math.min(start + run, count);
+        int end = Math.min(middle + run, count);
+        for (int at = start, left = start, right = middle; at < end; at++) {
+          boolean takesLeft =
+              right == end
+                  || (left < middle && comparator.applyAsInt(from[left], from[right]) <= 0);
+          to[at] = takesLeft ? from[left++] : from[right++];
+        }
+      }
+      int[] merged = to;
+      to = from;
+      from = merged;
+    }
+    return from;
   }
 
   private final class Copy {
@@ -98,11 +123,11 @@ public final class Spellings {
       int[] keys = new int[count + 1];
       int[] values = new int[count + 1];
       int end = items(map.children[1], items(map.children[0], start, count, keys), count, values);
-      Comparator<Integer> byKey = (a, b) -> compare(map.children[0], keys, a, b);
-      if (IntStream.range(1, count).allMatch(i -> byKey.compare(i - 1, i) <= 0)) {
+      IntBinaryOperator byKey = (a, b) -> compare(map.children[0], keys, a, b);
+      if (IntStream.range(1, count).allMatch(i -> byKey.applyAsInt(i - 1, i) <= 0)) {
         return end;
       }
-      int[] order = IntStream.range(0, count).boxed().sorted(byKey).mapToInt(i -> i).toArray();
+      int[] order = order(count, byKey);
       Bytes sorted = new Bytes(end - start);
       Arrays.stream(order).forEach(i -> sorted.put(array, keys[i], keys[i + 1] - keys[i]));
       boolean optional = !map.children[1].required;

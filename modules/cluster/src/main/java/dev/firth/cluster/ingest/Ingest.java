@@ -13,6 +13,7 @@ import dev.firth.cluster.log.Section;
 import dev.firth.ids.IdSnapshot;
 import dev.firth.ids.WriteIds;
 import dev.firth.runtime.Futures;
+import dev.firth.runtime.Gate;
 import dev.firth.wire.TableRef;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -35,6 +36,7 @@ public final class Ingest {
   private final WriteIds ids;
   private final LogWriter log;
   private final Admission admission;
+  private final Gate sorts = MapOrder.newGate();
 
   /**
    * The tickets of the shares taken in order. They need not be durable: whatever they let in lies
@@ -107,7 +109,15 @@ public final class Ingest {
                 OwnedTable table =
                     tables.computeIfAbsent(
                         known.ref(),
-                        _ -> new OwnedTable(context, known, log, admission, gathered, announced));
+                        _ ->
+                            new OwnedTable(
+                                context,
+                                known,
+                                log,
+                                admission,
+                                new MapOrder(sorts),
+                                gathered,
+                                announced));
                 table.add(
                     new OwnedBucket(
                         table,

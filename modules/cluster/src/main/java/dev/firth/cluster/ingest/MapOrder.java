@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.firth.rows.RowSchema;
 import dev.firth.rows.Spellings;
 import dev.firth.rows.StreamLayout;
+import dev.firth.runtime.Gate;
 import dev.firth.runtime.Loop;
 import dev.firth.wire.Share;
 import java.nio.ByteBuffer;
@@ -27,10 +28,23 @@ final class MapOrder {
   /** A share up to this size takes a few milliseconds at worst, and is sorted on the loop. */
   private static final int SMALL_BYTES = 32 << 10;
 
+  /** A sort takes up to six times its share's bytes while it runs. */
+  private static final int SORTED_AT_ONCE_BYTES = 8 << 20;
+
+  private final Gate sorts;
   private final Map<Integer, Optional<Spellings>> bySchema = new HashMap<>();
   private final IdentityHashMap<ByteBuffer, CompletableFuture<ByteBuffer>> aside =
       new IdentityHashMap<>();
   private int revision;
+
+  /** All of a node's tables take turns at one gate from {@link #newGate}. */
+  MapOrder(Gate sorts) {
+    this.sorts = sorts;
+  }
+
+  static Gate newGate() {
+    return new Gate(SORTED_AT_ONCE_BYTES);
+  }
 
   /**
    * Whether the share may be sorted off the loop. It must then be on the heap, and be forgotten.
@@ -51,7 +65,10 @@ final class MapOrder {
       return completedFuture(share.with(spellings.withSortedMaps(rows)));
     }
     return aside
-        .computeIfAbsent(rows, _ -> loop.serve(() -> spellings.withSortedMaps(rows)))
+        .computeIfAbsent(
+            rows,
+            _ ->
+                sorts.run(rows.remaining(), () -> loop.serve(() -> spellings.withSortedMaps(rows))))
         .thenApply(share::with);
   }
 

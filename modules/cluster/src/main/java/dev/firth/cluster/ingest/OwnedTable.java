@@ -51,7 +51,7 @@ public final class OwnedTable {
   final Grants grants;
   final BareIds bareIds;
   final Repeats repeats = new Repeats();
-  final MapOrder maps = new MapOrder();
+  final MapOrder maps;
 
   private final Announced announced;
   private int announcedRevision;
@@ -66,9 +66,11 @@ public final class OwnedTable {
       KnownTable known,
       LogWriter log,
       Admission admission,
+      MapOrder maps,
       Consumer<OwnedTable> gathered,
       Announced announced) {
     this.announced = announced;
+    this.maps = maps;
     this.gathering = new Gathering(this, context, gathered);
     this.context = context;
     this.known = known;

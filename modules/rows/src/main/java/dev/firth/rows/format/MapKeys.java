@@ -5,14 +5,14 @@ import java.util.Arrays;
 import java.util.concurrent.ThreadLocalRandom;
 
 /** Finds a key that a map has twice. A value has one encoding, so equal keys are equal bytes. */
-final class MapKeys {
+public final class MapKeys {
   /** Senders choose the keys, and must not be able to choose ones that collide. */
   private static final long MULTIPLIER = ThreadLocalRandom.current().nextLong() | 1;
 
   private MapKeys() {}
 
-  /** Throws {@link BadValue} unless the checked keys that start at an index all differ. */
-  static void requireDistinct(Field map, ByteBuffer rows, int start, int count) {
+  /** Throws {@link BadValue} unless the well-formed keys that start at an index all differ. */
+  public static void requireDistinct(Field map, ByteBuffer rows, int start, int count) {
     Field key = map.children[0];
     long[] byHash = new long[count];
     for (int i = 0, at = start; i < count; i++) {

@@ -9,17 +9,15 @@ import dev.firth.rows.format.BadValue;
 import dev.firth.rows.format.Bytes;
 import dev.firth.rows.format.Field;
 import dev.firth.rows.format.Kind;
+import dev.firth.rows.format.MapKeys;
 import dev.firth.rows.format.RowBytes;
 import dev.firth.rows.format.Values;
 import dev.firth.wire.Limits;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
-import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Set;
 import org.apache.iceberg.types.Types;
 import org.jspecify.annotations.Nullable;
 
@@ -202,20 +200,17 @@ public final class RowParser {
     int start = out.size();
     Bytes keys = new Bytes(64, Limits.WRITE_BYTES);
     Bytes bitmap = new Bytes(8);
-    Set<ByteBuffer> seen = new HashSet<>();
+    int count = 0;
     for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
       int keyAt = out.size();
       text(map.children[0], name);
-      byte[] key = Arrays.copyOfRange(out.array(), keyAt, out.size());
+      keys.put(out.array(), keyAt, out.size() - keyAt);
       out.truncate(keyAt);
-      if (!seen.add(ByteBuffer.wrap(key))) {
-        throw new BadValue(map, "the key '" + BadValue.shorten(name) + "' is given twice");
-      }
-      keys.put(key);
       json.nextToken();
-      item(map.children[1], json, bitmap, seen.size() - 1);
+      item(map.children[1], json, bitmap, count++);
     }
-    insertHeader(start, seen.size(), keys, bitmap);
+    MapKeys.requireDistinct(map, RowBytes.littleEndian(ByteBuffer.wrap(keys.array())), 0, count);
+    insertHeader(start, count, keys, bitmap);
   }
 
   private void item(Field item, JsonParser json, Bytes bitmap, int index) throws IOException {
