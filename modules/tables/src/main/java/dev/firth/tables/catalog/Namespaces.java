@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.firth.runtime.Futures;
+import dev.firth.runtime.Gate;
 import dev.firth.runtime.Json;
 import dev.firth.store.Blob;
 import dev.firth.store.DamagedException;
@@ -14,13 +15,13 @@ import dev.firth.tables.head.Keys;
 import dev.firth.tables.head.Waves;
 import dev.firth.wire.TableName;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.apache.iceberg.exceptions.AlreadyExistsException;
 import org.apache.iceberg.exceptions.NamespaceNotEmptyException;
 import org.apache.iceberg.exceptions.NoSuchNamespaceException;
@@ -30,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 final class Namespaces {
   private static final int FORMAT = 1;
   private static final long RECHECK_MS = 2_000;
+  private static final long LISTED_AT_ONCE_BYTES = 8 << 20;
 
   /**
    * A namespace's record.
@@ -46,6 +48,9 @@ final class Namespaces {
 
   private final Context context;
   private final Set<String> watched = new HashSet<>();
+
+  /** Only a record's contents tell whether it has been dropped, so lists read them all. */
+  private final Gate listed = new Gate(LISTED_AT_ONCE_BYTES);
 
   Namespaces(Context context) {
     this.context = context;
@@ -142,18 +147,21 @@ final class Namespaces {
         .list(Keys.namespace(prefix))
         .thenCombine(
             context.heads().names(Keys.headsBelow(prefix)),
-            (records, tables) ->
-                Stream.concat(
-                        records.stream().map(record -> Keys.namespaceOf(record.key())),
-                        tables.stream().map(TableName::namespace))
-                    .distinct()
-                    .toList())
+            (records, tables) -> {
+              Map<String, Long> sizes = new LinkedHashMap<>();
+              records.forEach(record -> sizes.put(Keys.namespaceOf(record.key()), record.size()));
+              tables.forEach(table -> sizes.putIfAbsent(table.namespace(), 0L));
+              return sizes;
+            })
         .thenCompose(
-            names ->
+            sizes ->
                 Waves.flatMap(
-                    names,
+                    sizes.entrySet(),
                     Waves.RECORDS,
-                    name -> exists(name).thenApply(exists -> exists ? List.of(name) : List.of())))
+                    one ->
+                        listed
+                            .run(one.getValue(), () -> exists(one.getKey()))
+                            .thenApply(exists -> exists ? List.of(one.getKey()) : List.of())))
         .thenApply(names -> names.stream().map(name -> childOf(prefix, name)).distinct().toList());
   }
 
