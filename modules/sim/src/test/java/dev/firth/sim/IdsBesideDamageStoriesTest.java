@@ -1,0 +1,77 @@
+package dev.firth.sim;
+
+import static dev.firth.sim.Damages.A_WHILE_MS;
+import static dev.firth.sim.Damages.HEAD;
+import static dev.firth.sim.Damages.bucketKey;
+import static dev.firth.sim.Damages.change;
+import static dev.firth.sim.Damages.drainAll;
+import static dev.firth.sim.Damages.endWith;
+import static dev.firth.sim.Damages.settle;
+import static dev.firth.sim.Damages.startAll;
+import static dev.firth.sim.Damages.store;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.firth.cluster.ownership.BucketRecord;
+import dev.firth.ids.Packs;
+import dev.firth.runtime.Json;
+import dev.firth.sim.load.Stream;
+import java.util.List;
+import java.util.function.BiConsumer;
+
+/** Packs of write IDs are collected while one table's head is corrupt, but never that table's. */
+class IdsBesideDamageStoriesTest {
+  private static final long GRACE_MS = 6_000;
+
+  @Stories
+  void otherTablesPacksAreCollected(long seed) {
+    Story story = new Story(seed, 1, GRACE_MS);
+    Stream other = story.another("other");
+    settle(story, story.stream(0));
+    Runnable repair = corruptHead(story);
+    story.writeFor(other, A_WHILE_MS);
+    List<String> packs = store(story).keysUnder(Packs.PREFIX);
+
+    story.writeFor(other, 4 * A_WHILE_MS);
+
+    assertThat(packs).anyMatch(pack -> store(story).peek(pack) == null);
+    repair.run();
+    endWith(story);
+  }
+
+  @Stories
+  void itsPacksStayThoughItsRecordIsLostToo(long seed) {
+    assertPacksStay(seed, (story, _) -> story.faults.hide(bucketKey(story)::equals, Story.FOREVER));
+  }
+
+  @Stories
+  void itsPacksStayThoughItsRecordHasGoneBackToo(long seed) {
+    assertPacksStay(seed, (_, goBack) -> goBack.run());
+  }
+
+  private static void assertPacksStay(long seed, BiConsumer<Story, Runnable> harm) {
+    Story story = new Story(seed, 1, GRACE_MS);
+    settle(story, story.stream(0));
+    drainAll(story);
+    String key = bucketKey(story);
+    Runnable goBack = store(story).backUp(key);
+    startAll(story);
+    story.world.run(A_WHILE_MS);
+    settle(story, story.stream(0));
+    drainAll(story);
+    List<String> packs =
+        Json.read(store(story).peek(key), BucketRecord.class).ids().keys().toList();
+
+    corruptHead(story);
+    harm.accept(story, goBack);
+    story.rig.checks().replaced(key);
+    startAll(story);
+    story.world.run(A_WHILE_MS);
+
+    assertThat(packs).isNotEmpty();
+    assertThat(store(story).keysUnder(Packs.PREFIX)).containsAll(packs);
+  }
+
+  private static Runnable corruptHead(Story story) {
+    return change(story, HEAD, "\"counter\":", "\"counter\":1");
+  }
+}
