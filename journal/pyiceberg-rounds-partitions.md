@@ -8,3 +8,6 @@
 Refusing the partition itself would stop tables that work with Spark.
 
 **Test.** `tests/test_rounded_partitions.py`. **Cost.** Commits to such tables read the manifests that they replace. PyIceberg's own filters on that column still miss rows.
+
+**A fault of that fix,** found by its check. Once a partition's column has been dropped, Spark writes null for it when it copies a manifest, so its deletes were refused.
+Only the doubles whose columns are still in the table are now compared. Test: `DroppedPartitionColumnTest`.

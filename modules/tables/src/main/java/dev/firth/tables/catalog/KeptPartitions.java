@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Snapshot;
@@ -120,6 +121,7 @@ final class KeptPartitions {
   /** By the URI of each live file, or only of those that an earlier snapshot added. */
   private CompletableFuture<Map<String, String>> partitions(Manifest manifest, boolean onlyOld) {
     PartitionSpec spec = table.specWithItsColumns(manifest.specId());
+    List<Integer> doubles = doubles(spec);
     return read(
         manifest.uri(),
         bytes -> {
@@ -131,7 +133,7 @@ final class KeptPartitions {
               entry -> {
                 DataFile file = entry.file();
                 if (!onlyOld || entry.snapshotId() != manifest.snapshotId()) {
-                  found.put(file.location(), spec.partitionToPath(file.partition()));
+                  found.put(file.location(), describe(spec, doubles, file));
                 }
               });
           return found;
@@ -140,8 +142,25 @@ final class KeptPartitions {
 
   private boolean hasDouble(int specId) {
     return table.specs().containsKey(specId)
-        && table.specWithItsColumns(specId).partitionType().fields().stream()
-            .anyMatch(field -> field.type().typeId() == Type.TypeID.DOUBLE);
+        && !doubles(table.specWithItsColumns(specId)).isEmpty();
+  }
+
+  /**
+   * The positions of the fields that give rows a double. A dropped column gives them nothing, and
+   * Iceberg's Java library writes null for its field.
+   */
+  private List<Integer> doubles(PartitionSpec spec) {
+    return IntStream.range(0, spec.fields().size())
+        .filter(n -> spec.partitionType().fields().get(n).type().typeId() == Type.TypeID.DOUBLE)
+        .filter(n -> table.schema().findField(spec.fields().get(n).sourceId()) != null)
+        .boxed()
+        .toList();
+  }
+
+  private static String describe(PartitionSpec spec, List<Integer> positions, DataFile file) {
+    return positions.stream()
+        .map(n -> spec.fields().get(n).name() + "=" + file.partition().get(n, Double.class))
+        .collect(Collectors.joining("/"));
   }
 
   /** An engine's file is not the table's yet, so one that cannot be read is no damage. */
