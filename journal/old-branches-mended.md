@@ -21,3 +21,7 @@ Reading that code showed four more ways for a delete to meet old bounds:
 **Open.** `fast_forward` to a branch that was ahead of the main one is still refused if the main one was mended, since that has then moved. `set_current_snapshot` works.
 Putting the mended snapshot under the branch would give two versions one number, and changing a snapshot in place would let a delete that was planned before pass its requirement. Neither was built.
 Test, expected to fail: `aBranchThatWasAheadOfTheMainOneCanStillBePublished`.
+
+**Open, and new with this fix.** The check of these fixes found that a branch that lagged behind the main one can no longer follow it by `fast_forward`, if it was mended. Replacing the branch once puts it back on the line.
+Left unmended, it would give wrong answers and lose rows, which is worse. Putting its mended snapshot on the main line would give that line a version that lacks rows which its parent has. Neither was built.
+Tests: `aBranchThatWasBehindTheMainOneCanStillFollowIt`, expected to fail, and `aBranchThatWasBehindTheMainOneFollowsItOnceItHasBeenReplaced`.

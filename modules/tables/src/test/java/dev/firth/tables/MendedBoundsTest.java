@@ -175,6 +175,36 @@ final class MendedBoundsTest extends HistoryFixture {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "The mending has moved the branch off the main one's line",
+      withExceptions = AssertionError.class)
+  void aBranchThatWasBehindTheMainOneCanStillFollowIt() {
+    upgradeWithABranchBehind();
+
+    assertThatCode(() -> engine().manageSnapshots().fastForwardBranch("shown", "main").commit())
+        .doesNotThrowAnyException();
+  }
+
+  @Test
+  void aBranchThatWasBehindTheMainOneFollowsItOnceItHasBeenReplaced() {
+    upgradeWithABranchBehind();
+    engine().manageSnapshots().replaceBranch("shown", "main").commit();
+    engine().newAppend().appendFile(newFile()).commit();
+
+    engine().manageSnapshots().fastForwardBranch("shown", "main").commit();
+
+    assertThat(locations(engine().newScan().useRef("shown"))).hasSize(3);
+    assertThat(boundedColumns("shown")).containsExactly(ROBOT);
+  }
+
+  private void upgradeWithABranchBehind() {
+    Table before = create();
+    before.manageSnapshots().createBranch("shown").commit();
+    before.newAppend().appendFile(newFile()).commit();
+    upgrade();
+  }
+
+  @Test
   void theAnswerToARollbackIsMendedAlready() {
     long old = create().currentSnapshot().snapshotId();
     upgrade();
