@@ -86,6 +86,7 @@ final class Lane {
     return !waiting.isEmpty()
         && ask == null
         && nowMs >= resumeAtMs
+        && !waiting.getFirst().write.heldBack
         && !waiting.getFirst().mustWait();
   }
 
@@ -132,6 +133,9 @@ final class Lane {
    * waits is first in all its lanes, so lanes never wait for each other in a circle.
    */
   private boolean isAhead() {
+    if (waiting.getFirst().write.heldBack) {
+      return true;
+    }
     long between = 0;
     for (Part sibling : waiting.getFirst().write.parts) {
       Part next = sibling.lane().waiting.peekFirst();

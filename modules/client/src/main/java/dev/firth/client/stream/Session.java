@@ -41,6 +41,8 @@ public final class Session {
   /** The lanes that have a grant, and wait for others to catch up. */
   private final Set<Lane> ahead = new LinkedHashSet<>(0);
 
+  private final Map<TableRef, TiedWindow> windows = new HashMap<>(0);
+
   private long started;
 
   /** With a connection. A refusal is kept with its lane, as it says nothing of other buckets. */
@@ -86,10 +88,20 @@ public final class Session {
     int buckets = followDoubling(write);
     write.splitAgain(buckets);
     write.parts.forEach(this::enter);
+    if (write.parts.size() > 1) {
+      TiedWindow window =
+          windows.computeIfAbsent(write.parts.get(0).route.table(), table -> new TiedWindow());
+      window.add(write);
+      open(window, nowMs);
+    }
     write.parts.forEach(part -> pump(part.lane(), nowMs));
     if (buckets > 0) {
       write.parts.forEach(part -> lanes.endWrites(part.lane()));
     }
+  }
+
+  private void open(TiedWindow window, long nowMs) {
+    window.open(nowMs).forEach(write -> write.parts.forEach(part -> pump(part.lane(), nowMs)));
   }
 
   private Lane enter(Part part) {
@@ -209,6 +221,8 @@ public final class Session {
       }
     }
     connections.review(nowMs);
+    List.copyOf(windows.values()).forEach(window -> open(window, nowMs));
+    windows.values().removeIf(TiedWindow::isIdle);
     if (lanes.all().isEmpty()) {
       return;
     }
@@ -298,6 +312,9 @@ public final class Session {
         part.write.veto().ifPresent(refusal -> withdraw(part.write, refusal, nowMs));
       }
       lanes.endWrites(lane);
+      if (attempt instanceof Part part && part.write.window != null) {
+        open(part.write.window, nowMs);
+      }
       pump(lane, nowMs);
     }
 

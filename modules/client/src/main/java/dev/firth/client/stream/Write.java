@@ -51,6 +51,15 @@ public final class Write {
   /** Null if its rows were given encoded. */
   @Nullable Reviser reviser;
 
+  /** Null if it had only one part when it was submitted. */
+  @Nullable TiedWindow window;
+
+  /** Whether its window has yet to let it out. */
+  boolean heldBack;
+
+  /** What it takes of its window. */
+  long partBytes;
+
   /** How many buckets its parts were made for. */
   int buckets;
 
@@ -336,6 +345,9 @@ public final class Write {
         // Any other refusal says more, as it may be why the parted shares were not joined.
         refusal = (Answer.Refusal) part.outcome;
       }
+    }
+    if (window != null) {
+      window.ended(this, refusal == null);
     }
     if (refusal == null) {
       listener.acknowledged(this, acks);

@@ -69,6 +69,13 @@ final class SlowLinkTest {
     assertAllLand(buckets, writes, keys, SLOW_BYTES_PER_MS, 0);
   }
 
+  /** Grants would let the whole backlog out, and a share's siblings come long after it. */
+  @ParameterizedTest
+  @CsvSource({"16, 180, 3, 64", "16, 90, 3, 32", "16, 90, 2, 32"})
+  void theyLandOverAVerySlowLinkToo(int buckets, int writes, int keys, int bytesPerMs) {
+    assertAllLand(buckets, writes, keys, bytesPerMs, 0);
+  }
+
   /** The shares that have arrived are turned back, while their siblings are still on the way. */
   @ParameterizedTest
   @CsvSource({"2", "16"})
