@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
@@ -38,6 +39,21 @@ final class Lanes {
     lane.add(part);
     part.lane = lane;
     return lane;
+  }
+
+  /**
+   * A write that has been given up in one of this one's buckets, and whose caller has not been told
+   * as it waits for an older write elsewhere. All behind it are given up too, so it is the last.
+   */
+  Optional<Write> givenUpBefore(Write write) {
+    for (Part part : write.parts) {
+      Lane lane = lanes.get(part.route);
+      Part last = lane == null ? null : lane.unfinished.peekLast();
+      if (last != null && last.outcome != null && last.outcome.equals(last.write.givenUp)) {
+        return Optional.of(last.write);
+      }
+    }
+    return Optional.empty();
   }
 
   /** Takes out all of a table's writes, in the order in which they were submitted. */

@@ -17,6 +17,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -87,6 +88,18 @@ public final class Session {
     write.sending = Place.newTicket(transport.random());
     int buckets = followDoubling(write);
     write.splitAgain(buckets);
+    Optional<Write> gap = lanes.givenUpBefore(write);
+    if (gap.isPresent()) {
+      // Were it to wait in its lanes, it would fail later writes in turn, perhaps without end.
+      Answer refusal =
+          new Answer.Refusal(
+              ErrorCode.UNAVAILABLE,
+              "It follows '%s', which has been given up. Send both again, in order"
+                  .formatted(gap.get().id()));
+      write.parts.forEach(part -> part.outcome = refusal);
+      write.end();
+      return;
+    }
     write.parts.forEach(this::enter);
     if (write.parts.size() > 1) {
       TiedWindow window =
@@ -269,6 +282,7 @@ public final class Session {
       if (part.outcome == null) {
         changed.add(part.lane());
         for (Part behind : part.lane().refuseFrom(part, refusal)) {
+          behind.write.givenUp = refusal;
           if (ended.add(behind.write)) {
             doomed.addAll(behind.write.parts);
           }

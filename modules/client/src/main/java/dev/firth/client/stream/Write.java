@@ -54,6 +54,9 @@ public final class Write {
   /** Null if it had only one part when it was submitted. */
   @Nullable TiedWindow window;
 
+  /** The outcome of those of its parts that the client has given up, if any. */
+  Answer.@Nullable Refusal givenUp;
+
   /** Whether its window has yet to let it out. */
   boolean heldBack;
 

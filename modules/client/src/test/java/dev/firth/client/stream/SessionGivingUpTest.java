@@ -67,6 +67,26 @@ class SessionGivingUpTest {
     assertThat(refused).containsExactly("first", "second");
   }
 
+  @Test
+  void noWriteIsSentBehindOneThatIsGivenUpUntilItsCallerHasBeenTold() {
+    write("old", 0);
+    net.advance(8_000);
+    write("before", 1);
+    write("young", 0, 1);
+    net.advance(2_500);
+    assertThat(refused).containsExactly("old");
+
+    write("too soon", 0, 2);
+    write("apart", 3);
+
+    assertThat(reconnectAndGrant()).containsExactlyInAnyOrder("before", "apart");
+    FakeLink link = net.last();
+    IntStream.range(0, link.sent.size()).forEach(n -> link.answer(n, ack()));
+    assertThat(refused).containsExactly("old", "too soon", "young");
+    write("in time", 0);
+    assertThat(reconnectAndGrant()).containsExactly("in time");
+  }
+
   private static int indexOf(FakeLink link, int bucket) {
     return link.requests().stream().map(request -> request.bucket()).toList().indexOf(bucket);
   }
