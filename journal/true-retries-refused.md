@@ -34,3 +34,9 @@ Tests: `aDoubleThatLiesBetweenTwoFloatsAfterItsJson` and `aClientsRepeatAfterIts
 So a refused write is compared on a stream of its own (`_repeats.py`): with its ties rounded as JSON's text rounds them and, after a `conflict`, in each earlier schema. A form whose bytes have been tried is left out.
 Sending every `float` as a `double` was the first idea. It would fail where another column has always been a `float`.
 Cost: in a table with a `float`, the writer waits for a lookup and for a connection for each form before it reports such a refusal. Test: `tests/test_rounded_repeats.py`, of which two were expected to fail.
+**Open: Python's dicts**, in both cases (`tests/test_rounded_repeats.py`). They are refused, and add nothing. Sending the write again on its stream would send all later ones again too, for each such repeat, so it needs a way beside the stream, as Java has.
+
+## The comparison starved other tables
+
+The check of this fix found that the Java client looked the earlier schemas up once for each refused repeat, on two threads that all tables share. After 2,000 of them, a good write to a doubled table gave up.
+One lookup now serves every refusal that came before it began (`OtherFormsTest`, which counts 100 lookups without that).

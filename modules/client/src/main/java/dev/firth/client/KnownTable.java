@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** What a group knows of one table, never of a later one with its name. Safe for any thread. */
 final class KnownTable {
@@ -25,6 +26,9 @@ final class KnownTable {
   private volatile TableLayout layout;
   private volatile long askedAtMs = IoThread.nowMs();
   private volatile boolean gone;
+  private volatile @Nullable Earlier earlier;
+
+  private record Earlier(long askedAtNanos, List<TableLayout> layouts) {}
 
   KnownTable(TableName name, Nodes nodes, Api api) {
     this.nodes = nodes;
@@ -62,8 +66,20 @@ final class KnownTable {
     return take(fresh);
   }
 
-  /** The table with each earlier schema that stored some values otherwise, latest first. */
-  List<TableLayout> earlier(Api api) {
+  /**
+   * The table with each earlier schema that stored some values otherwise, latest first. One lookup
+   * serves all who wanted it before it began, as the few threads for lookups serve every table.
+   */
+  List<TableLayout> earlier(Api api, long wantedAtNanos) {
+    Earlier known = earlier;
+    if (known == null || known.askedAtNanos() - wantedAtNanos <= 0) {
+      known = new Earlier(System.nanoTime(), lookUpEarlier(api));
+      earlier = known;
+    }
+    return known.layouts();
+  }
+
+  private List<TableLayout> lookUpEarlier(Api api) {
     JsonNode description = api.get(path() + "?earlier=true");
     requireSame(description.path("uuid").asText());
     List<TableLayout> layouts = new ArrayList<>();

@@ -25,6 +25,7 @@ final class OtherForms {
   private final Api api;
   private final Outbox outbox;
   private final String id;
+  private final long refusedAtNanos = System.nanoTime();
 
   OtherForms(KnownTable table, Api api, Outbox outbox, String id) {
     this.table = table;
@@ -44,7 +45,8 @@ final class OtherForms {
    * An owner says {@code conflict} if the first try's schema had a double for one of the floats.
    */
   private List<Supplier<Rows>> forms(Rows sent, RowsBuilder.Values values, ErrorCode code) {
-    List<TableLayout> earlier = code == ErrorCode.CONFLICT ? table.earlier(api) : List.of();
+    List<TableLayout> earlier =
+        code == ErrorCode.CONFLICT ? table.earlier(api, refusedAtNanos) : List.of();
     RowsBuilder.Values text = values.asText();
     return Stream.concat(
             Stream.<Supplier<Rows>>of(() -> text.encode(sent.layout())),
