@@ -32,6 +32,7 @@ def _arguments() -> argparse.Namespace:
     add("--crowd", action="store_true", help="so many more tables that nodes flush less often")
     add("--flood", action="store_true", help="bursts that overload one more table")
     add("--upkeep", action="store_true", help="retention, delete files and partitioned imports too")
+    add("--changes", action="store_true", help="table changes, drops without purge and damage too")
     add("--judge", type=Path, metavar="DIR", help="only check an earlier run's record")
     add = parser.add_argument_group("a new cluster").add_argument
     add("--nodes", type=int, default=4, help="at least 3 (4)")
@@ -86,7 +87,8 @@ def _record(arguments: argparse.Namespace, folder: Path) -> None:
     recorder = Recorder(record)
     clock_error = 1.0 if arguments.node else 0.01
     clocks = time.time() - time.monotonic(), clock_error
-    run = Run(seed, arguments.grace, *clocks, arguments.crowd, arguments.flood, arguments.upkeep)
+    modes = arguments.crowd, arguments.flood, arguments.upkeep, arguments.changes
+    run = Run(seed, arguments.grace, *clocks, *modes)
     recorder.add(run)
     if arguments.node:
         target = _running_cluster(arguments)

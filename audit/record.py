@@ -14,6 +14,8 @@ from typing import Any, Literal, NamedTuple, TypeVar, get_args
 
 from pydantic import TypeAdapter
 
+from audit.definition import Definition
+
 
 class SentRow(NamedTuple):
     """In a table that is doubled, `bucket` is the row's once every doubling has been made."""
@@ -41,6 +43,7 @@ class Run:
     crowd: bool = False
     flood: bool = False
     upkeep: bool = False
+    changes: bool = False
 
 
 @dataclass(frozen=True)
@@ -85,6 +88,72 @@ class Dropped:
     uuid: str
     sent: float
     answered: float
+    purged: bool = True
+
+
+@dataclass(frozen=True)
+class Left:
+    """The version in the last metadata file of a table that was dropped without a purge."""
+
+    uuid: str
+    version: int
+
+
+@dataclass(frozen=True)
+class Defined:
+    """A change of columns or spec. With no `answered`, only a later one shows that owners know."""
+
+    table: str
+    step: str
+    definition: Definition
+    sent: float
+    answered: float | None
+
+
+@dataclass(frozen=True)
+class Valued:
+    """What each row of a write has in the columns that change. Its digests leave these out."""
+
+    tag: str
+    values: dict[str, int | float]
+    arrow: bool
+
+
+@dataclass(frozen=True)
+class Cell:
+    """What a scan gave for a row of a write, in the changing column with this field ID."""
+
+    tag: str
+    column: int
+    value: int | float | None
+
+
+@dataclass(frozen=True)
+class Damage:
+    """When an object can have been damaged, and the narrower time in which it surely was."""
+
+    table: str
+    key: str
+    harm: str
+    head: bool
+    began: float
+    sure_from: float
+    sure_until: float
+    ended: float
+    untouched: bool
+    """Whether it was still as the audit had left it, when it was to be restored."""
+
+
+@dataclass(frozen=True)
+class Probe:
+    """A load during damage to `key`, and whether the answer named it."""
+
+    key: str
+    node: str
+    sent: float
+    answered: float
+    status: int
+    named: bool
 
 
 @dataclass(frozen=True)
@@ -234,6 +303,7 @@ class Entry:
     rows: int
     partition: tuple[int | None, ...]
     bounds: tuple[tuple[str, int | str, int | str], ...]
+    transform: str = "identity"
 
 
 @dataclass(frozen=True)
@@ -362,6 +432,7 @@ Event = (
     | Version | Unreadable | Scan | Import | Attempt | ImportCall | Note | Crash
     | Flood | FailedLoad | MetadataFile | Entry | EngineCommit | Passed | Cut
     | Lifetimes | DeleteFile | Lineage | Appended | Doubled
+    | Left | Defined | Valued | Cell | Damage | Probe
 )  # fmt: skip
 E = TypeVar("E", bound=Event)
 _ADAPTERS: dict[str, TypeAdapter[Any]] = {k.__name__: TypeAdapter(k) for k in get_args(Event)}

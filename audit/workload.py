@@ -12,6 +12,7 @@ from secrets import token_hex
 
 from audit.clients.admin import Admin
 from audit.clients.context import GIVE_UP, Context, Setup, join
+from audit.clients.damager import Damager
 from audit.clients.dated_writer import DatedWriter
 from audit.clients.doubler import Doubler
 from audit.clients.engine import Engine
@@ -19,8 +20,10 @@ from audit.clients.flight_writer import FlightWriter
 from audit.clients.flood import flood_now_and_then
 from audit.clients.http_writer import HttpWriter
 from audit.clients.importer import import_again_and_again
+from audit.clients.keeper import drop_and_keep_now_and_then
 from audit.clients.own_clients import LANGUAGES, OwnClient
 from audit.clients.reader import Reader
+from audit.clients.reshaper import Reshaper
 from audit.clients.rows import Table
 from audit.cluster.target import Target
 from audit.record import Crash, Recorder, Run
@@ -44,6 +47,12 @@ def _engine_tables(namespace: str) -> tuple[Table, Table]:
 def _upkeep_tables(namespace: str) -> tuple[Table, Table]:
     """One with retention, and one with delete files."""
     return Table(f"{namespace}.aging", 4, retention=True), Table(f"{namespace}.masked", 2)
+
+
+def _changes_tables(namespace: str) -> tuple[Table, Table, Table]:
+    """One that is changed at random, one that is dropped but not purged, one that is damaged."""
+    reshaped = Table(f"{namespace}.reshaped", 16, reshaped=True)
+    return reshaped, Table(f"{namespace}.kept", 16, dropped=True), Table(f"{namespace}.damaged", 4)
 
 
 def _crowd(namespace: str) -> list[Table]:
@@ -129,6 +138,13 @@ def _upkeep_writers(context: Context) -> None:
     join(threads)
 
 
+def _changes_and_their_writers(context: Context) -> None:
+    reshaped, kept, damaged = _changes_tables(context.setup.namespace)
+    work = [HttpWriter(context, x, f"http-{n}").run for x in (kept, damaged) for n in range(3)]
+    work += [Reshaper(context, reshaped).run, Damager(context, damaged).run]
+    join([*map(context.spawn, work), context.spawn(drop_and_keep_now_and_then, context, kept)])
+
+
 def _partitioned_importers(context: Context) -> None:
     partitioned, _ = _engine_tables(context.setup.namespace)
     targets = [(partitioned.name, False), (f"{context.setup.namespace}.by_n", True)]
@@ -156,7 +172,10 @@ def _readers(context: Context, tables: list[Table]) -> None:
     """A scan of the flooded table would not fit in memory."""
     # Each look at a flag of several processes takes their one lock, so a busy one would stall all.
     stop, flooded = threading.Event(), _flooded(context.setup.namespace)
-    readers = [context.spawn(Reader(context, x.name, stop.wait).run, x != flooded) for x in tables]
+    readers = [
+        context.spawn(Reader(context, x.name, stop.wait, x.reshaped).run, x != flooded)
+        for x in tables
+    ]
     context.setup.stop_reading.wait()
     stop.set()
     join(readers)
@@ -189,6 +208,9 @@ def workload(target: Target, run: Run, record: Path) -> Iterator[Callable[[], No
     if run.upkeep:
         groups += [_upkeep_writers, _partitioned_importers]
         shelves.append(list(_upkeep_tables(namespace)))
+    if run.changes:
+        groups.append(_changes_and_their_writers)
+        shelves += [[table] for table in _changes_tables(namespace)]
     if run.flood:
         groups += [_flooders, _streams_in_the_flood]
         shelves.append([_flooded(namespace)])

@@ -12,9 +12,11 @@ from typing import Any
 
 import pyarrow as pa
 import pytest
+from pyiceberg.transforms import BucketTransform, IdentityTransform, TruncateTransform
 from pyiceberg.types import DoubleType
 
-from changing_table import ChangingTable, Definition, single
+from audit.clients.changing_table import KINDS, ChangingTable
+from audit.definition import Definition, always_fit, must_be_duplicate, possible_rows
 from dev_cluster import DevCluster, eventually
 from test_write_command import piping
 from ways_in import Outcome, Way, ways_in
@@ -31,7 +33,11 @@ SCHEMA = pa.schema(
         ("nb", pa.int32()),
     ]
 )
-KINDS = ["add", "drop", "add again", "rename", "swap", "widen", "spec"]
+TRANSFORMS: list[tuple[str, Any]] = [
+    ("way", IdentityTransform()),
+    ("seq", BucketTransform(3)),
+    ("seq", TruncateTransform(50)),
+]
 KEYS = 4
 
 
@@ -77,17 +83,7 @@ class Writer:
             self.caught_up = known
 
     def _values(self, definition: Definition) -> dict[str, Any]:
-        values: dict[str, Any] = {}
-        for name, column in definition.current.items():
-            if name[0] == "n":
-                values[name] = self._random.randrange(
-                    2**31 if column in definition.narrow else 2**50
-                )
-            else:
-                # Arrow data is converted only when nothing is lost.
-                number = self._random.uniform(-180, 180)
-                values[name] = single(number) if self._name.startswith("arrow") else number
-        return values
+        return definition.draw_values(self._random, self._name.startswith("arrow"))
 
     def _send(self, seq: int, values: dict[str, Any]) -> Write:
         write = Write(self._name, seq, values, [], ("refused", ""))
@@ -104,7 +100,7 @@ def test_values_stay_with_their_names(
     """With 4 buckets one node owns them all and two only forward. With 16 all own some."""
     properties = {"firth.bucket-key": "key", "firth.buckets": str(buckets)}
     model = ChangingTable(
-        cluster.catalog().create_table(table, SCHEMA, properties=properties), seed
+        cluster.catalog().create_table(table, SCHEMA, properties=properties), seed, TRANSFORMS
     )
     shuffled = random.Random(seed)
     with ways_in(cluster, table, tmp_path) as ways:
@@ -116,11 +112,10 @@ def test_values_stay_with_their_names(
 
     for writer in writers:
         for write in writer.writes:
-            fits = [definition.stored(write.values) is not None for definition in write.during]
-            assert not all(fits) if write.outcome[0] == "refused" else any(fits), (
-                write,
-                model.steps,
-            )
+            if write.outcome[0] == "refused":
+                assert not always_fit(write.values, write.during), (write, model.steps)
+            else:
+                assert possible_rows(write.values, write.during), (write, model.steps)
         for first, repeat in writer.repeats:
             check_repeat(first, repeat, model)
     across = [r for w in writers for f, r in w.repeats if f.during[-1] != r.during[0]]
@@ -160,24 +155,16 @@ def check_rows(cluster: DevCluster, table: str, model: ChangingTable, writes: li
         write = taken[row["way"], row["seq"]]
         allowed = [
             {name: stored.get(column) for name, column in columns.items()}
-            for definition in write.during
-            if (stored := definition.stored(write.values)) is not None
+            for stored in possible_rows(write.values, write.during)
         ]
         assert {name: row[name] for name in columns} in allowed, (write, model.steps)
     assert all(numbers == sorted(numbers) for numbers in order.values())
 
 
 def check_repeat(first: Write, repeat: Write, model: ChangingTable) -> None:
-    """A client that encodes values refuses by itself those that the table no longer takes."""
-    fits = all(definition.stored(first.values) is not None for definition in repeat.during)
-    by_current_names = all(first.values.keys() <= d.current.keys() for d in first.during)
-    must = fits or (by_current_names and first.way not in ("java", "dicts"))
-    # A float that stands for the first try's double cannot be compared with it.
     since = model.definitions[model.definitions.index(first.during[0]) :]
-    doubles = [
-        n for n in first.values if n[0] == "f" and not all(d.rounds(n) for d in first.during)
-    ]
-    must &= first.way.startswith("arrow") or not any(d.rounds(n) for d in since for n in doubles)
+    arrow, encoded = first.way.startswith("arrow"), first.way in ("java", "dicts")
+    must = must_be_duplicate(first.values, first.during, repeat.during, since, arrow, encoded)
     allowed = ["duplicate"] if must else ["duplicate", "refused"]
     assert repeat.outcome[0] in allowed, (first, repeat, model.steps)
 

@@ -34,11 +34,13 @@ def check_answers(facts: Facts) -> Iterator[Violation]:
 def waits(facts: Facts) -> list[tuple[float, Delivery]]:
     flooded = {flood.table for flood in facts.record.all(Flood)}
     deliveries = (x for x in facts.record.all(Delivery) if facts.writes[x.tag].table not in flooded)
-    return [(facts.waited(x.began, x.ended), x) for x in deliveries]
+    return [(facts.waited(x.began, x.ended, facts.writes[x.tag].table), x) for x in deliveries]
 
 
 def _good(facts: Facts, write: Write, answer: Try) -> Iterator[Violation]:
     if answer.outcome == "refused":
+        if write.tag in facts.valued:
+            return  # Whether it had to fit is for `check_changes` to say.
         if answer.code != "not_found" or not _may_have_been_absent(facts, write, answer):
             yield Violation("W3", "a good write is refused", f"{facts.when(answer.sent)} {answer}")
     elif not facts.lives_during(answer):

@@ -2,6 +2,9 @@
 
 from collections.abc import Iterator
 
+from pyiceberg.transforms import parse_transform
+from pyiceberg.types import IntegerType
+
 from audit.checks.facts import Facts, Violation, grouped
 from audit.checks.history import History
 from audit.record import EngineCommit, Entry, File, Load, MetadataFile
@@ -26,8 +29,10 @@ def _entries(facts: Facts) -> Iterator[tuple[str, object]]:
             continue
         if entry.rows != len(rows):
             yield "a manifest miscounts a file's rows", entry
-        if entry.partition and any((row.n,) != entry.partition for row in rows):
-            yield "a row is in the wrong partition", entry
+        if entry.partition:
+            partition_of = parse_transform(entry.transform).transform(IntegerType())
+            if any((partition_of(row.n),) != entry.partition for row in rows):
+                yield "a row is in the wrong partition", entry
         for field, lowest, highest in entry.bounds:
             values = (getattr(row, field) for row in rows)
             if not all(value is None or lowest <= value <= highest for value in values):

@@ -6,7 +6,7 @@ from collections.abc import Callable, Hashable, Iterable
 from dataclasses import dataclass
 from typing import TypeVar
 
-from audit.record import Created, Dropped, Fault, Part, Record, Run, Try, Write
+from audit.record import Created, Damage, Dropped, Fault, Part, Record, Run, Try, Valued, Write
 
 T = TypeVar("T")
 K = TypeVar("K", bound=Hashable)
@@ -30,10 +30,6 @@ class Life:
     sure_until: float
     ended: float
 
-    @property
-    def dropped(self) -> bool:
-        return self.ended < math.inf
-
 
 def grouped(items: Iterable[T], key: Callable[[T], K]) -> dict[K, list[T]]:
     groups: dict[K, list[T]] = defaultdict(list)
@@ -49,6 +45,8 @@ class Facts:
         self.writes = {write.tag: write for write in record.all(Write)}
         self.tries = grouped(record.all(Try), lambda each: each.tag)
         drops = {drop.uuid: (drop.sent, drop.answered) for drop in record.all(Dropped)}
+        self.purged = {drop.uuid for drop in record.all(Dropped) if drop.purged}
+        self.valued = {each.tag: each for each in record.all(Valued)}
         never = math.inf, math.inf
         self.lives = {
             x.uuid: Life(x.table, x.uuid, x.sent, x.answered, *drops.get(x.uuid, never))
@@ -83,9 +81,10 @@ class Facts:
     def first_sent(self, tag: str) -> float:
         return min((each.sent for each in self.tries[tag]), default=math.inf)
 
-    def waited(self, began: float, ended: float) -> float:
-        """The seconds between two times, without outages."""
-        overlaps = (min(ended, x.ended) - max(began, x.began) for x in self._outages)
+    def waited(self, began: float, ended: float, table: str | None = None) -> float:
+        """The seconds between two times, without outages and damage to the table."""
+        stops: list[Fault | Damage] = [x for x in self.record.all(Damage) if x.table == table]
+        overlaps = (min(ended, x.ended) - max(began, x.began) for x in [*self._outages, *stops])
         return ended - began - sum(max(0, overlap) for overlap in overlaps)
 
     def when(self, moment: float) -> str:

@@ -3,11 +3,16 @@
 import math
 from collections import Counter
 
+from audit.checks.changes import during
+from audit.checks.damage import probes_during, tries_after_finding
 from audit.checks.facts import Facts
 from audit.checks.history import History
 from audit.checks.lineage import ancestry, stretches
 from audit.record import (
+    Cell,
     Cut,
+    Damage,
+    Defined,
     DeleteFile,
     Doubled,
     Dropped,
@@ -17,6 +22,7 @@ from audit.record import (
     Flood,
     Import,
     ImportCall,
+    Left,
     Lineage,
     Load,
     MetadataFile,
@@ -84,6 +90,8 @@ def reached(facts: Facts, histories: dict[str, History]) -> dict[str, int]:
         counts["nodes with many tables"] = sum(count > MANY_TABLES for count in tables.values())
     if facts.run.upkeep:
         counts |= _upkeep(facts, histories)
+    if facts.run.changes:
+        counts |= _changes(facts) | _drops_and_damage(facts, notes)
     if facts.run.flood:
         overloaded = [each for each in tries if each.code == "overloaded"]
         counts |= {
@@ -173,6 +181,38 @@ def _upkeep(facts: Facts, histories: dict[str, History]) -> dict[str, int]:
         "compactions beside delete files": sum(not deletes.isdisjoint(x.files) for x in merges),
         "imports into partitions": len(committed),
         "bad files refused": sum(call.status == 400 for call in calls),
+    }
+
+
+def _changes(facts: Facts) -> dict[str, int]:
+    changes = facts.record.all(Defined)
+    steps = Counter(each.step.split()[0] for each in changes)
+    tries = [each for tag in facts.valued for each in facts.tries[tag]]
+    repeats = (each for each in tries if any(part.duplicate for part in each.parts))
+    columns = {pair for each in changes for pair in each.definition.current.items()}
+    kinds = "add", "drop", "rename", "swap", "widen", "spec"
+    return {f"table changes: {kind}": steps[kind] for kind in kinds} | {
+        "names given to another column": len(columns) - len(dict(columns)),
+        "writes that no longer fit": sum(each.outcome == "refused" for each in tries),
+        "repeats across a change": sum(
+            len(during(changes, facts.first_sent(x.tag), x.sent)) > 1 for x in repeats
+        ),
+        "values read in changing columns": len(facts.record.all(Cell)),
+        "files in transformed partitions": sum("[" in x.transform for x in facts.record.all(Entry)),
+    }
+
+
+def _drops_and_damage(facts: Facts, notes: Counter[str]) -> dict[str, int]:
+    damages, late = facts.record.all(Damage), "kept tables looked at after the grace"
+    return {
+        "drops without a purge": len(facts.record.all(Left)),
+        late: notes[late],
+        "damaged heads": sum(each.head for each in damages),
+        "damaged bucket records": sum(not each.head for each in damages),
+        "loads that named damage": sum(x.named for y in damages for x in probes_during(facts, y)),
+        "writes to a node that knew of damage": sum(
+            len(tries_after_finding(facts, each)) for each in damages
+        ),
     }
 
 

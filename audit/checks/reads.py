@@ -56,8 +56,8 @@ def _forward(facts: Facts, loads: list[Load]) -> Iterator[Violation]:
 def _available(facts: Facts, loads: list[Load]) -> Iterator[Violation]:
     """A write that no node will show is as late as one that is not committed."""
     for one, other in pairwise(sorted(load.answered for load in loads)):
-        if (wait := facts.waited(one, other)) > BLIND_LIMIT:
-            table = loads[0].table
+        table = loads[0].table
+        if (wait := facts.waited(one, other, table)) > BLIND_LIMIT:
             failed = (x for x in facts.record.all(FailedLoad) if x.table == table)
             tries = Counter((x.node, x.status) for x in failed if one <= x.sent <= other)
             detail = f"{table} for {wait:.1f} s, from {facts.when(one)}; the tries got {tries}"

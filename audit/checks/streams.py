@@ -44,7 +44,8 @@ class Streams:
         for ack in self._first_ack.values():
             version = self._version_with(ack)
             if stale := bisect.bisect_left(self._loads, version, key=lambda load: load.version):
-                yield self._facts.waited(ack.answered, self._last_sent[stale - 1]), ack
+                until = self._last_sent[stale - 1]
+                yield self._facts.waited(ack.answered, until, self._life.table), ack
 
     def _version_with(self, ack: Try) -> float:
         shares = [self._history.shares.get((ack.tag, x)) for x, _ in self._facts.final_buckets(ack)]
@@ -54,9 +55,9 @@ class Streams:
         for ack in self._acks:
             for final, part in self._facts.final_buckets(ack):
                 share = self._history.shares.get((ack.tag, final))
-                # A drop may take the newest rows, but none that later ones have passed.
+                # A purge may take the newest rows, but none that later ones have passed.
                 passed = part.offset is not None and part.offset < self._history.ends[part.bucket]
-                if share is None and (passed or not self._life.dropped):
+                if share is None and (passed or self._life.uuid not in self._facts.purged):
                     detail = f"{self._facts.when(ack.answered)} {ack}"
                     yield Violation("P2", "an acknowledged write is lost", detail)
                 elif share and part.offset not in (None, share.offset):

@@ -6,6 +6,9 @@ from dataclasses import dataclass
 from audit.checks.answers import check_answers, waits
 from audit.checks.by_fault import FaultFigures, figures_by_fault
 from audit.checks.catalog import check_catalog
+from audit.checks.changes import check_changes
+from audit.checks.damage import check_damage
+from audit.checks.drops import check_drops
 from audit.checks.facts import Facts, Violation, grouped
 from audit.checks.history import History
 from audit.checks.imports import ImportCheck
@@ -65,6 +68,7 @@ def judge(record: Record) -> Verdict:
         violations += ImportCheck(facts, plan, histories).check()
     violations += [*check_answers(facts), *check_reads(facts, histories)]
     violations += check_catalog(facts, histories)
+    violations += [*check_changes(facts), *check_drops(facts), *check_damage(facts)]
     invisible, waited = [each for table in tables for each in table.invisible()], waits(facts)
     return Verdict(
         violations,

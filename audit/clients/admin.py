@@ -12,7 +12,14 @@ from pyiceberg.types import LongType
 from audit.clients.context import Context
 from audit.clients.http import PAST_ANY_PAUSE, Reply
 from audit.clients.http_writer import JSON, HttpWriter
-from audit.clients.rows import BY_N, ICEBERG_SCHEMA, RETENTION_SECONDS, TIMESTAMP, Table
+from audit.clients.rows import (
+    BY_N,
+    CHANGING_FIELDS,
+    ICEBERG_SCHEMA,
+    RETENTION_SECONDS,
+    TIMESTAMP,
+    Table,
+)
 from audit.record import Created, Doubled, Dropped, Note
 
 BUSY_UPKEEP = {
@@ -37,13 +44,18 @@ class Admin:
         body = {"name": self._name, "schema": ICEBERG_SCHEMA, "properties": stream | BUSY_UPKEEP}
         if self._table.partitioned:
             body["partition-spec"] = BY_N
+        if self._table.reshaped:
+            fields = [*ICEBERG_SCHEMA["fields"], *CHANGING_FIELDS]
+            body["schema"] = ICEBERG_SCHEMA | {"fields": fields}
         if self._table.retention:
             body["schema"] = ICEBERG_SCHEMA | {"fields": [*ICEBERG_SCHEMA["fields"], TIMESTAMP]}
             body["properties"] = stream | BUSY_UPKEEP | _RETENTION
         sent = time.monotonic()
         reply = self._call("POST", f"namespaces/{self._namespace}/tables", body, (200, 409))
         counts = self._table.bucket_counts
-        created = Created(self._table.name, self._uuid(), sent, reply.answered, counts)
+        created = Created(
+            self._table.name, self.metadata()["table-uuid"], sent, reply.answered, counts
+        )
         self._context.recorder.add(created)
 
     def set_buckets(self, count: int) -> None:
@@ -52,11 +64,20 @@ class Admin:
         reply = self._call("POST", self._path, {"requirements": [], "updates": [update]}, (200,))
         self._context.recorder.add(Doubled(self._table.name, count, sent, reply.answered))
 
+    def change(self, commit: dict[str, Any]) -> Reply:
+        return self._call("POST", self._path, commit, (200, 409))
+
+    def drop(self, purge: bool) -> Any:
+        """Returns the table's metadata from just before."""
+        metadata, sent = self.metadata(), time.monotonic()
+        query = "?purgeRequested=true" if purge else ""
+        reply = self._call("DELETE", self._path + query, None, (204, 404))
+        self._context.recorder.add(Dropped(metadata["table-uuid"], sent, reply.answered, purge))
+        return metadata
+
     def drop_and_create_now_and_then(self) -> None:
         while self._context.writing(after=self._draw.uniform(8, 25)):
-            uuid, sent = self._uuid(), time.monotonic()
-            reply = self._call("DELETE", self._path + "?purgeRequested=true", None, (204, 404))
-            self._context.recorder.add(Dropped(uuid, sent, reply.answered))
+            self.drop(purge=True)
             time.sleep(self._draw.choice([0, 1]))
             self.create()
 
@@ -75,8 +96,7 @@ class Admin:
         for name in itertools.cycle(["even", "odd"]):
             if not self._context.writing(after=self._draw.uniform(10, 20)):
                 return
-            metadata = self._call("GET", self._path, None, (200,)).json()["metadata"]
-            if main := metadata.get("refs", {}).get("main"):
+            if main := self.metadata().get("refs", {}).get("main"):
                 tag = {"action": "set-snapshot-ref", "ref-name": name, "type": "tag"}
                 change = {
                     "requirements": [],
@@ -96,8 +116,8 @@ class Admin:
             except (OSError, RESTError, CommitFailedException):
                 continue
 
-    def _uuid(self) -> str:
-        return str(self._call("GET", self._path, None, (200,)).json()["metadata"]["table-uuid"])
+    def metadata(self) -> Any:
+        return self._call("GET", self._path, None, (200,)).json()["metadata"]
 
     def _call(
         self, method: str, path: str, body: dict[str, Any] | None, expected: tuple[int, ...]

@@ -4,27 +4,34 @@ import threading
 import time
 from collections.abc import Callable
 from dataclasses import replace
+from typing import Any
 
 from pyiceberg.exceptions import NoSuchTableError, RESTError
+from pyiceberg.schema import Schema
 
 from audit.clients.context import Context, join
 from audit.clients.http import PAST_ANY_PAUSE, Reply
 from audit.clients.rows import read_rows
 from audit.clients.versions import Json, Versions
 from audit.cluster.target import Node
-from audit.record import FailedLoad, Load, Note, Owner, Scan, Unreadable
+from audit.definition import CHANGING
+from audit.record import Cell, FailedLoad, Load, Note, Owner, Scan, Unreadable
 
 _LISTING_SECONDS = 2
 
 
 class Reader:
-    def __init__(self, context: Context, table: str, stop: Callable[[float], bool]) -> None:
+    def __init__(
+        self, context: Context, table: str, stop: Callable[[float], bool], reshaped: bool = False
+    ) -> None:
         self._context = context
         self._table = table
+        self._reshaped = reshaped
         self._stop = stop
         self._versions = Versions(context)
         self._owed_a_last_load = set(context.target.nodes)
         self._lock = threading.Lock()
+        self._cells: set[Cell] = set()
         self._latest: tuple[Json, float] | None = None
 
     def run(self, scans: bool = True) -> None:
@@ -106,7 +113,8 @@ class Reader:
     def _scan_now_and_then(self) -> None:
         """Reads the whole table as a user would. The scan after `stop` has to succeed."""
         draw = self._context.draws(f"{self._table}/scan")
-        while not self._stop(draw.uniform(15, 45)):
+        # A column's values can be read only until it is dropped.
+        while not self._stop(draw.uniform(4, 8) if self._reshaped else draw.uniform(15, 45)):
             self._scan(draw.choice(self._context.target.nodes))
         next(node for node in self._context.nodes_in_turn(draw) if self._scan(node))
 
@@ -121,15 +129,24 @@ class Reader:
         uuid, snapshot = str(table.metadata.table_uuid), table.current_snapshot()
         number = (snapshot and snapshot.sequence_number) or 0
         try:
-            rows = read_rows(table.scan().to_arrow())
+            data = table.scan().to_arrow()
         except FileNotFoundError as error:
             failure = Unreadable(uuid, number, listed, time.monotonic(), str(error))
             self._context.recorder.add(failure)
             return False
         except OSError:
             return False
+        rows = read_rows(data)
+        self._record_cells(table.schema(), data)
         self._context.recorder.add(Scan(uuid, number, len(rows), sum(row.digest for row in rows)))
         return True
+
+    def _record_cells(self, schema: Schema, data: Any) -> None:
+        for field in (each for each in schema.fields if each.name in CHANGING):
+            pairs = zip(data["tag"].to_pylist(), data[field.name].to_pylist(), strict=True)
+            for cell in {Cell(tag, field.field_id, value) for tag, value in pairs} - self._cells:
+                self._cells.add(cell)
+                self._context.recorder.add(cell)
 
     def _watch_owners(self) -> None:
         draw = self._context.draws(f"{self._table}/owners")

@@ -13,6 +13,7 @@ import pyarrow as pa
 from pyiceberg.transforms import BucketTransform
 from pyiceberg.types import StringType
 
+from audit.definition import CHANGING
 from audit.record import Part, Row, SentRow, Try, Write
 
 Values = dict[str, Any]
@@ -36,6 +37,12 @@ ICEBERG_SCHEMA: dict[str, Any] = {
     ],
 }
 TIMESTAMP = {"id": len(_COLUMNS) + 1, "name": "ts", "type": "timestamptz", "required": False}
+CHANGING_FIELDS = [
+    {"id": len(_COLUMNS) + n, "name": name, "type": kind, "required": False}
+    for n, (name, kind) in enumerate(
+        [("fa", "float"), ("fb", "float"), ("fc", "float"), ("na", "int"), ("nb", "int")], 1
+    )
+]
 RETENTION_SECONDS = 30
 BY_N = {
     "spec-id": 0,
@@ -56,6 +63,8 @@ class Table:
     retention: bool = False
     """By one more column, `ts`."""
     doublings: int = 0
+    reshaped: bool = False
+    """It has more columns, which are changed at random, as is its partition spec."""
 
     @property
     def bucket_counts(self) -> tuple[int, ...]:
@@ -73,16 +82,17 @@ class Batch:
     values: list[Values]
 
     def arrow(self) -> Any:
-        return pa.RecordBatch.from_pylist(self.values, ARROW_SCHEMA)
+        more = [(k, pa.scalar(v).type) for k, v in self.values[0].items() if k in CHANGING]
+        return pa.RecordBatch.from_pylist(self.values, pa.schema([*ARROW_SCHEMA, *more]))
 
     def body(self, media_type: str) -> bytes:
         if media_type == "application/json":
             return _json(self.values)
         if media_type == "application/x-ndjson":
             return b"\n".join(map(_json, self.values))
-        sink = pa.BufferOutputStream()
-        with pa.ipc.new_stream(sink, ARROW_SCHEMA) as stream:
-            stream.write_batch(self.arrow())
+        batch, sink = self.arrow(), pa.BufferOutputStream()
+        with pa.ipc.new_stream(sink, batch.schema) as stream:
+            stream.write_batch(batch)
         return bytes(sink.getvalue())
 
     def answer(self, node: str, sent: float, answered: float, body: dict[str, Any]) -> Try:
@@ -144,7 +154,8 @@ def read_rows(data: Any) -> list[Row]:
 
 def digest(row: Values) -> int:
     """The same under every schema: nulls are left out, and `label_v2` counts as `label`."""
-    cells = [(_RENAMED.sub("", k), v) for k, v in row.items() if v is not None and k[0] != "_"]
+    fixed = ((k, v) for k, v in row.items() if k[0] != "_" and k not in CHANGING)
+    cells = [(_RENAMED.sub("", k), v) for k, v in fixed if v is not None]
     return zlib.crc32(repr(sorted((k, _brief(v)) for k, v in cells)).encode())
 
 

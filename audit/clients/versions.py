@@ -47,6 +47,7 @@ class Versions:
         self._fetched: dict[str, Future[Any]] = {}
         self._pool = ThreadPoolExecutor(16)
         self._bounded: dict[int, str] = {}
+        self._transforms: dict[int, str] = {}
         self._entries: set[Entry] = set()
         self._needs: dict[tuple[str, int], list[str]] = {}
 
@@ -54,6 +55,8 @@ class Versions:
         """Starts on each version in a load that is new."""
         uuid, fields = metadata["table-uuid"], metadata["schemas"][0]["fields"]
         self._bounded = {x["id"]: _BOUNDED[x["name"]] for x in fields if x["name"] in _BOUNDED}
+        for spec in metadata["partition-specs"]:
+            self._transforms[spec["spec-id"]] = "".join(x["transform"] for x in spec["fields"])
         for snapshot in metadata.get("snapshots", []):
             key = uuid, snapshot["snapshot-id"], snapshot["manifest-list"]
             self._start(key, self._read, uuid, snapshot, listed)
@@ -76,11 +79,10 @@ class Versions:
     def look_again(self, load: Json, listed: float) -> None:
         """Lists the table's folder, for every file that an earlier load offered."""
         metadata = load["metadata"]
-        uuid, folder = metadata["table-uuid"], metadata["location"].removeprefix("s3://")
+        uuid = metadata["table-uuid"]
         numbers = [snapshot["sequence-number"] for snapshot in _versions(metadata)]
         needs = {n: self._needs[uuid, n] for n in numbers if (uuid, n) in self._needs}
-        everything = fs.FileSelector(folder, allow_not_found=True, recursive=True)
-        there = {f"s3://{x.path}" for x in _patiently(self._store.get_file_info, everything)}
+        there = self._list(metadata["location"])
         now = time.monotonic()
         for number, paths in needs.items():
             if gone := {load["metadata-location"], *paths} - there:
@@ -88,11 +90,23 @@ class Versions:
             else:
                 self._context.recorder.add(Note("whole late in its grace"))
 
+    def last_metadata_file(self, location: str) -> Json | None:
+        """In the form of a load, for a table that is no longer in the catalog."""
+        paths = [path for path in self._list(location) if path.endswith(".metadata.json")]
+        if not paths:
+            return None
+        return {"metadata-location": max(paths), "metadata": patiently(self._metadata, max(paths))}
+
     def finish(self) -> None:
         join(list(self._reads.values()))
         paths = [path.removeprefix("s3://") for path in self._fetched if path.endswith(".parquet")]
-        if paths and not _patiently(self._store.get_file_info, paths[0]).is_file:
+        if paths and not patiently(self._store.get_file_info, paths[0]).is_file:
             self._context.recorder.add(Note("data files collected"))
+
+    def _list(self, location: str) -> set[str]:
+        folder = location.removeprefix("s3://")
+        everything = fs.FileSelector(folder, allow_not_found=True, recursive=True)
+        return {f"s3://{x.path}" for x in patiently(self._store.get_file_info, everything)}
 
     def _start(self, key: object, work: Callable[..., None], *arguments: object) -> None:
         with self._lock:
@@ -101,7 +115,7 @@ class Versions:
 
     def _compare(self, metadata: Json, location: str | None, gist: str, listed: float) -> None:
         try:
-            stored = _gist(_patiently(self._metadata, location)) if location else ""
+            stored = _gist(patiently(self._metadata, location)) if location else ""
             self._context.recorder.add(MetadataFile(location, gist, stored))
         except FileNotFoundError as error:
             uuid, number = metadata["table-uuid"], metadata["last-sequence-number"]
@@ -111,7 +125,7 @@ class Versions:
     def _read(self, uuid: str, snapshot: Json, listed: float) -> None:
         number, manifest_list = snapshot["sequence-number"], snapshot["manifest-list"]
         try:
-            manifests = _patiently(self._manifests, self._io.new_input(manifest_list))
+            manifests = patiently(self._manifests, self._io.new_input(manifest_list))
             lists = [self._once(each.manifest_path, self._paths, each) for each in manifests]
             paths = [path for each in lists for path, _ in each.result()]
             for file in [self._once(path, self._record_file, path) for path in paths]:
@@ -131,7 +145,7 @@ class Versions:
     def _once(self, path: str, fetch: Callable[[Any], T], argument: object) -> Future[T]:
         with self._lock:
             if path not in self._fetched:
-                self._fetched[path] = self._pool.submit(_patiently, fetch, argument)
+                self._fetched[path] = self._pool.submit(patiently, fetch, argument)
             return self._fetched[path]
 
     def _bytes(self, path: str) -> bytes:
@@ -148,14 +162,15 @@ class Versions:
     def _paths(self, manifest: ManifestFile) -> list[tuple[str, int | None]]:
         """Each with the snapshot that added it, unless the manifest only carries it over."""
         live = manifest.fetch_manifest_entry(self._io)
-        entries = [self._entry(each.data_file) for each in live]
+        transform = self._transforms[manifest.partition_spec_id]
+        entries = [self._entry(each.data_file, transform) for each in live]
         for entry in set(entries) - self._entries:
             self._entries.add(entry)
             self._context.recorder.add(entry)
         added = ManifestEntryStatus.ADDED
         return [(x.data_file.file_path, x.snapshot_id if x.status == added else None) for x in live]
 
-    def _entry(self, file: DataFile) -> Entry:
+    def _entry(self, file: DataFile, transform: str) -> Entry:
         lower, upper = file.lower_bounds or {}, file.upper_bounds or {}
         bounds = tuple(
             (field, _bound(field, lower[column]), _bound(field, upper[column]))
@@ -163,7 +178,7 @@ class Versions:
             if column in lower and column in upper
         )
         partition = tuple(file.partition[index] for index in range(len(file.partition)))
-        return Entry(file.file_path, file.record_count, partition, bounds)
+        return Entry(file.file_path, file.record_count, partition, bounds, transform)
 
     def _record_file(self, path: str) -> None:
         data = pq.ParquetFile(pa.BufferReader(self._bytes(path))).read(use_threads=False)
@@ -200,13 +215,15 @@ def _bound(field: str, value: bytes) -> int | str:
     return value.decode() if field == "tag" else int.from_bytes(value, "little", signed=True)
 
 
-def _patiently(fetch: Callable[[Any], T], argument: object) -> T:
+def patiently(
+    fetch: Callable[[Any], T], argument: object, passing: tuple[type[Exception], ...] = (OSError,)
+) -> T:
     """Waits out a store that is down, but not a file that is missing."""
     deadline = time.monotonic() + GIVE_UP
     while True:
         try:
             return fetch(argument)
-        except OSError as error:
+        except passing as error:
             if isinstance(error, FileNotFoundError) or time.monotonic() > deadline:
                 raise
             time.sleep(0.5)

@@ -2,61 +2,27 @@
 
 import itertools
 import random
-import struct
-from dataclasses import dataclass
 from typing import Any
 
 from pyiceberg.table import Table
-from pyiceberg.transforms import BucketTransform, IdentityTransform, TruncateTransform
 from pyiceberg.types import DoubleType, FloatType, IntegerType, LongType
 
-# A name's first letter tells its kind of value, and no column changes its kind.
-NAMES = {"f": ["fa", "fb", "fc", "fd", "fe"], "n": ["na", "nb", "nc", "nd"]}
+from audit.definition import CHANGING, NAMES, Definition
+
+KINDS = ["add", "drop", "add again", "rename", "swap", "widen", "spec"]
 NARROW = {"f": FloatType(), "n": IntegerType()}
 WIDE = {"f": DoubleType(), "n": LongType()}
-TRANSFORMS: list[tuple[str, Any]] = [
-    ("way", IdentityTransform()),
-    ("seq", BucketTransform(3)),
-    ("seq", TruncateTransform(50)),
-]
-
-
-def single(value: float) -> float:
-    return float(struct.unpack("f", struct.pack("f", value))[0])
-
-
-@dataclass(frozen=True)
-class Definition:
-    """The columns by their current names, and by all the names that the manual lets writers use."""
-
-    current: dict[str, int]
-    names: dict[str, int]
-    narrow: frozenset[int]
-
-    def rounds(self, name: str) -> bool:
-        return name[0] == "f" and self.names.get(name) in self.narrow
-
-    def stored(self, values: dict[str, Any]) -> dict[int, Any] | None:
-        """What a row with these values must hold, by field ID, or None if it is to be refused."""
-        row: dict[int, Any] = {}
-        for name, value in values.items():
-            column = self.names.get(name)
-            if column is None or column in row:
-                return None
-            if column in self.narrow and isinstance(value, int) and value >= 2**31:
-                return None
-            row[column] = single(value) if self.rounds(name) else value
-        return row
 
 
 class ChangingTable:
     """`definitions` has each that may be in force, and `answered` the last one that surely was."""
 
-    def __init__(self, table: Table, seed: int) -> None:
+    def __init__(self, table: Table, seed: int, transforms: list[tuple[str, Any]]) -> None:
         self.table = table
         self.definitions: list[Definition] = []
         self.steps: list[str] = []
         self.answered = 0
+        self._transforms = transforms
         self._random = random.Random(seed)
         self._bearers: dict[str, set[int]] = {}
         self._partition_names = (f"p{n}" for n in itertools.count())
@@ -68,6 +34,9 @@ class ChangingTable:
         else:
             self._change_schema(kind)
         self.answered = len(self.definitions) - 1
+
+    def commit(self, update: Any) -> None:
+        update.commit()
 
     def _change_schema(self, kind: str) -> None:
         now = self.definitions[-1]
@@ -97,21 +66,21 @@ class ChangingTable:
             update.add_column(name, NARROW[family])
         self.steps.append(f"{kind} {name}")
         self._expect(update._apply())
-        update.commit()
+        self.commit(update)
 
     def _change_spec(self) -> None:
         self.steps.append("spec")
         self.definitions.append(self.definitions[-1])
         spec, schema = self.table.spec(), self.table.schema()
         had = [(schema.find_column_name(f.source_id), f.transform) for f in spec.fields]
-        source, transform = self._random.choice([t for t in TRANSFORMS if t not in had])
-        with self.table.update_spec() as update:
-            for field in spec.fields:
-                update.remove_field(field.name)
-            update.add_field(source, transform, next(self._partition_names))
+        source, transform = self._random.choice([t for t in self._transforms if t not in had])
+        update = self.table.update_spec()
+        for field in spec.fields:
+            update.remove_field(field.name)
+        self.commit(update.add_field(source, transform, next(self._partition_names)))
 
     def _expect(self, schema: Any) -> None:
-        fields = [f for f in schema.fields if f.name in NAMES["f"] + NAMES["n"]]
+        fields = [f for f in schema.fields if f.name in CHANGING]
         current = {f.name: f.field_id for f in fields}
         for name, column in current.items():
             self._bearers.setdefault(name, set()).add(column)
