@@ -49,7 +49,8 @@ class Versions:
         self._bounded: dict[int, str] = {}
         self._transforms: dict[int, str] = {}
         self._entries: set[Entry] = set()
-        self._needs: dict[tuple[str, int], list[str]] = {}
+        self._needs: dict[str, list[str]] = {}
+        """By manifest list, since thinning may give a version another."""
 
     def read(self, metadata: Json, listed: float) -> None:
         """Starts on each version in a load that is new."""
@@ -80,8 +81,8 @@ class Versions:
         """Lists the table's folder, for every file that an earlier load offered."""
         metadata = load["metadata"]
         uuid = metadata["table-uuid"]
-        numbers = [snapshot["sequence-number"] for snapshot in _versions(metadata)]
-        needs = {n: self._needs[uuid, n] for n in numbers if (uuid, n) in self._needs}
+        lists = {each["sequence-number"]: each["manifest-list"] for each in _versions(metadata)}
+        needs = {number: self._needs[x] for number, x in lists.items() if x in self._needs}
         there = self._list(metadata["location"])
         now = time.monotonic()
         for number, paths in needs.items():
@@ -137,7 +138,7 @@ class Versions:
             if _is_version(snapshot):
                 self._context.recorder.add(Version(uuid, number, paths, snapshot["summary"]))
                 names = [manifest.manifest_path for manifest in manifests]
-                self._needs[uuid, number] = [manifest_list, *names, *paths]
+                self._needs[manifest_list] = [manifest_list, *names, *paths]
         except FileNotFoundError as error:
             failure = Unreadable(uuid, number, listed, time.monotonic(), str(error))
             self._context.recorder.add(failure)
