@@ -37,7 +37,9 @@ public final class Timekeeper {
   /** A smaller jump of the machine's clock waits for the next reading. */
   private static final long JUMP_MS = 100;
 
-  /** A node whose machine's clock is wrong tries for a reading this quick before it starts. */
+  /**
+   * A slower reading allows too many times, so a node tries for one this quick before it starts.
+   */
   private static final long QUICK_MS = 400;
 
   /** By then a newcomer has heard the cluster's time, if there is a cluster. */
@@ -155,7 +157,7 @@ public final class Timekeeper {
     }
     if (!known.isDone()) {
       boolean vague = taken.answeredMs() - taken.sentMs() > QUICK_MS;
-      if (vague && !latest.allow(machineLeadMs()) && readings.size() < RUN) {
+      if (vague && readings.size() < RUN) {
         return;
       }
       clock.start(latest.pick(machineLeadMs()));

@@ -6,6 +6,10 @@ import static org.assertj.core.api.Assertions.within;
 import dev.firth.runtime.ManualLoop;
 import dev.firth.store.MemoryStore;
 import dev.firth.store.Storage;
+import dev.firth.store.Store;
+import io.netty.buffer.Unpooled;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.util.SplittableRandom;
 import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
@@ -179,6 +183,29 @@ class TimekeeperTest {
     other.hear(told, askedMs);
 
     assertThat(other.wallMs()).isCloseTo(keeper.wallMs(), within(1L));
+  }
+
+  @Test
+  void aSlowFirstReadingDoesNotVouchForAMachineThatIsAhead() {
+    storeLeadMs = -1_507;
+    long stalledUntilMs = machine.nowMs() + 2_500;
+    Store memory = new MemoryStore(this::storeMs);
+    InvocationHandler stalling =
+        (_, method, args) ->
+            method.getName().equals("putIf")
+                ? machine
+                    .sleep(Math.max(0, stalledUntilMs - machine.nowMs()))
+                    .thenCompose(_ -> memory.putIf((String) args[0], null, Unpooled.EMPTY_BUFFER))
+                : method.invoke(memory, args);
+    Store store =
+        (Store)
+            Proxy.newProxyInstance(
+                Store.class.getClassLoader(), new Class<?>[] {Store.class}, stalling);
+    ClusterClock clock = new ClusterClock(machine);
+
+    machine.await(new Timekeeper(machine, new Storage(machine, store), clock, () -> true).start());
+
+    assertThat(clock.wallMs()).isCloseTo(storeMs(), within(400L));
   }
 
   private long storeMs() {
