@@ -19,4 +19,4 @@ Flight and Firth's own clients do not write to these tables, and logs, write IDs
 ## The safeguards' patches
 
 Eleven of the 75 patches in `modules/sim/safeguards.toml` matched no place, or two. Each was fitted to today's code, and the simulation caught each removal by seed 219.
-All 75 compile. The other 64 were not run again.
+All 75 then compiled. The other 64 were not run again. The new test at once found one more, whose arguments had just been renamed.
