@@ -144,7 +144,9 @@ def _check(values: pa.ChunkedArray, wanted: pa.DataType, path: str) -> None:
             _check_field(field.name, child, wanted, f"{path}.")
     elif given.num_fields and wanted.num_fields and not pa.types.is_struct(given):
         items = values.cast(pa.large_list(_nullable(given).field(0)))
-        _check(pc.list_flatten(items), wanted.field(0).type, path)
+        # pyarrow ends the process if it has to flatten a list of maps that has no chunks.
+        flat = pc.list_flatten(items if len(items) else pa.chunked_array([pa.nulls(1, items.type)]))
+        _check(flat, wanted.field(0).type, path)
     elif _is_number(given) and pa.types.is_temporal(wanted):
         raise invalid(f"Column '{path}': a number has no unit, so it cannot fill a {wanted}")
     elif _is_number(wanted) and hasattr(given, "unit"):
