@@ -1,0 +1,53 @@
+package dev.firth.tables;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.firth.runtime.api.Access;
+import dev.firth.runtime.api.ApiRequest;
+import dev.firth.runtime.api.ApiResponse;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+class LargeLoadsTest {
+  private static final int TABLES = 12;
+  private static final int BYTES = 2 << 20;
+
+  @Test
+  @ExpectedToFail(
+      value = "Metadata files that are being read count against no budget",
+      withExceptions = AssertionError.class)
+  void loadsOfManyLargeTablesTakeTurns() {
+    TestCluster cluster = new TestCluster(1, 1);
+    cluster.node(0).call("POST", "v1/namespaces", Map.of("namespace", List.of("fleet")));
+    Map<String, String> properties = Map.of("note", "x".repeat(BYTES));
+    for (int n = 0; n < TABLES; n++) {
+      cluster
+          .node(0)
+          .call("POST", "v1/namespaces/fleet/tables", TestCluster.creation("t" + n, properties));
+    }
+    cluster.memoryBytes = BYTES;
+    TestNode fresh = new TestNode(cluster, 0);
+
+    List<CompletableFuture<ApiResponse>> loads =
+        IntStream.range(0, TABLES).mapToObj(n -> load(fresh, "t" + n)).toList();
+    // This is time enough for a head and a file, but not for all the files one after another.
+    cluster.loop.advance(450);
+
+    assertThat(loads.stream().filter(CompletableFuture::isDone).map(CompletableFuture::join))
+        .filteredOn(answer -> answer.body().length > BYTES)
+        .size()
+        .as("large answers")
+        .isLessThan(TABLES);
+  }
+
+  private static CompletableFuture<ApiResponse> load(TestNode node, String table) {
+    List<String> path = List.of("v1", "namespaces", "fleet", "tables", table);
+    return node.tables
+        .catalog()
+        .handle(new ApiRequest("GET", path, Map.of(), Map.of(), new byte[0], Access.OPEN));
+  }
+}
