@@ -40,7 +40,7 @@ class IdsBesideDamageStoriesTest {
 
   @Stories
   void itsPacksStayThoughItsRecordIsLostToo(long seed) {
-    assertPacksStay(seed, (story, _) -> story.faults.hide(bucketKey(story)::equals, Story.FOREVER));
+    assertPacksStay(seed, (story, _) -> store(story).lose(bucketKey(story)));
   }
 
   @Stories
