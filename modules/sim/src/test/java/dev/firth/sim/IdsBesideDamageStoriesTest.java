@@ -45,7 +45,12 @@ class IdsBesideDamageStoriesTest {
 
   @Stories
   void itsPacksStayThoughItsRecordHasGoneBackToo(long seed) {
-    assertPacksStay(seed, (_, goBack) -> goBack.run());
+    assertPacksStay(
+        seed,
+        (story, goBack) -> {
+          goBack.run();
+          story.rig.checks().replaced(bucketKey(story));
+        });
   }
 
   private static void assertPacksStay(long seed, BiConsumer<Story, Runnable> harm) {
@@ -63,7 +68,6 @@ class IdsBesideDamageStoriesTest {
 
     corruptHead(story);
     harm.accept(story, goBack);
-    story.rig.checks().replaced(key);
     startAll(story);
     story.world.run(A_WHILE_MS);
 
