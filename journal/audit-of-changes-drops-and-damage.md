@@ -11,6 +11,7 @@ The audit left out dropped columns, new partition specs, drops without a purge a
 |---|---|
 | The new tables alone, with kills and pauses | Nothing broke |
 | The new tables alone, with eight kinds of fault, a storm among them | Nothing broke in 25 changes, 9 drops and 12 damaged objects |
+| The whole workload with `--changes`, with a kill, a pause and a drain | Nothing broke. It did not reach an engine's delete. |
 | The new tables alone, on release 0.2.0, with kills and pauses | Acknowledged writes lost (157 reports), repeats refused (164), values in other columns (17), unfit writes taken (9), a fit one refused (1) |
 
 The checks of damage, of a drop's files and of partitions did not fail on 0.2.0. Only the planted records of `tests/test_audit_changes.py` show that they can.
