@@ -12,11 +12,17 @@ import dev.firth.sim.world.Host;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 
 /** Writes of several keys keep their times through cuts, repeats and wrong clocks. */
 final class RoundsInTimeStoriesTest {
-  @Stories
-  void writesAreAcknowledgedInTimeThoughAllNodesAreCutFromEachOther(long seed) {
+  @Test
+  void writesAreAcknowledgedInTimeThoughAllNodesAreCutFromEachOther() {
+    LongStream.range(0, 300).parallel().forEach(RoundsInTimeStoriesTest::writeWhileAllAreCutApart);
+  }
+
+  private static void writeWhileAllAreCutApart(long seed) {
     Story story = new Story(seed, 16);
     List<Stream> streams = IntStream.range(0, 6).mapToObj(story::stream).toList();
     story.writeFor(streams, 4_000);
