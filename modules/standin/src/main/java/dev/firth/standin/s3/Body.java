@@ -8,9 +8,11 @@ import io.netty.handler.codec.http.HttpUtil;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.Base64;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +21,13 @@ import org.jspecify.annotations.Nullable;
 final class Body {
   static final String PAYLOAD_HASH = "x-amz-content-sha256";
 
+  /** These cost more than the two CRCs, so each is computed only for a request that states it. */
+  private static final Map<String, Supplier<MessageDigest>> OTHER_CHECKSUMS =
+      Map.of(
+          "x-amz-checksum-sha1", () -> Hashes.digest("SHA-1"),
+          "x-amz-checksum-sha256", () -> Hashes.digest("SHA-256"),
+          "x-amz-checksum-crc64nvme", Crc64Nvme::new);
+
   private final Request request;
   private final String payloadHash;
   private final long length;
@@ -26,6 +35,7 @@ final class Body {
   private final @Nullable AwsChunks chunks;
   private final @Nullable MessageDigest sha256;
   private final @Nullable MessageDigest md5;
+  private final Map<String, MessageDigest> stated = new HashMap<>();
 
   Body(Request request, Signature signature, long maxBytes) {
     this.request = request;
@@ -35,6 +45,13 @@ final class Body {
     chunks = streaming ? new AwsChunks(unsigned ? null : signature) : null;
     sha256 = streaming || unsigned ? null : Hashes.digest("SHA-256");
     md5 = request.header("content-md5") == null ? null : Hashes.digest("MD5");
+    OTHER_CHECKSUMS.forEach(
+        (name, digest) -> {
+          if (request.header(name) != null
+              || name.equalsIgnoreCase(request.header("x-amz-trailer"))) {
+            stated.put(name, digest.get());
+          }
+        });
     if (!streaming && HttpUtil.isTransferEncodingChunked(request.http())) {
       throw new S3Error(411, "MissingContentLength", "The request needs a Content-Length.");
     }
@@ -78,6 +95,7 @@ final class Body {
     if (ownChecksums) {
       check("x-amz-checksum-crc32c", bytes(hash.crc32c()), trailers);
       check("x-amz-checksum-crc32", bytes(hash.crc32()), trailers);
+      stated.forEach((name, digest) -> check(name, digest.digest(), trailers));
     }
   }
 
@@ -91,6 +109,9 @@ final class Body {
     }
     if (md5 != null) {
       md5.update(data.duplicate());
+    }
+    for (MessageDigest digest : stated.values()) {
+      digest.update(data.duplicate());
     }
     output.accept(data);
   }
