@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pyarrow as pa
 import pytest
+from pyarrow.fs import FileSelector
 from pyiceberg.exceptions import BadRequestError, CommitFailedException
 from pyiceberg.expressions.parser import parse
 from pyiceberg.expressions.visitors import manifest_evaluator
@@ -160,3 +161,17 @@ def test_spark_creates_inserts_and_deletes(cluster: DevCluster, table: str) -> N
         assert numbers(cluster, table, len(expected)) == expected
         rows = spark.sql(f"SELECT n FROM firth.{table} ORDER BY n").collect()
         assert [row.n for row in rows] == expected
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A new table has a metadata file")
+def test_the_steps_of_trinos_create_table_find_an_empty_location(
+    cluster: DevCluster, table: str
+) -> None:
+    """Trino stages a table only in a namespace with a location, and then lists the table's."""
+    catalog, schema = cluster.catalog(), pa.schema([("n", pa.int64())])
+    if "location" in catalog.load_namespace_properties("test"):
+        made = catalog.create_table_transaction(table, schema).table_metadata
+    else:
+        made = catalog.create_table(table, schema).metadata
+    folder = FileSelector(made.location.removeprefix("s3://"), allow_not_found=True, recursive=True)
+    assert not cluster.filesystem().get_file_info(folder)

@@ -194,3 +194,19 @@ def test_a_writer_behind_a_balancer_passes_a_paused_node_within_a_handoff(
         write.result()
 
     assert in_time, "The write was still waiting"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only failures bring news of nodes")
+def test_a_writer_turns_to_a_node_that_joined_while_all_went_well(nodes: list[Node]) -> None:
+    first, *later = nodes
+    del nodes[1:]
+    with connect(nodes, give_up_after_s=60) as client:
+        writer = client.writer(TABLE)
+        nodes += later
+        for _ in range(20):
+            writer.write({"robot": "r"}).result()
+            time.sleep(0.1)
+        first.awake.clear()
+        taken = futures.wait([writer.write({"robot": "r"})], 4 * SILENT_S).done
+        first.awake.set()
+    assert taken
