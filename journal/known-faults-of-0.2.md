@@ -32,34 +32,46 @@ These 92 were gathered from the journal, the manual and the tests of a6d0fe8. Ma
 | K27 | Totals are imported, and doubles round | [Fixed](import-totals-and-whole-numbers.md), but for fractions in a chosen `double` |
 | K28 | An import that is run again doubles its table | [Fixed](import-run-again.md) for pinned inputs. Nothing shows it without them. |
 | K29 | A delayed write reaches a new table | [Fixed](late-drop.md) for requests with a UUID. One without is the same bytes as a new write. |
-| K30 | A client without tickets is reordered | Not reached. Every released client has tickets. |
+| K30 | A client without tickets is reordered | Not reached. Every released client has tickets, and [the protocol](../docs/stream-protocol.md) says what a sender without them must do. |
 | K31, K84 | PyIceberg, Polars and Spark misread valid tables | No fix in Firth. The manual lists them. |
 | K32 | Reordering between machines whose clocks differed | Not reached: it needs separate machines |
-| K33 to K35 | A slow store machine, 700 tables a node, or a cut from the store, stops a cluster | Not reached |
+| K33 | A slow store machine stops a cluster for good | [Not seen](known-faults-tried.md) on 32 real nodes, which came back by themselves. Writes stop while it is slow. 1,000 nodes were not tried. |
+| K34 | 700 tables a node stop a cluster | [Still there](known-faults-tried.md) in the simulation. `OverloadTest` is expected to fail. |
+| K35 | A cut from the store multiplies connections | [Not seen](known-faults-tried.md) on 32 real nodes with one client |
 | K36 | A damaged object stops its table | [Narrowed](stuck-table-holds-up-others.md) to that table. A damaged head or bucket record still blocks a drop. |
-| K37, K38 | A Java client stalls on a full host, or under repeated cuts | Not reached |
-| K39 | Memory is not bounded in three cases | Not reached |
-| K40, K41 | A MinIO machine falls silent; a stand-in waits for its witnesses | Not reached |
-| K42 | Clients stay on dead addresses | Not reached |
+| K37 | A Java client stalls on a full host | Not reached |
+| K38 | A Java client stalls under repeated cuts | [Not seen](known-faults-tried.md) in 24 cuts of real connections |
+| K39 | Memory is not bounded in three cases | A node of 768m [kept to its size](known-faults-tried.md) for a minute of load, which proves little. The heap's growth and the directories were not reached. |
+| K40 | A MinIO machine falls silent | Not reached |
+| K41 | A stand-in waits for its witnesses | [It does](known-faults-tried.md), by design. Either may be the only one that knows the disk to be stale. |
+| K42 | Clients stay on dead addresses | [Still there](known-faults-tried.md) for Java's HTTP calls (`test_dead_addresses.py`) and, among mock nodes, Python's writer (`test_python_silence.py`). Both are expected to fail. The report behind a balancer was not reached. |
 | K43 | A writer builds a colliding ID | [Fixed](ids-with-one-hash.md) |
-| K44, K45 | One secret signs all tokens, and cannot be rotated | Not reached |
+| K44, K45 | One secret signs all tokens, and cannot be rotated | Stated limits, whose fix would be a feature. After a real node's secret was changed, an old token got a final 401. |
 | K46 | Workers can replace committed files | [Fixed](import-file-replaced-after-commit.md) for new imports. Readers' grants are unchanged. |
-| K47, K48 | Room is not shared by token; the stand-in's ETag can be forged | Not reached |
-| K57 | Chains of failures | In part: [lost heirs cost one wait, and a spread table's owners one each](failures-in-turn.md) |
+| K47 | Room is not shared by token | A stated limit, whose fix would be a feature. Not tried. |
+| K48 | The stand-in's ETag can be forged, and it ignores some checksums | The checksums are [fixed](stand-in-took-wrong-checksums.md). The ETag is a stated limit. |
+| K57 | Chains of failures | In part: [lost heirs cost one wait, and a spread table's owners one each](failures-in-turn.md). A node that cannot put is [still kept](known-faults-tried.md) after many losses, as P1 states. |
 | K58, K59 | Three seeds that broke the 15 s | [Traced](seeds-that-broke-the-15-s.md). One is fixed, one had been, and one was the simulation's client. |
-| The rest of K49 to K68 | Misses of the 10 s and the 15 s | Not reached, but for a part of K53 and K68: [a store that loses requests](store-loses-requests.md), and [one that stalls](store-stalls.md) |
+| K51, K62, K63, K65, K66 | Three of four fail; all start cold; half are cut; 200 small nodes; short stops | [Not seen](known-faults-tried.md) in the simulation, which has no stock writers. It did not explain K51 before either. Real processes were not tried. |
+| K54 | A third of 18 full nodes are cut from the store | Not reached |
+| K60 | Faults after a clock's jump | [Not seen](known-faults-tried.md) in 600 simulated stories. The two seeds were never traced. |
+| K53, K68 | A part of the store stalls or fails | In part: [a store that loses requests](store-loses-requests.md), and [one that stalls](store-stalls.md). One slow store process [still stops every table](known-faults-tried.md), as each log spans all of them. That is the design. |
+| K49, K50, K52, K55, K56, K61, K64, K67 | Other misses of the 10 s and the 15 s | Not reached |
 | K69 | The code calls itself 0.1.0 | Fixed |
 | K70 | A node of 0.1.0 still serves the catalog | It [harms nothing](woken-old-node-makes-tables.md) that has rows. It can still make empty tables. |
-| K71, K72 | The upgrade's first load; a Spark stream that stops for minutes | Not reached |
+| K71 | The upgrade's first load | Not reached |
+| K72 | A Spark stream that stops for minutes | A stated limit: its version is [thinned out](known-faults-tried.md) unless it is tagged or `firth.recent-snapshots` is raised |
 | K73 | True retries are refused | [Fixed](true-retries-refused.md) in part. Two cases have tests that are expected to fail. |
-| K74 | Healthy nodes are deposed | Fixed for [a start](live-spares-deposed-at-a-start.md). The rest is not reached. |
-| K75 | Quiet tables wait under an overload | Not reached |
+| K74 | Healthy nodes are deposed | Fixed for [a start](live-spares-deposed-at-a-start.md). On full cores they [still give way](known-faults-tried.md) as stuttering, which has no test. A firewall's reset was not reached. |
+| K75 | Quiet tables wait under an overload | [Still there](known-faults-tried.md) in the simulation. `OverloadTest` is expected to fail. |
 | K76 | `written` and drops fail in a cut | [Fixed](written-failed-in-a-cut.md), but for a purge |
-| K77, K79, K80 | Long PyIceberg commits; garbage that stays; small files | Not reached |
+| K77 | Long PyIceberg commits | [Still so](known-faults-tried.md), and stated. A longer pause would break the 10 s, and rebasing an engine's commit would be a feature. |
+| K79 | Garbage that stays | A silent worker's file [was deleted](known-faults-tried.md). An engine's failed commit still leaves files, and a search for those would be a feature. The other two cases were not reached. |
+| K80 | Small files pile up | Stated limits of compaction, whose fix would be a feature. Not tried. |
 | K78 | Deleted rows stay, and `max-ref-age-ms` is ignored | Applying that was [tried and undone](tag-gone-at-once.md) |
 | K81 | The age of invisible rows misses a dead node's | [Fixed](dead-nodes-rows-had-no-age.md), but for the metric by table |
 | K82 | The client does not build on JDK 17 | [Fixed](client-build-failed-on-17.md) |
-| K83 | Trino cannot create a table | Not reached |
+| K83 | Trino cannot create a table | [Still there](known-faults-tried.md) on Trino 476, unless the schema has a `location`. A test of its steps in `test_outside_engines.py` is expected to fail. |
 | K85 | Things that were never checked | Not reached. S3 itself is still untested. |
 | K86 | A failing seed can move into the tested range | [Fixed](tests-that-fail-now-and-then.md) in that every machine runs the same seeds. Rare seeds still miss a time limit. |
 | K87 | Stories pass by the luck of their seeds | [One story](live-spares-deposed-at-a-start.md) did. [None fails](tests-that-fail-now-and-then.md) for three other seeds. |
