@@ -26,9 +26,6 @@ Shares can still be stranded, as by a dead client, so a node that is out of room
 
 ## What remains
 
-Seeds -1500 to -1 pass. Any change shifts them, and two that failed on the way had causes that were not fixed and may show again:
-
-- A node that had given way for its log rejoined while its log's puts still failed, got buckets from a doubling, and gave way again. The write waited for both handoffs.
-- A version was 946 ms ahead of the true time, in a storm in which all nodes restarted while their clocks jumped. That was not traced.
+Two seeds failed on the way for other causes: [a node that rejoined too soon](node-rejoined-with-a-stuck-log.md), and [a version that was ahead of the time](slow-first-clock-reading.md).
 
 No story has a node with very little memory, which failed one seed earlier.

@@ -84,6 +84,12 @@ public final class StuckPuts {
         .toList();
   }
 
+  /** Whether a put under a prefix is overdue, and is still being tried. */
+  public boolean stillTrying(String prefix) {
+    return troubled.values().stream()
+        .anyMatch(put -> !put.failed() && put.key().startsWith(prefix));
+  }
+
   /** For how long the oldest put has been overdue, whatever became of others like it. */
   public long longestMs() {
     return troubled.values().stream().mapToLong(p -> loop.nowMs() - p.sinceMs()).max().orElse(0);

@@ -41,8 +41,8 @@ public final class Comeback {
   }
 
   private CompletableFuture<Void> whileNotNeeded(Health last, long untilMs) {
-    boolean stuttered = last.gaveWay() && !stalls.smooth();
-    if (loop.nowMs() >= untilMs && !stuttered) {
+    boolean hindered = last.gaveWay() && (!stalls.smooth() || last.selfCheck().logIsStuck());
+    if (loop.nowMs() >= untilMs && !hindered) {
       return Futures.done();
     }
     return last.sample(Timing.WITNESSES)

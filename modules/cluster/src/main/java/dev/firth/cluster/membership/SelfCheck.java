@@ -71,6 +71,11 @@ final class SelfCheck {
     return gaveWay;
   }
 
+  /** The puts of its last segments outlive the incarnation, and so try the way for the next. */
+  boolean logIsStuck() {
+    return context.storage().stuckPuts().stillTrying(Segment.PREFIX);
+  }
+
   /** Completes when the node can read what it gave way for, if it did. */
   CompletableFuture<Void> cleared() {
     return storeCheck.cleared();
