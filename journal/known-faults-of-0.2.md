@@ -35,7 +35,7 @@ These 92 were gathered from the journal, the manual and the tests of a6d0fe8. Ma
 | K30 | A client without tickets is reordered | Not reached. Every released client has tickets, and [the protocol](../docs/stream-protocol.md) says what a sender without them must do. |
 | K31, K84 | PyIceberg, Polars and Spark misread valid tables | No fix in Firth. The manual lists them. |
 | K32 | Reordering between machines whose clocks differed | Not reached: it needs separate machines |
-| K33 | A slow store machine stops a cluster for good | [Not seen](known-faults-tried.md) on 32 real nodes, which came back by themselves. Writes stop while it is slow. 1,000 nodes were not tried. |
+| K33 | A slow store machine stops a cluster for good | [Not seen](known-faults-tried.md) on 32 real nodes, which came back by themselves in two runs. Writes stop while it is slow. 1,000 nodes were not tried. |
 | K34 | 700 tables a node stop a cluster | [Still there](known-faults-tried.md) in the simulation. `OverloadTest` is expected to fail. |
 | K35 | A cut from the store multiplies connections | [Not seen](known-faults-tried.md) on 32 real nodes with one client |
 | K36 | A damaged object stops its table | [Narrowed](stuck-table-holds-up-others.md) to that table. A damaged head or bucket record still blocks a drop. |
@@ -53,7 +53,7 @@ These 92 were gathered from the journal, the manual and the tests of a6d0fe8. Ma
 | K57 | Chains of failures | In part: [lost heirs cost one wait, and a spread table's owners one each](failures-in-turn.md). A node that cannot put is [still kept](known-faults-tried.md) after many losses, as P1 states. |
 | K58, K59 | Three seeds that broke the 15 s | [Traced](seeds-that-broke-the-15-s.md). One is fixed, one had been, and one was the simulation's client. |
 | K51, K62, K63, K65, K66 | Three of four fail; all start cold; half are cut; 200 small nodes; short stops | [Not seen](known-faults-tried.md) in the simulation, which has no stock writers. It did not explain K51 before either. Real processes were not tried. |
-| K54 | A third of 18 full nodes are cut from the store | Not reached |
+| K54 | A third of 18 full nodes are cut from the store | Not reached: its run did not end in time. Nothing was done for it, so expect it to be there. |
 | K60 | Faults after a clock's jump | [Not seen](known-faults-tried.md) in 600 simulated stories. The two seeds were never traced. |
 | K53, K68 | A part of the store stalls or fails | In part: [a store that loses requests](store-loses-requests.md), and [one that stalls](store-stalls.md). One slow store process [still stops every table](known-faults-tried.md), as each log spans all of them. That is the design. |
 | K49, K50, K52, K55, K56, K61, K64, K67 | Other misses of the 10 s and the 15 s | Not reached |

@@ -23,6 +23,7 @@ Sixteen of the rejoins were of nodes that gave way as stuttering with no fault o
 
 **A false alarm, as it seems.** That run's check also found ten IDs twice, counting across tables. A run before it had been broken off on the same ports, and had left its client with about 20 writes queued under the same IDs, for tables drawn at random.
 A trial showed that such a client does deliver its queue to the new cluster. The store had been deleted, so those ten rows could not be looked at.
+The same run on fresh ports had 39,544 rows, none lost and none twice. It had 170 rejoins, and recovered within 30 s both times.
 
 ## Other trials on real processes
 
@@ -62,3 +63,5 @@ All but K60 ran with costs and the real Java client, on nodes with room unless t
 | K75 | `overload` (`OverloadTest`) | 1 | 2.1 s for 99% of quiet tables' writes, against a limit of 1 s | 6.8 s |
 
 In K34 the nodes' CPUs are full and almost nothing is acknowledged. Its plan was rebuilt from [a description](many-tables.md), and no fix was tried.
+
+Two trials gave nothing. `store-cut` (K54) had not ended after 1,000 s on shared cores. MinIO would not form a cluster on loopback in a container, which K40 needs.
