@@ -70,15 +70,8 @@ public interface StreamTables {
   /** Reports a flush's files to compaction. See {@link CompactionPauses#ask}. */
   CompletableFuture<Long> pauseAfter(TableRef table, int files);
 
-  /**
-   * The committed offsets of tables.
-   *
-   * @param complete false if a table may be left out because its head is damaged
-   */
-  record Offsets(Map<TableRef, List<Long>> byTable, boolean complete) {}
-
-  /** This reads every head. */
-  CompletableFuture<Offsets> offsets();
+  /** The committed offsets of every table. This reads every head. */
+  CompletableFuture<Map<TableRef, List<Long>>> offsets();
 
   /** Fetches what {@link #rescue} would need, because it is likely to be called soon. */
   CompletableFuture<Void> warm(TableRef table);

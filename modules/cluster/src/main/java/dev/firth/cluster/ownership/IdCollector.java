@@ -10,7 +10,6 @@ import dev.firth.ids.IdSnapshot;
 import dev.firth.ids.Packs;
 import dev.firth.runtime.Futures;
 import dev.firth.store.Listed;
-import dev.firth.store.Marks;
 import dev.firth.store.Storage;
 import dev.firth.store.Stored;
 import dev.firth.tables.Owners;
@@ -26,7 +25,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,9 +48,6 @@ public final class IdCollector {
   private final Map<String, CompletableFuture<Holdings>> holdings = new HashMap<>();
   private final Map<String, Long> settledBelow = new HashMap<>();
   private final Set<String> named = new HashSet<>();
-  private final Set<String> listed = new HashSet<>();
-  private final Map<String, Long> marks = new HashMap<>();
-  private boolean headsAreSound;
 
   /** Set when a swap that the pass cannot see may still land, and name any pack. */
   private boolean unsure;
@@ -141,50 +136,16 @@ public final class IdCollector {
         .offsets()
         .thenCompose(
             offsets ->
-                readMarks(offsets)
-                    .thenCompose(_ -> keys(BucketRecords.PREFIX))
+                keys(BucketRecords.PREFIX)
                     .thenCompose(
-                        keys -> {
-                          listed.addAll(keys);
-                          unsure |= !listed.containsAll(marks.keySet());
-                          return expect(offsets.byTable())
-                              .thenCompose(_ -> Waves.each(keys, Waves.RECORDS, this::readBucket));
-                        }));
-  }
-
-  /**
-   * Without a table's head, only their marks show that its records are lost or have gone back. A
-   * damaged head does not say whose it is, so this reads the marks of all tables that no head
-   * names.
-   */
-  private CompletableFuture<Void> readMarks(StreamTables.Offsets offsets) {
-    headsAreSound = offsets.complete();
-    if (headsAreSound) {
-      return Futures.done();
-    }
-    Set<String> withHeads = new HashSet<>();
-    offsets
-        .byTable()
-        .keySet()
-        .forEach(table -> withHeads.add(tableOf(BucketRecords.key(table, 0))));
-    return keys(Marks.PREFIX + BucketRecords.PREFIX)
-        .thenCompose(
-            found ->
-                Waves.each(
-                    found.stream()
-                        .map(key -> key.substring(Marks.PREFIX.length()))
-                        .filter(key -> !withHeads.contains(tableOf(key)))
-                        .toList(),
-                    Waves.RECORDS,
-                    key ->
-                        storage
-                            .marks()
-                            .read(key)
-                            .thenAccept(mark -> marks.put(key, mark.counter()))));
+                        keys ->
+                            expect(offsets, Set.copyOf(keys))
+                                .thenCompose(
+                                    _ -> Waves.each(keys, Waves.RECORDS, this::readBucket))));
   }
 
   /** A bucket that has rows has a record. Were that missing, its packs would look like garbage. */
-  private CompletableFuture<Void> expect(Map<TableRef, List<Long>> offsets) {
+  private CompletableFuture<Void> expect(Map<TableRef, List<Long>> offsets, Set<String> listed) {
     List<CompletableFuture<BucketRecords.Read>> missing = new ArrayList<>();
     offsets.forEach(
         (table, ends) -> {
@@ -212,12 +173,12 @@ public final class IdCollector {
               Stored<BucketRecord> record = Stored.require(key, found, BucketRecord.class);
               name(record.value().ids());
               unsure |= splitMeanwhile(key, record.value());
-              unsure |= record.value().epoch() < marks.getOrDefault(key, 0L);
               return state(record.value().owner())
                   .thenCompose(
                       state -> {
                         // Without an owner to add rows, a record behind its head has gone back.
-                        boolean behind = mayBeBehind(key, record.value());
+                        boolean behind =
+                            record.value().ids().through() < committed.getOrDefault(key, 0L);
                         unsure |=
                             state != NodeRecord.State.LIVE
                                 || (behind && record.value().owner() == null);
@@ -229,21 +190,6 @@ public final class IdCollector {
                             : Futures.done();
                       });
             });
-  }
-
-  /** A table whose head cannot be read may have any rows that its buckets' owners have added. */
-  private boolean mayBeBehind(String key, BucketRecord record) {
-    return mayLackHead(key)
-        ? record.owner() != null
-        : record.ids().through() < committed.getOrDefault(key, 0L);
-  }
-
-  private boolean mayLackHead(String key) {
-    return !headsAreSound && !committed.containsKey(tableOf(key) + 0);
-  }
-
-  private static String tableOf(String key) {
-    return key.substring(0, key.lastIndexOf('/') + 1);
   }
 
   /**
@@ -280,10 +226,7 @@ public final class IdCollector {
 
   /** A doubling copies names to new records, which the pass may have listed too early to see. */
   private boolean splitMeanwhile(String key, BucketRecord record) {
-    String table = tableOf(key);
-    if (mayLackHead(key)) {
-      return IntStream.range(0, record.buckets()).anyMatch(n -> !listed.contains(table + n));
-    }
+    String table = key.substring(0, key.lastIndexOf('/') + 1);
     return record.buckets() > 0
         && committed.containsKey(table + 0)
         && !committed.containsKey(table + (record.buckets() - 1));

@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.rows.SoughtRows;
 import dev.firth.runtime.Futures;
-import dev.firth.store.DamagedException;
 import dev.firth.tables.CompactionPauses;
 import dev.firth.tables.Definition;
 import dev.firth.tables.Flush;
@@ -18,16 +17,13 @@ import dev.firth.tables.head.Floor;
 import dev.firth.tables.head.Head;
 import dev.firth.tables.head.HeadUpgrade;
 import dev.firth.tables.head.Heads;
-import dev.firth.tables.head.Keys;
 import dev.firth.tables.head.Progress;
 import dev.firth.tables.head.StoredHead;
-import dev.firth.tables.head.Waves;
 import dev.firth.tables.rules.StreamRules;
 import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -132,30 +128,8 @@ public final class Streams implements StreamTables {
   }
 
   @Override
-  public CompletableFuture<Offsets> offsets() {
-    Map<TableRef, List<Long>> all = new LinkedHashMap<>();
-    Function<TableName, CompletableFuture<List<TableName>>> noteUnlessDamaged =
-        name ->
-            heads
-                .read(name)
-                .thenApply(
-                    stored -> {
-                      stored
-                          .head()
-                          .visible()
-                          .ifPresent(
-                              t -> all.put(new TableRef(t.uuid(), name), t.progress().offsets()));
-                      return List.<TableName>of();
-                    })
-                .exceptionallyCompose(
-                    error ->
-                        Futures.cause(error) instanceof DamagedException
-                            ? completedFuture(List.of(name))
-                            : CompletableFuture.failedFuture(error));
-    return heads
-        .names(Keys.HEADS)
-        .thenCompose(names -> Waves.flatMap(names, Waves.RECORDS, noteUnlessDamaged))
-        .thenApply(damaged -> new Offsets(all, damaged.isEmpty()));
+  public CompletableFuture<Map<TableRef, List<Long>>> offsets() {
+    return heads.offsets();
   }
 
   @Override

@@ -16,7 +16,9 @@ import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -259,6 +261,25 @@ public final class Heads {
     return storage
         .list(prefix)
         .thenApply(listed -> listed.stream().map(head -> Keys.tableOf(head.key())).toList());
+  }
+
+  /** The committed offsets of every table that has some. This reads every head. */
+  public CompletableFuture<Map<TableRef, List<Long>>> offsets() {
+    Map<TableRef, List<Long>> all = new LinkedHashMap<>();
+    Function<TableName, CompletableFuture<Void>> note =
+        name ->
+            read(name)
+                .thenAccept(
+                    stored ->
+                        stored
+                            .head()
+                            .visible()
+                            .ifPresent(
+                                t ->
+                                    all.put(new TableRef(t.uuid(), name), t.progress().offsets())));
+    return names(Keys.HEADS)
+        .thenCompose(names -> Waves.each(names, Waves.RECORDS, note))
+        .thenApply(_ -> all);
   }
 
   /** The names under a prefix whose heads pass a test, or are damaged or missing and so might. */
