@@ -4,7 +4,7 @@ import csv
 import datetime as dt
 import gzip
 import json
-import os
+import shutil
 import uuid
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -157,7 +157,7 @@ class Input:
     suffix: str
 
     def make(self, folder: Path) -> float:
-        """Fills the folder with links to one file, and returns their megabytes, unzipped."""
+        """Fills the folder with copies of one file, and returns their megabytes, unzipped."""
         folder.mkdir()
         first = folder / f"0{self.suffix.removesuffix('.gz')}"
         self.write(self.table(0, self.rows), first)
@@ -165,8 +165,9 @@ class Input:
         if self.suffix.endswith(".gz"):
             first.write_bytes(gzip.compress(first.read_bytes(), 6))
             first = first.rename(folder / f"0{self.suffix}")
+        # Links would not do, since an import reads a file once however many lead to it.
         for n in range(1, self.copies):
-            os.link(first, folder / f"{n}{self.suffix}")
+            shutil.copyfile(first, folder / f"{n}{self.suffix}")
         return megabytes
 
 
