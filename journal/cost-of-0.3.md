@@ -18,5 +18,46 @@ So no cost shows there beyond the worst run's 3%. A third run of 0.2.0 was cut o
 
 That is 5% more CPU by the medians, 12% in the worst pair but one and 14% in the worst, and twice the reads. The cost of [writes with several keys](version-holds-part-of-a-write.md) is a matter of its own.
 
-`fleet` has not been measured: its first run, of 0.2.0, was cut off likewise, and the others then found too little disk. Nor have the Python client, or a store of several processes under load.
-Imports of Parquet are [much dearer](../docs/performance.md), as their pages are now decoded.
+The Python client has not been measured, nor has a store of several processes under load.
+
+## `fleet`
+
+A first attempt gave nothing: its run of 0.2.0 was cut off by the time limit, and the others then found too little disk.
+
+Then `firth bench workloads/fleet.json` ran six times on such a VM, in the order below. **Every promise held in all six**, over 71,681,094 rows each.
+Four do not count, because the nodes waited longer for a free core than they ran. Those include all three of 334ed67c.
+
+| Commit | Counts | MB/s | Nodes' cores | MB/s per core | Ack p50, p99, longest | Visible p99, longest | Puts, gets a second | Largest node | Import, its commit | Machine's cores | Waited for the host |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| a6d0fe8 | No | 1,567 | 13.03 | 120.2 | 0.48, 2.39, 5.91 s | 3.82, 5.00 s | 696, 850 | 2,506 MB | 9.7, 1.1 s | 28.1 | 170 s |
+| 334ed67c | No | 1,474 | 12.71 | 115.9 | 0.49, 4.33, **9.79 s** | 3.57, 5.38 s | 788, 1,616 | 2,403 MB | 10.5, 1.6 s | 29.0 | 19 s |
+| a6d0fe8 | Yes | 1,499 | 11.50 | 130.4 | 0.25, 1.09, 1.93 s | 3.54, 5.04 s | 668, 796 | 2,060 MB | 9.1, 1.1 s | 25.5 | 7 s |
+| 334ed67c | No | 1,500 | 12.65 | 118.6 | 0.31, 2.49, 6.02 s | 3.54, 5.20 s | 790, 1,645 | 2,512 MB | 10.4, 1.4 s | 28.1 | 15 s |
+| a6d0fe8 | Yes | 1,498 | 11.23 | 133.3 | 0.25, 0.69, 1.09 s | 3.49, 4.67 s | 666, 763 | 1,825 MB | 8.2, 0.9 s | 25.0 | 7 s |
+| 334ed67c | No | 1,504 | 12.70 | 118.5 | 0.35, 2.33, 5.19 s | 3.63, 5.08 s | 793, 1,649 | 2,272 MB | 11.6, 1.5 s | 28.4 | 56 s |
+
+The last column is the time for which the VM's CPUs, taken together, waited for the host's during the whole run, with its check.
+
+By the medians the nodes take 10% more CPU, or 12% against the two runs that count. That lies within the range of a6d0fe8, whose first run had a busy host, so it is an estimate.
+The requests are beyond doubt: 18% more puts, and twice the gets. The protocol threads took 2.6 to 2.7 cores, against 2.2 in the runs that count, and the clients and the store each took over half a core more.
+That fills the machine, which is the likely cause of the slower acks. It was not traced, and no run with more cores has tested it.
+
+## Imports
+
+`measure.imports` ran for four inputs at once on such a VM, each with its own cluster on 8 vCPUs (`taskset`) and with `REPEATS` set to 1. The two commits took turns, three times.
+Figures are MB of unzipped input per CPU second of the worker.
+
+| Input | a6d0fe8 | pyarrow, in those runs | 334ed67c |
+|---|---|---|---|
+| `parquet`, 9.5 GB | 622, 797, 748 | | Failed three times |
+| `csv`, 4.4 GB | 120, 140, 143 | 134, 131, 131 | Failed three times |
+| `csv-gzip`, 1.6 GB | 73, 88, 82 | 83, 87, 88 | Failed three times |
+| `jsonl`, 4.5 GB | 106, 117, 115 | 84, 80, 81 | Failed three times |
+
+These are well below [the figures of 0.1](figures-0.1-speed.md), but so are pyarrow's, and the two releases did not take turns.
+
+**334ed67c gave no figure.** All twelve runs ended in an `AssertionError`. Only the last lines of each were kept, and they fit the script's check of the number of rows.
+The script made its inputs as hard links to one file, and an import now [reads such a file once](import-hard-links.md). No test runs the script, and we did not try it before the timed runs.
+It now makes copies, which take up to 9.5 GB of disk. Only its making of the inputs has been run since.
+
+So the only figure for the [decoding of pages](import-undecodable-pages.md) is still one run on a busy machine, at 88 against 393, and the copying of reported files has none of its own.
