@@ -8,6 +8,9 @@
 
 **A first fix was wrong.** It started that thread with the first writer, on every Python. The check of the fix found that a child which joins all its threads then hung, and that its own exit handlers found the writer closed.
 
+**The second had two faults too,** found by the next check. In a child that imported the client itself, the ordinary exit handler reported the failure first, and the finalizer then saw none: the status was 0. It now looks at both.
+And importing `multiprocessing.util` in every program moved its exit handler behind ours. Both cases of `test_the_exit_does_not_depend_on_when_the_package_is_imported` fail without these.
+
 **Beside it,** that check found an older fault. A program's main thread returned, and another thread's first write failed with "can't register atexit after shutdown": pyarrow imports pandas then, and pandas a thread pool. The client now imports that module itself.
 
 **Test:** `test_a_child_of_multiprocessing_ends_as_a_program_does`. Its four cases with a fork fail without the fix.

@@ -40,3 +40,13 @@ Cost: in a table with a `float`, the writer waits for a lookup and for a connect
 
 The check of this fix found that the Java client looked the earlier schemas up once for each refused repeat, on two threads that all tables share. After 2,000 of them, a good write to a doubled table gave up.
 One lookup now serves every refusal that came before it began (`OtherFormsTest`, which counts 100 lookups without that).
+
+## The comparison waited for itself
+
+The next check found that a Java repeat of 128 kB or more, with several keys, hung for two minutes and then got `id_reused`. Its comparison had queued in the [window for such writes](slow-link-flooded-by-whole-writes.md), behind the write that waited for it.
+A comparison adds no rows and its parts are not tied, so it now stays out of the window. `aLargeRepeatOfManyKeysDoesNotHoldUpItsOwnComparison` fails without that.
+
+## Python compares one repeat at a time (open)
+
+That check also replayed 1,500 rounded repeats of dicts. Each takes a lookup and a stream of its own, so 238 were acknowledged in two minutes, and the rest and a good write behind them were given up.
+We kept the comparison, since those can be sent again, where each repeat was refused for good before. One side stream and one lookup should serve them all; that was not tried. `test_a_backlog_of_them_shares_its_streams` is expected to fail.

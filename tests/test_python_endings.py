@@ -245,3 +245,35 @@ def test_a_child_of_multiprocessing_ends_as_a_program_does(
 
     assert done.returncode == status
     assert all(client.writer(table).written("r", [f"child:{n}" for n in range(101)]))
+
+
+IMPORTING_CHILD = """
+import multiprocessing, sys
+
+def work(url, table):
+    import firth, pyarrow as pa
+    firth.Client(url).writer(table).write(pa.table({"robot": ["r"], "n": ["one"]}))
+
+child = multiprocessing.get_context("fork").Process(target=work, args=sys.argv[1:])
+child.start()
+child.join()
+print(child.exitcode)
+"""
+
+# Its handler would then wait for the program's children only after the writers are closed.
+NO_EARLY_HANDLER = "import sys, firth; print(int('multiprocessing.util' not in sys.modules))"
+
+
+@pytest.mark.parametrize("program", [IMPORTING_CHILD, NO_EARLY_HANDLER], ids=["child", "parent"])
+def test_the_exit_does_not_depend_on_when_the_package_is_imported(
+    cluster: DevCluster, client: firth.Client, table: str, program: str
+) -> None:
+    done = subprocess.run(
+        [sys.executable, "-c", program, cluster.url, table],
+        env={**clean_environment(), "PYTHONPATH": str(ROOT / "python")},
+        stdout=subprocess.PIPE,
+        check=True,
+        timeout=120,
+    )
+
+    assert done.stdout == b"1\n"

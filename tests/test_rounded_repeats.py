@@ -4,6 +4,7 @@ import contextlib
 import json
 import math
 from collections.abc import Iterator
+from unittest.mock import Mock
 from urllib.request import Request, urlopen
 
 import pyarrow as pa
@@ -79,3 +80,22 @@ def test_other_digits_are_still_refused_and_later_writes_go_on(
     assert refusal.code == "conflict"
     assert repeat.result().duplicate_rows == 1
     assert [(part.offset, part.duplicate) for part in fresh.result().parts] == [(1, False)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Each is compared by itself, in turn")
+def test_a_backlog_of_them_shares_its_streams(
+    cluster: DevCluster, table: str, client: firth.Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """At two a second, a few hundred make the good writes behind them give up."""
+    first_try(cluster, table, pa.float64(), ROW)
+    live = cluster.catalog().load_table(table)
+    live.update_schema().delete_column("v").commit()
+    live.update_schema().add_column("v", FloatType()).commit()
+    writer = client.writer(table)
+    upgrade = Mock(wraps=client._cluster.upgrade)
+    monkeypatch.setattr(client._cluster, "upgrade", upgrade)
+
+    repeats = [writer.write(ROW, id="w:1") for _ in range(10)]
+    writer.flush()
+
+    assert upgrade.call_count < len(repeats)

@@ -6,7 +6,6 @@ import atexit
 import concurrent.futures.thread  # noqa: F401
 import functools
 import multiprocessing
-import multiprocessing.util
 import os
 import sys
 import threading
@@ -35,6 +34,9 @@ def _end_program() -> None:
 @functools.cache
 def _watch_forked_child(_process: int) -> None:
     """A child that multiprocessing forks drops its parent's exit handlers, but runs finalizers."""
+    # In any other process, its exit handler must not come before ours.
+    import multiprocessing.util
+
     if multiprocessing.util.is_exiting():
         _finalize_forked_child()
     else:
@@ -60,7 +62,7 @@ def _end_after_other_threads() -> None:
 
 
 def _end_forked_child() -> None:
-    if _any_fails_to_close():
+    if _any_fails_to_close() or "_firth_failed_exit" in vars(sys):
         sys.stdout.flush()
         sys.stderr.flush()
         os._exit(1)

@@ -12,6 +12,7 @@ import dev.firth.wire.RowWriter;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -118,6 +119,19 @@ class TrueRetriesTest {
     try (FirthClient later = cluster.client(0, null)) {
       assertThat(later.table("t.rounded").write("w:1", row(0.1)).join().duplicateRows()).isOne();
     }
+  }
+
+  @Test
+  void aLargeRepeatOfManyKeysDoesNotHoldUpItsOwnComparison() throws Exception {
+    client.catalog().createTable("t.large", "robot string not null, v double", "robot", 4);
+    client.table("t.large").write("w:1", rows(40_000, Math.PI)).join();
+    makeItAFloat("large");
+    FirthClient later = cluster.client(0, null);
+
+    var repeat = later.table("t.large").write("w:1", rows(40_000, Math.PI));
+
+    assertThat(repeat.get(45, TimeUnit.SECONDS).duplicateRows()).isEqualTo(40_000);
+    later.close();
   }
 
   @Test

@@ -101,7 +101,8 @@ public final class Session {
       return;
     }
     write.parts.forEach(this::enter);
-    if (write.parts.size() > 1) {
+    // A comparison must not queue behind the write that waits for it.
+    if (write.parts.size() > 1 && !write.isOnlyARepeat()) {
       TiedWindow window =
           windows.computeIfAbsent(write.parts.get(0).route.table(), table -> new TiedWindow());
       window.add(write);
