@@ -74,8 +74,8 @@ final class Loads {
       String key = table.history().metadata();
       String version =
           key.substring(key.lastIndexOf('/') + 1, key.length() - Keys.METADATA.length());
-      // Release 0.1 had no suffix for all snapshots, and what it served may lack a root.
-      return '"' + version + (refsOnly ? "-refs" : "-all") + (withFile ? "" : "-bare") + '"';
+      // Earlier releases had other suffixes, and what they served may lack a root or statistics.
+      return '"' + version + (refsOnly ? "-named" : "-all") + (withFile ? "" : "-bare") + '"';
     }
   }
 

@@ -261,11 +261,13 @@ public record Metadata(
   }
 
   /**
-   * With only the snapshots that branches and tags name. The log stays whole: a reader that fetches
-   * the other snapshots later still picks among them by this log.
+   * With only the snapshots that branches and tags name. All else stays whole, as a reader fetches
+   * only the other snapshots later: it picks among them by this log, and takes statistics files
+   * that are not named here for orphans.
    */
   public Metadata outline() {
-    return retain(referenced()).withLogs(updatedMs, log, previous);
+    Set<Long> named = referenced();
+    return withSnapshots(snapshots.stream().filter(snap -> named.contains(snap.id())).toList());
   }
 
   /** About what the snapshots, their log, the properties and all other text take in memory. */
