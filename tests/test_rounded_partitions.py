@@ -26,3 +26,22 @@ def test_a_delete_cannot_change_the_partition_of_another_row(
     else:
         with pytest.raises(BadRequestError, match="would move"):
             live.delete("k = 'b'")
+
+
+def test_nor_can_that_of_a_writer_whose_schema_still_has_a_dropped_column(
+    cluster: DevCluster, table: str
+) -> None:
+    rows = pa.table({"k": ["a", "b"], "v": [0.1, 0.5]})
+    stale = cluster.catalog().create_table(table, rows.schema)
+    with stale.update_spec() as spec:
+        spec.add_identity("v")
+    stale.append(rows)
+    fresh = cluster.catalog().load_table(table)
+    with fresh.update_spec() as spec:
+        spec.remove_field("v")
+    with fresh.update_schema() as schema:
+        schema.delete_column("v")
+
+    # Its version would have the column, and a reader of that version would get it rounded.
+    with pytest.raises(BadRequestError, match="would move"):
+        stale.delete("k = 'b'")

@@ -14,6 +14,7 @@ import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.TableName;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -23,6 +24,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.types.Type;
 
@@ -35,9 +37,14 @@ final class KeptPartitions {
   private final Context context;
   private final Definition table;
 
-  private KeptPartitions(Context context, Definition table) {
+  /** The table's own, and those by which a reader of the new snapshots travels in time. */
+  private final Set<Schema> schemas = new HashSet<>();
+
+  private KeptPartitions(Context context, Definition table, List<Snapshot> added) {
     this.context = context;
     this.table = table;
+    schemas.add(table.schema());
+    added.forEach(one -> schemas.add(table.schemas().getOrDefault(one.schemaId(), table.schema())));
   }
 
   /** For snapshots that have passed {@link AddedSnapshots}. */
@@ -48,7 +55,7 @@ final class KeptPartitions {
         : context
             .heads()
             .definition(name, table)
-            .thenCompose(found -> new KeptPartitions(context, found).check(table, added));
+            .thenCompose(found -> new KeptPartitions(context, found, added).check(table, added));
   }
 
   private CompletableFuture<Void> check(Head.Table head, List<Snapshot> added) {
@@ -146,13 +153,16 @@ final class KeptPartitions {
   }
 
   /**
-   * The positions of the fields that give rows a double. A dropped column gives them nothing, and
-   * Iceberg's Java library writes null for its field.
+   * The positions of the fields that give rows a double. A column that none of the schemas has
+   * gives them nothing, and Iceberg's Java library writes null for its field.
    */
   private List<Integer> doubles(PartitionSpec spec) {
     return IntStream.range(0, spec.fields().size())
         .filter(n -> spec.partitionType().fields().get(n).type().typeId() == Type.TypeID.DOUBLE)
-        .filter(n -> table.schema().findField(spec.fields().get(n).sourceId()) != null)
+        .filter(
+            n ->
+                schemas.stream()
+                    .anyMatch(s -> s.findField(spec.fields().get(n).sourceId()) != null))
         .boxed()
         .toList();
   }
