@@ -74,6 +74,41 @@ final class MendedBoundsTest extends HistoryFixture {
     assertThat(TestCluster.files(engine().newScan())).hasSize(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"the mending", "a rollback", "a publication"})
+  void aStagedDeleteThatIsOvertakenIsPlannedAgain(String by) {
+    long empty = create().currentSnapshot().parentId();
+    DataFile other = newFile();
+    engine().newAppend().appendFile(other).commit();
+    if (!by.equals("the mending")) {
+      upgrade();
+    }
+    if (by.equals("a publication")) {
+      engine().newAppend().appendFile(newFile()).toBranch("audit").commit();
+    }
+    Table engine = engine();
+    server.beforeCommit =
+        () -> {
+          server.beforeCommit = () -> {};
+          switch (by) {
+            case "the mending" -> upgrade();
+            case "a rollback" -> commitNow(setMain(empty));
+            default -> commitNow(setMain(engine.snapshot("audit").snapshotId()));
+          }
+        };
+
+    engine.newDelete().deleteFile(other).stageOnly().commit();
+
+    assertThat(engine().snapshots())
+        .filteredOn(snapshot -> snapshot.operation().equals("delete"))
+        .extracting(Snapshot::parentId)
+        .containsExactly(engine().currentSnapshot().snapshotId());
+  }
+
+  private void commitNow(Object update) {
+    assertThat(cluster.loop.await(commit(List.of(), update)).status()).isEqualTo(200);
+  }
+
   @Test
   void aRollbackToAVersionFromBeforeIsMendedToo() {
     long old = create().currentSnapshot().snapshotId();

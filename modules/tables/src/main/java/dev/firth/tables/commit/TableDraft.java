@@ -270,6 +270,12 @@ final class TableDraft {
     OldEntries old =
         new OldEntries(before, after, requireNonNullElse(soundFrom, before.sequence()));
     if (old.mayHaveMisled()) {
+      // A staged write states no requirement, so only this shows that its branch has moved.
+      if (after.branches().equals(before.branches())) {
+        throw new FirthException(
+            ErrorCode.CONFLICT,
+            "The version that this was planned on is no longer a branch's latest. Try again");
+      }
       throw new FirthException(
           ErrorCode.INVALID,
           "This takes rows from a version whose bounds, from an earlier release, may mislead. Commit the rollback or the new branch first, by itself");
