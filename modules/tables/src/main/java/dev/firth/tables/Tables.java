@@ -102,7 +102,7 @@ public final class Tables {
 
   /** The tables that readers see. This reads every head. */
   public CompletableFuture<List<TableName>> list() {
-    return context.heads().names(Keys.HEADS, head -> head.listed().isPresent());
+    return context.heads().listed(Keys.HEADS);
   }
 
   /** Every name that a table has or once had. The newest may be missing. */

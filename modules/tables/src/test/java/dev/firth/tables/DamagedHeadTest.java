@@ -8,11 +8,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.firth.runtime.api.ApiResponse;
 import dev.firth.store.Marks;
+import dev.firth.store.StoreException;
 import dev.firth.tables.head.Keys;
 import dev.firth.wire.TableName;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class DamagedHeadTest {
@@ -62,6 +65,38 @@ final class DamagedHeadTest {
     cluster.node(0).call("DELETE", TABLES + "/other", Map.of());
     assertThat(cluster.node(0).call("DELETE", "v1/namespaces/fleet", Map.of()).status())
         .isEqualTo(409);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aHeadThatTheStoreRefusesFailsNoList(boolean worthRetrying) {
+    cluster.create(1);
+    create("other");
+    create("dropped");
+    cluster.node(0).call("DELETE", TABLES + "/dropped", Map.of());
+    cluster.store.unreadable.put(HEAD, new StoreException("refused", worthRetrying));
+
+    assertThat(cluster.loop.await(cluster.node(0).tables.list()))
+        .extracting(TableName::name)
+        .containsExactly("events", "other");
+    assertThat(new String(cluster.node(0).call("GET", TABLES, Map.of()).body(), UTF_8))
+        .contains("events", "other")
+        .doesNotContain("dropped");
+    assertThat(cluster.node(0).call("DELETE", "v1/namespaces/fleet", Map.of()).status())
+        .isEqualTo(503);
+  }
+
+  @Test
+  void aStoreThatFailsDuringAListBringsNoDroppedTableBack() {
+    cluster.create(1);
+    cluster.node(0).call("DELETE", TABLES + "/events", Map.of());
+    StoreException down = new StoreException("down", true);
+    cluster.store.unreadable.put(HEAD, down);
+    var list = cluster.node(0).tables.list();
+    cluster.loop.advance(2_000);
+    cluster.store.unreadable.put(NAMES, down);
+
+    assertThatThrownBy(() -> cluster.loop.await(list)).hasMessageContaining("down");
   }
 
   @Test

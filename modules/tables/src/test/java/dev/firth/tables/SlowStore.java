@@ -14,7 +14,9 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -31,6 +33,9 @@ final class SlowStore implements Store {
 
   /** The keys whose conditional puts are refused for good. */
   Predicate<String> refuse = _ -> false;
+
+  /** The keys whose reads fail, and how. */
+  final Map<String, StoreException> unreadable = new HashMap<>();
 
   /** How far its clock is behind the nodes'. */
   long behindMs;
@@ -62,20 +67,17 @@ final class SlowStore implements Store {
 
   @Override
   public CompletableFuture<Optional<Blob>> get(String key) {
-    gets++;
-    return slowly(() -> memory.get(key));
+    return read(key, () -> memory.get(key));
   }
 
   @Override
   public CompletableFuture<Optional<Blob>> getRange(String key, long offset, int length) {
-    gets++;
-    return slowly(() -> memory.getRange(key, offset, length));
+    return read(key, () -> memory.getRange(key, offset, length));
   }
 
   @Override
   public CompletableFuture<Optional<Blob>> refresh(String key, Blob known) {
-    gets++;
-    return slowly(() -> memory.refresh(key, known));
+    return read(key, () -> memory.refresh(key, known));
   }
 
   @Override
@@ -108,6 +110,12 @@ final class SlowStore implements Store {
   @Override
   public String root() {
     return memory.root();
+  }
+
+  private <T> CompletableFuture<T> read(String key, Supplier<CompletableFuture<T>> request) {
+    gets++;
+    return slowly(
+        () -> unreadable.containsKey(key) ? failedFuture(unreadable.get(key)) : request.get());
   }
 
   private ByteBuf count(ByteBuf body) {

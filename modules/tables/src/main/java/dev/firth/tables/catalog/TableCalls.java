@@ -59,7 +59,7 @@ final class TableCalls {
   CompletableFuture<ApiResponse> list(String namespace, ApiRequest request) {
     return namespaces
         .require(namespace)
-        .thenCompose(_ -> context.heads().names(Keys.heads(namespace), h -> h.listed().isPresent()))
+        .thenCompose(_ -> context.heads().listed(Keys.heads(namespace)))
         .thenApply(
             names ->
                 names.stream()

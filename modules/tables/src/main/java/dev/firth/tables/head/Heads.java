@@ -284,22 +284,17 @@ public final class Heads {
 
   /** The names under a prefix whose heads pass a test, or are damaged or missing and so might. */
   public CompletableFuture<List<TableName>> names(String prefix, Predicate<Head> test) {
-    return names(prefix)
-        .thenCombine(nameList.refresh(), (listed, _) -> checks.withKnown(prefix, listed))
-        .thenCompose(
-            names ->
-                Waves.flatMap(
-                    names,
-                    Waves.RECORDS,
-                    name ->
-                        read(name)
-                            .thenApply(stored -> test.test(stored.head()))
-                            .exceptionallyCompose(
-                                error ->
-                                    Futures.cause(error) instanceof DamagedException
-                                        ? completedFuture(true)
-                                        : CompletableFuture.failedFuture(error))
-                            .thenApply(passes -> passes ? List.of(name) : List.of())));
+    return select(prefix, name -> mayPass(name, test));
+  }
+
+  /** The tables under a prefix that readers see, and the names whose heads cannot be read. */
+  public CompletableFuture<List<TableName>> listed(String prefix) {
+    return select(
+        prefix,
+        name ->
+            mayPass(name, head -> head.listed().isPresent())
+                // If the whole store has failed, every table that was ever dropped would be listed.
+                .exceptionallyCompose(_ -> requireStoreWorks().thenApply(_ -> true)));
   }
 
   /** The bytes of a file that a retained version reaches. */
@@ -316,6 +311,34 @@ public final class Heads {
   public void forgetIdle() {
     known.forgetIdle();
     checkpoints.forgetIdle();
+  }
+
+  private CompletableFuture<List<TableName>> select(
+      String prefix, Function<TableName, CompletableFuture<Boolean>> test) {
+    return names(prefix)
+        .thenCombine(nameList.refresh(), (listed, _) -> checks.withKnown(prefix, listed))
+        .thenCompose(
+            names ->
+                Waves.flatMap(
+                    names,
+                    Waves.RECORDS,
+                    name ->
+                        test.apply(name).thenApply(passes -> passes ? List.of(name) : List.of())));
+  }
+
+  private CompletableFuture<Boolean> mayPass(TableName name, Predicate<Head> test) {
+    return read(name)
+        .thenApply(stored -> test.test(stored.head()))
+        .exceptionallyCompose(
+            error ->
+                Futures.cause(error) instanceof DamagedException
+                    ? completedFuture(true)
+                    : CompletableFuture.failedFuture(error));
+  }
+
+  private CompletableFuture<?> requireStoreWorks() {
+    storage.damage().requireStoreSound();
+    return nameList.refresh();
   }
 
   private String key(String uri) {
