@@ -9,3 +9,5 @@
 But a bucket that nobody has adopted since the upgrade has no mark. With its record and its table's head damaged at once, its packs could be deleted, and old writes then be taken twice. Garbage that waits for a repair is the smaller harm.
 
 **Tests.** `IdsBesideDamageStoriesTest`. `otherTablesPacksAreCollected` is expected to fail.
+
+**A second look** found no safer way. A pack does not say whose IDs it has, so only the records can. The sweep [no longer waits for the pass](damaged-head-stopped-the-sweep.md).

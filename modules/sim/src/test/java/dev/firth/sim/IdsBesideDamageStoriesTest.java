@@ -43,6 +43,28 @@ class IdsBesideDamageStoriesTest {
     endWith(story);
   }
 
+  @Test
+  void theRemainsOfRetiredNodesAreStillSweptUp() {
+    Story story = new Story(0, 1, GRACE_MS);
+    settle(story, story.stream(0));
+    String retired = story.incarnation(0);
+    drainAll(story);
+    startAll(story);
+    story.world.run(A_WHILE_MS);
+    Runnable repair = corruptHead(story);
+    // Only a pass that has something to collect reads the heads.
+    store(story).plant(Packs.PREFIX + retired + "/999.0", new byte[1]);
+    story.world.run(GRACE_MS);
+    String late = "holdings/" + retired + "/late-at-0";
+
+    store(story).plant(late, new byte[1]);
+    story.world.run(A_WHILE_MS);
+
+    assertThat(store(story).peek(late)).isNull();
+    repair.run();
+    endWith(story);
+  }
+
   @Stories
   void itsPacksStayThoughItsRecordIsLostToo(long seed) {
     assertPacksStay(seed, (story, _) -> store(story).lose(bucketKey(story)));

@@ -90,8 +90,13 @@ public final class IdCollector {
                 return Futures.done();
               }
               IdCollector pass = new IdCollector(context);
-              return pass.run()
+              CompletableFuture<Void> collected = pass.run();
+              // One table's damage fails the pass, and must not leave other tables' rows without an
+              // heir.
+              return collected
+                  .exceptionally(_ -> null)
                   .thenCompose(_ -> Remains.sweep(context.storage(), enroll))
+                  .thenCompose(_ -> collected)
                   .thenRun(() -> dueMs.set(startMs + (pass.unsure ? 0 : periodMs)));
             });
   }
