@@ -1,6 +1,5 @@
 package dev.firth.tables.catalog;
 
-import static java.util.Objects.requireNonNullElseGet;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -47,8 +46,8 @@ final class EngineCommit {
   private int expiryTries;
   private boolean writersAwaited;
 
-  /** A check of the added files that began before the first try, by the table that it is for. */
-  private final Map<UUID, CompletableFuture<Void>> checkedAhead = new HashMap<>();
+  /** The check of the added files, by the table that it is for. It goes with {@link #prepared}. */
+  private final Map<UUID, CompletableFuture<Void>> fileChecks = new HashMap<>();
 
   /** Null until the next try has made it. */
   private @Nullable Prepared prepared;
@@ -84,12 +83,7 @@ final class EngineCommit {
   /** Answers with a head that holds the commit. */
   CompletableFuture<Head> run() {
     // Flushes are held only briefly for an engine's retry, so the files do not wait for the head.
-    context
-        .heads()
-        .cached(name)
-        .head()
-        .visible()
-        .ifPresent(t -> checkedAhead.put(t.uuid(), checkFiles(t.uuid())));
+    var _ = context.heads().cached(name).head().visible().map(table -> checkFiles(table.uuid()));
     return read()
         .thenCompose(this::attempt)
         .thenCompose(
@@ -163,7 +157,7 @@ final class EngineCommit {
     if (prepared != null && prepared.table().equals(table)) {
       return completedFuture(prepared.roots());
     }
-    return requireNonNullElseGet(checkedAhead.remove(table), () -> checkFiles(table))
+    return checkFiles(table)
         .thenCompose(
             _ ->
                 KeptPartitions.check(
@@ -180,7 +174,11 @@ final class EngineCommit {
   }
 
   private CompletableFuture<Void> checkFiles(UUID table) {
-    return Futures.done().thenCompose(_ -> AddedSnapshots.check(context, table, request.commit()));
+    return fileChecks.computeIfAbsent(
+        table,
+        _ ->
+            Futures.done()
+                .thenCompose(_ -> AddedSnapshots.check(context, table, request.commit())));
   }
 
   /** Only the commit's own requirements can tell whether another that came first is in its way. */
@@ -195,6 +193,7 @@ final class EngineCommit {
             && context.loop().nowMs() - prepared.readyMs() < Timeouts.HANDOFF_MS;
     if (!overtaken) {
       prepared = null;
+      fileChecks.clear();
       if (!request.commit().removesSnapshots() || ++expiryTries >= EXPIRY_TRIES) {
         return failedFuture(conflict);
       }
