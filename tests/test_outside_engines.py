@@ -163,7 +163,6 @@ def test_spark_creates_inserts_and_deletes(cluster: DevCluster, table: str) -> N
         assert [row.n for row in rows] == expected
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A new table has a metadata file")
 def test_the_steps_of_trinos_create_table_find_an_empty_location(
     cluster: DevCluster, table: str
 ) -> None:
@@ -175,3 +174,16 @@ def test_the_steps_of_trinos_create_table_find_an_empty_location(
         made = catalog.create_table(table, schema).metadata
     folder = FileSelector(made.location.removeprefix("s3://"), allow_not_found=True, recursive=True)
     assert not cluster.filesystem().get_file_info(folder)
+
+
+def test_a_namespaces_location_is_its_own_or_holds_nothing(cluster: DevCluster, table: str) -> None:
+    """An engine may delete what lies there when it drops the namespace."""
+    catalog = cluster.catalog()
+    catalog.create_table(table, SCHEMA)
+    given = catalog.load_namespace_properties("test")["location"]
+    folder = FileSelector(given.removeprefix("s3://"), allow_not_found=True, recursive=True)
+    assert not cluster.filesystem().get_file_info(folder)
+
+    catalog.create_namespace("located", {"location": "s3://lake/mine"})
+    assert catalog.load_namespace_properties("located") == {"location": "s3://lake/mine"}
+    catalog.drop_namespace("located")

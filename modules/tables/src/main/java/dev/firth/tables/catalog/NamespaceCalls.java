@@ -26,9 +26,11 @@ final class NamespaceCalls {
   private static final int BODY_BYTES = 1 << 20;
 
   private final Namespaces namespaces;
+  private final String root;
 
-  NamespaceCalls(Namespaces namespaces) {
+  NamespaceCalls(Namespaces namespaces, String root) {
     this.namespaces = namespaces;
+    this.root = root;
   }
 
   CompletableFuture<ApiResponse> list(ApiRequest request) {
@@ -72,7 +74,17 @@ final class NamespaceCalls {
     boolean reads = request.access().allowsIn(Access.Scope.READ, name);
     return namespaces
         .load(name)
-        .thenApply(properties -> describe(name, reads ? properties : Map.of()));
+        .thenApply(properties -> describe(name, reads ? withLocation(name, properties) : Map.of()));
+  }
+
+  /**
+   * Trino stages a new table only in a namespace that has a location. Otherwise it creates the
+   * table at once, and then refuses it for having a file.
+   */
+  private Map<String, String> withLocation(String name, Map<String, String> properties) {
+    Map<String, String> all = new TreeMap<>(properties);
+    all.putIfAbsent("location", root + Keys.unused(name));
+    return all;
   }
 
   CompletableFuture<ApiResponse> exists(String name) {

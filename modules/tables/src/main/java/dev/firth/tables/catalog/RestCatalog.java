@@ -50,7 +50,7 @@ public final class RestCatalog implements ApiHandler {
     this.readerConfig = readerConfig;
     loads = new Loads(context, commits, thinner, mender, readerConfig, memoryBytes);
     Namespaces stored = new Namespaces(context);
-    NamespaceCalls namespaces = new NamespaceCalls(stored);
+    NamespaceCalls namespaces = new NamespaceCalls(stored, context.root());
     TableCalls tables = new TableCalls(context, commits, thinner, mender, stored, loads);
     calls.put(Endpoint.V1_LOAD_TABLE, r -> tables.load(table(r), r));
     calls.put(Endpoint.V1_TABLE_EXISTS, r -> tables.exists(table(r), r));

@@ -45,6 +45,11 @@ public final class Keys {
     return NAMESPACES + escape(namespace);
   }
 
+  /** The location of a namespace that states none. Nothing is ever stored there. */
+  public static String unused(String namespace) {
+    return "unused/" + escape(namespace);
+  }
+
   public static String heads(String namespace) {
     return HEADS + escape(namespace) + "/";
   }
