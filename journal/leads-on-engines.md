@@ -9,5 +9,7 @@ Whichever value Firth stored, one of them would miss the row. So the catalog ref
 Exact bounds would be worse, by our reading: the Java library orders -0.0 below 0.0, so `v = 0` would skip a file whose greatest value is -0.0.
 
 **Spark's `DROP TABLE ... PURGE` fails a query under way: no fix in Firth.** Spark asks for a plain drop, and then deletes the files from the store itself. The catalog cannot tell that from a drop that keeps them. The manual says so.
+Iceberg 1.12 has a setting of Spark's, `rest-catalog-purge`, which leaves the purge to the catalog. Spark reads it only from its own options, so a node cannot send it, and the manual's command now has it.
+`test_sparks_purge_leaves_the_files_of_a_query_under_way` passes with it, and is expected to fail without.
 
 **`+49` is inferred as 49: [left on purpose](codes-inferred-as-numbers.md).**

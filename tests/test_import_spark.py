@@ -8,6 +8,7 @@ from unittest import mock
 
 import pyarrow as pa
 import pyarrow.parquet as pq
+import pytest
 
 import all_types
 from bulk import Bulk, parquet
@@ -106,6 +107,38 @@ def test_sparks_search_for_orphans_spares_checkpoints_checksums_and_an_open_impo
     assert [file for file in deleted if not file.endswith(".metadata.json")] == []
     second.commit()
     assert cluster.read(table, 0).num_rows == 3
+
+
+@pytest.mark.parametrize(
+    "asks_firth",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="Spark deletes the files itself"
+            ),
+        ),
+    ],
+)
+def test_sparks_purge_leaves_the_files_of_a_query_under_way(
+    cluster: DevCluster, table: str, spark: Any, asks_firth: bool
+) -> None:
+    # A catalog's settings are read when it is first used, so each case has its own.
+    name = f"purging_{asks_firth}"
+    for key, value in spark.conf.getAll.items():
+        if key.startswith("spark.sql.catalog.firth"):
+            spark.conf.set(key.replace("firth", name), value)
+    spark.conf.set(f"spark.sql.catalog.{name}.rest-catalog-purge", str(asks_firth))
+    rows = pa.table({"n": [1]})
+    live = cluster.catalog().create_table(table, rows.schema)
+    live.append(rows)
+    [planned] = live.scan().plan_files()
+
+    spark.sql(f"DROP TABLE {name}.{table} PURGE")
+
+    assert not cluster.catalog().table_exists(table)
+    assert live.io.new_input(planned.file.file_path).exists()
 
 
 def test_spark_reads_pyarrows_files(cluster: DevCluster, table: str, spark: Any) -> None:
