@@ -1,6 +1,9 @@
 """Damage on the store stops its table, is shown everywhere, and ends when it is repaired."""
 
+import os
+import re
 import shutil
+import signal
 import urllib.request
 from pathlib import Path
 from typing import Any
@@ -9,7 +12,7 @@ import pyarrow as pa
 from pyarrow import fs
 
 from browser import browser
-from dev_cluster import DevCluster, dev_cluster, eventually
+from dev_cluster import ROOT, DevCluster, await_exit, dev_cluster, eventually
 
 HEAD = "catalog/tables/test/hurt"
 
@@ -67,6 +70,40 @@ def test_a_damaged_head_is_shown_stops_only_its_table_and_heals(tmp_path: Path) 
         eventually(lambda: not damage(cluster) or None, "the repair to be noticed")
         assert write(cluster, "test.hurt", "w:2")[0] == 200
         assert cluster.read("test.hurt", 2).num_rows == 2
+
+
+def test_the_manuals_steps_free_the_name_of_a_head_that_was_lost_under_writes(
+    tmp_path: Path,
+) -> None:
+    manual = (ROOT / "docs/operating.md").read_text().partition("### Giving up a lost head")[2]
+    free_name = re.findall(r"```json\n(.*?)```", manual, re.S)[0]
+    with dev_cluster(tmp_path, nodes=1) as cluster:
+        for table in ["test.hurt", "test.well"]:
+            create(cluster, table)
+            assert write(cluster, table, "w:1")[0] == 200
+        cluster.read("test.hurt", 1)
+        files = [
+            task.file.file_path
+            for task in cluster.catalog().load_table("test.hurt").scan().plan_files()
+        ]
+        for table in ["test.hurt", "test.well"]:
+            assert write(cluster, table, "w:2")[0] == 200
+        node = cluster.nodes[0]
+        os.kill(node.pid, signal.SIGKILL)
+        await_exit(node.pid)
+
+        put(cluster, HEAD, free_name.encode())
+
+        with cluster.serving(node.name, int(node.http.rpartition(":")[2])):
+            assert cluster.read("test.well", 2).num_rows == 2
+            assert cluster.catalog().list_tables("test") == [("test", "well")]
+            create(cluster, "test.hurt")
+            status, answer = write(cluster, "test.hurt", "w:1")
+            assert (status, answer["parts"][0]["duplicate"]) == (200, False)
+            assert cluster.read("test.hurt", 1).num_rows == 1
+            assert not damage(cluster)
+            kept = cluster.filesystem().get_file_info([f.removeprefix("s3://") for f in files])
+            assert [found.is_file for found in kept] == [True]
 
 
 def test_a_copy_under_another_prefix_takes_no_writes(tmp_path: Path) -> None:
