@@ -25,3 +25,13 @@ Test, expected to fail: `aBranchThatWasAheadOfTheMainOneCanStillBePublished`.
 **Open, and new with this fix.** The check of these fixes found that a branch that lagged behind the main one can no longer follow it by `fast_forward`, if it was mended. Replacing the branch once puts it back on the line.
 Left unmended, it would give wrong answers and lose rows, which is worse. Putting its mended snapshot on the main line would give that line a version that lacks rows which its parent has. Neither was built.
 Tests: `aBranchThatWasBehindTheMainOneCanStillFollowIt`, expected to fail, and `aBranchThatWasBehindTheMainOneFollowsItOnceItHasBeenReplaced`.
+
+**A second look at both,** by reading only. The engine tests the ancestry itself, so the catalog cannot excuse it, and a stored snapshot would have to change.
+
+| Way | Why it was not built |
+|---|---|
+| Give the tip mended manifests in place, and use up a number so that earlier plans get 409 | The collector does not read the list of a snapshot whose child kept all its manifests, so it would delete the new ones unless each child changed too. Copies of manifests also lose which files a snapshot added, which incremental reads need. |
+| Put the mended snapshot under the child, with its parent's number | Lineage is worked out in the order of numbers, which a later thinning would leave wrong |
+| Make the branch's mended snapshot a child of the main one's | The branch loses its history, in which sinks look for their last commit |
+
+Each risks files or rows, to spare one loud error that has a remedy.

@@ -8,5 +8,6 @@
 The folder of the tables would not do, as an engine may delete what lies under a namespace that it drops.
 
 **Tests.** `test_the_steps_of_trinos_create_table_find_an_empty_location`, which was expected to fail, and `test_a_namespaces_location_is_its_own_or_holds_nothing`.
+Trino 476 itself then created, filled, replaced and dropped tables in such namespaces.
 
 **Cost.** A namespace shows a property that nobody set.
