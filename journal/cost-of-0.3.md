@@ -44,20 +44,33 @@ That fills the machine, which is the likely cause of the slower acks. It was not
 
 ## Imports
 
-`measure.imports` ran for four inputs at once on such a VM, each with its own cluster on 8 vCPUs (`taskset`) and with `REPEATS` set to 1. The two commits took turns, three times.
-Figures are MB of unzipped input per CPU second of the worker.
+`measure.imports` ran for four inputs at once on such a VM, each with its own cluster on 8 vCPUs (`taskset`) and with `REPEATS` set to 1. The two commits took turns, three times, and both had the later one's `import_inputs.py`.
+Every import committed with the right number of rows. Figures are MB of unzipped input per CPU second of the worker, in the order of the runs.
 
-| Input | a6d0fe8 | pyarrow, in those runs | 334ed67c |
-|---|---|---|---|
-| `parquet`, 9.5 GB | 622, 797, 748 | | Failed three times |
-| `csv`, 4.4 GB | 120, 140, 143 | 134, 131, 131 | Failed three times |
-| `csv-gzip`, 1.6 GB | 73, 88, 82 | 83, 87, 88 | Failed three times |
-| `jsonl`, 4.5 GB | 106, 117, 115 | 84, 80, 81 | Failed three times |
+| Input | a6d0fe8 | c044bb0d | Ratio of the medians | pyarrow, beside a6d0fe8 | pyarrow, beside c044bb0d |
+|---|---|---|---|---|---|
+| `parquet`, 9.5 GB | 618, 743, 611 | 107, 99, 103 | **0.17** | | |
+| `csv`, 4.4 GB | 133, 147, 120 | 140, 118, 148 | 1.05 | 134, 140, 135 | 122, 113, 127 |
+| `csv-gzip`, 1.6 GB | 79, 88, 74 | 81, 77, 88 | 1.03 | 77, 89, 85 | 86, 74, 79 |
+| `jsonl`, 4.5 GB | 109, 119, 107 | 113, 91, 115 | 1.04 | 86, 74, 85 | 84, 80, 84 |
+| `parquet`, per second of the clock | 350, 593, 464 | 99, 95, 100 | 0.21 | | |
+| The whole machine's CPU seconds | 623, 474, 492 | 659, 688, 609 | 1.34 | | |
+| Seconds that it waited for the host | 2, 1, 3 | 2, 49, 2 | | | |
 
-These are well below [the figures of 0.1](figures-0.1-speed.md), but so are pyarrow's, and the two releases did not take turns.
+Parquet takes six times the CPU. We put that down to the [decoding of pages](import-undecodable-pages.md), and did not profile it. So 25 TB in eight hours need 9 cores, where they needed 2.
+Text shows no cost: each median lies within the range of a6d0fe8. The second run of c044bb0d had a busy host, and is its worst for every input, with `jsonl` 17% below the median of a6d0fe8.
+
+The whole machine includes the making of the inputs, pyarrow, the nodes and the stores. The store's [copy of each file](import-file-replaced-after-commit.md) has no figure of its own, and neither has a node's check of pages or a large commit.
+
+### A first attempt
+
+It ran in the same way, and a6d0fe8 took 622, 797 and 748 for `parquet`; 120, 140 and 143 for `csv`; 73, 88 and 82 for `csv-gzip`; and 106, 117 and 115 for `jsonl`.
+These are well below [the figures of 0.1](figures-0.1-speed.md), but so were pyarrow's, and those two releases did not take turns.
 
 **334ed67c gave no figure.** All twelve runs ended in an `AssertionError`. Only the last lines of each were kept, and they fit the script's check of the number of rows.
-The script made its inputs as hard links to one file, and an import now [reads such a file once](import-hard-links.md). No test runs the script, and we did not try it before the timed runs.
-It now makes copies, which take up to 9.5 GB of disk. Only its making of the inputs has been run since.
+The script made its inputs as hard links to one file, and an import now [reads such a file once](import-hard-links.md). No test runs the script, and we had not tried it before the timed runs.
+It now makes copies, which take up to 9.5 GB of disk.
 
-So the only figure for the [decoding of pages](import-undecodable-pages.md) is still one run on a busy machine, at 88 against 393, and the copying of reported files has none of its own.
+## Not measured
+
+Nodes that are short of CPU while others are killed have not been timed on the code of 0.3.0.

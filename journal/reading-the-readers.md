@@ -69,4 +69,4 @@ Every primitive type was then written under every transform that takes it, 62 ta
 That showed one more fault, not ours to fix. Iceberg's Java library writes and reads a `fixed` partition value with a length before it, against Avro's rules,
 and PyIceberg follows the rules. No bytes suit both, so the manual says so.
 
-`max-ref-age-ms` was left unapplied then, since the manual had promised that tags stay. [It is applied now](tags-outlived-their-age.md).
+`max-ref-age-ms` was left unapplied then, since the manual had promised that tags stay. Applying it was later [tried and undone](tag-gone-at-once.md).
