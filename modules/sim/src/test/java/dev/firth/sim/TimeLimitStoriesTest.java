@@ -144,6 +144,34 @@ class TimeLimitStoriesTest {
         });
   }
 
+  @Test
+  void anOwnerThatCannotPutIsReplacedInTimeAfterTwoLosses() {
+    assertWithin(VISIBLE_MS, 5, seed -> longestLagMsWhenPutsFailAfterLosses(seed, 2));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A cluster that has lately lost over two nodes lets no other give way",
+      withExceptions = AssertionError.class)
+  void anOwnerThatCannotPutIsReplacedInTimeAfterThreeLosses() {
+    assertWithin(VISIBLE_MS, 5, seed -> longestLagMsWhenPutsFailAfterLosses(seed, 3));
+  }
+
+  /** So many of eight nodes crash, and 12 s later the owner's puts of data fail for 30 s. */
+  private static long longestLagMsWhenPutsFailAfterLosses(long seed, int losses) {
+    Story story = new Story(seed, 1);
+    IntStream.range(3, 8).forEach(n -> story.rig.start("node-" + n));
+    TimedWriters writers = new TimedWriters(story, 1);
+    story.world.run(8_000);
+    Host owner = story.owner(0);
+    List<Host> others = story.rig.running().stream().filter(host -> host != owner).toList();
+    others.subList(0, losses).forEach(host -> story.faults.crash(host, FOREVER));
+    story.world.run(12_000);
+    story.faults.cutFromStore(Story.at(story.owner(0), Step.DATA), false, 30_000);
+    story.world.run(30_000);
+    return writers.stop().longestLagMs;
+  }
+
   /** The owner is paused, and then so many nodes just before they swap the head. */
   private static long longestLagMsWhenHeirsArePaused(long seed, int heirs) {
     Story story = new Story(seed, 1);
