@@ -50,7 +50,7 @@ These 92 were gathered from the journal, the manual and the tests of a6d0fe8. Ma
 | K46 | Workers can replace committed files | [Fixed](import-file-replaced-after-commit.md) for new imports. Readers' grants are unchanged. |
 | K47 | Room is not shared by token | A stated limit, whose fix would be a feature. Not tried. |
 | K48 | The stand-in's ETag can be forged, and it ignores some checksums | The checksums are [fixed](stand-in-took-wrong-checksums.md). The ETag is a stated limit. |
-| K57 | Chains of failures | In part: [lost heirs cost one wait, and a spread table's owners one each](failures-in-turn.md). A node that cannot put is [still kept](known-faults-tried.md) after many losses, as P1 states. |
+| K57 | Chains of failures | In part: [lost heirs cost one wait, and a spread table's owners one each](failures-in-turn.md). A node that cannot put is [still kept](known-faults-tried.md) after many losses, and a test of that is expected to fail. |
 | K58, K59 | Three seeds that broke the 15 s | [Traced](seeds-that-broke-the-15-s.md). One is fixed, one had been, and one was the simulation's client. |
 | K51, K62, K63, K65, K66 | Three of four fail; all start cold; half are cut; 200 small nodes; short stops | [Not seen](known-faults-tried.md) in the simulation, which has no stock writers. It did not explain K51 before either. Real processes were not tried. |
 | K54 | A third of 18 full nodes are cut from the store | Not reached: its run did not end in time. Nothing was done for it, so expect it to be there. |
