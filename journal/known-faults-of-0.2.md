@@ -62,7 +62,7 @@ These 92 were gathered from the journal, the manual and the tests of a6d0fe8. Ma
 | K71 | The upgrade's first load | Not reached |
 | K72 | A Spark stream that stops for minutes | A stated limit: its version is [thinned out](known-faults-tried.md) unless it is tagged or `firth.recent-snapshots` is raised |
 | K73 | True retries are refused | [Fixed](true-retries-refused.md), but for the Java client of 0.1.0 after a doubling |
-| K74 | Healthy nodes are deposed | Fixed for [a start](live-spares-deposed-at-a-start.md). On full cores they [still give way](known-faults-tried.md) as stuttering, which has no test. A firewall's reset was not reached. |
+| K74 | Healthy nodes are deposed | Fixed for [a start](live-spares-deposed-at-a-start.md). On full cores they [still give way](known-faults-tried.md) as stuttering. `SlowMachinesStoriesTest` is expected to fail. A firewall's reset was not reached. |
 | K75 | Quiet tables wait under an overload | [Still there](known-faults-tried.md) in the simulation. `OverloadTest` is expected to fail. |
 | K76 | `written` and drops fail in a cut | [Fixed](written-failed-in-a-cut.md), but for a purge |
 | K77 | Long PyIceberg commits | [Still so](known-faults-tried.md), and stated. A longer pause would break the 10 s, and rebasing an engine's commit would be a feature. |

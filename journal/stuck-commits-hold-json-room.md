@@ -11,5 +11,5 @@ Giving the room back after the parse was rejected: the parsed request lives as l
 
 **Cost.** Large calls about one table or import run one at a time. A body of up to 4 kB is read twice, on the loop.
 
-**Open.** A stuck call still holds its own room, so one of nearly the limit holds up other large ones: `JsonRoomTest.aLargeCallDoesNotWaitForAStuckOneOfNearlyTheLimit`.
+**Open.** A stuck call still holds its own room, so one of nearly the limit holds up other very large ones: `JsonRoomTest.aVeryLargeCallDoesNotWaitForAStuckOneOfNearlyTheLimit`.
 By the same cause, about eight stuck tables or imports, each with a full share, can fill the room for small calls.

@@ -9,6 +9,7 @@ from typing import Any
 
 import pyarrow as pa
 import pyarrow.parquet as pq
+import pytest
 from pyiceberg.schema import Schema
 from pyiceberg.transforms import BucketTransform
 
@@ -47,6 +48,20 @@ def test_spark_finds_ranges_of_uuids_and_the_ends_of_fixed_bytes(
     assert spark.table(name).where(f"id > '{low}'").count() == 600
     spark.sql(f"delete from {name} where id < '{low}'")
     assert spark.table(name).count() == 600
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Spark misreads the dictionary")
+def test_spark_finds_ranges_of_uuids_in_a_file_with_a_dictionary(
+    cluster: DevCluster, table: str, spark: Any
+) -> None:
+    """Earlier releases wrote such files, and nodes still take them from workers."""
+    rows = pa.table({"id": uuids(HIGH * 50)})
+    bulk = Bulk(cluster, table, 1, rows.schema)
+    bulk.work(0, parquet(rows, store_schema=False, write_statistics=False, use_dictionary=True))
+    bulk.commit()
+
+    low = "10000000-0000-4000-8000-000000000000"
+    assert spark.table(f"firth.{table}").where(f"id > '{low}'").count() == 100
 
 
 def test_a_node_takes_no_bounds_of_uuids(cluster: DevCluster, table: str) -> None:

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(120)
 class DrainTest {
@@ -40,10 +41,7 @@ class DrainTest {
     try (TestCluster cluster = new TestCluster(1, null);
         Socket socket = new Socket(InetAddress.getLoopbackAddress(), cluster.port(0))) {
       CompletableFuture<Void> gate = new CompletableFuture<>();
-      CompletableFuture<Void> reached = cluster.holdReads("catalog/namespaces/slow", gate);
-      String call = "GET /iceberg/v1/namespaces/slow HTTP/1.1\r\nHost: localhost\r\n\r\n";
-      socket.getOutputStream().write(call.getBytes(UTF_8));
-      reached.join();
+      askForAHeldNamespace(cluster, socket, gate);
 
       var _ = cluster.server(0).drain();
       Thread.sleep(3_000);
@@ -52,6 +50,23 @@ class DrainTest {
 
       assertThat(new String(socket.getInputStream().readNBytes(12), UTF_8)).endsWith("404");
       cluster.server(0).left().join();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The node stops waiting for answers 23 s after the drain began",
+      withExceptions = AssertionError.class)
+  void aCallThatOutlastsADrainIsAnswered() throws Exception {
+    try (TestCluster cluster = new TestCluster(1, null);
+        Socket socket = new Socket(InetAddress.getLoopbackAddress(), cluster.port(0))) {
+      askForAHeldNamespace(cluster, socket, new CompletableFuture<>());
+
+      var _ = cluster.server(0).drain();
+      cluster.server(0).left().join();
+      cluster.server(0).close();
+
+      assertThat(new String(socket.getInputStream().readNBytes(12), UTF_8)).startsWith("HTTP/1.1");
     }
   }
 
@@ -65,6 +80,14 @@ class DrainTest {
 
       assertThat(Duration.ofNanos(System.nanoTime() - began)).isLessThan(Duration.ofSeconds(10));
     }
+  }
+
+  private static void askForAHeldNamespace(
+      TestCluster cluster, Socket socket, CompletableFuture<Void> gate) throws IOException {
+    CompletableFuture<Void> reached = cluster.holdReads("catalog/namespaces/slow", gate);
+    String call = "GET /iceberg/v1/namespaces/slow HTTP/1.1\r\nHost: localhost\r\n\r\n";
+    socket.getOutputStream().write(call.getBytes(UTF_8));
+    reached.join();
   }
 
   private static Socket drainWithHalfAWrite(TestCluster cluster) throws Exception {

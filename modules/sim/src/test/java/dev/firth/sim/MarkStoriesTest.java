@@ -23,6 +23,8 @@ import dev.firth.sim.world.Host;
 import dev.firth.store.Marks;
 import dev.firth.tables.Owners;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A record is lost or goes back at a time when only its mark can show that. */
 class MarkStoriesTest {
@@ -37,13 +39,27 @@ class MarkStoriesTest {
     drainAll(story);
     goBack.run();
 
-    Host host = story.rig.start("node-0");
-    story.until(host::started);
-    CompletableFuture<?> load =
-        Futures.enter(host.loop(), () -> host.node().writes().reload(Story.TABLE));
-    story.until(load::isDone);
+    assertThat(aNewNodeServesTheHead(story)).isFalse();
+  }
 
-    assertThat(load.isCompletedExceptionally()).as("the old head is refused").isTrue();
+  @Test
+  @ExpectedToFail(
+      value = "The mark follows its version, and a load reads no other evidence",
+      withExceptions = AssertionError.class)
+  void aHeadThatLostOnlyStreamedRowsIsNotServedThoughTheirCommitterDiedJustAfter() {
+    Story story = new Story(1, 1, 600_000);
+    Stream stream = story.stream(0);
+    story.until(story.write(stream)::visible);
+    story.world.run(3_000);
+    Runnable goBack = store(story).backUp(HEAD);
+    story.faults.hold(put -> put.writes() && put.key().startsWith(Marks.PREFIX), FOREVER);
+    story.until(story.write(stream)::visible);
+    story.stopReaders();
+    story.rig.running().forEach(Host::crash);
+    story.world.run(1_000);
+    goBack.run();
+
+    assertThat(aNewNodeServesTheHead(story)).as("the old head is served").isFalse();
   }
 
   @Stories
@@ -125,5 +141,14 @@ class MarkStoriesTest {
 
     story.until(story.write(story.stream(0))::visible);
     assertThat(damage(story)).isEmpty();
+  }
+
+  private static boolean aNewNodeServesTheHead(Story story) {
+    Host host = story.rig.start("node-0");
+    story.until(host::started);
+    CompletableFuture<?> load =
+        Futures.enter(host.loop(), () -> host.node().writes().reload(Story.TABLE));
+    story.until(load::isDone);
+    return !load.isCompletedExceptionally();
   }
 }

@@ -2,12 +2,14 @@ package dev.firth.tables;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.util.SnapshotUtil;
 import org.junit.jupiter.api.Test;
@@ -85,6 +87,29 @@ final class TimeTravelTest extends HistoryFixture {
           assertThat(planned(read.newIncrementalAppendScan().fromSnapshotInclusive(first)))
               .hasSameSizeAs(appendedAfter(version));
         });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The engine takes the last snapshot that is retained, and names only its ID",
+      withExceptions = AssertionError.class)
+  void aRollbackToATimeTakesTheVersionOfThatTimeOrFails() {
+    table = cluster.create(1);
+    recreateWithoutStreams(Map.of(FEW_RECENT[0], FEW_RECENT[1]));
+    List<Snapshot> versions = new ArrayList<>();
+    for (int i = 0; i < 30; i++) {
+      engine().newAppend().appendFile(newFile()).commit();
+      versions.add(engine().currentSnapshot());
+      cluster.loop.advance(2_000);
+    }
+
+    for (Snapshot wanted : versions.subList(10, 15).reversed()) {
+      long thenMs = wanted.timestampMillis() + 1;
+      if (catchThrowable(() -> engine().manageSnapshots().rollbackToTime(thenMs).commit())
+          == null) {
+        assertThat(engine().currentSnapshot().sequenceNumber()).isEqualTo(wanted.sequenceNumber());
+      }
+    }
   }
 
   /** Which version is retained depends on the time of day, so one moment would prove nothing. */

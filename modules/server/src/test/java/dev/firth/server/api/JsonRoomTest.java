@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Calls that wait for a stuck table leave room for those about other tables. */
 class JsonRoomTest {
@@ -38,6 +39,16 @@ class JsonRoomTest {
     var _ = call("stuck", 21_000_000, repair);
 
     assertThat(call("well", 2_000_000, Futures.done())).isCompleted();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The stuck call keeps its room, and the spare room is too small",
+      withExceptions = AssertionError.class)
+  void aVeryLargeCallDoesNotWaitForAStuckOneOfNearlyTheLimit() {
+    var _ = call("stuck", 21_000_000, repair);
+
+    assertThat(call("well", 4_000_000, Futures.done())).isCompleted();
   }
 
   private CompletableFuture<Void> call(String table, int bytes, CompletableFuture<Void> work) {

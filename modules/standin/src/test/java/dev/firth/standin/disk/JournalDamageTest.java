@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Whatever happens to a file of the journal, the disk refuses to open, and destroys nothing. */
 @Timeout(120)
@@ -59,12 +60,7 @@ class JournalDamageTest {
     Set<String> names = fill(Journey.YOUNG);
     Path journal = journalFiles().getFirst();
     byte[] sound = cutAndForgetEnd(journal);
-    // A cut between two frames leaves just what a crash before the append would.
-    int last = 0;
-    for (int at = 0; at < sound.length; at += 12 + ByteBuffer.wrap(sound).getInt(at + 4)) {
-      last = at;
-    }
-    Files.write(journal, Arrays.copyOf(sound, last));
+    Files.write(journal, withoutLastFrame(sound));
     for (int start = 0; start < 2; start++) {
       try (Disk disk = new Disk(folder)) {
         disk.accept(_ -> {});
@@ -82,6 +78,25 @@ class JournalDamageTest {
     fill(Journey.YOUNG);
     cutAndForgetEnd(journalFiles().getFirst());
     expectRefusal();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A cut between two frames leaves just what a crash before the append would",
+      withExceptions = AssertionError.class)
+  void aCutBetweenTwoFramesIsRefusedThoughNothingRecordsTheJournalsEnd() throws IOException {
+    fill(Journey.YOUNG);
+    Path journal = journalFiles().getFirst();
+    Files.write(journal, withoutLastFrame(cutAndForgetEnd(journal)));
+    expectRefusal();
+  }
+
+  private static byte[] withoutLastFrame(byte[] sound) {
+    int last = 0;
+    for (int at = 0; at < sound.length; at += 12 + ByteBuffer.wrap(sound).getInt(at + 4)) {
+      last = at;
+    }
+    return Arrays.copyOf(sound, last);
   }
 
   private byte[] cutAndForgetEnd(Path journal) throws IOException {
