@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.firth.cli.table.CatalogTable;
 import dev.firth.cli.table.Conditions;
 import dev.firth.cli.table.JsonValues;
+import dev.firth.cli.table.TableAtVersion;
 import dev.firth.cli.table.TableRows;
 import dev.firth.client.FirthClient;
 import dev.firth.rows.StreamLayout;
@@ -18,8 +19,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicLong;
+import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.Snapshot;
-import org.apache.iceberg.Table;
 import org.apache.iceberg.TableScan;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.types.Types;
@@ -88,7 +89,7 @@ final class ScanCommand implements Callable<Integer> {
     Map<String, String> store =
         endpoint == null ? Map.of() : Map.of("s3.endpoint", endpoint.toString());
     try (FirthClient client = FirthClient.connect(node.settings())) {
-      Table table = CatalogTable.load(client.api(), name, store);
+      BaseTable table = CatalogTable.load(client.api(), name, store);
       try (FileIO _ = table.io()) {
         print(version == null ? table.newScan() : scanAt(table, version));
       }
@@ -101,11 +102,11 @@ final class ScanCommand implements Callable<Integer> {
     return 0;
   }
 
-  private static TableScan scanAt(Table table, long version) {
+  private static TableScan scanAt(BaseTable table, long version) {
     for (Snapshot snapshot : table.snapshots()) {
       if (snapshot.sequenceNumber() == version
           && !snapshot.summary().containsKey("firth.synthetic")) {
-        return table.newScan().useSnapshot(snapshot.snapshotId());
+        return TableAtVersion.scan(table, snapshot.snapshotId());
       }
     }
     throw new FirthException(
