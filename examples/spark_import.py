@@ -28,6 +28,9 @@ from pyspark.sql import DataFrame, SparkSession
 from pyspark.sql import functions as F
 
 HASH = "_firth_row_hash"
+# Spark's JSON would leave out microseconds, and the checksum would miss a change to them.
+TIME = "yyyy-MM-dd'T'HH:mm:ss.SSSSSS"
+EXACT_TIMES = {"timeZone": "UTC", "timestampFormat": TIME, "timestampNTZFormat": TIME}
 ROW_GROUP_BYTES = 128 << 20
 TYPES = {"integer": "int", "timestamp": "timestamptz", "timestamp_ntz": "timestamp"}
 
@@ -36,7 +39,7 @@ def import_frame(url: str, name: str, table: str, frame: DataFrame, parts: int) 
     """Creates the table from the frame. Fails unless that gives the same rows each time."""
     path = f"{url}/api/imports/{name}"
     # A row's part must depend on the row alone. Round-robin could put it in two parts, or none.
-    hashed = frame.withColumn(HASH, F.hash(F.to_json(F.struct("*"), {"timeZone": "UTC"})))
+    hashed = frame.withColumn(HASH, F.hash(F.to_json(F.struct("*"), EXACT_TIMES)))
     tallies = tally(hashed, parts)
     plan = {
         "table": table,

@@ -56,6 +56,31 @@ def test_a_stopped_task_leaves_its_part_to_the_next_run(
     assert sorted(cluster.read(table, 0)["id"].to_pylist()) == list(range(ROWS))
 
 
+def test_the_least_change_of_a_value_stops_a_second_run(
+    cluster: DevCluster, table: str, spark: Any
+) -> None:
+    time = "timestamp_micros(1800000000000000 + {})"
+    values = [
+        time,
+        f"cast({time} as timestamp_ntz)",
+        f"array(named_struct('at', {time}))",
+        f"map({time}, 0)",
+        "cast(1 + {}e-15 as double)",
+        "cast(1 + {} * 0.000000000000000000000000000001BD as decimal(38, 30))",
+        "unhex('f{}')",
+    ]
+
+    def frame(changed: int | None) -> Any:
+        columns = (f"{v.format(int(n == changed))} as c{n}" for n, v in enumerate(values))
+        return spark.range(1).selectExpr(*columns)
+
+    import_frame(cluster, table, frame(None), parts=1)
+
+    for changed in range(len(values)):
+        with pytest.raises(RuntimeError, match="other inputs"):
+            import_frame(cluster, table, frame(changed), parts=1)
+
+
 def test_a_frame_that_varies_is_not_imported(cluster: DevCluster, table: str, spark: Any) -> None:
     varying = spark.range(100).selectExpr("reflect('java.util.UUID', 'randomUUID') as id")
 
