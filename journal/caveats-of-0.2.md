@@ -34,7 +34,7 @@ Each was compared with today's manual, with the fix's journal and the names of i
 | N22 | A version is readable only for the grace period | Stays |
 | X17 | A long statement needs a tag; which versions are kept at any age | Settled. That statement is one that changes the table, and it fails at its commit. The catalog's page says that `main` is thinned. |
 | N23 | Deleted rows keep their IDs | Stays |
-| N24, X13 | `written` and drops fail while nodes are cut from each other | [Gone](written-failed-in-a-cut.md), but for a purge. That is open, was not among the known issues, and has no test. |
+| N24, X13 | `written` and drops fail while nodes are cut from each other | [Gone](written-failed-in-a-cut.md), but for a purge. That is open, and was not among the known issues. `DropStoriesTest` shows it. |
 | N25 | An upgrade stops every node | Stays |
 | N26, X14 | Good writes are given up, or refused for good | The two minutes stay. Three kinds of repeat must still be [sent in another form](true-retries-refused.md). Open, and newly among the known issues: the Java client of 0.1.0 at a doubling, and a true repeat under its IDs whose rows are not found. |
 | N27, X10 | Runs that do not count are given as results | The README no longer gives them, and the page on performance marks them. That no such run counts stays, and 25 TB is still extrapolated. |

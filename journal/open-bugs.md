@@ -25,11 +25,15 @@ Each control is the same test without its trigger, and passed.
 | All nodes wait for cores in spells (K74) | Two of eight give way as stuttering | No spells | `SlowMachinesStoriesTest` |
 | A small `store-cut` | Rows take 11 to 14 s, and writes 20 to 90 s | No cut, within the test | `FullCpusTest` |
 | A split of starved nodes | Rows take up to 14 s, in three seeds of eight | No cut, within the test | `FullCpusTest` |
+| A purge in a cut | 503 for 45 s from one node | No cut | `DropStoriesTest` |
+| A share from before a doubling, as the Java client of 0.1.0 sends | `stale_table` | No doubling | `ChangedTableTest` |
+| A true repeat under an ID of 0.1.0, whose rows are gone | `conflict` | No retention | `FirstReleaseIdsTest` |
 | [Changes in a row](changes-in-a-row.md) | A Python write waits for all seven | Two changes | `test_changes_in_a_row.py` |
 
 - The woken node is played by the puts that it would make. The file with a dictionary is a worker's, like those of earlier releases.
 - A third of `store-cut` (6 nodes, 1,000 tables) had kept its limits. What breaks them is how full the heirs are, so the small one has nodes that are 80% busy before the cut.
 - In the split only calls are cut, as the simulation with costs cannot cut forwarded shares. It is a model of what 0.2.0 met, whose cause was never found. One seed of eight misses with no cut, as that run did.
+- A purge that is retried on any node gets through a cut, in up to 42 s over 72 runs, since each node closes its own buckets. Our first test did that, and passed.
 - For K74 we first held every node up evenly, for up to 600 ms at a time, and none gave way. It takes spells, so that the witnesses are in a lull. To its timers such a node is a stutterer, which must give way, so a fix needs other evidence.
 
 ## Without a test

@@ -35,6 +35,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Writes that were made for one definition of a table arrive under another. */
 final class ChangedTableTest {
@@ -328,6 +329,31 @@ final class ChangedTableTest {
     }
     builder.add(Map.of("robot", "a", "note", "new"));
     assertThat(writer.write(builder.build()).join().parts().getFirst().rows()).isEqualTo(2);
+  }
+
+  /** The Java client of 0.1.0 sends such shares, and cannot split them again. */
+  @Test
+  @ExpectedToFail(
+      value = "A share must lie in one bucket, and only its sender splits it",
+      withExceptions = AssertionError.class)
+  void aShareThatWasSplitBeforeADoublingIsTaken() throws Exception {
+    Rows rows =
+        writer.encode(ROBOTS.stream().map(r -> Map.<String, Object>of("robot", r)).toList());
+    Rows.Part part = rows.parts().getFirst();
+    update("{\"action\": \"set-properties\", \"updates\": {\"firth.buckets\": \"8\"}}");
+
+    Answer answer =
+        send(
+            new Share(
+                rows.layout().table(),
+                part.bucket(),
+                "w:1",
+                Place.ALONE,
+                rows.layout().schemaId(),
+                part.rowCount(),
+                part.bytes()));
+
+    assertThat(answer).isInstanceOf(Answer.Ack.class);
   }
 
   private Rows encodedOnly(Map<String, Object> row) {

@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class DropStoriesTest {
   private static final String PATH = "namespaces/fleet/tables/frames";
@@ -165,20 +166,10 @@ final class DropStoriesTest {
     Story story = new Story(seed, 1);
     Host paused = story.rig.running().getFirst();
     paused.pause();
-    ApiRequest request =
-        new ApiRequest(
-            "DELETE",
-            List.of(("v1/" + PATH).split("/")),
-            Map.of("purgeRequested", "true"),
-            Map.of(),
-            new byte[0],
-            Access.OPEN);
-    CompletableFuture<ApiResponse> late =
-        Futures.enter(paused.loop(), () -> paused.node().catalog().handle(request));
+    CompletableFuture<ApiResponse> late = purgeThrough(paused);
     story.world.run(4_000);
     Host other = story.rig.running().getLast();
-    CompletableFuture<ApiResponse> again =
-        Futures.enter(other.loop(), () -> other.node().catalog().handle(request));
+    CompletableFuture<ApiResponse> again = purgeThrough(other);
     story.until(again::isDone);
     assertThat(again.join().status()).isEqualTo(204);
     create(story);
@@ -188,6 +179,44 @@ final class DropStoriesTest {
 
     assertThat(story.head().table()).isNotNull();
     story.end();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Every owner must close its bucket, and that call does not go round a cut",
+      withExceptions = AssertionError.class)
+  void aPurgeSucceedsOnANodeThatIsCutFromTheOwners() {
+    Story story = new Story(1, 16);
+    IntStream.range(0, 16).forEach(bucket -> story.write(story.stream(bucket)));
+    for (Host from : story.rig.running()) {
+      story.rig.running().stream()
+          .filter(to -> to != from)
+          .forEach(to -> story.faults.cut(from.name(), to.name(), FOREVER));
+    }
+    Host asked = story.rig.running().getFirst();
+
+    List<Integer> statuses = new ArrayList<>();
+    for (long endMs = story.world.nowMs() + 45_000;
+        story.world.nowMs() < endMs;
+        story.world.run(1_000)) {
+      CompletableFuture<ApiResponse> answer = purgeThrough(asked);
+      story.until(answer::isDone);
+      statuses.add(answer.join().status());
+    }
+
+    assertThat(statuses).containsAnyOf(204, 404);
+  }
+
+  private static CompletableFuture<ApiResponse> purgeThrough(Host host) {
+    ApiRequest request =
+        new ApiRequest(
+            "DELETE",
+            List.of(("v1/" + PATH).split("/")),
+            Map.of("purgeRequested", "true"),
+            Map.of(),
+            new byte[0],
+            Access.OPEN);
+    return Futures.enter(host.loop(), () -> host.node().catalog().handle(request));
   }
 
   private static void dropUnderLoad(Story story, int buckets, Runnable justBefore) {
