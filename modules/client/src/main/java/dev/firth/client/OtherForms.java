@@ -3,12 +3,10 @@ package dev.firth.client;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.client.route.Route;
-import dev.firth.client.stream.Splitter;
 import dev.firth.client.stream.Write;
 import dev.firth.wire.Answer;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
-import java.nio.ByteBuffer;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -68,8 +66,7 @@ final class OtherForms {
       }
       if (rows.layout().schemaId() != last.layout().schemaId()
           || !rows.parts().equals(last.parts())) {
-        return new Comparison(rows)
-            .send()
+        return send(rows)
             .thenComposeAsync(
                 acks -> acks.isEmpty() ? tryEach(forms, rows) : completedFuture(acks),
                 TableCache.REFRESHER);
@@ -78,52 +75,24 @@ final class OtherForms {
     return completedFuture(List.of());
   }
 
-  private final class Comparison implements Write.Listener, Splitter {
-    private final CompletableFuture<List<Answer.Ack>> result = new CompletableFuture<>();
-    private final Rows rows;
+  private CompletableFuture<List<Answer.Ack>> send(Rows rows) {
+    Comparison comparison = new Comparison();
+    Write write = new RowsSplitter(table, api, () -> rows, this::ownRoute).newWrite(id, comparison);
+    write.onlyAsRepeat(rows.layout().revision());
+    outbox.submitBeside(write);
+    return comparison.result;
+  }
 
-    Comparison(Rows rows) {
-      this.rows = rows;
-    }
+  /** On the bucket's usual route, a part would queue behind the write that waits for it. */
+  private Route ownRoute(int bucket) {
+    Route usual = table.route(bucket);
+    Route route = new Route(usual.table(), bucket);
+    route.learn(usual.owner());
+    return route;
+  }
 
-    CompletableFuture<List<Answer.Ack>> send() {
-      Write write = new Write(id, rows.layout().schemaId(), this);
-      write.onlyAsRepeat(rows.layout().revision());
-      add(rows.parts(), write);
-      write.splitWith(this, rows.layout().buckets());
-      outbox.submitBeside(write);
-      return result;
-    }
-
-    /** Each part has a route of its own, or it would queue behind the write that waits for it. */
-    private void add(List<Rows.Part> parts, Write into) {
-      for (Rows.Part part : parts) {
-        Route route = new Route(rows.layout().table(), part.bucket());
-        route.learn(table.route(part.bucket()).owner());
-        into.add(route, part.rowCount(), part.bytes());
-      }
-    }
-
-    @Override
-    public int doubledTo() {
-      return table.doubledTo(rows.layout().buckets());
-    }
-
-    @Override
-    public boolean doubt() {
-      table.refresh(api);
-      return !table.isGone();
-    }
-
-    @Override
-    public void split(int rowCount, ByteBuffer bytes, int buckets, Write into) {
-      add(rows.layout().split(rowCount, bytes, buckets), into);
-    }
-
-    @Override
-    public void splitAll(int buckets, Write into) {
-      add(rows.among(buckets), into);
-    }
+  private static final class Comparison implements Write.Listener {
+    final CompletableFuture<List<Answer.Ack>> result = new CompletableFuture<>();
 
     @Override
     public void acknowledged(Write write, List<Answer.Ack> acks) {

@@ -3,13 +3,11 @@ package dev.firth.client;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.firth.client.net.IoThread;
 import dev.firth.client.stream.Reviser;
-import dev.firth.client.stream.Splitter;
 import dev.firth.client.stream.Write;
 import dev.firth.wire.Answer;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.Frames;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -160,11 +158,7 @@ public final class TableWriter {
     Ending ending = new Ending(rows);
     // Rows that were built before a change would be turned back, with all that are under way.
     ending.encodeAgain(Integer.MAX_VALUE);
-    Write write = new Write(id, ending.all.layout().schemaId(), ending);
-    for (Rows.Part part : ending.all.parts()) {
-      write.add(table.route(part.bucket()), part.rowCount(), part.bytes());
-    }
-    write.splitWith(ending, ending.all.layout().buckets());
+    Write write = new RowsSplitter(table, api, () -> ending.all, table::route).newWrite(id, ending);
     if (rows.source() != null) {
       write.reviseWith(ending, rows.source().bytes());
     }
@@ -172,27 +166,25 @@ public final class TableWriter {
     return ending.result;
   }
 
-  private final class Ending implements Write.Listener, Splitter, Reviser {
+  private final class Ending implements Write.Listener, Reviser {
     final CompletableFuture<WriteResult> result = new CompletableFuture<>();
     private Rows all;
-    private TableLayout layout;
     private TableLayout tried;
     private Answer.@Nullable Refusal misfit;
 
     Ending(Rows all) {
       this.all = all;
-      this.layout = all.layout();
-      this.tried = layout;
+      this.tried = all.layout();
     }
 
     @Override
     public int revision() {
-      return layout.revision();
+      return all.layout().revision();
     }
 
     @Override
     public int schemaId() {
-      return layout.schemaId();
+      return all.layout().schemaId();
     }
 
     @Override
@@ -210,7 +202,6 @@ public final class TableWriter {
       tried = latest;
       try {
         all = source.encode(latest);
-        layout = latest;
         misfit = null;
       } catch (FirthException e) {
         misfit = new Answer.Refusal(e.code(), e.getMessage());
@@ -221,31 +212,6 @@ public final class TableWriter {
     @Override
     public Answer.@Nullable Refusal misfit() {
       return misfit;
-    }
-
-    @Override
-    public int doubledTo() {
-      return table.doubledTo(layout.buckets());
-    }
-
-    @Override
-    public boolean doubt() {
-      table.refresh(api);
-      return !table.isGone();
-    }
-
-    @Override
-    public void split(int rowCount, ByteBuffer rows, int buckets, Write into) {
-      for (Rows.Part part : layout.split(rowCount, rows, buckets)) {
-        into.add(table.route(part.bucket()), part.rowCount(), part.bytes());
-      }
-    }
-
-    @Override
-    public void splitAll(int buckets, Write into) {
-      for (Rows.Part part : all.among(buckets)) {
-        into.add(table.route(part.bucket()), part.rowCount(), part.bytes());
-      }
     }
 
     @Override
