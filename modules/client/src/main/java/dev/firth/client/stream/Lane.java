@@ -12,8 +12,12 @@ import dev.firth.wire.UnaskedWindow;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Queue;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -266,7 +270,7 @@ final class Lane {
    * Ends an unanswered part and all those behind it, so that none is written after a gap. Returns
    * them.
    */
-  List<Part> refuseFrom(Part first, Answer.Refusal refusal) {
+  private List<Part> refuseFrom(Part first, Answer.Refusal refusal) {
     if (sent.contains(first)) {
       rewindTo(first);
     }
@@ -279,6 +283,34 @@ final class Lane {
       ended.add(part);
     }
     return ended;
+  }
+
+  /**
+   * Gives up its writes in all their lanes, and with them those that follow in any. Returns the
+   * lanes in which writes may now end.
+   */
+  Set<Lane> giveUp(Answer.Refusal refusal) {
+    Set<Lane> changed = new LinkedHashSet<>(List.of(this));
+    Set<Write> ended = new HashSet<>();
+    Queue<Part> doomed = new ArrayDeque<>();
+    for (Part part = oldest(); part != null; part = doomed.poll()) {
+      if (part.outcome == null) {
+        changed.add(part.lane());
+        for (Part behind : part.lane().refuseFrom(part, refusal)) {
+          behind.write.givenUp = refusal;
+          if (ended.add(behind.write)) {
+            doomed.addAll(behind.write.parts);
+          }
+        }
+      }
+    }
+    for (Part part : unfinished) {
+      if (part.write.suspended) {
+        part.write.resume(List.of());
+        part.write.parts.forEach(own -> changed.add(own.lane()));
+      }
+    }
+    return changed;
   }
 
   /** The oldest part that has no last answer. */

@@ -29,6 +29,12 @@ final class Lanes {
 
   private final List<Waiter> waiters = new ArrayList<>(0);
 
+  private final Inbox inbox;
+
+  Lanes(Inbox inbox) {
+    this.inbox = inbox;
+  }
+
   Collection<Lane> all() {
     return lanes.values();
   }
@@ -84,15 +90,29 @@ final class Lanes {
     }
   }
 
-  /** Ends the writes that can end now that this lane has answers, in this lane and in others. */
   void endWrites(Lane answered) {
-    Queue<Lane> changed = new ArrayDeque<>(2);
-    for (Lane lane = answered; lane != null; lane = changed.poll()) {
+    endWrites(List.of(answered));
+  }
+
+  /** Ends the writes that can end now that these lanes have answers, in them and in others. */
+  void endWrites(Collection<Lane> answered) {
+    List<Write> ended = new ArrayList<>(2);
+    Queue<Lane> changed = new ArrayDeque<>(answered);
+    for (Lane lane = changed.poll(); lane != null; lane = changed.poll()) {
       Part first = lane.unfinished.peekFirst();
       if (first != null && canEnd(first.write)) {
-        end(first.write, changed);
+        remove(first.write, changed);
+        ended.add(first.write);
       }
     }
+    report(ended);
+  }
+
+  /** Tells the callers of writes that are in no lane, and of those that are given up with them. */
+  void report(List<Write> ended) {
+    List<Write> followers = inbox.giveUpBehind(ended);
+    ended.forEach(this::report);
+    followers.forEach(this::report);
   }
 
   private boolean canEnd(Write write) {
@@ -104,7 +124,7 @@ final class Lanes {
     return true;
   }
 
-  private void end(Write write, Queue<Lane> changed) {
+  private void remove(Write write, Queue<Lane> changed) {
     for (Part part : write.parts) {
       Lane lane = part.lane();
       lane.unfinished.removeFirst();
@@ -117,6 +137,9 @@ final class Lanes {
         changed.add(lane);
       }
     }
+  }
+
+  private void report(Write write) {
     write.end();
     for (int i = waiters.size() - 1; i >= 0; i--) {
       List<Write> awaited = waiters.get(i).writes();

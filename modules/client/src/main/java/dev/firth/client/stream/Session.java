@@ -11,14 +11,11 @@ import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.Place;
 import dev.firth.wire.TableRef;
-import java.util.ArrayDeque;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -33,7 +30,8 @@ public final class Session {
   private final Nodes nodes;
   private final long giveUpAfterMs;
   private final Connections connections;
-  private final Lanes lanes = new Lanes();
+  private final Inbox inbox = new Inbox();
+  private final Lanes lanes = new Lanes(inbox);
   private final Runnable ticker = this::tick;
 
   /** For each table that has been doubled, the N under which all its writes here are split. */
@@ -58,6 +56,7 @@ public final class Session {
   }
 
   public void submit(Write write) {
+    inbox.add(write);
     transport.execute(() -> start(write));
   }
 
@@ -82,6 +81,9 @@ public final class Session {
   }
 
   private void start(Write write) {
+    if (!inbox.take(write)) {
+      return;
+    }
     long nowMs = transport.nowMs();
     write.submittedAtMs = nowMs;
     write.number = started++;
@@ -91,13 +93,12 @@ public final class Session {
     Optional<Write> gap = lanes.givenUpBefore(write);
     if (gap.isPresent()) {
       // Were it to wait in its lanes, it would fail later writes in turn, perhaps without end.
-      Answer refusal =
+      write.giveUpUnsent(
           new Answer.Refusal(
               ErrorCode.UNAVAILABLE,
               "It follows '%s', which has been given up. Send both again, in order"
-                  .formatted(gap.get().id()));
-      write.parts.forEach(part -> part.outcome = refusal);
-      write.end();
+                  .formatted(gap.get().id())));
+      lanes.report(List.of(write));
       return;
     }
     write.parts.forEach(this::enter);
@@ -150,7 +151,7 @@ public final class Session {
       change.accept(unfinished);
       unfinished.parts.forEach(this::enter);
     }
-    List.copyOf(lanes.all()).forEach(lanes::endWrites);
+    lanes.endWrites(lanes.all());
     pumpAll(transport.nowMs());
   }
 
@@ -240,13 +241,16 @@ public final class Session {
     if (lanes.all().isEmpty()) {
       return;
     }
-    for (Lane lane : List.copyOf(lanes.all())) {
+    Set<Lane> changed = new LinkedHashSet<>(0);
+    for (Lane lane : lanes.all()) {
       Part oldest = lane.oldest();
       if (oldest != null && nowMs - oldest.write.submittedAtMs > giveUpAfterMs) {
         String trouble = requireNonNullElse(lane.lastRefusal, lastTrouble);
-        refuseAll(lane, unknownOutcome("gave up after " + giveUpAfterMs + " ms: " + trouble));
+        String reason = "gave up after " + giveUpAfterMs + " ms: " + trouble;
+        changed.addAll(lane.giveUp(unknownOutcome(reason)));
       }
     }
+    lanes.endWrites(changed);
     pumpAll(nowMs);
   }
 
@@ -271,27 +275,8 @@ public final class Session {
   }
 
   private void refuseAll(Answer.Refusal refusal) {
-    List.copyOf(lanes.all()).forEach(lane -> refuseAll(lane, refusal));
-  }
-
-  /** Ends a lane's writes in all their lanes, and with them those that follow in any. */
-  private void refuseAll(Lane lane, Answer.Refusal refusal) {
-    Set<Lane> changed = new LinkedHashSet<>(List.of(lane));
-    Set<Write> ended = new HashSet<>();
-    Queue<Part> doomed = new ArrayDeque<>();
-    for (Part part = lane.oldest(); part != null; part = doomed.poll()) {
-      if (part.outcome == null) {
-        changed.add(part.lane());
-        for (Part behind : part.lane().refuseFrom(part, refusal)) {
-          behind.write.givenUp = refusal;
-          if (ended.add(behind.write)) {
-            doomed.addAll(behind.write.parts);
-          }
-        }
-      }
-    }
-    List.copyOf(lane.unfinished).forEach(part -> resume(part.write, List.of()));
-    changed.forEach(lanes::endWrites);
+    lanes.all().forEach(lane -> lane.giveUp(refusal));
+    lanes.endWrites(lanes.all());
   }
 
   private final class Events implements Connection.Events {

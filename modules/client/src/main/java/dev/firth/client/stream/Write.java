@@ -334,6 +334,12 @@ public final class Write {
     return bytes;
   }
 
+  /** For a write that is in no lane. */
+  void giveUpUnsent(Answer.Refusal refusal) {
+    givenUp = refusal;
+    parts.forEach(part -> part.outcome = refusal);
+  }
+
   /** Tells the listener, now that every part has its last answer. */
   void end() {
     List<Answer.Ack> acks = new ArrayList<>(parts.size());

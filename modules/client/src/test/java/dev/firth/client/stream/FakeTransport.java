@@ -6,10 +6,12 @@ import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.Frames;
 import dev.firth.wire.Request;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Random;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
@@ -25,6 +27,8 @@ final class FakeTransport implements Transport {
   private final Random random = new Random(1);
   private Runnable ticker = () -> {};
   private long nowMs = 1;
+  private final Queue<Runnable> tasks = new ArrayDeque<>();
+  private boolean busy;
 
   final class FakeLink implements Link {
     final String url;
@@ -106,6 +110,16 @@ final class FakeTransport implements Transport {
     }
   }
 
+  /** Tasks queue up meanwhile, as they do for a real thread, and then run in their order. */
+  void whileBusy(Runnable events) {
+    busy = true;
+    events.run();
+    while (!tasks.isEmpty()) {
+      tasks.remove().run();
+    }
+    busy = false;
+  }
+
   List<FakeLink> unclosed() {
     return links.stream().filter(link -> !link.closed).toList();
   }
@@ -126,7 +140,11 @@ final class FakeTransport implements Transport {
 
   @Override
   public void execute(Runnable task) {
-    task.run();
+    if (busy) {
+      tasks.add(task);
+    } else {
+      task.run();
+    }
   }
 
   @Override

@@ -15,6 +15,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -22,12 +23,31 @@ import org.junit.jupiter.api.Test;
 class SessionGivingUpTest {
   private static final TableRef TABLE = new TableRef(new UUID(1, 2), new TableName("a", "t"));
   private static final String URL = "http://a:1";
+  private static final Splitter NEVER_DOUBLED =
+      new Splitter() {
+        @Override
+        public int doubledTo() {
+          return 0;
+        }
+
+        @Override
+        public boolean doubt() {
+          return true;
+        }
+
+        @Override
+        public void split(int rowCount, ByteBuffer rows, int buckets, Write into) {}
+
+        @Override
+        public void splitAll(int buckets, Write into) {}
+      };
 
   private final FakeTransport net = new FakeTransport();
   private final Session session = new Session(net, new Nodes(List.of(URL)), 10_000);
   private final List<Route> routes =
       IntStream.range(0, 4).mapToObj(bucket -> new Route(TABLE, bucket)).toList();
   private final List<String> refused = new ArrayList<>();
+  private Consumer<String> onRefusal = id -> {};
 
   @Test
   void aWriteThatIsGivenUpInOneBucketTakesAlongAllThatFollowItInAny() {
@@ -87,6 +107,81 @@ class SessionGivingUpTest {
     assertThat(reconnectAndGrant()).containsExactly("in time");
   }
 
+  @Test
+  void norBehindOneThatIsRefusedForFollowingIt() {
+    write("old", 0);
+    net.advance(8_000);
+    write("before", 1);
+    write("young", 0, 1);
+    net.advance(2_500);
+
+    net.whileBusy(
+        () -> {
+          write("too soon", 0, 2);
+          write("next", 2, 3);
+          write("last", 3);
+        });
+
+    assertThat(reconnectAndGrant()).containsExactly("before");
+    net.last().answerLast(ack());
+    assertThat(refused).containsExactly("old", "too soon", "next", "last", "young");
+    write("in time", 2, 3);
+    assertThat(reconnectAndGrant()).containsExactly("in time", "in time");
+  }
+
+  @Test
+  void norOneThatWasSubmittedJustBeforeTheCallerWasTold() {
+    write("old", 0);
+    net.advance(9_900);
+
+    net.whileBusy(
+        () -> {
+          write("too soon", 0, 1);
+          write("next", 1);
+          write("apart", 2);
+          net.advance(300);
+        });
+
+    assertThat(reconnectAndGrant()).containsExactly("apart");
+    assertThat(refused).containsExactly("old", "too soon", "next");
+  }
+
+  @Test
+  void writesThatAreSentAgainAsTheirCallerIsToldGoOutInOrder() {
+    onRefusal = id -> write(id + " again", 0);
+    write("first", 0);
+    write("second", 0);
+    net.advance(9_900);
+
+    net.whileBusy(
+        () -> {
+          write("third", 0);
+          net.advance(300);
+        });
+
+    assertThat(reconnectAndGrant()).containsExactly("first again", "second again", "third again");
+  }
+
+  @Test
+  void norOneThatWasSplitForFewerBuckets() {
+    Write old = unsent("old", 3);
+    old.splitWith(NEVER_DOUBLED, 4);
+    session.submit(old);
+    net.advance(9_900);
+
+    net.whileBusy(
+        () -> {
+          for (int bucket = 0; bucket < 2; bucket++) {
+            Write write = unsent("half " + bucket, bucket);
+            write.splitWith(NEVER_DOUBLED, 2);
+            session.submit(write);
+          }
+          net.advance(300);
+        });
+
+    assertThat(refused).containsExactly("old", "half 1");
+  }
+
   private static int indexOf(FakeLink link, int bucket) {
     return link.requests().stream().map(request -> request.bucket()).toList().indexOf(bucket);
   }
@@ -112,6 +207,10 @@ class SessionGivingUpTest {
   }
 
   private void write(String id, int... buckets) {
+    session.submit(unsent(id, buckets));
+  }
+
+  private Write unsent(String id, int... buckets) {
     Write write =
         new Write(
             id,
@@ -123,10 +222,11 @@ class SessionGivingUpTest {
               @Override
               public void refused(Write done, Answer.Refusal refusal) {
                 refused.add(id);
+                onRefusal.accept(id);
               }
             });
     IntStream.of(buckets).forEach(n -> write.add(routes.get(n), 1, ByteBuffer.allocate(100)));
-    session.submit(write);
+    return write;
   }
 
   private static Answer ack() {
