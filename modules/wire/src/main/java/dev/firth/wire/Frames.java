@@ -126,8 +126,8 @@ public final class Frames {
     return kind == SHARE || kind == TICKETED_SHARE || kind == GRANTED_SHARE;
   }
 
-  public static void putPing(ByteBuffer out) {
-    end(out, begin(out, PING, PING_TAG), 0);
+  public static void putPing(ByteBuffer out, int tag) {
+    end(out, begin(out, PING, tag), 0);
   }
 
   /** Writes all of a request's frame but its rows, which the caller sends next. */

@@ -5,6 +5,7 @@ import dev.firth.client.stream.Link;
 import dev.firth.wire.Answer;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.Frames;
+import dev.firth.wire.Request;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -228,15 +229,20 @@ final class FrameSocket implements Link {
       if (unsentRows == null) {
         if (pingDue) {
           pingDue = false;
-          Frames.putPing(out);
+          Frames.putPing(out, Frames.PING_TAG);
           continue;
         }
         Tagged next = listener.next();
         if (next == null) {
           return;
         }
-        Frames.putHead(out, next.tag(), next.request());
-        unsentRows = next.request().rows().duplicate();
+        Request request = next.request();
+        if (request == null) {
+          Frames.putPing(out, next.tag());
+          continue;
+        }
+        Frames.putHead(out, next.tag(), request);
+        unsentRows = request.rows().duplicate();
       }
       int bytes = Math.min(out.remaining(), unsentRows.remaining());
       out.put(out.position(), unsentRows, unsentRows.position(), bytes);

@@ -72,6 +72,7 @@ final class Lane {
     // A part that is added again after a doubling may have its answer, and only keeps its place.
     if (part.outcome == null) {
       waiting.add(part);
+      part.queued();
       waitingBytes += part.bytes();
     }
   }
@@ -338,6 +339,7 @@ final class Lane {
         part.inDoubt |= part.connection != null;
         part.abandon();
         waiting.addFirst(part);
+        part.queued();
         window.ended(part.cost(), false);
         waitingBytes += part.bytes();
       }

@@ -6,7 +6,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -64,7 +63,7 @@ final class Lanes {
 
   /** Takes out all of a table's writes, in the order in which they were submitted. */
   List<Write> removeAll(TableRef table) {
-    NavigableSet<Write> writes = new TreeSet<>(Comparator.comparingLong(write -> write.number));
+    NavigableSet<Write> writes = new TreeSet<>(Write.OLDEST_FIRST);
     for (Lane lane : List.copyOf(lanes.values())) {
       if (lane.route.table().equals(table)) {
         lane.unfinished.forEach(part -> writes.add(part.write));

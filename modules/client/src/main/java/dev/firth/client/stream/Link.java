@@ -8,8 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A client's end of one connection of the stream protocol. */
 public interface Link {
-  /** A request, and the tag that its answer will carry. */
-  record Tagged(int tag, Request request) {}
+  /** A request, or a ping if there is none, and the tag that its answer will carry. */
+  record Tagged(int tag, @Nullable Request request) {}
 
   /** The link's user. Called on the transport's thread, and never after the link has closed. */
   interface Listener {
@@ -29,7 +29,7 @@ public interface Link {
   /** Takes requests from the listener at the end of this turn. */
   void flushSoon();
 
-  /** Sends a ping, whose answer has {@link Frames#PING_TAG}. */
+  /** Sends a ping ahead of all requests. Its answer has {@link Frames#PING_TAG}. */
   void ping();
 
   /** Reads what has arrived, without waiting for the thread to get round to it. */

@@ -51,6 +51,9 @@ final class Part extends Attempt {
   /** Whether it was turned back to wait for its write's comparisons. */
   boolean held;
 
+  /** Whether a node is known to have read its latest try. Kept only if its write has a window. */
+  boolean arrived;
+
   private boolean sent;
 
   Part(Write write, Route route, int rowCount, ByteBuffer rows) {
@@ -74,6 +77,19 @@ final class Part extends Attempt {
   /** Whether it is parted, and will be joined with others. */
   boolean awaitsJoin() {
     return isParted() && write.splitter != null && buckets > 1;
+  }
+
+  /** Whether its rows have yet to get over the client's link. */
+  boolean mustCross() {
+    return outcome == null && !arrived;
+  }
+
+  /** Takes note that it waits in its lane, for its first try or another. */
+  void queued() {
+    arrived = false;
+    if (write.window != null) {
+      write.window.mustCross(write);
+    }
   }
 
   boolean mustWait() {

@@ -225,6 +225,7 @@ public final class Session {
   }
 
   private void pumpAll(long nowMs) {
+    windows.values().forEach(window -> window.open(nowMs));
     lanes.all().forEach(lane -> pump(lane, nowMs));
   }
 
@@ -236,9 +237,8 @@ public final class Session {
       }
     }
     connections.review(nowMs);
-    List.copyOf(windows.values()).forEach(window -> open(window, nowMs));
     windows.values().removeIf(TiedWindow::isIdle);
-    if (lanes.all().isEmpty()) {
+    if (lanes.all().isEmpty() && windows.isEmpty()) {
       return;
     }
     Set<Lane> changed = new LinkedHashSet<>(0);
@@ -357,6 +357,11 @@ public final class Session {
           ended.forEach(part -> withdraw(part.write, refusal, nowMs));
         }
       }
+    }
+
+    @Override
+    public void arrived(TiedWindow window) {
+      open(window, transport.nowMs());
     }
 
     @Override

@@ -9,6 +9,7 @@ import dev.firth.wire.Share;
 import dev.firth.wire.Siblings;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -16,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A write on its way. Once submitted, it belongs to the session's I/O thread. */
 public final class Write {
+  static final Comparator<Write> OLDEST_FIRST = Comparator.comparingLong(write -> write.number);
+
   /** What a part takes in memory besides its rows. */
   private static final int PART_BYTES = 256;
 
@@ -356,7 +359,7 @@ public final class Write {
       }
     }
     if (window != null) {
-      window.ended(this, refusal == null);
+      window.ended(this);
     }
     if (refusal == null) {
       listener.acknowledged(this, acks);

@@ -34,6 +34,7 @@ final class FakeTransport implements Transport {
     final String url;
     final Listener listener;
     final List<Tagged> sent = new ArrayList<>();
+    final Queue<Integer> pingTags = new ArrayDeque<>();
     boolean open;
     boolean closed;
     boolean answersPings = true;
@@ -68,7 +69,11 @@ final class FakeTransport implements Transport {
     @Override
     public void flushSoon() {
       for (Tagged next = listener.next(); next != null; next = listener.next()) {
-        sent.add(next);
+        if (next.request() != null) {
+          sent.add(next);
+        } else {
+          pingTags.add(next.tag());
+        }
       }
     }
 

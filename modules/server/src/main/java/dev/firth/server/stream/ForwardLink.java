@@ -157,7 +157,7 @@ final class ForwardLink extends SimpleChannelInboundHandler<ByteBuf> {
 
   private void ping() {
     if (channel != null) {
-      Frames.putPing(scratch.clear());
+      Frames.putPing(scratch.clear(), Frames.PING_TAG);
       var _ = channel.writeAndFlush(Unpooled.copiedBuffer(scratch.flip()), channel.voidPromise());
     }
   }

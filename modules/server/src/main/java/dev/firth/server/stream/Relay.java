@@ -7,7 +7,6 @@ import dev.firth.runtime.Loop;
 import dev.firth.server.net.Refusals;
 import dev.firth.wire.Answer;
 import dev.firth.wire.ErrorCode;
-import dev.firth.wire.Frames;
 import dev.firth.wire.Request;
 import dev.firth.wire.Share;
 import dev.firth.wire.Timeouts;
@@ -125,8 +124,8 @@ final class Relay {
   }
 
   /** A ping goes through the loop too, so that a node whose loop has hung is silent. */
-  void ping(Answers answers) {
-    inbound.add(new Trip(null, false, answers, Frames.PING_TAG));
+  void ping(Answers answers, int tag) {
+    inbound.add(new Trip(null, false, answers, tag));
     weigh(SHARE_KB);
   }
 

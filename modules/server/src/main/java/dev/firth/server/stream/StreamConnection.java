@@ -136,7 +136,7 @@ final class StreamConnection implements Link.Reader {
         throw refusal;
       }
       switch (Frames.type(frame)) {
-        case Frames.PING -> ping();
+        case Frames.PING -> ping(tag);
         case Frames.ASK -> admission.admit(Frames.getAsk(frame, server.tables), tag);
         default -> admission.admit(Frames.getShare(frame, server.tables), tag);
       }
@@ -145,11 +145,11 @@ final class StreamConnection implements Link.Reader {
     }
   }
 
-  /** One pong answers all the pings of a turn. */
-  private void ping() {
-    if (!pingedThisTurn) {
-      pingedThisTurn = true;
-      server.relay.ping(answers);
+  /** One pong answers all of a turn's pings that have no tag of their own. */
+  private void ping(int tag) {
+    if (tag != Frames.PING_TAG || !pingedThisTurn) {
+      pingedThisTurn |= tag == Frames.PING_TAG;
+      server.relay.ping(answers, tag);
     }
   }
 

@@ -19,6 +19,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.embedded.EmbeddedChannel;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -59,6 +60,16 @@ class StreamServerTest extends StreamFixture {
 
     assertThat(channel.outboundMessages()).hasSize(1);
     assertThat(answers(channel)).isEqualTo(Map.of(1, "ack", 2, "ack"));
+  }
+
+  @Test
+  void eachPingWithATagGetsAPongOfItsOwn() {
+    ByteBuffer pings = ByteBuffer.allocate(100);
+    IntStream.of(1, Frames.PING_TAG, 2).forEach(tag -> Frames.putPing(pings, tag));
+
+    send(channel, Unpooled.wrappedBuffer(pings.flip()));
+
+    assertThat(answers(channel)).isEqualTo(Map.of(1, "pong", Frames.PING_TAG, "pong", 2, "pong"));
   }
 
   @Test

@@ -129,7 +129,7 @@ final class StreamPort {
           if (frame.request() instanceof Request request) {
             submitOnceKnown(new Held(socket, frame.tag(), request));
           } else {
-            answer(socket, Frames.PING_TAG, writes().ping());
+            answer(socket, frame.tag(), writes().ping());
           }
           queuedMs = machine.world.nowMs() - nowMs;
           writes().readLate(readMs);

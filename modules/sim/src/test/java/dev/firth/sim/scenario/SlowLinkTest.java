@@ -5,53 +5,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.firth.client.route.Nodes;
 import dev.firth.client.route.Route;
 import dev.firth.client.stream.Session;
-import dev.firth.client.stream.Write;
-import dev.firth.cluster.BucketMap;
-import dev.firth.sim.Rig;
-import dev.firth.sim.cost.Datacenter;
-import dev.firth.sim.cost.Hardware;
-import dev.firth.sim.cost.StoreServers;
-import dev.firth.sim.load.Admin;
-import dev.firth.sim.load.Api;
 import dev.firth.sim.world.Host;
-import dev.firth.sim.world.World;
 import dev.firth.wire.Answer;
-import dev.firth.wire.BucketHash;
 import dev.firth.wire.Place;
-import dev.firth.wire.RowWriter;
 import dev.firth.wire.Share;
 import dev.firth.wire.Siblings;
-import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** A Java client's backlog of writes of 20 kB, of which a link of 2 Mbit/s takes 300 in 24 s. */
-final class SlowLinkTest {
-  private static final String URL = "http://n0";
-  private static final TableName TABLE = Admin.name("t");
-  private static final int ROWS = 40;
-  private static final byte[] PAYLOAD = new byte[500];
+final class SlowLinkTest extends JavaClientStory {
   private static final int SLOW_BYTES_PER_MS = 250;
-
-  private final World world = new World(0, null);
-  private final Datacenter datacenter =
-      new Datacenter(world, 1, StoreServers.Size.spread(12), () -> Hardware.small(1));
-  private final Rig rig =
-      new Rig(world, new Rig.Budgets(400 << 20, 64 << 20, 600_000), 256 << 20, datacenter);
-  private final List<String> refusals = new ArrayList<>();
-  private int acknowledged;
 
   @Test
   void writesOfOneKeyLandOverASlowLink() {
@@ -71,7 +42,7 @@ final class SlowLinkTest {
 
   /** Grants would let the whole backlog out, and a share's siblings come long after it. */
   @ParameterizedTest
-  @CsvSource({"16, 180, 3, 64", "16, 90, 3, 32", "16, 90, 2, 32"})
+  @CsvSource({"16, 180, 3, 64", "16, 90, 3, 32", "16, 90, 2, 32", "16, 60, 2, 20"})
   void theyLandOverAVerySlowLinkToo(int buckets, int writes, int keys, int bytesPerMs) {
     assertAllLand(buckets, writes, keys, bytesPerMs, 0);
   }
@@ -118,12 +89,12 @@ final class SlowLinkTest {
     List<Route> routes = IntStream.range(0, buckets).mapToObj(n -> new Route(table, n)).toList();
     SlowUplink uplink = new SlowUplink(new SimTransport(world, datacenter), bytesPerMs);
     Session session = new Session(uplink, new Nodes(List.of(URL)), 120_000);
-    session.submit(write(0, ROWS, routes));
+    session.submit(write(0, ROWS, ROWS, routes));
     until(() -> acknowledged == 1);
 
     long startMs = world.nowMs();
     for (int n = 1; n < writes; n++) {
-      session.submit(write(n, keys, routes));
+      session.submit(write(n, ROWS, keys, routes));
       world.run(5);
     }
     uplink.stall(stallMs);
@@ -134,72 +105,5 @@ final class SlowLinkTest {
         .isEqualTo(writes);
     long wireMs = (long) writes * ROWS * PAYLOAD.length / bytesPerMs;
     assertThat(world.nowMs() - startMs).as("ms taken").isLessThan(wireMs * 5 / 4 + stallMs + 1_000);
-  }
-
-  private TableRef createTable(int buckets) {
-    Host host = rig.start(URL);
-    until(host::started);
-    Api api = rig.clients().api();
-    String body =
-        """
-        {"name": "%s", "schema": %s, "properties": {"firth.bucket-key": "key",
-         "firth.buckets": "%d"}}"""
-            .formatted(TABLE.name(), Robots.SCHEMA, buckets);
-    CompletableFuture<Object> created = new CompletableFuture<>();
-    api.catalog(
-        "POST",
-        "namespaces",
-        "{\"namespace\": [\"" + TABLE.namespace() + "\"]}",
-        _ ->
-            api.catalog(
-                "POST", "namespaces/" + TABLE.namespace() + "/tables", body, created::complete));
-    until(created::isDone);
-    CompletableFuture<BucketMap> map = api.once(node -> node.buckets(TABLE));
-    until(map::isDone);
-    return new TableRef(map.join().uuid(), TABLE);
-  }
-
-  private Write write(int number, int keys, List<Route> routes) {
-    Write write =
-        new Write(
-            "w:" + number,
-            0,
-            new Write.Listener() {
-              @Override
-              public void acknowledged(Write done, List<Answer.Ack> acks) {
-                acknowledged++;
-              }
-
-              @Override
-              public void refused(Write done, Answer.Refusal refusal) {
-                refusals.add(refusal.message());
-              }
-            });
-    Map<Integer, List<Integer>> keysByBucket =
-        IntStream.range(0, ROWS)
-            .mapToObj(row -> (number + row % keys) % ROWS)
-            .collect(
-                Collectors.groupingBy(
-                    key -> BucketHash.bucket(BucketHash.ofLong(key), routes.size()),
-                    TreeMap::new,
-                    Collectors.toList()));
-    keysByBucket.forEach((bucket, own) -> write.add(routes.get(bucket), own.size(), rows(own)));
-    return write;
-  }
-
-  private static ByteBuffer rows(List<Integer> keys) {
-    RowWriter out = new RowWriter(2 * PAYLOAD.length * keys.size());
-    for (int key : keys) {
-      int bitmap = out.putBitmap(2);
-      out.setPresent(bitmap, 0);
-      out.putLong(key);
-      out.setPresent(bitmap, 1);
-      out.putBinary(PAYLOAD, 0, PAYLOAD.length);
-    }
-    return out.bytes();
-  }
-
-  private void until(BooleanSupplier condition) {
-    assertThat(world.runUntil(condition, 150_000)).as("it happens in time").isTrue();
   }
 }

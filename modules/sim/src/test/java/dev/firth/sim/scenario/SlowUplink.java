@@ -5,6 +5,7 @@ import dev.firth.client.stream.Link;
 import dev.firth.client.stream.Transport;
 import dev.firth.wire.Answer;
 import dev.firth.wire.FirthException;
+import dev.firth.wire.Request;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.random.RandomGenerator;
@@ -71,6 +72,10 @@ final class SlowUplink implements Transport {
     return new Throttle(node, listener).link;
   }
 
+  private static int bytesOf(Link.Tagged frame) {
+    return frame.request() instanceof Request request ? request.rows().remaining() : 0;
+  }
+
   private final class Throttle implements Link.Listener {
     private final Link.Listener listener;
     private final Link link;
@@ -87,7 +92,7 @@ final class SlowUplink implements Transport {
     public Link.@Nullable Tagged next() {
       while (bufferedBytes < BUFFER_BYTES && listener.next() instanceof Link.Tagged taken) {
         buffer.add(taken);
-        bufferedBytes += taken.request().rows().remaining();
+        bufferedBytes += bytesOf(taken);
       }
       if (busyUntilMs > nowMs() + STEP_MS) {
         if (!waiting) {
@@ -98,7 +103,7 @@ final class SlowUplink implements Transport {
       }
       Link.Tagged next = buffer.poll();
       if (next != null) {
-        int bytes = next.request().rows().remaining();
+        int bytes = bytesOf(next);
         bufferedBytes -= bytes;
         busyUntilMs = Math.max(busyUntilMs, (double) nowMs()) + bytes / bytesPerMs;
       }
