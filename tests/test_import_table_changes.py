@@ -3,8 +3,10 @@
 from pathlib import Path
 
 import pyarrow as pa
+import pytest
 from pyiceberg.types import DoubleType
 
+import firth
 from bulk import Bulk, parquet
 from dev_cluster import DevCluster
 
@@ -102,3 +104,49 @@ def test_a_plan_of_an_earlier_release_appends_only_if_told_to(
     assert "has been loaded before" in refused.stderr
     cluster.firth("import", "commit", old.status["id"], "--append")
     assert cluster.read(table, 0).num_rows == 2
+
+
+def test_pythons_write_takes_planned_and_present_names(cluster: DevCluster, table: str) -> None:
+    def rows(lat: str, pose: str, x: str) -> pa.Table:
+        point = pa.struct([(x, pa.int64()), ("y", pa.int64())])
+        cell = {x: 1, "y": 2}
+        return pa.table(
+            {
+                lat: [52, None],
+                pose: pa.array([cell, None], point),
+                "path": pa.array([[cell, None], None], pa.list_(point)),
+                "marks": pa.array([[("a", cell)], None], pa.map_(pa.string(), point)),
+            }
+        )
+
+    planned, present = rows("lat", "pose", "x"), rows("north", "place", "east")
+    live = cluster.catalog().create_table(table, planned.schema)
+    job = firth.Client(cluster.url).bulk_import(table)
+    job.plan(table, 2)
+    with live.update_schema() as change:
+        change.rename_column("lat", "north")
+        for path in ("pose.x", "path.element.x", "marks.value.x"):
+            change.rename_column(path, "east")
+    live.update_schema().rename_column("pose", "place").commit()
+
+    with pytest.raises(firth.FirthError, match="'lat': there is no such column"):
+        job.write(0, planned.append_column("north", planned["lat"]), cluster.filesystem())
+    job.write(0, planned, cluster.filesystem())
+    job.write(1, [present, rows("north", "pose", "x")], cluster.filesystem())
+    job.commit()
+
+    assert sorted(map(str, cluster.read(table, 0).to_pylist())) == sorted(
+        map(str, present.to_pylist() * 3)
+    )
+
+
+def test_it_refuses_a_name_that_two_columns_have_had(cluster: DevCluster, table: str) -> None:
+    live = cluster.catalog().create_table(table, pa.schema({"lat": pa.int64(), "b": pa.int64()}))
+    live.update_schema().rename_column("lat", "a").commit()
+    live.update_schema().rename_column("b", "lat").commit()
+    job = firth.Client(cluster.url).bulk_import(table)
+    job.plan(table, 1)
+    live.update_schema().rename_column("lat", "north").commit()
+
+    with pytest.raises(firth.FirthError, match="'lat': there is no such column"):
+        job.write(0, pa.table({"lat": [52]}), cluster.filesystem())

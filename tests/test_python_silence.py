@@ -196,6 +196,34 @@ def test_a_writer_behind_a_balancer_passes_a_paused_node_within_a_handoff(
     assert in_time, "The write was still waiting"
 
 
+def test_no_write_passes_one_that_is_given_up_before_its_caller_can_know(nodes: list[Node]) -> None:
+    del nodes[1:]
+    writer = connect(nodes, give_up_after_s=SILENT_S).writer(TABLE)
+    nodes[0].awake.clear()
+    first = writer.write({"robot": "r"})
+    reporting, may_report = threading.Event(), threading.Event()
+
+    def hold_up_reports(_: object) -> None:
+        reporting.set()
+        may_report.wait()
+
+    first.add_done_callback(hold_up_reports)
+    reporting.wait()
+    unreported = writer.write({"robot": "r"})
+    eventually(lambda: writer._failures.count == 2 or None, "the second write's end")
+    nodes[0].awake.set()
+    behind = writer.write({"robot": "r"})
+    assert not unreported.done()
+    may_report.set()
+
+    assert "Gave up" in str(behind.exception())
+    assert "try may have been written" not in str(behind.exception())
+    writer._table.cluster.give_up_after_s = 60
+    writer.write({"robot": "r"}).result()
+    with pytest.raises(firth.FirthError, match="3 writes failed"):
+        writer.close()
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only failures bring news of nodes")
 def test_a_writer_turns_to_a_node_that_joined_while_all_went_well(nodes: list[Node]) -> None:
     first, *later = nodes

@@ -4,6 +4,7 @@ import contextlib
 import json
 import math
 from collections.abc import Iterator
+from concurrent.futures import Future
 from unittest.mock import Mock
 from urllib.request import Request, urlopen
 
@@ -82,7 +83,6 @@ def test_other_digits_are_still_refused_and_later_writes_go_on(
     assert [(part.offset, part.duplicate) for part in fresh.result().parts] == [(1, False)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Each is compared by itself, in turn")
 def test_a_backlog_of_them_shares_its_streams(
     cluster: DevCluster, table: str, client: firth.Client, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -99,3 +99,36 @@ def test_a_backlog_of_them_shares_its_streams(
     writer.flush()
 
     assert upgrade.call_count < len(repeats)
+
+
+def test_each_of_a_long_backlog_gets_its_own_answer(cluster: DevCluster, table: str) -> None:
+    """Compared one by one, they would take minutes."""
+    first_try(cluster, table, pa.float64(), ROW)
+    rows = [{"key": f"k{n % 5}", "v": math.pi + n} for n in range(600)]
+    with firth.Client(cluster.url) as earlier:
+        writer = earlier.writer(table)
+        for n, row in enumerate(rows):
+            writer.write(row, id=f"old:{n}")
+    live = cluster.catalog().load_table(table)
+    live.update_schema().delete_column("v").commit()
+    live.update_schema().add_column("v", FloatType()).commit()
+    writer = firth.Client(cluster.url, give_up_after_s=60).writer(table)
+
+    writes = []
+    for n, row in enumerate(rows):
+        writes.append(writer.write(row | {"v": 0.1} if n % 7 == 0 else row, id=f"old:{n}"))
+        if n % 3 == 0:
+            writes.append(writer.write(row, id=f"new:{n}"))
+    with contextlib.suppress(firth.FirthError):
+        writer.close()
+
+    def ending(write: Future[firth.Receipt]) -> str:
+        if isinstance(error := write.exception(), firth.FirthError):
+            return error.code
+        return "duplicate" if write.result().duplicate_rows else "new"
+
+    assert [ending(write) for write in writes] == [
+        end
+        for n in range(len(rows))
+        for end in ["conflict" if n % 7 == 0 else "duplicate"] + ["new"] * (n % 3 == 0)
+    ]

@@ -13,18 +13,22 @@ _STRINGS = (pa.string(), pa.large_string(), pa.string_view())
 _MEANT_AS_STORED = ("arrow.uuid", "arrow.json", "arrow.bool8", "arrow.fixed_shape_tensor")
 
 
-def fit(table: pa.Table, schema: pa.Schema) -> pa.Table:
-    """The rows in the table's own types. A cast that would lose something is refused."""
+def fit(table: pa.Table, schema: pa.Schema, spelled: pa.Schema | None = None) -> pa.Table:
+    """The rows in the table's own types. A cast that would lose something is refused.
+
+    `spelled` is the same schema under the names that the rows use, if those may be others.
+    """
+    spelled = schema if spelled is None else spelled
     for name, values in zip(table.column_names, table.columns, strict=True):
-        _check_field(name, _plain(values), schema, "")
+        _check_field(name, _plain(values), spelled, "")
     columns = []
-    for field in schema:
-        given = field.name in table.column_names
+    for field, theirs in zip(schema, spelled, strict=True):
+        given = theirs.name in table.column_names
         try:
             values = (
-                _plain(table[field.name]) if given else pa.chunked_array([pa.nulls(len(table))])
+                _plain(table[theirs.name]) if given else pa.chunked_array([pa.nulls(len(table))])
             )
-            loose = values.cast(_nullable(field.type))
+            loose = values.cast(_nullable(theirs.type))
             chunks = [_tidy(chunk, field.type, field.name) for chunk in loose.chunks]
             columns.append(pa.chunked_array(chunks, field.type))
         except pa.ArrowException as error:

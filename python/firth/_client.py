@@ -6,14 +6,13 @@ from typing import Self
 
 import pyarrow as pa
 
-from firth._cluster import Cluster, segment
-from firth._errors import FirthError, invalid
+from firth._catalog import NAMESPACES, split, table_path, tables_path
+from firth._cluster import Cluster
+from firth._errors import FirthError
 from firth._imports import BulkImport
 from firth._schemas import to_iceberg
 from firth._table import Table
 from firth._writer import Writer
-
-_NAMESPACES = "/iceberg/v1/namespaces"
 
 
 class Client:
@@ -56,22 +55,21 @@ class Client:
         exist_ok: bool = False,
     ) -> None:
         """Creates a table that takes streams, and its namespace. `key` decides a row's bucket."""
-        levels, table = _split(name)
+        levels, table = split(name)
         for depth in range(1, len(levels) + 1):
             # A token for one table may not make namespaces. The next call tells if that matters.
-            self._create(_NAMESPACES, {"namespace": levels[:depth]}, ("conflict", "forbidden"))
+            self._create(NAMESPACES, {"namespace": levels[:depth]}, ("conflict", "forbidden"))
         streaming = {"firth.bucket-key": key, "firth.buckets": str(buckets)}
         body = {
             "name": table,
             "schema": to_iceberg(schema),
             "properties": {**(properties or {}), **streaming},
         }
-        self._create(_tables_path(levels), body, ("conflict",) if exist_ok else ())
+        self._create(tables_path(levels), body, ("conflict",) if exist_ok else ())
 
     def drop_table(self, name: str) -> None:
         """Drops a table and its rows."""
-        levels, table = _split(name)
-        path = f"{_tables_path(levels)}/{segment(table)}"
+        path = table_path(name)
         # A try that was given up may still arrive, when another table has the name.
         uuid = self._cluster.call("GET", f"{path}?only=uuid")["metadata"]["table-uuid"]
         self._cluster.call("DELETE", f"{path}?purgeRequested=true&tableUuid={uuid}")
@@ -108,14 +106,3 @@ class Client:
         except FirthError as error:
             if error.code not in tolerated:
                 raise
-
-
-def _split(name: str) -> tuple[list[str], str]:
-    *levels, table = name.split(".")
-    if not (levels and all(levels) and table):
-        raise invalid(f"A table is named as namespace.table, not as '{name}'")
-    return levels, table
-
-
-def _tables_path(levels: list[str]) -> str:
-    return f"{_NAMESPACES}/{segment(chr(0x1F).join(levels))}/tables"

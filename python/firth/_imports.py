@@ -8,9 +8,11 @@ import pyarrow.fs
 import pyarrow.parquet as pq
 
 from firth._casts import fit
+from firth._catalog import table_path
 from firth._cluster import Cluster, segment
 from firth._errors import FirthError
 from firth._frames import ArrowStream
+from firth._renames import Renames
 from firth._schemas import to_arrow, to_iceberg
 from firth._sources import Source
 
@@ -105,9 +107,13 @@ class BulkImport:
         # The folder above an attempt's is its part's, whatever the cluster and the client.
         source = Source(data, attempt.location.rsplit("/", 1)[0], expected_rows is not None)
         schema = to_arrow(status["schema"], ids=True)
+        renames = Renames(lambda: self._schemas(status["table"]))
         store = filesystem or self._store()
         try:
-            groups = _row_groups(fit(table, schema) for table in source.tables(schema))
+            groups = _row_groups(
+                fit(table, schema, renames.spelled(schema, table.schema))
+                for table in source.tables(schema)
+            )
             files = _upload(groups, attempt.location, store)
             won = self.report(attempt, files, expected_rows=expected_rows, check_pages=False)
         except BaseException as error:
@@ -165,6 +171,16 @@ class BulkImport:
 
     def _call(self, method: str, below: str, body: object = None) -> Any:
         return self._cluster.call(method, self._path + below, body, _TIMEOUT_S)
+
+    def _schemas(self, table: str) -> Any:
+        """None if the import itself is to make the table, or the token may not load it."""
+        path = f"{table_path(table)}?snapshots=refs"
+        try:
+            return self._cluster.call("GET", path)["metadata"]["schemas"]
+        except FirthError as error:
+            if error.code not in ("not_found", "forbidden"):
+                raise
+            return []
 
     def _store(self) -> pyarrow.fs.FileSystem:
         settings = self._cluster.call("GET", "/iceberg/v1/config")["defaults"]

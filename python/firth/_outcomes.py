@@ -28,14 +28,17 @@ class Outcomes:
 
     def __init__(self, after_each: Callable[[Pending], None]) -> None:
         self._after_each = after_each
-        self._queue: queue.SimpleQueue[tuple[Pending, Receipt | FirthError] | None]
-        self._queue = queue.SimpleQueue()
+        self._queue: queue.SimpleQueue[Callable[[], None] | None] = queue.SimpleQueue()
         self._current: Future[Receipt] | None = None
         self._thread = threading.Thread(target=self._run, name="firth-outcomes", daemon=True)
         self._thread.start()
 
     def tell(self, write: Pending, outcome: Receipt | FirthError) -> None:
-        self._queue.put((write, outcome))
+        self._queue.put(lambda: self._complete(write, outcome))
+
+    def before_next(self, action: Callable[[], None]) -> None:
+        """Runs it just before the next outcome that is told from now on."""
+        self._queue.put(action)
 
     def finish(self) -> None:
         self._queue.put(None)
@@ -52,14 +55,17 @@ class Outcomes:
         return future is not None and future._condition._is_owned()  # type: ignore[attr-defined]
 
     def _run(self) -> None:
-        for write, outcome in iter(self._queue.get, None):
-            self._current = write.future
-            try:
-                if isinstance(outcome, FirthError):
-                    write.future.set_exception(outcome)
-                else:
-                    write.future.set_result(outcome)
-            except BaseException:
-                # A future lets a callback's SystemExit through, which must not end other writes.
-                logging.getLogger("firth").exception("A callback of write %s failed", write.id)
-            self._after_each(write)
+        for action in iter(self._queue.get, None):
+            action()
+
+    def _complete(self, write: Pending, outcome: Receipt | FirthError) -> None:
+        self._current = write.future
+        try:
+            if isinstance(outcome, FirthError):
+                write.future.set_exception(outcome)
+            else:
+                write.future.set_result(outcome)
+        except BaseException:
+            # A future lets a callback's SystemExit through, which must not end other writes.
+            logging.getLogger("firth").exception("A callback of write %s failed", write.id)
+        self._after_each(write)

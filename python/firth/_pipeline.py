@@ -3,20 +3,17 @@ import random
 import threading
 import time
 from collections import Counter, deque
-from collections.abc import Callable
-from dataclasses import dataclass, field
 from typing import Any
 
-import pyarrow as pa
-
 from firth._errors import FirthError, from_json, unavailable
-from firth._messages import Form
+from firth._outcomes import Outcomes
 from firth._receipt import Part, Receipt
-from firth._repeats import other_roundings, send_aside
-from firth._rows import DictConverter, KeptDicts
+from firth._repeats import Repeats
+from firth._rows import DictConverter
 from firth._stream import Stream
 from firth._table import Table
 from firth._timeouts import OVERDUE_S, SILENT_S, backoff_s, patience_s
+from firth._write import Write
 
 _TICK_S = 0.05
 
@@ -24,45 +21,11 @@ _TICK_S = 0.05
 _Answer = tuple[Stream, Any, float]
 
 
-@dataclass(slots=True)
-class Write:
-    id: str
-    batch: pa.RecordBatch
-    size: int
-    # The revision of the table for which the dicts were converted, or 0 for Arrow data.
-    revision: int
-    dicts: KeptDicts | None
-    end: Callable[[Receipt | FirthError], None]
-    submitted_at: float = field(default_factory=time.monotonic)
-    # Whether a try has gone unanswered, or may have been taken in part.
-    in_doubt: bool = False
-    # Why the dicts no longer fit. They may be in the table already, so the node is still asked.
-    misfit: FirthError | None = None
+class _Reporting:
+    """Says that the caller is about to hear of the writes that have been given up."""
 
-    @property
-    def form(self) -> Form:
-        return Form(self.batch.schema, self.revision, final=self.misfit is not None)
 
-    def convert_again(self, converter: DictConverter) -> None:
-        if not self.dicts or self.misfit or self.revision >= converter.revision:
-            return
-        try:
-            self.batch = converter.convert(self.dicts.rows()).combine_chunks().to_batches()[0]
-        except FirthError as misfit:
-            self.misfit = misfit
-            return
-        self.size = pa.ipc.get_record_batch_size(self.batch)
-        self.revision = converter.revision
-
-    def fail(self, error: FirthError) -> None:
-        """A refusal says nothing of an earlier try, and one of the token nothing of the write."""
-        if self.in_doubt:
-            message = f"{error.message.rstrip('.')}. An earlier try may have been written"
-            if error.retry or error.code in ("unauthenticated", "forbidden"):
-                error = unavailable(f"{message}: send it again under its ID")
-            else:
-                error = FirthError(error.code, message)
-        self.end(error)
+_Event = Write | _Answer | _Reporting | None
 
 
 class Pipeline:
@@ -76,12 +39,17 @@ class Pipeline:
     leaves only a node that is silent.
     """
 
-    def __init__(self, table: Table, at_end: Callable[[], None]) -> None:
+    def __init__(self, table: Table, outcomes: Outcomes) -> None:
         self._table = table
-        self._at_end = at_end
+        self._outcomes = outcomes
+        self._repeats = Repeats(table)
         self._finishing = False
         self._stopped = False
-        self._events: queue.SimpleQueue[Write | _Answer | None] = queue.SimpleQueue()
+        self._events: queue.SimpleQueue[_Event] = queue.SimpleQueue()
+        # Events that have been looked at ahead of their turn.
+        self._seen: deque[_Event] = deque()
+        # Why writes were given up, until the caller hears of it.
+        self._gap: FirthError | None = None
         self._sent: deque[Write] = deque()
         self._waiting: deque[Write] = deque()
         self._stream: Stream | None = None
@@ -125,7 +93,7 @@ class Pipeline:
         while self._goes_on():
             try:
                 self._take_event()
-                if self._goes_on() and self._events.empty():
+                if self._goes_on() and not self._seen and self._events.empty():
                     self._watch()
                 if self._goes_on():
                     self._send()
@@ -136,7 +104,7 @@ class Pipeline:
                 self._fail_all(unavailable(f"The client failed: {error!r}"))
         stream = self._stream
         self._fail_all(unavailable("The writer was closed"))
-        self._at_end()
+        self._outcomes.finish()
         if stream:
             stream.join(SILENT_S)
 
@@ -144,12 +112,20 @@ class Pipeline:
         return not self._finishing or (not self._stopped and bool(self._sent or self._waiting))
 
     def _take_event(self) -> None:
+        if not self._sent:
+            self._repeats.close()
+        timeout_s = _TICK_S if self._sent or self._waiting else None
         try:
-            event = self._events.get(timeout=_TICK_S if self._sent or self._waiting else None)
+            event = self._seen.popleft() if self._seen else self._events.get(timeout=timeout_s)
         except queue.Empty:
             return
         if isinstance(event, Write):
-            self._waiting.append(event)
+            if self._gap:
+                event.fail(self._gap)
+            else:
+                self._waiting.append(event)
+        elif isinstance(event, _Reporting):
+            self._gap = None
         elif event is None:
             self._finishing = True
         elif event[0] is self._stream:
@@ -203,7 +179,8 @@ class Pipeline:
         A repeat may get `id_reused` instead, if their names have since come to mean other columns.
         """
         write = self._sent[0]
-        if error.code in ("conflict", "id_reused") and write.dicts and not write.misfit:
+        if write.may_be_misjudged(error.code) and not write.compared:
+            refused, arrived_at = self._refused_so_far(error.code, arrived_at)
             try:
                 self._reload_since(arrived_at)
             except FirthError as trouble:
@@ -212,22 +189,31 @@ class Pipeline:
             if write.revision < self._table.converter.revision:
                 self._convert_again(self._table.converter)
                 return
-            if answer := self._compare_again(write, write.dicts, error.code):
-                self._acknowledge(answer)
-                return
-        self._sent.popleft().fail(write.misfit or error)
+            self._repeats.compare(refused, self._url, lambda: self._is_wanted(write))
+        if write.duplicate:
+            self._acknowledge(write.duplicate)
+        else:
+            self._sent.popleft().fail(write.misfit or error)
 
-    def _compare_again(self, write: Write, dicts: KeptDicts, code: str) -> Any:
-        """A true repeat may have been rounded otherwise than its first try."""
+    def _refused_so_far(self, code: str, arrived_at: float) -> tuple[dict[Write, str], float]:
+        """The oldest write and all others whose like refusals are here, and when the last came."""
+        while not self._events.empty():
+            self._seen.append(self._events.get())
+        writes = iter(self._sent)
+        refused = {next(writes): code}
+        for event in self._seen:
+            if not isinstance(event, tuple) or event[0] is not self._stream:
+                continue
+            answer = event[1]
+            if isinstance(answer, FirthError) or answer.get("error", {}).get("retry"):
+                break
+            write = next(writes, None) if "parts" in answer or "error" in answer else None
+            if write and "error" in answer and write.may_be_misjudged(answer["error"]["code"]):
+                refused[write], arrived_at = answer["error"]["code"], event[2]
+        return refused, arrived_at
 
-        def is_wanted() -> bool:
-            return not self._stopped and self._waited_s(write) < self._table.cluster.give_up_after_s
-
-        for batch in other_roundings(self._table, dicts, write.batch, code):
-            answer = send_aside(self._table, self._url, write.id, batch, write.revision, is_wanted)
-            if answer:
-                return answer
-        return None
+    def _is_wanted(self, write: Write) -> bool:
+        return not self._stopped and self._waited_s(write) < self._table.cluster.give_up_after_s
 
     def _reload_since(self, refused_at: float) -> None:
         """One look at the table serves all the refusals that had arrived before it."""
@@ -354,6 +340,7 @@ class Pipeline:
     def _rewind(self) -> None:
         if self._stream:
             self._stream.close()
+        self._repeats.close()
         self._stream = self._url = None
         self._has_answered = self._asking = False
         self._granted = 0
@@ -363,7 +350,10 @@ class Pipeline:
         self._sent.clear()
 
     def _fail_all(self, error: FirthError) -> None:
-        """Ends every write, so that none is written after a gap."""
+        """Ends every write, and all that come before the caller can know, so none follows a gap."""
         self._rewind()
+        if self._waiting:
+            self._gap = error
+            self._outcomes.before_next(lambda: self._events.put(_Reporting()))
         while self._waiting:
             self._waiting.popleft().fail(error)

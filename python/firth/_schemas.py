@@ -67,6 +67,11 @@ def _metadata(field: Mapping[str, Any]) -> dict[bytes, str] | None:
     return {_FORMER_NAMES: json.dumps(names)} if names else None
 
 
+def field_id(field: pa.Field) -> int:
+    """For a field of a schema that was made with `ids`."""
+    return int(field.metadata[_FIELD_ID])
+
+
 def former_names(field: pa.Field) -> list[str]:
     """The names by which writers may still fill a column that has been renamed."""
     return list(json.loads((field.metadata or {}).get(_FORMER_NAMES, "[]")))

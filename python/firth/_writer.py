@@ -16,10 +16,11 @@ from firth import _exit, _messages
 from firth._errors import FirthError, unavailable
 from firth._frames import as_arrow
 from firth._outcomes import Outcomes, Pending
-from firth._pipeline import Pipeline, Write
+from firth._pipeline import Pipeline
 from firth._receipt import Receipt
 from firth._rows import KeptDicts, Rows, listed
 from firth._table import Table
+from firth._write import Write
 
 _WRITE_BYTES = 32 << 20
 _WITH_DICTIONARIES_BYTES = 2 * _WRITE_BYTES
@@ -60,7 +61,7 @@ class Writer:
         self._process = os.getpid()
         self._closed = False
         self._outcomes = Outcomes(self._told)
-        self._pipeline = Pipeline(table, self._outcomes.finish)
+        self._pipeline = Pipeline(table, self._outcomes)
         _exit.close_at_exit(self.close)
 
     @property

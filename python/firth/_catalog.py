@@ -1,0 +1,22 @@
+"""Where the Iceberg catalog serves a table."""
+
+from firth._cluster import segment
+from firth._errors import invalid
+
+NAMESPACES = "/iceberg/v1/namespaces"
+
+
+def split(name: str) -> tuple[list[str], str]:
+    *levels, table = name.split(".")
+    if not (levels and all(levels) and table):
+        raise invalid(f"A table is named as namespace.table, not as '{name}'")
+    return levels, table
+
+
+def tables_path(levels: list[str]) -> str:
+    return f"{NAMESPACES}/{segment(chr(0x1F).join(levels))}/tables"
+
+
+def table_path(name: str) -> str:
+    levels, table = split(name)
+    return f"{tables_path(levels)}/{segment(table)}"
