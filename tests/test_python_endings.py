@@ -277,3 +277,76 @@ def test_the_exit_does_not_depend_on_when_the_package_is_imported(
     )
 
     assert done.stdout == b"1\n"
+
+
+WRITE = """
+import sys
+
+def connect():
+    import firth
+    return firth.Client(sys.argv[1]).writer(sys.argv[2])
+
+def write(writer):
+    import pyarrow as pa
+    writer.write({"robot": "r"}, id="late:1")
+    writer.write(pa.table({"robot": ["r"], "n": ["one"]}))
+"""
+
+IN_A_LATER_HANDLER = """
+import atexit
+atexit.register(lambda: write(connect()))
+import firth
+"""
+
+IN_THE_SHUTDOWN_OF_LOGGING = """
+import logging.handlers, firth
+
+class ToFirth(logging.Handler):
+    def emit(self, record):
+        write(connect())
+
+logging.root.addHandler(logging.handlers.MemoryHandler(10, target=ToFirth()))
+logging.warning("kept for the exit")
+"""
+
+AT_THE_TOP_OF_A_CHILD = """
+import multiprocessing
+writer = connect()
+
+def work():
+    write(writer)
+
+if __name__ == "__main__":
+    context = multiprocessing.get_context("forkserver")
+    context.set_forkserver_preload([{preloaded!r}])
+    child = context.Process(target=work)
+    child.start()
+    child.join()
+    sys.exit(child.exitcode)
+"""
+
+LATE_AND_EARLY = {
+    "handler": IN_A_LATER_HANDLER,
+    "logging": IN_THE_SHUTDOWN_OF_LOGGING,
+    "preloaded": AT_THE_TOP_OF_A_CHILD.format(preloaded="firth"),
+    "imported": AT_THE_TOP_OF_A_CHILD.format(preloaded="pyarrow"),
+}
+
+
+@pytest.mark.parametrize("case", LATE_AND_EARLY)
+def test_nor_on_when_the_writer_is_made(
+    cluster: DevCluster, client: firth.Client, table: str, tmp_path: Path, case: str
+) -> None:
+    (tmp_path / "program.py").write_text(WRITE + LATE_AND_EARLY[case])
+
+    done = subprocess.run(
+        [sys.executable, tmp_path / "program.py", cluster.url, table],
+        env={**clean_environment(), "PYTHONPATH": str(ROOT / "python")},
+        capture_output=True,
+        text=True,
+        check=False,
+        timeout=120,
+    )
+
+    assert (done.returncode, "A write failed" in done.stderr) == (1, True), done.stderr
+    assert client.writer(table).written("r", ["late:1"]) == [True]

@@ -17,8 +17,13 @@ _closes: dict[Callable[[], None], None] = {}
 
 def close_at_exit(close: Callable[[], None]) -> None:
     _closes[close] = None
-    if multiprocessing.parent_process() and multiprocessing.get_start_method() != "spawn":
-        _watch_forked_child(os.getpid())
+    if getattr(multiprocessing.current_process(), "_inheriting", False):
+        # A child is importing its main module, and will drop its finalizers when it has done so.
+        from multiprocessing.util import register_after_fork
+
+        register_after_fork(close_at_exit, lambda _: _watch_if_forked_child())
+    else:
+        _watch_if_forked_child()
 
 
 def forget(close: Callable[[], None]) -> None:
@@ -27,8 +32,26 @@ def forget(close: Callable[[], None]) -> None:
 
 @atexit.register
 def _end_program() -> None:
-    if _any_fails_to_close():
+    if _any_fails_to_close() and "_firth_failed_exit" not in vars(sys):
         vars(sys)["_firth_failed_exit"] = _FailedExit()
+
+
+class _AfterAllHandlers:
+    """Closes the writers that later exit handlers make, such as that of `logging`.
+
+    No handler can be added behind those, but Python lets go of them all once the last has run.
+    """
+
+    def __del__(self) -> None:
+        _end_program()
+
+
+atexit.register(id, _AfterAllHandlers())
+
+
+def _watch_if_forked_child() -> None:
+    if multiprocessing.parent_process() and multiprocessing.get_start_method() != "spawn":
+        _watch_forked_child(os.getpid())
 
 
 @functools.cache
