@@ -12,7 +12,4 @@ A window that shrinks when answers are slow was considered. A handoff would clos
 
 **Cost,** not measured. After 3 s without an acknowledgement, such writes start slowly, and their rate doubles with each round. While a bucket is stuck, they can hold up those of the table's other buckets.
 
-## Two leads from the check of this fix
-
-- With nodes cut from each other, 5.4 MB/s of such writes waited up to 19.9 s, against 8.1 s without the window. That is one run, on shared cores. The likely cause is that the window forgets acknowledgements after 3 s, which is less than a round through the store takes.
-- By reading only: a write that is refused behind a given-up one enters no lane, so one that was already submitted can pass it.
+The window has since been [changed](window-closed-by-slow-rounds.md), as it took slow acknowledgements for a slow link.

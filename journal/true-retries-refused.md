@@ -34,7 +34,6 @@ Tests: `aDoubleThatLiesBetweenTwoFloatsAfterItsJson` and `aClientsRepeatAfterIts
 So a refused write is compared on a stream of its own (`_repeats.py`): with its ties rounded as JSON's text rounds them and, after a `conflict`, in each earlier schema. A form whose bytes have been tried is left out.
 Sending every `float` as a `double` was the first idea. It would fail where another column has always been a `float`.
 Cost: in a table with a `float`, the writer waits for a lookup and for a connection for each form before it reports such a refusal. Test: `tests/test_rounded_repeats.py`, of which two were expected to fail.
-**Open: Python's dicts**, in both cases (`tests/test_rounded_repeats.py`). They are refused, and add nothing. Sending the write again on its stream would send all later ones again too, for each such repeat, so it needs a way beside the stream, as Java has.
 
 ## The comparison starved other tables
 
@@ -46,7 +45,4 @@ One lookup now serves every refusal that came before it began (`OtherFormsTest`,
 The next check found that a Java repeat of 128 kB or more, with several keys, hung for two minutes and then got `id_reused`. Its comparison had queued in the [window for such writes](slow-link-flooded-by-whole-writes.md), behind the write that waited for it.
 A comparison adds no rows and its parts are not tied, so it now stays out of the window. `aLargeRepeatOfManyKeysDoesNotHoldUpItsOwnComparison` fails without that.
 
-## Python compares one repeat at a time (open)
-
-That check also replayed 1,500 rounded repeats of dicts. Each takes a lookup and a stream of its own, so 238 were acknowledged in two minutes, and the rest and a good write behind them were given up.
-We kept the comparison, since those can be sent again, where each repeat was refused for good before. One side stream and one lookup should serve them all; that was not tried. `test_a_backlog_of_them_shares_its_streams` is expected to fail.
+Python's comparisons were [too slow for a backlog](python-compared-repeats-one-by-one.md).

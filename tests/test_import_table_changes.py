@@ -3,6 +3,7 @@
 from pathlib import Path
 
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 from pyiceberg.types import DoubleType
 
@@ -135,9 +136,13 @@ def test_pythons_write_takes_planned_and_present_names(cluster: DevCluster, tabl
     job.write(1, [present, rows("north", "pose", "x")], cluster.filesystem())
     job.commit()
 
-    assert sorted(map(str, cluster.read(table, 0).to_pylist())) == sorted(
-        map(str, present.to_pylist() * 3)
-    )
+    assert sorted(map(str, cluster.read(table, 0)["north"])) == ["52"] * 3 + ["None"] * 3
+    # PyIceberg would show a missing list of structs as an empty one.
+    files = [
+        task.file.file_path.removeprefix("s3://") for task in live.refresh().scan().plan_files()
+    ]
+    stored = pq.read_table(files, filesystem=cluster.filesystem(), partitioning=None)
+    assert stored.to_pylist() == present.to_pylist() * 3
 
 
 def test_it_refuses_a_name_that_two_columns_have_had(cluster: DevCluster, table: str) -> None:
