@@ -7,6 +7,7 @@ import pyarrow as pa
 
 import firth
 from dev_cluster import DevCluster
+from firth._rows import DictConverter
 
 SCHEMA = pa.schema([("key", pa.string()), ("old", pa.int64())])
 
@@ -55,3 +56,19 @@ def test_a_whole_backlog_of_them_ends_in_order(cluster: DevCluster, table: str) 
     assert [write.result().parts[0].offset for write in good] == list(range(1, 1501))
     assert repeat.result().parts[0].duplicate
     assert all("old" in str(write.exception()) for write in misfits)
+
+
+def test_a_writer_forgets_a_column_that_a_restore_has_taken_away(
+    cluster: DevCluster, table: str
+) -> None:
+    cluster.catalog().create_table(table, SCHEMA, properties={"firth.bucket-key": "key"})
+    writer = firth.Client(cluster.url).writer(table)
+    before = writer._table.converter
+    undone = before.schema.append(pa.field("undone", pa.int64()))
+    writer._table.converter = DictConverter(undone, before.revision + 1)
+
+    writer.write({"key": "k"}).exception()
+
+    assert writer.write({"key": "k"}).exception() is None
+    with contextlib.suppress(firth.FirthError):
+        writer.close()

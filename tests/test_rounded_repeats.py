@@ -101,8 +101,9 @@ def test_a_backlog_of_them_shares_its_streams(
     assert upgrade.call_count < len(repeats)
 
 
-def test_each_of_a_long_backlog_gets_its_own_answer(cluster: DevCluster, table: str) -> None:
-    """Compared one by one, they would take minutes."""
+def test_each_of_a_long_backlog_gets_its_own_answer(
+    cluster: DevCluster, table: str, client: firth.Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
     first_try(cluster, table, pa.float64(), ROW)
     rows = [{"key": f"k{n % 5}", "v": math.pi + n} for n in range(600)]
     with firth.Client(cluster.url) as earlier:
@@ -112,7 +113,9 @@ def test_each_of_a_long_backlog_gets_its_own_answer(cluster: DevCluster, table: 
     live = cluster.catalog().load_table(table)
     live.update_schema().delete_column("v").commit()
     live.update_schema().add_column("v", FloatType()).commit()
-    writer = firth.Client(cluster.url, give_up_after_s=60).writer(table)
+    writer = client.writer(table)
+    look_up = Mock(wraps=client._cluster.get_once)
+    monkeypatch.setattr(client._cluster, "get_once", look_up)
 
     writes = []
     for n, row in enumerate(rows):
@@ -121,6 +124,8 @@ def test_each_of_a_long_backlog_gets_its_own_answer(cluster: DevCluster, table: 
             writes.append(writer.write(row, id=f"new:{n}"))
     with contextlib.suppress(firth.FirthError):
         writer.close()
+
+    assert sum("earlier" in call.args[0] for call in look_up.call_args_list) == 1
 
     def ending(write: Future[firth.Receipt]) -> str:
         if isinstance(error := write.exception(), firth.FirthError):

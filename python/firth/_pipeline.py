@@ -1,3 +1,4 @@
+import contextlib
 import queue
 import random
 import threading
@@ -190,6 +191,10 @@ class Pipeline:
                 self._convert_again(self._table.converter)
                 return
             self._repeats.compare(refused, self._url, lambda: self._is_wanted(write))
+        elif error.code == "invalid" and write.dicts and not write.misfit:
+            # A restore may have taken columns away, and later dicts must not be given those.
+            with contextlib.suppress(FirthError):
+                self._reload_since(arrived_at)
         if write.duplicate:
             self._acknowledge(write.duplicate)
         else:

@@ -60,10 +60,16 @@ final class KnownTable {
   /** The layout as it is now. */
   TableLayout reload(Api api) {
     askedAtMs = IoThread.nowMs();
-    TableLayout fresh = describe(layout.table().name(), api);
+    TableLayout before = layout;
+    TableLayout fresh = describe(before.table().name(), api);
     requireSame(fresh.table().uuid().toString());
+    if (fresh.buckets() < before.buckets()) {
+      markGone();
+      throw new FirthException(
+          ErrorCode.STALE_TABLE, "The table " + before.table() + " was restored with fewer buckets");
+    }
     grow(fresh.buckets());
-    return take(fresh);
+    return take(fresh, before);
   }
 
   /**
@@ -93,9 +99,9 @@ final class KnownTable {
     return layouts;
   }
 
-  /** Lookups may end in any order. */
-  private synchronized TableLayout take(TableLayout fresh) {
-    if (!layout.isAfter(fresh)) {
+  /** Lookups may end in any order. Only a restore makes one earlier than what was known before. */
+  private synchronized TableLayout take(TableLayout fresh, TableLayout knownBefore) {
+    if (layout == knownBefore || !layout.isAfter(fresh)) {
       layout = fresh;
     }
     return layout;

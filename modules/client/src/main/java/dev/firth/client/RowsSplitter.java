@@ -26,6 +26,7 @@ final class RowsSplitter implements Splitter {
   Write newWrite(String id, Write.Listener listener) {
     Rows all = rows.get();
     Write write = new Write(id, all.layout().schemaId(), listener);
+    write.nameSchemaBy(all.layout().schemaChecksum());
     add(all.parts(), write);
     write.splitWith(this, all.layout().buckets());
     return write;
@@ -49,6 +50,8 @@ final class RowsSplitter implements Splitter {
 
   @Override
   public void splitAll(int buckets, Write into) {
+    // They may be in another schema by now.
+    into.nameSchemaBy(rows.get().layout().schemaChecksum());
     add(rows.get().among(buckets), into);
   }
 

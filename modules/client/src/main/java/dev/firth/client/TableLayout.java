@@ -83,6 +83,11 @@ public final class TableLayout {
     return schemaId;
   }
 
+  /** It is 0 if the node gave none. */
+  int schemaChecksum() {
+    return description.path("schema").path("checksum").asInt();
+  }
+
   /** Rises with each change of the table's schema or partition spec. */
   public int revision() {
     return revision;

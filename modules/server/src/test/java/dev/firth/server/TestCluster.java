@@ -37,6 +37,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -126,14 +127,31 @@ final class TestCluster implements AutoCloseable {
   /** A cluster of one node, on a copy of this one's store as it is now. */
   TestCluster copy() throws Exception {
     TestCluster copy = new TestCluster(0, tokens);
-    synchronized (store) {
-      for (Listed object : store.list("", "").join()) {
-        byte[] bytes = store.get(object.key()).join().orElseThrow().bytes();
-        copy.store.put(object.key(), Unpooled.wrappedBuffer(bytes)).join();
-      }
-    }
+    copy.fill(backup());
     copy.start("copy");
     return copy;
+  }
+
+  Map<String, byte[]> backup() {
+    Map<String, byte[]> objects = new TreeMap<>();
+    synchronized (store) {
+      for (Listed object : store.list("", "").join()) {
+        objects.put(object.key(), store.get(object.key()).join().orElseThrow().bytes());
+      }
+    }
+    return objects;
+  }
+
+  /** Stops a cluster of one node, and starts that at the same address on the backup. */
+  void restore(Map<String, byte[]> backup) throws IOException {
+    servers.removeFirst().close();
+    store.delete(List.copyOf(backup().keySet())).join();
+    fill(backup);
+    start("node-0", ports.removeFirst());
+  }
+
+  private void fill(Map<String, byte[]> objects) {
+    objects.forEach((key, bytes) -> store.put(key, Unpooled.wrappedBuffer(bytes)).join());
   }
 
   /** One of the cluster's incarnations. */
@@ -288,7 +306,10 @@ final class TestCluster implements AutoCloseable {
   }
 
   void start(String name) throws IOException {
-    int port = Ports.reserve(2);
+    start(name, Ports.reserve(2));
+  }
+
+  private void start(String name, int port) throws IOException {
     NodeServer server =
         new NodeServer(
             new ServerSettings(

@@ -7,8 +7,10 @@ package dev.firth.wire;
  * @param revision from a client, the one by whose column names it encoded the rows, or 0 if it was
  *     given them encoded. From a node, the one under which it has checked them.
  * @param specId the partition spec that a node has checked the rows against, or {@link #NO_SPEC}
+ * @param schemaChecksum from a client, the one that came with the schema of the rows, or 0. A table
+ *     that is restored from a backup gives its revisions and schema IDs out again.
  */
-public record Basis(int revision, int specId, Claim claim) {
+public record Basis(int revision, int specId, Claim claim, int schemaChecksum) {
   public static final int NO_SPEC = -1;
   public static final Basis NONE = new Basis(0, NO_SPEC, Claim.NEW);
 
@@ -22,12 +24,20 @@ public record Basis(int revision, int specId, Claim claim) {
     BEGUN
   }
 
+  public Basis(int revision, int specId, Claim claim) {
+    this(revision, specId, claim, 0);
+  }
+
   /** Whether a node has checked the rows. */
   public boolean checked() {
     return specId != NO_SPEC;
   }
 
   public Basis as(Claim other) {
-    return new Basis(revision, specId, other);
+    return new Basis(revision, specId, other, schemaChecksum);
+  }
+
+  public Basis withChecksum(int ofSchema) {
+    return new Basis(revision, specId, claim, ofSchema);
   }
 }

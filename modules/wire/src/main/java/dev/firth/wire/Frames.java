@@ -54,7 +54,10 @@ public final class Frames {
   /** Added to a share's type when its {@link Siblings} come first of all that it may add. */
   private static final int SAYS_SIBLINGS = 16;
 
-  private static final int SAYS_ANY = SAYS_WHOLE | SAYS_BASIS | SAYS_SIBLINGS;
+  /** Added to a share's type if it has {@link Basis#schemaChecksum}. */
+  private static final byte SAYS_CHECKSUM = (byte) 128;
+
+  private static final int SAYS_ANY = SAYS_CHECKSUM | SAYS_WHOLE | SAYS_BASIS | SAYS_SIBLINGS;
 
   private static final List<Basis.Claim> CLAIMS = List.of(Basis.Claim.values());
 
@@ -152,6 +155,7 @@ public final class Frames {
     Basis basis = share.basis();
     int says = (share.wholeFrom() == 0 ? 0 : SAYS_WHOLE) | (basis.revision() == 0 ? 0 : SAYS_BASIS);
     says |= share.siblings().any() ? SAYS_SIBLINGS : 0;
+    says |= basis.schemaChecksum() == 0 ? 0 : SAYS_CHECKSUM;
     int start = begin(out, (byte) (type | says), tag);
     if (type != SHARE) {
       out.putLong(place.ticket()).putLong(place.afterTicket());
@@ -172,6 +176,9 @@ public final class Frames {
       Counts.put(out, basis.revision());
       Counts.put(out, CLAIMS.indexOf(basis.claim()));
       Counts.put(out, basis.specId() + 1);
+    }
+    if (basis.schemaChecksum() != 0) {
+      Counts.put(out, basis.schemaChecksum());
     }
     end(out, start, share.rows().remaining());
   }
@@ -198,6 +205,9 @@ public final class Frames {
     Siblings siblings = (type(frame) & SAYS_SIBLINGS) == 0 ? Siblings.NONE : getSiblings(frame);
     int wholeFrom = (type(frame) & SAYS_WHOLE) == 0 ? 0 : Counts.getInt(frame);
     Basis basis = (type(frame) & SAYS_BASIS) == 0 ? Basis.NONE : getBasis(frame);
+    if ((type(frame) & SAYS_CHECKSUM) != 0) {
+      basis = basis.withChecksum(Counts.getInt(frame));
+    }
     if (id.isEmpty() || rowCount == 0) {
       throw invalid("A share needs a write ID and at least one row");
     }

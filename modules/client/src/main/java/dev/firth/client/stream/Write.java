@@ -39,6 +39,7 @@ public final class Write {
   }
 
   int schemaId;
+  private int schemaChecksum;
   final List<Part> parts = new ArrayList<>(1);
   long submittedAtMs;
 
@@ -109,6 +110,11 @@ public final class Write {
     bytes += PART_BYTES + rows.remaining();
   }
 
+  /** See {@link Basis#schemaChecksum}. */
+  public void nameSchemaBy(int checksum) {
+    schemaChecksum = checksum;
+  }
+
   /** Lets it follow a doubling. Its parts are for a table of so many buckets. */
   public void splitWith(Splitter splitter, int buckets) {
     this.splitter = splitter;
@@ -155,11 +161,12 @@ public final class Write {
 
   Basis basis() {
     if (isOnlyARepeat()) {
-      return new Basis(repeatUnder, Basis.NO_SPEC, Basis.Claim.REPEAT);
+      return new Basis(repeatUnder, Basis.NO_SPEC, Basis.Claim.REPEAT, schemaChecksum);
     }
+    Basis.Claim claim = begun ? Basis.Claim.BEGUN : Basis.Claim.NEW;
     return reviser == null
-        ? Basis.NONE
-        : new Basis(reviser.revision(), Basis.NO_SPEC, begun ? Basis.Claim.BEGUN : Basis.Claim.NEW);
+        ? Basis.NONE.withChecksum(schemaChecksum)
+        : new Basis(reviser.revision(), Basis.NO_SPEC, claim, schemaChecksum);
   }
 
   /**

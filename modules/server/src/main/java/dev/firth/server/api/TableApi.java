@@ -115,7 +115,9 @@ final class TableApi {
   private static RawValue printSchema(Target target) {
     RowSchema rows = target.schema();
     String schema = SchemaParser.toJson(target.table().layout().schemas().get(rows.schemaId()));
-    return new RawValue(new String(Json.write(withFormerNames(schema, rows.formerNames())), UTF_8));
+    ObjectNode tree = (ObjectNode) withFormerNames(schema, rows.formerNames());
+    tree.put("checksum", target.compiled().checksum(rows.schemaId()));
+    return new RawValue(new String(Json.write(tree), UTF_8));
   }
 
   private Description describe(Target target, Printed text, List<RawValue> earlier) {

@@ -1,5 +1,6 @@
 package dev.firth.server.ingest;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.firth.rows.OtherSchema;
@@ -15,8 +16,10 @@ import java.util.Map;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.SchemaParser;
 import org.jspecify.annotations.Nullable;
 
 /** One revision of a table, whose schemas are compiled as they are needed. Safe for any thread. */
@@ -28,6 +31,7 @@ public final class Compiled {
   private final RowSchema current;
   private final Map<Key, RowSchema> forShares = new ConcurrentHashMap<>();
   private final Map<Integer, OtherSchema> others = new ConcurrentHashMap<>();
+  private final Map<Integer, Integer> checksums = new ConcurrentHashMap<>();
   private volatile @Nullable List<RowSchema> earlier;
 
   Compiled(StreamTable table, RowSchema current) {
@@ -44,6 +48,17 @@ public final class Compiled {
     return forShares.computeIfAbsent(
         new Key(schemaId, specId),
         _ -> RowSchema.of(layout.in(specId).withBuckets(firstBuckets), schemaId));
+  }
+
+  /** Tells one of the table's schemas from another that has had its ID. It is above 0. */
+  public int checksum(int schemaId) {
+    return checksums.computeIfAbsent(
+        schemaId,
+        _ -> {
+          CRC32C crc = new CRC32C();
+          crc.update(SchemaParser.toJson(layout.schemas().get(schemaId)).getBytes(UTF_8));
+          return Math.max(1, (int) (crc.getValue() >>> 1));
+        });
   }
 
   public OtherSchema other(int schemaId) {

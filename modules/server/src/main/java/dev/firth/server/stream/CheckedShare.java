@@ -34,6 +34,7 @@ record CheckedShare(Share share, RowSchema schema, @Nullable FirthException ifNe
   /** Throws if the table has never taken such rows. */
   static CheckedShare fromClient(Share share, Target target) {
     Frames.checkIdOfWrite(share.id());
+    requireSameHistory(share, target);
     try {
       return under(target.schema().specId(), share, target, null);
     } catch (FirthException misfit) {
@@ -45,6 +46,24 @@ record CheckedShare(Share share, RowSchema schema, @Nullable FirthException ifNe
         }
       }
       throw misfit;
+    }
+  }
+
+  /** The share's numbers may be from changes that a restore has undone, and now mean others. */
+  private static void requireSameHistory(Share share, Target target) {
+    Basis sent = share.basis();
+    if (sent.schemaChecksum() == 0) {
+      return;
+    }
+    boolean forCurrent = sent.revision() == target.revision() && sent.claim() == Basis.Claim.NEW;
+    if (!canCheck(share, target)
+        || sent.schemaChecksum() != target.compiled().checksum(share.schemaId())
+        || (forCurrent && share.schemaId() != target.schema().schemaId())) {
+      throw new FirthException(
+          ErrorCode.CONFLICT,
+          ("The rows are for columns or buckets that %s does not have, as after a restore."
+                  + " Look the table up, and write them again")
+              .formatted(target.table().ref()));
     }
   }
 
