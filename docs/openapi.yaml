@@ -50,7 +50,7 @@ paths:
                   revision: { type: integer, description: Rises with each change of the schema or the partition spec }
                   schema:
                     type: object
-                    description: An Iceberg schema. A renamed field also has `former-names`, which writers may still use.
+                    description: An Iceberg schema. A renamed field also has `former-names`, which writers may still use. Its `checksum` tells it from another that has had its ID.
                   nodes:
                     type: array
                     description: Some of the live nodes
