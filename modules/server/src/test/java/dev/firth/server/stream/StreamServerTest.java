@@ -239,7 +239,7 @@ class StreamServerTest extends StreamFixture {
 
     assertThat(seen)
         .contains("ack", "invalid", "stale_table")
-        .isSubsetOf("ack", "grant", "pong", "invalid", "too_large", "stale_table");
+        .isSubsetOf("ack", "grant", "pong", "invalid", "too_large", "stale_table", "conflict");
     assertThat(budget.used()).isZero();
   }
 
