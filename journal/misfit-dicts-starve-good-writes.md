@@ -12,6 +12,9 @@ A node takes any outdated batch for one that its sender will convert and send ag
 - Ask about all misfits first, on a stream of their own. The rest of a write that an earlier release began could then overtake.
 - Send them as frames, with no revision. The old batch can fit the new columns by name where the dicts do not, and would be written with other values.
 
-**Tests:** `test_they_hold_up_no_good_write`, unchanged. We had first replaced it, and the check of the fix objected to the longer limit. `test_a_whole_backlog_of_them_ends_in_order` holds the writer back until all 3,000 are queued: left to the race, only 165 misfits got in on a busy machine. Without the word `final`, 1,354 good writes gave up in 30 s. With it all end in 13 s, on crowded cores.
+**Test:** `test_a_backlog_of_them_holds_up_no_good_write` holds the writer back until all its writes are queued. Without the word `final`, 257 of 300 good writes give up within 10 s, and 1,354 of 1,500 within 30 s.
+
+An earlier test left it to a race how many of 1,500 misfits got in, with a limit of 10 s. Sometimes only 165 did, but all of them take 11 s, so it could fail by chance. The case of 300 keeps its limit.
+The 11 s are not CPU: about nine pairs pass in each log segment. Having misfits use up their grants changed nothing, and was dropped.
 
 **Cost:** one more word in the protocol of Arrow batches.

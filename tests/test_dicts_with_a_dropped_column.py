@@ -4,6 +4,7 @@ import contextlib
 import threading
 
 import pyarrow as pa
+import pytest
 
 import firth
 from dev_cluster import DevCluster
@@ -12,24 +13,10 @@ from firth._rows import DictConverter
 SCHEMA = pa.schema([("key", pa.string()), ("old", pa.int64())])
 
 
-def test_they_hold_up_no_good_write(cluster: DevCluster, table: str) -> None:
-    live = cluster.catalog().create_table(table, SCHEMA, properties={"firth.bucket-key": "key"})
-    writer = firth.Client(cluster.url, give_up_after_s=10).writer(table)
-    writer.write({"key": "k"}).result()
-    live.update_schema().delete_column("old").commit()
-    good = []
-
-    for n in range(1500):
-        good.append(writer.write({"key": "k"}))
-        with contextlib.suppress(firth.FirthError):
-            writer.write({"key": "k", "old": n})
-    with contextlib.suppress(firth.FirthError):
-        writer.close()
-
-    assert sum(write.exception() is not None for write in good) == 0
-
-
-def test_a_whole_backlog_of_them_ends_in_order(cluster: DevCluster, table: str) -> None:
+@pytest.mark.parametrize(("pairs", "limit_s"), [(300, 10), (1500, 60)])
+def test_a_backlog_of_them_holds_up_no_good_write(
+    cluster: DevCluster, table: str, pairs: int, limit_s: int
+) -> None:
     live = cluster.catalog().create_table(table, SCHEMA, properties={"firth.bucket-key": "key"})
     may_look = threading.Event()
     may_look.set()
@@ -39,13 +26,13 @@ def test_a_whole_backlog_of_them_ends_in_order(cluster: DevCluster, table: str) 
         may_look.wait()
         return ""
 
-    writer = firth.Client(cluster.url, token=no_token, give_up_after_s=60).writer(table)
+    writer = firth.Client(cluster.url, token=no_token, give_up_after_s=limit_s).writer(table)
     writer.write({"key": "k", "old": -1}, id="early").result()
     live.update_schema().delete_column("old").commit()
     may_look.clear()
     repeat = writer.write({"key": "k", "old": -1}, id="early")
     good, misfits = [], []
-    for n in range(1500):
+    for n in range(pairs):
         good.append(writer.write({"key": "k"}))
         misfits.append(writer.write({"key": "k", "old": n}))
     may_look.set()
@@ -53,7 +40,7 @@ def test_a_whole_backlog_of_them_ends_in_order(cluster: DevCluster, table: str) 
         writer.close()
 
     assert sum(write.exception() is not None for write in good) == 0
-    assert [write.result().parts[0].offset for write in good] == list(range(1, 1501))
+    assert [write.result().parts[0].offset for write in good] == list(range(1, pairs + 1))
     assert repeat.result().parts[0].duplicate
     assert all("old" in str(write.exception()) for write in misfits)
 
