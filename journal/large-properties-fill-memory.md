@@ -9,4 +9,4 @@
 **Test.** `WideTablesCacheTest.propertiesCountAgainstTheBudgetToo`.
 
 **Left.** Nothing limits how many such tables are being read at one time. After a restart, one load of each of 64 at once still ends the node.
-A head does not tell its metadata file's size, so a load cannot take a turn by weight, as [lists of namespaces](lists-of-large-namespaces.md) do. No fix was tried. Test, expected to fail: `LargeLoadsTest`.
+A head does not tell its metadata file's size, so a load cannot take a turn by weight, as [lists of namespaces](lists-of-large-namespaces.md) do. That was [fixed later](large-files-take-turns.md).

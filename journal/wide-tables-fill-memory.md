@@ -10,9 +10,9 @@
 
 **Fix.** The list reads only the heads' marks, and both caches weigh the schemas. Each of the two cases then held, in one run.
 
-**Still open.** The third cause, so more such tables can still end a node. We did not try a fix. Owned buckets and routes hold a `KnownTable`, and one that was forgotten under them would no longer hear of revisions, which is worse than the crash.
+**Left,** and [fixed later](room-for-schemas.md): the third cause. Owned buckets and routes hold a `KnownTable`, and one that was forgotten under them would no longer hear of revisions, which is worse than the crash.
 It needs a count of those users, and a budget that turns new tables away. A limit on one table's columns would only raise the number of tables that it takes.
 
-**Tests.** `WideTablesCacheTest`. The weight of metadata files has none. `KnownTablesTest.wideTablesThatWereOnlyLookedUpAreForgotten` is expected to fail.
+**Tests.** `WideTablesCacheTest`. The weight of metadata files has none.
 
 **Cost.** A node with more wide tables than its cache holds reads and parses their metadata more often.

@@ -67,7 +67,13 @@ public final class Cluster implements Writes, Owners {
 
   /** This node's addresses and memory budgets. */
   public record Settings(
-      String name, String url, String flightUrl, long bufferBytes, long idBytes, long graceMs) {}
+      String name,
+      String url,
+      String flightUrl,
+      long bufferBytes,
+      long idBytes,
+      long schemaBytes,
+      long graceMs) {}
 
   private final World world;
   private final long warmMs;
@@ -96,7 +102,8 @@ public final class Cluster implements Writes, Owners {
     this.settings = settings;
     this.tables = buildTables.apply(this);
     this.streams = tables.streams();
-    this.known = new KnownTables(streams, world.loop()::nowMs, this::dropped);
+    this.known =
+        new KnownTables(streams, world.loop()::nowMs, settings.schemaBytes(), this::dropped);
     this.lastHeartbeat = new LastHeartbeat(world.loop(), world.storage());
     this.pastLives = new PastLives(world.loop(), world.storage());
     this.stalls = new StallMeter(world.loop());
@@ -170,7 +177,7 @@ public final class Cluster implements Writes, Owners {
   }
 
   public CompletableFuture<BucketMap> buckets(TableName name) {
-    return reload(name)
+    return lookUp(name)
         .thenCompose(
             table -> serving().atlas.map(table, tables.committer(name).orElse(self()).name()));
   }
@@ -182,10 +189,32 @@ public final class Cluster implements Writes, Owners {
 
   @Override
   public CompletableFuture<StreamTable> reload(TableName name) {
-    return inService()
-        .thenCompose(_ -> known.reload(name))
-        .thenCompose(
-            table -> awaitRevision(table.ref(), table.layout().revision()).thenApply(_ -> table));
+    return onceAnnounced(inService().thenCompose(_ -> known.reloadToWrite(name)));
+  }
+
+  @Override
+  public CompletableFuture<StreamTable> lookUp(TableName name) {
+    return onceAnnounced(inService().thenCompose(_ -> known.reload(name)));
+  }
+
+  private CompletableFuture<StreamTable> onceAnnounced(CompletableFuture<StreamTable> read) {
+    return read.thenCompose(
+        table -> awaitRevision(table.ref(), table.layout().revision()).thenApply(_ -> table));
+  }
+
+  @Override
+  public boolean holdsSchemas(TableRef table) {
+    return known.cached(table) instanceof KnownTable found && found.hasSchemas();
+  }
+
+  @Override
+  public void onSchemasGivenUp(Consumer<TableRef> listener) {
+    known.onSchemasGivenUp(listener);
+  }
+
+  @Override
+  public Runnable keepSchemas(TableRef table) {
+    return known.cached(table) instanceof KnownTable found ? found.keep() : () -> {};
   }
 
   @Override

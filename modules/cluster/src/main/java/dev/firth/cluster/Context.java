@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param bufferBytes the memory for rows that are not yet in an uploaded file
  * @param uploadSlots bounds the files of large flushes that are being encoded or uploaded
+ * @param encodedColumns bounds the columns of the flushes whose first files are being encoded
  */
 public record Context(
     Member self,
@@ -25,9 +26,13 @@ public record Context(
     Counters counters,
     Overload overload,
     long bufferBytes,
-    Gate uploadSlots) {
+    Gate uploadSlots,
+    Gate encodedColumns) {
   /** At 125 ms a put, this stores the 10,000 files of the largest write in 2.5 s. */
   private static final int UPLOAD_SLOTS = 512;
+
+  /** Each takes a kilobyte or more, however few its rows are. */
+  private static final int ENCODED_COLUMNS = 40_000;
 
   public Context(
       Member self,
@@ -51,7 +56,8 @@ public record Context(
         counters,
         overload,
         bufferBytes,
-        new Gate(UPLOAD_SLOTS));
+        new Gate(UPLOAD_SLOTS),
+        new Gate(ENCODED_COLUMNS));
   }
 
   public boolean isSelf(@Nullable Member member) {

@@ -187,7 +187,7 @@ final class Incarnation {
 
     checkpointer.review();
     for (OwnedTable table : ingest.tables()) {
-      if (table.known().current().doubling() && !table.closed()) {
+      if (table.known().outline().doubling() && !table.closed()) {
         doubler.help(table.known().ref());
       }
     }

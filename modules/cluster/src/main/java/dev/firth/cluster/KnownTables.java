@@ -24,14 +24,18 @@ import org.jspecify.annotations.Nullable;
 public final class KnownTables {
   private final StreamTables streams;
   private final LongSupplier clock;
+  private final SchemaRoom room;
   private final List<Consumer<StreamTable>> listeners = new ArrayList<>();
+  private final List<Consumer<TableRef>> forgetters = new ArrayList<>();
   private final Consumer<KnownTable> onDrop;
   private final Map<TableRef, KnownTable> byRef = new HashMap<>();
   private final Map<TableName, KnownTable> byName = new HashMap<>();
   private final SharedReads<TableName, StreamTable> loads;
   private final SharedReads<TableRef, Optional<StreamTable>> refreshes;
 
-  KnownTables(StreamTables streams, LongSupplier clock, Consumer<KnownTable> onDrop) {
+  KnownTables(
+      StreamTables streams, LongSupplier clock, long schemaBytes, Consumer<KnownTable> onDrop) {
+    this.room = new SchemaRoom(schemaBytes);
     this.clock = clock;
     this.streams = streams;
     this.onDrop = onDrop;
@@ -43,6 +47,10 @@ public final class KnownTables {
     listeners.add(listener);
   }
 
+  void onSchemasGivenUp(Consumer<TableRef> listener) {
+    forgetters.add(listener);
+  }
+
   /** Renews what is known of a table, if anything is, from a head read after this call. */
   public CompletableFuture<Void> refresh(TableRef ref) {
     return byRef.get(ref) instanceof KnownTable known
@@ -52,7 +60,34 @@ public final class KnownTables {
 
   CompletableFuture<StreamTable> named(TableName name) {
     KnownTable known = byName.get(name);
-    return known == null ? reload(name) : completedFuture(known.current());
+    if (known == null || !known.hasSchemas()) {
+      return reloadToWrite(name);
+    }
+    known.use();
+    return completedFuture(known.current());
+  }
+
+  /** As {@link #reload}, but fails unless the table's schemas can stay in memory. */
+  CompletableFuture<StreamTable> reloadToWrite(TableName name) {
+    if (byName.get(name) instanceof KnownTable known && !known.hasRoom()) {
+      return CompletableFuture.failedFuture(noRoom(name));
+    }
+    return reload(name)
+        .thenApply(
+            head -> {
+              if (byRef.get(head.ref()) instanceof KnownTable known) {
+                if (!known.hasSchemas()) {
+                  throw noRoom(name);
+                }
+                known.use();
+              }
+              return head;
+            });
+  }
+
+  private static FirthException noRoom(TableName name) {
+    return new FirthException(
+        ErrorCode.OVERLOADED, name + " takes no writes here for now: " + KnownTable.NO_ROOM);
   }
 
   public CompletableFuture<StreamTable> reload(TableName name) {
@@ -81,14 +116,17 @@ public final class KnownTables {
         .whenComplete((_, _) -> byName.remove(name))
         .thenApply(
             head -> {
-              byName.put(name, learn(head));
-              return head;
+              KnownTable known = learn(head);
+              byName.put(name, known);
+              return known.hasSchemas() && head.hasLayoutOf(known.current())
+                  ? head.with(known.current().layout())
+                  : head;
             });
   }
 
   private KnownTable learn(StreamTable head) {
     KnownTable known =
-        byRef.computeIfAbsent(head.ref(), _ -> new KnownTable(head, clock, this::changed));
+        byRef.computeIfAbsent(head.ref(), _ -> new KnownTable(head, clock, room, this::changed));
     known.learn(Optional.of(head));
     return known;
   }
@@ -96,8 +134,10 @@ public final class KnownTables {
   private void changed(KnownTable table) {
     if (table.dropped()) {
       forget(table);
-    } else {
+    } else if (table.hasSchemas()) {
       listeners.forEach(listener -> listener.accept(table.current()));
+    } else {
+      forgetters.forEach(listener -> listener.accept(table.ref()));
     }
   }
 

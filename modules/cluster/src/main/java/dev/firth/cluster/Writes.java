@@ -20,7 +20,8 @@ public interface Writes {
 
   /**
    * The streaming table of this name, perhaps from a cache. Fails as {@link
-   * StreamTables#load(TableName)} does.
+   * StreamTables#load(TableName)} does, or with {@link ErrorCode#OVERLOADED} while the node has no
+   * room for its schemas.
    */
   CompletableFuture<StreamTable> table(TableName name);
 
@@ -29,6 +30,24 @@ public interface Writes {
    * does not fit, for a schema ID not yet seen, and after {@link ErrorCode#STALE_TABLE}.
    */
   CompletableFuture<StreamTable> reload(TableName name);
+
+  /** As {@link #reload}, for a question and not a write. It needs no room for the schemas. */
+  default CompletableFuture<StreamTable> lookUp(TableName name) {
+    return reload(name);
+  }
+
+  /** Whether the node has room for the table's schemas. If not, nobody may cache them. */
+  default boolean holdsSchemas(TableRef table) {
+    return true;
+  }
+
+  /** Has the listener told whenever {@link #holdsSchemas} ceases to be true of a table. */
+  default void onSchemasGivenUp(Consumer<TableRef> listener) {}
+
+  /** Counts the table's schemas as in use until the result is run, once and on the loop. */
+  default Runnable keepSchemas(TableRef table) {
+    return () -> {};
+  }
 
   /** Has the listener told whenever this node learns of a table's new revision or buckets. */
   void onChange(Consumer<StreamTable> listener);

@@ -51,12 +51,14 @@ public final class Fixtures {
   /** A table of two buckets, whose rows can be logged but not flushed. */
   public static KnownTable table(TableRef ref) {
     StreamLayout layout = new StreamLayout(Map.of(), 0, PartitionSpec.unpartitioned(), 1, 2);
-    return new KnownTable(new StreamTable(ref, layout, "", List.of(0L, 0L)), () -> 0, _ -> {});
+    return new KnownTable(
+        new StreamTable(ref, layout, "", List.of(0L, 0L)), () -> 0, new SchemaRoom(0), _ -> {});
   }
 
   /** A table of one bucket. */
   public static KnownTable table(TableRef ref, StreamLayout layout) {
-    return new KnownTable(new StreamTable(ref, layout, "", List.of(0L)), () -> 0, _ -> {});
+    return new KnownTable(
+        new StreamTable(ref, layout, "", List.of(0L)), () -> 0, new SchemaRoom(0), _ -> {});
   }
 
   /** A store that counts requests, and can delay them or hold those for one key. */

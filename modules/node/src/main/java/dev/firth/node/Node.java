@@ -53,6 +53,7 @@ public final class Node {
                 settings.flightUrl(),
                 settings.bufferBytes(),
                 settings.idBytes(),
+                settings.tableBytes(),
                 settings.graceMs()),
             owners ->
                 new Tables(

@@ -3,6 +3,7 @@ package dev.firth.rows;
 import static java.util.Objects.requireNonNull;
 
 import dev.firth.wire.Basis;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import org.apache.iceberg.PartitionSpec;
@@ -31,6 +32,9 @@ public record StreamLayout(
   public static final String REVISION_PROPERTY = "firth.revision";
   public static final String BUCKET_COLUMN = "_bucket";
   public static final String OFFSET_COLUMN = "_offset";
+
+  /** What a field takes apart from its text: in its schema, in Iceberg's indexes, and compiled. */
+  private static final long FIELD_BYTES = 300;
 
   /** The layout of a table that has had one spec, and a revision for each schema. */
   public StreamLayout(
@@ -74,6 +78,18 @@ public record StreamLayout(
       leaves += field.type().isNestedType() ? leaves(field.type().asNestedType().fields()) : 1;
     }
     return leaves;
+  }
+
+  /** About what these schemas take in memory while they are in use. */
+  public static long memoryBytes(Collection<Schema> schemas) {
+    long bytes = 0;
+    for (Schema schema : schemas) {
+      for (Map.Entry<Integer, String> field : schema.idToName().entrySet()) {
+        String doc = schema.findField(field.getKey()).doc();
+        bytes += FIELD_BYTES + 2L * (field.getValue().length() + (doc == null ? 0 : doc.length()));
+      }
+    }
+    return bytes;
   }
 
   /** The current schema. */

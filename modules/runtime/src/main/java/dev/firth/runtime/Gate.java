@@ -30,6 +30,12 @@ public final class Gate {
     return turn;
   }
 
+  /** Counts work that is under way already, so that other work waits for its end. */
+  public <T> CompletableFuture<T> count(long weight, CompletableFuture<T> work) {
+    used += weight;
+    return work.whenComplete((_, _) -> release(weight));
+  }
+
   /** Whether work of this weight would start at once. */
   public boolean admits(long weight) {
     return waiting.isEmpty() && fits(weight);

@@ -98,6 +98,22 @@ public final class Storage {
         .thenApply(found -> verified(key, found));
   }
 
+  /** As {@link #get(String)}, for an object of about this size, which may be large. */
+  public CompletableFuture<Optional<Blob>> get(String key, long bytes) {
+    return transfer("read " + key, bytes, () -> store.get(key))
+        .whenSlow(() -> slow.accept(key))
+        .run()
+        .thenApply(found -> verified(key, found));
+  }
+
+  /** As {@link #get(String)}, but of a longer object it reads the start, which tells the size. */
+  public CompletableFuture<Optional<Blob>> getUpTo(String key, int bytes) {
+    return attempts("read " + key, RECORD_BYTES, () -> store.getRange(key, 0, bytes))
+        .whenSlow(() -> slow.accept(key))
+        .run()
+        .thenApply(found -> found.filter(Blob::isWhole).isPresent() ? verified(key, found) : found);
+  }
+
   /**
    * As {@link #get}, for a key that is never deleted and whose absence would be acted on. A store
    * may answer 404 for a while for a key that it has, as S3 does after versioning is switched on,

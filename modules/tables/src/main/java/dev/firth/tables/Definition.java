@@ -2,6 +2,7 @@ package dev.firth.tables;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.firth.rows.StreamLayout;
 import dev.firth.tables.head.Keys;
 import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
@@ -69,6 +70,14 @@ public record Definition(
   /** The fields of all the table's schemas, nested ones too. */
   public int columns() {
     return schemas.values().stream().mapToInt(schema -> schema.idToName().size()).sum();
+  }
+
+  /** About what the schemas and the properties take in memory. */
+  public long memoryBytes() {
+    return StreamLayout.memoryBytes(schemas.values())
+        + properties.entrySet().stream()
+            .mapToLong(p -> 100L + p.getKey().length() + p.getValue().length())
+            .sum();
   }
 
   /** Whether the table's files may be deleted. */

@@ -10,16 +10,12 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LargeLoadsTest {
   private static final int TABLES = 12;
   private static final int BYTES = 2 << 20;
 
   @Test
-  @ExpectedToFail(
-      value = "Metadata files that are being read count against no budget",
-      withExceptions = AssertionError.class)
   void loadsOfManyLargeTablesTakeTurns() {
     TestCluster cluster = new TestCluster(1, 1);
     cluster.node(0).call("POST", "v1/namespaces", Map.of("namespace", List.of("fleet")));
@@ -29,19 +25,23 @@ class LargeLoadsTest {
           .node(0)
           .call("POST", "v1/namespaces/fleet/tables", TestCluster.creation("t" + n, properties));
     }
+    cluster
+        .node(0)
+        .call("POST", "v1/namespaces/fleet/tables", TestCluster.creation("small", Map.of()));
     cluster.memoryBytes = BYTES;
     TestNode fresh = new TestNode(cluster, 0);
 
     List<CompletableFuture<ApiResponse>> loads =
         IntStream.range(0, TABLES).mapToObj(n -> load(fresh, "t" + n)).toList();
     // This is time enough for a head and a file, but not for all the files one after another.
-    cluster.loop.advance(450);
+    cluster.loop.advance(700);
 
-    assertThat(loads.stream().filter(CompletableFuture::isDone).map(CompletableFuture::join))
-        .filteredOn(answer -> answer.body().length > BYTES)
-        .size()
-        .as("large answers")
-        .isLessThan(TABLES);
+    assertThat(loads).filteredOn(CompletableFuture::isDone).hasSizeLessThan(TABLES);
+    assertThat(cluster.loop.await(load(fresh, "small")).status()).isEqualTo(200);
+    assertThat(loads).as("the small table did not wait").anyMatch(load -> !load.isDone());
+    for (CompletableFuture<ApiResponse> load : loads) {
+      assertThat(cluster.loop.await(load).body().length).isGreaterThan(BYTES);
+    }
   }
 
   private static CompletableFuture<ApiResponse> load(TestNode node, String table) {

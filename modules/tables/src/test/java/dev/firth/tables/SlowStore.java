@@ -44,6 +44,11 @@ final class SlowStore implements Store {
   long gets;
   long putBytes;
 
+  /** The most that reads of whole objects have had on their way at once. */
+  long mostBytesBeingRead;
+
+  private long bytesBeingRead;
+
   private final ManualLoop loop;
 
   SlowStore(ManualLoop loop) {
@@ -67,7 +72,10 @@ final class SlowStore implements Store {
 
   @Override
   public CompletableFuture<Optional<Blob>> get(String key) {
-    return read(key, () -> memory.get(key));
+    long size = memory.get(key).join().map(Blob::objectSize).orElse(0L);
+    bytesBeingRead += size;
+    mostBytesBeingRead = Math.max(mostBytesBeingRead, bytesBeingRead);
+    return read(key, () -> memory.get(key)).whenComplete((_, _) -> bytesBeingRead -= size);
   }
 
   @Override

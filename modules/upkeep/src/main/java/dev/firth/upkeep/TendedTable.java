@@ -14,6 +14,8 @@ import java.util.function.Function;
 /** A table name that this node looks after: what to do at each visit, and when to come again. */
 final class TendedTable {
   /** Without streams, a merge of manifests costs a version, so fewer than this are left alone. */
+  private static final long PLACE_BYTES = 1 << 20;
+
   private static final int MERGE_MANIFESTS_FROM = 50;
 
   private final Context context;
@@ -23,6 +25,7 @@ final class TendedTable {
   private final Retention retention;
   private final Function<String, CompletableFuture<Standing>> standingOf;
   private final Throttle throttle = new Throttle();
+  private long places = 1;
   private long sequence = -1;
   private long liveFiles;
   private long visitedMs;
@@ -51,6 +54,11 @@ final class TendedTable {
     return throttle;
   }
 
+  /** For how many ordinary tables a visit counts, as it holds the table's definition throughout. */
+  long places() {
+    return places;
+  }
+
   /** Answers with how long the next visit can wait. */
   CompletableFuture<Long> visit() {
     return context
@@ -64,8 +72,13 @@ final class TendedTable {
   }
 
   private CompletableFuture<Long> visit(Version version) {
-    observe(version);
     Definition table = version.table();
+    long taken = places;
+    places = 1 + table.memoryBytes() / PLACE_BYTES;
+    if (places > taken) {
+      return completedFuture(Pace.SHORTEST_MS);
+    }
+    observe(version);
     UpkeepRules rules = UpkeepRules.of(table.properties(), table.schema());
     boolean streams = !version.committed().isEmpty();
     CompletableFuture<Long> compacted = streams ? compact(version, rules) : mergeManifests(version);

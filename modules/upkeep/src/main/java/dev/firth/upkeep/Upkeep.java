@@ -117,7 +117,7 @@ public final class Upkeep {
     }
     Futures.on(
         visits.run(
-            1,
+            table.places(),
             () ->
                 stopped || !context.owners().hasRoomForUpkeep()
                     ? completedFuture(Pace.SHORTEST_MS)

@@ -26,6 +26,7 @@ public final class Backlog {
   /** One table's part of the backlog. */
   public final class Account {
     public final FileAccount files = new FileAccount(context.loop(), fileBacklog);
+    private long held;
     private long debt;
     private long stalled;
     private boolean late;
@@ -33,7 +34,13 @@ public final class Backlog {
 
     /** Counts memory that is held for the table, or with a negative number, freed. */
     public void hold(long memoryBytes) {
+      held += memoryBytes;
       bytes += memoryBytes;
+    }
+
+    /** Whether any of the table's shares waits to be judged, to be durable or to be in a file. */
+    public boolean holdsShares() {
+      return held > 0;
     }
 
     /**

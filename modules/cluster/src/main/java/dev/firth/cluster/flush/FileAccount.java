@@ -136,6 +136,11 @@ public final class FileAccount {
     open = open.isEmpty() ? open : new HashSet<>();
   }
 
+  public void forgetSchemas() {
+    layout = null;
+    finder = null;
+  }
+
   /** Writes off what no flush has taken on, as none will. */
   void close() {
     logged.forEach(some -> owe(-some.cost()));

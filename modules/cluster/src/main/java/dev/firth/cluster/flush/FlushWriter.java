@@ -91,7 +91,11 @@ public final class FlushWriter {
   /** Encodes shares, which come in log order. The supplier is called off the loop. */
   public CompletableFuture<Encoded> encode(StreamLayout layout, Supplier<List<LoggedRows>> shares) {
     ByteBufAllocator allocator = context.allocator();
-    return context.loop().bulk(() -> new Encoded(layout, shares.get(), allocator));
+    return context
+        .encodedColumns()
+        .run(
+            layout.schema().idToName().size(),
+            () -> context.loop().bulk(() -> new Encoded(layout, shares.get(), allocator)));
   }
 
   /** The incarnation is the one whose log holds the rows. */

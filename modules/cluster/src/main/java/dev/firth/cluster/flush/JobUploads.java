@@ -97,7 +97,7 @@ final class JobUploads {
             job.bytes,
             job.oldestAckWallMs,
             job.throughMs);
-    return new Rewrite(context, backlog, table.current().dataPrefix(), rows, closed)
+    return new Rewrite(context, backlog, table.outline().dataPrefix(), rows, closed)
         .after(failure)
         .thenAccept(flush -> stored.accept(job, flush));
   }

@@ -23,6 +23,10 @@ final class Half {
     return buckets;
   }
 
+  void forgetSchemas() {
+    schemas.clear();
+  }
+
   boolean hasAll(StreamLayout layout, Share share) {
     return schemas
         .computeIfAbsent(share.schemaId(), id -> RowSchema.of(layout.withBuckets(buckets), id))

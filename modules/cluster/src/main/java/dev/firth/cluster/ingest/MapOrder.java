@@ -77,6 +77,10 @@ final class MapOrder {
     aside.remove(share.rows());
   }
 
+  void forgetSchemas() {
+    bySchema.clear();
+  }
+
   private @Nullable Spellings spellingsFor(StreamLayout layout, int schemaId) {
     if (revision != layout.revision()) {
       revision = layout.revision();

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.cluster.Counters;
 import dev.firth.cluster.FlowLimits;
+import dev.firth.cluster.KnownTable;
 import dev.firth.cluster.flush.FileAccount;
 import dev.firth.ids.BucketIds;
 import dev.firth.ids.Sighting;
@@ -118,7 +119,7 @@ public final class OwnedBucket {
 
   /** Takes a share that has been given room. */
   void take(Share share, Consumer<Answer> callback) {
-    if (table.maps.maySortAside(share, table.known().current().layout())) {
+    if (table.maps.maySortAside(share, table.known().outline().layout())) {
       Share kept = share.detached();
       decideOrHold(kept, callback.andThen(_ -> table.maps.forget(kept)));
     } else {
@@ -171,6 +172,11 @@ public final class OwnedBucket {
     if (seen instanceof Sighting.Pending pending) {
       return pending.ready();
     }
+    if (!table.known().hasRoom()) {
+      callback.accept(overloaded(KnownTable.NO_ROOM));
+      return null;
+    }
+    table.known().use();
     if (table.isBehind(share)) {
       return table.reload();
     }
@@ -397,6 +403,12 @@ public final class OwnedBucket {
 
   public boolean accepting() {
     return accepting;
+  }
+
+  void forgetSchemas() {
+    if (half != null) {
+      half.forgetSchemas();
+    }
   }
 
   void sample(long elapsedMs) {

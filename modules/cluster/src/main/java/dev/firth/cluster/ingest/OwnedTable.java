@@ -22,7 +22,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A table of which this incarnation owns, or has owned, some buckets. */
-public final class OwnedTable {
+public final class OwnedTable implements KnownTable.Owner {
   /**
    * Whoever changes a table tells its owners, but may die first. Each commit shows an owner the
    * head, and one that has not seen it for so long reads it before it takes more rows.
@@ -42,7 +42,7 @@ public final class OwnedTable {
   private final LogWriter log;
   private final Admission admission;
   private final TableFlusher flusher;
-  private final NestedValues nested = new NestedValues();
+  private NestedValues nested = new NestedValues();
   private @Nullable OwnedBucket[] buckets;
 
   /** For each bucket, the last epoch adopted. An epoch is adopted once, whatever a read says. */
@@ -81,6 +81,24 @@ public final class OwnedTable {
     this.grants = new Grants(flusher.account());
     this.buckets = new OwnedBucket[known.buckets()];
     this.spentEpochs = new long[known.buckets()];
+    known.ownedBy(this);
+  }
+
+  @Override
+  public boolean needsSchemas() {
+    return account().holdsShares()
+        || !gathering.isEmpty()
+        || isVoting()
+        || flusher.firstNeededSlot() != Long.MAX_VALUE;
+  }
+
+  @Override
+  public void forgetSchemas() {
+    nested = new NestedValues();
+    maps.forgetSchemas();
+    repeats.forgetSchemas();
+    account().files.forgetSchemas();
+    buckets().forEach(OwnedBucket::forgetSchemas);
   }
 
   public KnownTable known() {
@@ -152,7 +170,9 @@ public final class OwnedTable {
 
   /** Whether the head must be read before the share can be judged. */
   boolean isBehind(Share share) {
-    return share.basis().revision() > known.revision() || known.ageMs() > TRUSTED_MS;
+    return !known.hasSchemas()
+        || share.basis().revision() > known.revision()
+        || known.ageMs() > TRUSTED_MS;
   }
 
   /** Whether a share with a new ID may be logged. */

@@ -51,6 +51,10 @@ final class Repeats {
 
   private final SequencedMap<Schemas, Retries> compiled = new LinkedHashMap<>();
 
+  void forgetSchemas() {
+    compiled.clear();
+  }
+
   /** Whether the first try may be in a schema that is newer than this layout. */
   static boolean needsNewer(StreamLayout layout, Sighting first) {
     if (first instanceof Sighting.Never) {

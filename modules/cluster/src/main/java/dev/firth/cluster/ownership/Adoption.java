@@ -58,7 +58,7 @@ final class Adoption {
    * split.
    */
   CompletableFuture<Read> confirm(KnownTable table, Read read) {
-    StreamTable head = table.current();
+    StreamTable head = table.outline();
     return read.etag() == null && (head.committed(read.bucket()) > 0 || head.doubled())
         ? records.read(read.table(), read.bucket())
         : completedFuture(read);

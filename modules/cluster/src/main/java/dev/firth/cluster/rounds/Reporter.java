@@ -56,7 +56,7 @@ final class Reporter {
     this.ingest = ingest;
     this.directory = directory;
     this.table = table;
-    this.bucket = Math.floorMod(ref().hashCode(), table.known().current().firstBuckets());
+    this.bucket = Math.floorMod(ref().hashCode(), table.known().outline().firstBuckets());
   }
 
   void changed() {

@@ -94,6 +94,18 @@ final class Chunk {
     column.clear();
   }
 
+  /** Answers how much of the room its dictionary takes. If that is more, later pages are plain. */
+  long keepDictionaryWithin(long roomBytes) {
+    if (dictionary == null) {
+      return 0;
+    }
+    if (dictionary.lookupBytes() > roomBytes) {
+      dictionary.close();
+      plain = true;
+    }
+    return dictionary.lookupBytes();
+  }
+
   Written finish() {
     if (dictionary != null && dictionary.size() > 0) {
       prependDictionary(dictionary);

@@ -29,9 +29,6 @@ final class Dictionary {
 
   private final int width;
   private final Bytes entries = new Bytes(256);
-  private final long[] hashes = new long[BATCH];
-  private final long[] firstSlots = new long[BATCH];
-  private final long[] firstHeads = new long[BATCH];
 
   /** Open addressing, at most half full. An empty slot is zero. */
   private long[] slots = NO_SLOTS;
@@ -45,6 +42,16 @@ final class Dictionary {
 
   int size() {
     return size;
+  }
+
+  /** What it takes to find values again, for another page. */
+  long lookupBytes() {
+    return (long) slots.length * Long.BYTES;
+  }
+
+  /** Frees {@link #lookupBytes}. It must not be given another page. */
+  void close() {
+    slots = NO_SLOTS;
   }
 
   /** The values in plain encoding, by index. */
@@ -68,7 +75,7 @@ final class Dictionary {
     if (lookUpAll(values, count, trial, indexes) && (!first || pays(values, count, lastPage))) {
       return true;
     }
-    slots = NO_SLOTS;
+    close();
     size = sizeBefore;
     entries.truncate(bytesBefore);
     return false;
@@ -82,10 +89,13 @@ final class Dictionary {
   }
 
   private boolean lookUpAll(Bytes values, int count, int trial, int[] indexes) {
+    long[] hashes = new long[BATCH];
+    long[] firstSlots = new long[BATCH];
+    long[] firstHeads = new long[BATCH];
     int at = 0;
     for (int done = 0; done < count; done += BATCH) {
       int batch = Math.min(BATCH, count - done);
-      probe(values, at, batch);
+      probe(values, at, batch, hashes, firstSlots, firstHeads);
       for (int i = 0; i < batch; i++) {
         int length = length(values, at);
         long slot = firstSlots[i];
@@ -103,7 +113,8 @@ final class Dictionary {
   }
 
   /** Finds each value's likeliest slot, and the first long of its entry. */
-  private void probe(Bytes values, int from, int count) {
+  private void probe(
+      Bytes values, int from, int count, long[] hashes, long[] firstSlots, long[] firstHeads) {
     int at = from;
     for (int i = 0; i < count; i++) {
       int length = length(values, at);

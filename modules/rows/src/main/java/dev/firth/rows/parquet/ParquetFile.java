@@ -24,6 +24,9 @@ public final class ParquetFile implements AutoCloseable {
   /** Columns start with room for this many values between them, as many may stay empty. */
   private static final int FIRST_LEVELS = 1 << 18;
 
+  /** For the dictionaries that a flush's columns keep from page to page, at 4 kB or more each. */
+  private static final long DICTIONARY_BYTES = 32 << 20;
+
   /** What a row's {@code _bucket} and {@code _offset} hold, which its own bytes lack. */
   public record Place(int bucket, long offset) {}
 
@@ -31,6 +34,7 @@ public final class ParquetFile implements AutoCloseable {
   private final int bucketColumn;
   private final int offsetColumn;
   private final Workspace workspace = Workspace.borrow();
+  private final long dictionaryBytes;
   private final Column[] columns;
   private final Chunk[] chunks;
   private final IdentityHashMap<Field, Shredder> shredders = new IdentityHashMap<>(2);
@@ -41,12 +45,12 @@ public final class ParquetFile implements AutoCloseable {
 
   /** The rows' buffers must not change until the file has been copied. */
   public ParquetFile(Field row, int bucketColumn, int offsetColumn, int expectedRows) {
-    this(row, bucketColumn, offsetColumn, expectedRows, Column.LONG_VALUE);
+    this(row, bucketColumn, offsetColumn, expectedRows, Column.LONG_VALUE, DICTIONARY_BYTES);
   }
 
   /** A file for rows that were never in a log, and whose buffers are used again at once. */
   public static ParquetFile copying(Field row) {
-    ParquetFile file = new ParquetFile(row, -1, -1, STRIDE_ROWS, Integer.MAX_VALUE);
+    ParquetFile file = new ParquetFile(row, -1, -1, STRIDE_ROWS, Integer.MAX_VALUE, Long.MAX_VALUE);
     for (Chunk chunk : file.chunks) {
       chunk.hurry();
     }
@@ -54,14 +58,20 @@ public final class ParquetFile implements AutoCloseable {
   }
 
   private ParquetFile(
-      Field row, int bucketColumn, int offsetColumn, int expectedRows, int longValue) {
+      Field row,
+      int bucketColumn,
+      int offsetColumn,
+      int expectedRows,
+      int longValue,
+      long dictionaryBytes) {
+    this.dictionaryBytes = dictionaryBytes;
     this.row = row;
     this.bucketColumn = bucketColumn;
     this.offsetColumn = offsetColumn;
     List<Leaf> leaves = Leaf.of(row);
     this.columns = new Column[leaves.size()];
     this.chunks = new Chunk[leaves.size()];
-    int firstRows = Math.min(expectedRows, Math.max(STRIDE_ROWS, FIRST_LEVELS / columns.length));
+    int firstRows = Math.min(expectedRows, FIRST_LEVELS / columns.length);
     for (int i = 0; i < columns.length; i++) {
       columns[i] = new Column(leaves.get(i), firstRows, longValue);
       chunks[i] = new Chunk(leaves.get(i), workspace);
@@ -156,12 +166,14 @@ public final class ParquetFile implements AutoCloseable {
 
   private void cutPages(boolean last) {
     endRuns();
+    long room = last ? 0 : dictionaryBytes;
     for (int i = 0; i < columns.length; i++) {
       Column column = columns[i];
       column.fillTo(rows);
       if (last ? column.defs.size() > 0 : column.pageIsFull(columns.length)) {
         chunks[i].addPage(column, last);
       }
+      room -= chunks[i].keepDictionaryWithin(room);
     }
   }
 }

@@ -90,7 +90,7 @@ final class TableApi {
   CompletableFuture<?> describe(ApiRequest request, Caller caller) {
     boolean withEarlier = "true".equals(request.query().get("earlier"));
     return targets
-        .fresh(nameIn(request, caller))
+        .lookUp(nameIn(request, caller))
         .thenCompose(
             target ->
                 printed
@@ -180,7 +180,7 @@ final class TableApi {
       }
     }
     return targets
-        .fresh(name)
+        .lookUp(name)
         .thenCompose(
             target -> node.writes().written(target.table().ref(), bucketOf(question, target), ids))
         .thenApply(written -> Map.of("written", written));

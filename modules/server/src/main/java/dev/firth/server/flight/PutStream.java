@@ -39,6 +39,7 @@ final class PutStream extends ServerCall.Listener<byte[]> {
   private final Caller caller;
   private final Executor home;
   private final Inbox inbox;
+  private final CompletableFuture<Void> ended = new CompletableFuture<>();
   private final Results results;
   private final Allowance allowance;
   private final @Nullable Notes notes;
@@ -127,6 +128,9 @@ final class PutStream extends ServerCall.Listener<byte[]> {
         conversions == null ? intake.targets().fresh(name) : completedFuture(conversions.target()),
         target -> {
           if (meant.is(target.table().ref())) {
+            if (conversions == null) {
+              var _ = ended.thenRun(intake.targets().keep(target.table().ref()));
+            }
             conversions =
                 new Conversions(
                     new BatchReader(target, message, caller), meant, intake, inbox, home);
@@ -232,11 +236,13 @@ final class PutStream extends ServerCall.Listener<byte[]> {
 
   @Override
   public void onCancel() {
+    ended.complete(null);
     inbox.close();
   }
 
   @Override
   public void onComplete() {
+    ended.complete(null);
     inbox.close();
   }
 }

@@ -37,6 +37,7 @@ public final class Targets {
     this.loop = loop;
     this.writes = writes;
     loop.execute(() -> writes.onChange(this::changed));
+    loop.execute(() -> writes.onSchemasGivenUp(this::forget));
     loop.execute(this::forgetUnused);
   }
 
@@ -55,6 +56,21 @@ public final class Targets {
    */
   public CompletableFuture<Target> fresh(TableName name) {
     return Futures.enter(loop, () -> writes.reload(name).thenApply(table -> remember(name, table)));
+  }
+
+  /**
+   * As {@link #fresh}, for a question. It is answered even while the table takes no writes here.
+   */
+  public CompletableFuture<Target> lookUp(TableName name) {
+    return Futures.enter(loop, () -> writes.lookUp(name).thenApply(table -> remember(name, table)));
+  }
+
+  /** Counts a table as in use for a stream that holds its target, until the result is run once. */
+  public Runnable keep(TableRef table) {
+    CompletableFuture<Runnable> release = Futures.callOn(loop, () -> writes.keepSchemas(table));
+    return () -> {
+      var _ = release.thenAcceptAsync(Runnable::run, loop);
+    };
   }
 
   /** The latest that this node knows of this very table, if that is at hand. */
@@ -110,8 +126,16 @@ public final class Targets {
                     || !old.table().hasLayoutOf(table))
             ? old
             : new Target(table, RowSchema.of(layout, layout.schemaId()));
-    known.put(name, new Known(target, loop.nowMs()));
+    if (writes.holdsSchemas(table.ref())) {
+      known.put(name, new Known(target, loop.nowMs()));
+    }
     return target;
+  }
+
+  private void forget(TableRef table) {
+    if (latest(table) != null) {
+      known.remove(table.name());
+    }
   }
 
   private void forgetUnused() {

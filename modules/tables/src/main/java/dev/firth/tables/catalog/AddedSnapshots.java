@@ -13,7 +13,6 @@ import dev.firth.tables.rules.OutsideCommit;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -25,6 +24,11 @@ import org.apache.iceberg.Snapshot;
  * snapshot's manifest list, so a bad one would stop the table. It also stores their checksums.
  */
 final class AddedSnapshots {
+  /** Any node can read a file of this size, however little it caches. */
+  private static final long LEAST_FILE_LIMIT = 64 << 20;
+
+  private record Read<T>(T parsed, CompletableFuture<Void> recorded) {}
+
   private final Context context;
   private final Storage storage;
   private final String prefix;
@@ -67,24 +71,25 @@ final class AddedSnapshots {
     return read(
         manifest.uri(),
         "manifest",
-        file ->
-            manifest.added().files() == 0
-                ? List.<String>of()
-                : otherFolders(EntryFormat.liveUris(file)),
+        file -> manifest.added().files() == 0 ? Set.<String>of() : otherFolders(file),
         folders -> {
           lenders.addAll(folders);
           return Futures.done();
         });
   }
 
-  private List<String> otherFolders(List<String> files) {
-    return files.stream()
-        // Hadoop's readers write s3a for the same object.
-        .map(uri -> uri.replaceFirst("^s3[an]:", "s3:"))
-        .filter(uri -> !uri.startsWith(prefix))
-        .flatMap(uri -> storage.key(uri).flatMap(Keys::tableFolder).stream())
-        .distinct()
-        .toList();
+  private Set<String> otherFolders(byte[] manifest) {
+    Set<String> folders = new HashSet<>();
+    EntryFormat.forEachLiveUri(
+        manifest,
+        written -> {
+          // Hadoop's readers write s3a for the same object.
+          String uri = written.replaceFirst("^s3[an]:", "s3:");
+          if (!uri.startsWith(prefix)) {
+            storage.key(uri).flatMap(Keys::tableFolder).ifPresent(folders::add);
+          }
+        });
+    return folders;
   }
 
   /** A table deletes the files that it no longer needs, and cannot know that another has them. */
@@ -111,19 +116,23 @@ final class AddedSnapshots {
       Function<byte[], T> parser,
       Function<T, CompletableFuture<Void>> next) {
     String key = storage.key(uri).orElseThrow();
-    return storage
-        .get(key)
-        .thenApply(
-            blob -> blob.orElseThrow(() -> invalid("The " + kind + " " + uri + " does not exist")))
-        .thenCompose(
-            blob ->
-                context
-                    .loop()
-                    .compute(() -> parse(uri, kind, blob.bytes(), parser))
-                    .thenCompose(
-                        parsed ->
-                            CompletableFuture.allOf(
-                                Sidecars.record(storage, key, blob.bytes()), next.apply(parsed))));
+    return context
+        .heads()
+        .enginesManifests()
+        .read(
+            key,
+            Math.max(LEAST_FILE_LIMIT, context.memoryBytes()),
+            found -> {
+              byte[] file =
+                  found
+                      .orElseThrow(() -> invalid("The " + kind + " " + uri + " does not exist"))
+                      .bytes();
+              return context
+                  .loop()
+                  .compute(() -> parse(uri, kind, file, parser))
+                  .thenApply(parsed -> new Read<>(parsed, Sidecars.record(storage, key, file)));
+            })
+        .thenCompose(read -> CompletableFuture.allOf(read.recorded(), next.apply(read.parsed())));
   }
 
   private static <T> T parse(String uri, String kind, byte[] file, Function<byte[], T> parser) {

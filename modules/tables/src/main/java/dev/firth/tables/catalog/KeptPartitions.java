@@ -1,6 +1,7 @@
 package dev.firth.tables.catalog;
 
 import dev.firth.runtime.Futures;
+import dev.firth.store.Blob;
 import dev.firth.tables.Definition;
 import dev.firth.tables.commit.Context;
 import dev.firth.tables.head.Ancestry;
@@ -176,12 +177,15 @@ final class KeptPartitions {
   /** An engine's file is not the table's yet, so one that cannot be read is no damage. */
   private <T> CompletableFuture<T> read(String uri, Function<byte[], T> parser) {
     return context
-        .storage()
-        .get(context.storage().key(uri).orElseThrow())
-        .thenApply(
-            blob ->
-                blob.orElseThrow(
-                    () -> new FirthException(ErrorCode.CONFLICT, uri + " is gone. Try again")))
-        .thenCompose(blob -> context.loop().compute(() -> parser.apply(blob.bytes())));
+        .heads()
+        .enginesManifests()
+        .read(
+            context.storage().key(uri).orElseThrow(),
+            found -> {
+              Blob blob =
+                  found.orElseThrow(
+                      () -> new FirthException(ErrorCode.CONFLICT, uri + " is gone. Try again"));
+              return context.loop().compute(() -> parser.apply(blob.bytes()));
+            });
   }
 }

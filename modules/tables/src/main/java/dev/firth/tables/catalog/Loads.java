@@ -18,6 +18,7 @@ import dev.firth.tables.commit.Refusals;
 import dev.firth.tables.head.Head;
 import dev.firth.tables.head.Heads;
 import dev.firth.tables.head.Keys;
+import dev.firth.tables.head.Lane;
 import dev.firth.tables.head.Latest;
 import dev.firth.tables.head.Metadata;
 import dev.firth.tables.head.Recent;
@@ -223,7 +224,24 @@ final class Loads {
     known.counter = head.counter();
   }
 
+  /**
+   * The owners may be slow to hear of a revision, and meanwhile only the cache keeps the answer.
+   */
   private CompletableFuture<Rendered> respond(TableName name, Head.Table table, Form form) {
+    return rendered(name, table, form)
+        .thenCompose(
+            rendered -> {
+              CompletableFuture<Void> told =
+                  context
+                      .owners()
+                      .awaitRevision(new TableRef(table.uuid(), name), rendered.revision());
+              return told.isDone()
+                  ? told.thenApply(_ -> rendered)
+                  : told.thenCompose(_ -> rendered(name, table, form));
+            });
+  }
+
+  private CompletableFuture<Rendered> rendered(TableName name, Head.Table table, Form form) {
     Loaded known = loaded.use(name);
     String key = table.history().metadata();
     CompletableFuture<Void> file =
@@ -249,27 +267,27 @@ final class Loads {
             (rendered, _) -> {
               loaded.weigh(name, known.bytes());
               return rendered;
-            })
-        .thenCompose(
-            rendered ->
-                context
-                    .owners()
-                    .awaitRevision(new TableRef(table.uuid(), name), rendered.revision())
-                    .thenApply(_ -> rendered));
+            });
   }
 
   /** Nodes that race to write the file write the same bytes. */
   private CompletableFuture<Void> publish(TableName name, Head.Table table) {
     context.counters().add(Counters.Event.METADATA_WRITTEN_ON_LOAD, 1);
     return render(name, table, false, Metadata::toJson)
-        .thenCompose(json -> context.storage().put(table.history().metadata(), json));
+        .thenCompose(
+            json ->
+                context
+                    .heads()
+                    .forReaders()
+                    .holding(json.length, context.storage().put(table.history().metadata(), json)));
   }
 
   private <T> CompletableFuture<T> render(
       TableName name, Head.Table table, boolean refsOnly, Function<Metadata, T> renderer) {
     String uri = context.storage().uri(table.history().checkpoint());
     Heads heads = context.heads();
-    return (refsOnly ? heads.outline(name, table) : heads.checkpoint(name, table))
+    Lane lane = heads.forReaders();
+    return (refsOnly ? heads.outline(name, table, lane) : heads.checkpoint(name, table, lane))
         .thenCompose(
             base ->
                 context

@@ -92,7 +92,7 @@ public final class BoundsMender {
     List<Throwable> damage = new ArrayList<>();
     return context
         .heads()
-        .contents(name, table)
+        .contents(name, table, context.heads().forReaders())
         .thenCompose(contents -> plan(head, table, contents, damage))
         .thenCompose(
             mend -> {

@@ -161,7 +161,7 @@ public final class Rewrites implements TableFiles {
 
   private CompletableFuture<Version> version(TableName name, Head.Table table) {
     return heads
-        .contents(name, table)
+        .contents(name, table, heads.forReaders())
         .thenApply(
             contents ->
                 new Version(

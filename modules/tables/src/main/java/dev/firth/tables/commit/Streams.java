@@ -17,6 +17,7 @@ import dev.firth.tables.head.Floor;
 import dev.firth.tables.head.Head;
 import dev.firth.tables.head.HeadUpgrade;
 import dev.firth.tables.head.Heads;
+import dev.firth.tables.head.Lane;
 import dev.firth.tables.head.Progress;
 import dev.firth.tables.head.StoredHead;
 import dev.firth.tables.rules.StreamRules;
@@ -67,20 +68,24 @@ public final class Streams implements StreamTables {
 
   @Override
   public CompletableFuture<StreamTable> load(TableName name) {
-    return read(name)
+    Lane lane = heads.forReaders();
+    return read(name, lane)
         .thenCompose(
             stored ->
-                view(name, stored.head().visible().orElseThrow(() -> Refusals.noSuchTable(name))));
+                view(
+                    name,
+                    stored.head().visible().orElseThrow(() -> Refusals.noSuchTable(name)),
+                    lane));
   }
 
   @Override
   public CompletableFuture<Optional<StreamTable>> load(TableRef table) {
-    return read(table.name()).thenCompose(stored -> view(table, stored.head()));
+    return read(table.name(), heads.forWrites()).thenCompose(stored -> view(table, stored.head()));
   }
 
   @Override
   public CompletableFuture<Optional<StreamTable>> loadToOwn(TableRef table) {
-    return read(table.name())
+    return read(table.name(), heads.forWrites())
         .thenCompose(
             stored ->
                 stored.head().format() == Head.FORMAT
@@ -90,7 +95,7 @@ public final class Streams implements StreamTables {
 
   @Override
   public CompletableFuture<Optional<StreamTable>> find(TableRef table) {
-    return read(table.name())
+    return read(table.name(), heads.forWrites())
         .thenCompose(
             stored ->
                 Evidence.of(table).fits(stored.head())
@@ -157,15 +162,14 @@ public final class Streams implements StreamTables {
    * The first time, this also reads what a commit would, so that a table that was damaged before
    * this node met it is stopped before it takes a write.
    */
-  private CompletableFuture<StoredHead> read(TableName name) {
-
+  private CompletableFuture<StoredHead> read(TableName name, Lane lane) {
     return heads
         .read(name)
         .thenCompose(
             stored ->
                 stored.head().table() instanceof Head.Table table && !met.contains(table.uuid())
                     ? heads
-                        .contents(name, table)
+                        .contents(name, table, lane)
                         .thenRun(() -> met.add(table.uuid()))
                         .handle((_, _) -> stored)
                     : completedFuture(stored));
@@ -233,15 +237,15 @@ public final class Streams implements StreamTables {
   private CompletableFuture<Optional<StreamTable>> view(TableRef table, Head head) {
     check(table, head);
     return head.visible(table.uuid())
-        .map(found -> view(table.name(), found).thenApply(Optional::of))
+        .map(found -> view(table.name(), found, heads.forWrites()).thenApply(Optional::of))
         .orElseGet(() -> completedFuture(Optional.empty()));
   }
 
-  private CompletableFuture<StreamTable> view(TableName name, Head.Table table) {
+  private CompletableFuture<StreamTable> view(TableName name, Head.Table table, Lane lane) {
     Progress progress = table.progress();
     handedOut.merge(table.uuid(), table.definition(), Math::max);
     return heads
-        .definition(name, table)
+        .definition(name, table, lane)
         .thenApply(
             found ->
                 new StreamTable(

@@ -109,8 +109,8 @@ public final class Collector {
       return Futures.done();
     }
     return Futures.both(
-        context.heads().definition(name, table),
-        context.heads().checkpoint(name, table),
+        context.heads().definition(name, table, context.heads().forReaders()),
+        context.heads().checkpoint(name, table, context.heads().forReaders()),
         (definition, checkpoint) -> {
           Metadata metadata = checkpoint.append(table.history().tail());
           Supplier<CompletableFuture<Void>> sweep =

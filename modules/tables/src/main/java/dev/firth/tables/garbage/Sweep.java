@@ -280,9 +280,11 @@ final class Sweep {
     if (!Keys.isUnder(prefix, uri)) {
       return completedFuture(List.of());
     }
-    return storage
-        .get(storage.key(uri).orElseThrow())
-        .thenCompose(
+    return context
+        .heads()
+        .keptManifests()
+        .read(
+            storage.key(uri).orElseThrow(),
             blob ->
                 blob.isEmpty()
                     ? completedFuture(List.of())

@@ -24,6 +24,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +49,10 @@ public final class Heads {
   private final Recent<Latest<Metadata>> checkpoints;
 
   private final ReachedFiles files;
+  private final Lane forWrites;
+  private final Lane forReaders;
+  private final Lane enginesManifests;
+  private final Lane keptManifests;
   private final HeadChecks checks = new HeadChecks();
   private final NameList nameList;
 
@@ -73,6 +78,10 @@ public final class Heads {
     this.loop = loop;
     this.storage = storage;
     files = new ReachedFiles(storage, this);
+    forWrites = Lane.ofMetadata(storage, memoryBytes, Futures::done);
+    forReaders = Lane.ofMetadata(storage, memoryBytes, () -> loop.serve(() -> true));
+    enginesManifests = Lane.ofManifests(storage, memoryBytes);
+    keptManifests = Lane.ofManifests(storage, memoryBytes);
     nameList = new NameList(loop, storage, checks::exists);
     known = new Recent<>(loop, memoryBytes / 4 * 3, IDLE_MS, Known::new);
     checkpoints = new Recent<>(loop, memoryBytes / 4, CHECKPOINT_IDLE_MS, Latest::new);
@@ -206,14 +215,37 @@ public final class Heads {
     }
   }
 
+  /** For the checks of engines' commits. */
+  public Lane enginesManifests() {
+    return enginesManifests;
+  }
+
+  /** For background work, whose parsers are slow. */
+  public Lane keptManifests() {
+    return keptManifests;
+  }
+
+  public Lane forWrites() {
+    return forWrites;
+  }
+
+  /** For loads, lookups and upkeep, so that no commit waits behind them. */
+  public Lane forReaders() {
+    return forReaders;
+  }
+
   public CompletableFuture<Metadata> checkpoint(TableName name, Head.Table table) {
+    return checkpoint(name, table, forWrites);
+  }
+
+  public CompletableFuture<Metadata> checkpoint(TableName name, Head.Table table, Lane lane) {
     String key = table.history().checkpoint();
     return checkpoints
         .use(name)
         .get(
             key,
             () ->
-                readObject(name, key, file -> metadata(key, file))
+                readMetadata(name, key, lane, read -> read)
                     .thenApply(
                         read -> {
                           weigh(name, read);
@@ -222,20 +254,26 @@ public final class Heads {
   }
 
   /** The checkpoint's {@link Metadata#outline}. */
-  public CompletableFuture<Metadata> outline(TableName name, Head.Table table) {
+  public CompletableFuture<Metadata> outline(TableName name, Head.Table table, Lane lane) {
     String key = table.history().checkpoint();
     return known(name)
         .outline
-        .get(key, () -> readObject(name, key, file -> metadata(key, file).outline()));
+        .get(key, () -> readMetadata(name, key, lane, Metadata::outline))
+        .whenComplete((_, _) -> reweigh(name));
   }
 
   public CompletableFuture<Definition> definition(TableName name, Head.Table table) {
+    return definition(name, table, forWrites);
+  }
+
+  public CompletableFuture<Definition> definition(TableName name, Head.Table table, Lane lane) {
     return known(name)
         .definition
         .get(
             table.definition(),
             () ->
-                outline(name, table).thenCompose(base -> loop.compute(() -> base.definition(name))))
+                outline(name, table, lane)
+                    .thenCompose(base -> loop.compute(() -> base.definition(name))))
         .whenComplete((_, _) -> reweigh(name));
   }
 
@@ -248,8 +286,12 @@ public final class Heads {
   }
 
   public CompletableFuture<Contents> contents(TableName name, Head.Table table) {
-    CompletableFuture<Definition> definition = definition(name, table);
-    CompletableFuture<Metadata> outline = outline(name, table);
+    return contents(name, table, forWrites);
+  }
+
+  public CompletableFuture<Contents> contents(TableName name, Head.Table table, Lane lane) {
+    CompletableFuture<Definition> definition = definition(name, table, lane);
+    CompletableFuture<Metadata> outline = outline(name, table, lane);
     CompletableFuture<List<Manifest>> manifests = manifests(name, table);
     return CompletableFuture.allOf(definition, outline, manifests)
         .thenRun(() -> weigh(name))
@@ -299,13 +341,14 @@ public final class Heads {
 
   /** The bytes of a file that a retained version reaches. */
   public CompletableFuture<byte[]> bytes(String uri) {
-    return parse(uri, CompletableFuture::completedFuture);
+    String key = key(uri);
+    return files.read(checks.tableOf(key), key, CompletableFuture::completedFuture);
   }
 
   /** Parses a file that a retained version reaches. A failure of the parser counts as damage. */
   public <T> CompletableFuture<T> parse(String uri, Function<byte[], CompletableFuture<T>> parser) {
     String key = key(uri);
-    return files.read(checks.tableOf(key), key, parser);
+    return files.read(checks.tableOf(key), keptManifests, key, parser);
   }
 
   public void forgetIdle() {
@@ -364,13 +407,14 @@ public final class Heads {
 
   /** If the list lies outside the store, the checkpoint shows whether the whole table does. */
   private CompletableFuture<List<Manifest>> readList(TableName name, Head.Table table, String uri) {
-    return (storage.key(uri).isPresent() ? Futures.done() : outline(name, table))
-        .thenCompose(_ -> readObject(name, key(uri), ManifestList::read));
+    return (storage.key(uri).isPresent() ? Futures.done() : outline(name, table, forWrites))
+        .thenCompose(
+            _ -> files.read(name, key(uri), bytes -> loop.compute(() -> ManifestList.read(bytes))));
   }
 
-  private <T> CompletableFuture<T> readObject(
-      TableName name, String key, Function<byte[], T> parser) {
-    return files.read(name, key, bytes -> loop.compute(() -> parser.apply(bytes)));
+  private CompletableFuture<Metadata> readMetadata(
+      TableName name, String key, Lane lane, UnaryOperator<Metadata> part) {
+    return files.read(name, lane, key, file -> loop.compute(() -> part.apply(metadata(key, file))));
   }
 
   private CompletableFuture<StoredHead> fetch(TableName name, Known table) {

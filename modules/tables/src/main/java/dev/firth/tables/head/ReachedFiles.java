@@ -9,6 +9,7 @@ import dev.firth.store.Storage;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.TableName;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,11 @@ import org.jspecify.annotations.Nullable;
  * read stops its table for as long as the current version needs it.
  */
 final class ReachedFiles {
+  /** Gets a file from the store, for work that uses it. */
+  interface Source {
+    <T> CompletableFuture<T> read(String key, Function<Optional<Blob>, CompletableFuture<T>> use);
+  }
+
   private final Storage storage;
   private final Heads heads;
 
@@ -28,7 +34,15 @@ final class ReachedFiles {
 
   <T> CompletableFuture<T> read(
       @Nullable TableName table, String key, Function<byte[], CompletableFuture<T>> parser) {
-    return parse(key, parser)
+    return read(table, this::whole, key, parser);
+  }
+
+  <T> CompletableFuture<T> read(
+      @Nullable TableName table,
+      Source source,
+      String key,
+      Function<byte[], CompletableFuture<T>> parser) {
+    return parse(source, key, parser)
         .exceptionallyCompose(
             error -> {
               if (!(Futures.cause(error) instanceof DamagedException damage) || table == null) {
@@ -36,7 +50,10 @@ final class ReachedFiles {
               }
               return failIfNeeded(table, damage)
                   .whenComplete(
-                      (_, e) -> storage.damage().found(table, e, () -> recheck(table, key, parser)))
+                      (_, e) ->
+                          storage
+                              .damage()
+                              .found(table, e, () -> recheck(table, source, key, parser)))
                   .thenApply(
                       _ -> {
                         throw damage.isMissing() ? collected(key) : damage;
@@ -45,8 +62,8 @@ final class ReachedFiles {
   }
 
   private <T> CompletableFuture<Void> recheck(
-      TableName table, String key, Function<byte[], CompletableFuture<T>> parser) {
-    return parse(key, parser)
+      TableName table, Source source, String key, Function<byte[], CompletableFuture<T>> parser) {
+    return parse(source, key, parser)
         .thenAccept(_ -> {})
         .exceptionallyCompose(
             error ->
@@ -55,28 +72,33 @@ final class ReachedFiles {
                     : CompletableFuture.failedFuture(error));
   }
 
+  private <T> CompletableFuture<T> whole(
+      String key, Function<Optional<Blob>, CompletableFuture<T>> use) {
+    return storage.get(key).thenCompose(use);
+  }
+
   private <T> CompletableFuture<T> parse(
-      String key, Function<byte[], CompletableFuture<T>> parser) {
-    return storage
-        .get(key)
-        .thenApply(found -> found.map(Blob::bytes).orElseThrow(() -> DamagedException.missing(key)))
-        .thenCompose(
-            bytes ->
-                Sidecars.verified(
-                    storage,
-                    key,
-                    bytes,
-                    () ->
-                        parser
-                            .apply(bytes)
-                            .exceptionally(
-                                error -> {
-                                  // Running out of memory, say, is no fault of the file.
-                                  if (Futures.cause(error) instanceof Error fatal) {
-                                    throw fatal;
-                                  }
-                                  throw DamagedException.from(key, Futures.cause(error));
-                                })));
+      Source source, String key, Function<byte[], CompletableFuture<T>> parser) {
+    return source.read(
+        key,
+        found -> {
+          byte[] bytes = found.map(Blob::bytes).orElseThrow(() -> DamagedException.missing(key));
+          return Sidecars.verified(
+              storage,
+              key,
+              bytes,
+              () ->
+                  parser
+                      .apply(bytes)
+                      .exceptionally(
+                          error -> {
+                            // Running out of memory, say, is no fault of the file.
+                            if (Futures.cause(error) instanceof Error fatal) {
+                              throw fatal;
+                            }
+                            throw DamagedException.from(key, Futures.cause(error));
+                          }));
+        });
   }
 
   /** The head is read after the file, so one that it still needs cannot have been collected. */

@@ -95,8 +95,8 @@ public final class Thinner {
     }
     long nowMs = context.loop().wallMs();
     return Futures.both(
-        context.heads().definition(name, table),
-        context.heads().checkpoint(name, table),
+        context.heads().definition(name, table, context.heads().forReaders()),
+        context.heads().checkpoint(name, table, context.heads().forReaders()),
         (definition, checkpoint) ->
             context
                 .loop()

@@ -82,15 +82,19 @@ public final class EntryFormat {
   /** The URIs of the live files of any manifest, of data or of deletes. */
   public static List<String> liveUris(byte[] file) {
     List<String> uris = new ArrayList<>();
+    forEachLiveUri(file, uris::add);
+    return uris;
+  }
+
+  public static void forEachLiveUri(byte[] file, Consumer<String> action) {
     AvroFile.read(
         file,
         PATHS,
         r -> {
           if (isLive(r)) {
-            uris.add(r.get(1, StructLike.class).get(0, String.class));
+            action.accept(r.get(1, StructLike.class).get(0, String.class));
           }
         });
-    return uris;
   }
 
   /** Throws if a manifest of this spec could not be written, or read back by its fields' IDs. */

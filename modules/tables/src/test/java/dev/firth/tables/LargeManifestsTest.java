@@ -1,0 +1,69 @@
+package dev.firth.tables;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.Random;
+import org.apache.iceberg.AppendFiles;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.ManifestFile;
+import org.apache.iceberg.ManifestFiles;
+import org.apache.iceberg.ManifestWriter;
+import org.apache.iceberg.Metrics;
+import org.apache.iceberg.Table;
+import org.junit.jupiter.api.Test;
+
+class LargeManifestsTest extends HistoryFixture {
+  private static final int MANIFESTS = 8;
+  private static final int BYTES = 1 << 20;
+
+  @Test
+  void theLargeManifestsOfACommitAreReadInTurn() throws IOException {
+    cluster.memoryBytes = 4 * BYTES;
+    restartNodes();
+    table = cluster.create(1);
+    Table engine = engine();
+    AppendFiles append = engine.newFastAppend();
+    for (int n = 0; n < MANIFESTS; n++) {
+      append.appendManifest(manifest(engine, n));
+    }
+
+    append.commit();
+
+    assertThat(cluster.store.mostBytesBeingRead).isBetween((long) BYTES, 2L * BYTES);
+    assertThat(TestCluster.files(cluster.read().newScan())).hasSize(MANIFESTS);
+  }
+
+  @Test
+  void aManifestThatCannotFitIsRefusedUnread() throws IOException {
+    cluster.memoryBytes = BYTES;
+    restartNodes();
+    table = cluster.create(1);
+    Table engine = engine();
+    ManifestFile manifest = manifest(engine, 0);
+    cluster.store.putNow(
+        manifest.path().substring(cluster.store.root().length()), new byte[65 << 20]);
+
+    assertThatThrownBy(() -> engine.newFastAppend().appendManifest(manifest).commit())
+        .hasMessageContaining("has 65 MiB, and this node has memory for 64");
+    assertThat(cluster.store.mostBytesBeingRead).isLessThan(BYTES);
+  }
+
+  private ManifestFile manifest(Table engine, int number) throws IOException {
+    byte[] bound = new byte[BYTES];
+    new Random(number).nextBytes(bound);
+    Metrics metrics =
+        new Metrics(1L, null, null, null, null, Map.of(999, ByteBuffer.wrap(bound)), null);
+    String uri = engine.location() + "/metadata/large-" + number + ".avro";
+    ManifestWriter<DataFile> writer =
+        ManifestFiles.write(2, engine.spec(), engine.io().newOutputFile(uri), null);
+    try (writer) {
+      writer.add(DataFiles.builder(engine.spec()).copy(newFile()).withMetrics(metrics).build());
+    }
+    return writer.toManifestFile();
+  }
+}
