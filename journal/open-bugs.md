@@ -28,6 +28,7 @@ Each control is the same test without its trigger, and passed.
 | A purge in a cut | 503 for 45 s from one node | No cut | `DropStoriesTest` |
 | A share from before a doubling, as the Java client of 0.1.0 sends | `stale_table` | No doubling | `ChangedTableTest` |
 | A true repeat under an ID of 0.1.0, whose rows are gone | `conflict` | No retention | `FirstReleaseIdsTest` |
+| An old Java client's share after a restore | It is acknowledged | With a checksum | `RestoredTableTest` |
 | [Changes in a row](changes-in-a-row.md) | A Python write waits for all seven | Two changes | `test_changes_in_a_row.py` |
 
 - The woken node is played by the puts that it would make. The file with a dictionary is a worker's, like those of earlier releases.

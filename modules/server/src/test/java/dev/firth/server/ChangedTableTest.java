@@ -12,16 +12,9 @@ import dev.firth.client.WriteResult;
 import dev.firth.wire.Answer;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
-import dev.firth.wire.Frames;
 import dev.firth.wire.Place;
 import dev.firth.wire.RowWriter;
 import dev.firth.wire.Share;
-import java.io.DataInputStream;
-import java.io.IOException;
-import java.net.InetAddress;
-import java.net.Socket;
-import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -306,12 +299,12 @@ final class ChangedTableTest {
             1,
             row.bytes());
 
-    assertThat(send(share))
+    assertThat(BareShares.send(cluster, share))
         .isInstanceOfSatisfying(
             Answer.Refusal.class,
             refusal -> assertThat(refusal.code()).isEqualTo(ErrorCode.CONFLICT));
     update("{\"action\": \"set-current-schema\", \"schema-id\": %d}".formatted(share.schemaId()));
-    assertThat(send(share)).isInstanceOf(Answer.Ack.class);
+    assertThat(BareShares.send(cluster, share)).isInstanceOf(Answer.Ack.class);
   }
 
   @Test
@@ -343,7 +336,8 @@ final class ChangedTableTest {
     update("{\"action\": \"set-properties\", \"updates\": {\"firth.buckets\": \"8\"}}");
 
     Answer answer =
-        send(
+        BareShares.send(
+            cluster,
             new Share(
                 rows.layout().table(),
                 part.bucket(),
@@ -359,33 +353,6 @@ final class ChangedTableTest {
   private Rows encodedOnly(Map<String, Object> row) {
     Rows rows = writer.encode(List.of(row));
     return Rows.encoded(rows.layout(), rows.parts());
-  }
-
-  private static Answer send(Share share) throws IOException {
-    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), cluster.port(0))) {
-      DataInputStream in = new DataInputStream(socket.getInputStream());
-      socket
-          .getOutputStream()
-          .write(
-              "GET %s HTTP/1.1\r\nHost: localhost\r\nConnection: Upgrade\r\nUpgrade: %s\r\n\r\n"
-                  .formatted(Frames.PATH, Frames.PROTOCOL)
-                  .getBytes(StandardCharsets.UTF_8));
-      StringBuilder head = new StringBuilder();
-      while (head.indexOf("\r\n\r\n") < 0) {
-        head.append((char) in.readUnsignedByte());
-      }
-      assertThat(head).startsWith("HTTP/1.1 101");
-      ByteBuffer frame = ByteBuffer.allocate(Frames.HEAD_BYTES);
-      Frames.putHead(frame, 1, share);
-      socket
-          .getOutputStream()
-          .write(frame.put(share.rows().duplicate()).array(), 0, frame.position());
-      Answer answer = Answer.PONG;
-      while (answer instanceof Answer.Pong) {
-        answer = Frames.getAnswer(ByteBuffer.wrap(in.readNBytes(in.readInt())), "");
-      }
-      return answer;
-    }
   }
 
   private void dropValue() throws Exception {

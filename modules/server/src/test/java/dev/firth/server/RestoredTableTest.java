@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.firth.client.FirthClient;
 import dev.firth.client.Rows;
 import dev.firth.client.TableWriter;
+import dev.firth.wire.Answer;
 import dev.firth.wire.FirthException;
+import dev.firth.wire.Place;
+import dev.firth.wire.Share;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
@@ -15,6 +18,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A client stays open while a restore undoes changes that it has seen, each to a table. */
 @Timeout(120)
@@ -80,6 +84,25 @@ final class RestoredTableTest {
   void norOneThatWasGivenEncoded() {
     assertThatThrownBy(client.table("t.encoded").write(encoded)::join)
         .hasMessageContaining("after a restore");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Java clients up to 0.2.0 name a schema only by its ID, which was given out again",
+      withExceptions = AssertionError.class)
+  void norOneInAShareWithoutAChecksum() throws Exception {
+    Rows.Part part = encoded.parts().getFirst();
+    Share share =
+        new Share(
+            encoded.layout().table(),
+            part.bucket(),
+            "old:1",
+            Place.ALONE,
+            encoded.layout().schemaId(),
+            part.rowCount(),
+            part.bytes());
+
+    assertThat(BareShares.send(cluster, share)).isInstanceOf(Answer.Refusal.class);
   }
 
   @Test
