@@ -43,3 +43,4 @@ Each control is the same test without its trigger, and passed.
 - **Stock writers that leave each node after 2.5 s.** The misses came in two of five long audits of 0.2.0, by the timing of real processes, and a marked test must fail every time. The simulation with costs has no such writers.
 - **1,000 nodes beside a stalled store process, and two seeds with a clock's jump.** The first takes the machines, and `TimeLimitStoriesTest` shows a stall's cost on three. The seeds replay only on their commit, and [600 such stories](known-faults-tried.md) kept their limits.
 - **An old Java client's write is refused in part.** The test of its versions shows the same cause.
+- **Rows of very wide tables that took 19 s on crowded cores.** It depends on the speed of real cores, and the simulation with costs has only one narrow schema. No test was tried.
