@@ -38,6 +38,33 @@ final class RoundsInTimeStoriesTest {
     }
   }
 
+  /** Most need all three owners, some only two, and none waits in a client's window. */
+  @Test
+  void soAreWritesThatKeepComingFromManySenders() {
+    LongStream.range(0, 12).parallel().forEach(RoundsInTimeStoriesTest::postWhileAllAreCutApart);
+  }
+
+  private static void postWhileAllAreCutApart(long seed) {
+    Story story = new Story(seed, 16);
+    story.writeFor(IntStream.range(0, 16).mapToObj(story::stream).toList(), 8_000);
+    store(story).setLatency(180, 200);
+    story.keepTime();
+
+    List<Write> shares = new ArrayList<>();
+    for (long ms = 0; ms < 30_000; ms += 50) {
+      if (ms == 3_000) {
+        cutAllApart(story);
+      }
+      String node = story.world.pick(story.rig.running()).name();
+      IntStream buckets = story.world.random().ints(8, 0, 16).distinct();
+      List<Stream> streams = buckets.mapToObj(n -> story.stream(n).via(node).patient()).toList();
+      shares.addAll(WholeWrite.post(streams, "whole:" + ms));
+      story.world.run(50);
+    }
+
+    assertAcknowledged(story, shares, 15_000);
+  }
+
   /** It cannot learn that it has been replaced, and goes on answering its peers. */
   @Stories
   void aSequencerThatIsCutFromTheStoreIsLeft(long seed) {

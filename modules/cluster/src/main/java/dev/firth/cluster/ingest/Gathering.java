@@ -1,6 +1,7 @@
 package dev.firth.cluster.ingest;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
 
 import dev.firth.cluster.Context;
 import dev.firth.cluster.FlowLimits;
@@ -71,6 +72,11 @@ public final class Gathering {
   /** The tickets of the unanswered shares, here or in a vote. Tries of a write may share one. */
   private final Map<Long, Integer> tickets = new HashMap<>();
 
+  /** The shares in the latest report, and in the latest that has ended. */
+  private Set<Gathered.Slot> reporting = Set.of();
+
+  private Set<Gathered.Slot> reported = Set.of();
+  private long slowRoundMs;
   private boolean settleIsDue;
   private boolean reviewIsDue;
 
@@ -126,10 +132,30 @@ public final class Gathering {
     return entries.isEmpty();
   }
 
-  /** The shares that wait for other nodes. There are none to speak of during a vote. */
+  /**
+   * Begins a report of the shares that wait for other nodes. There are none to speak of during a
+   * vote.
+   */
   public List<Candidate> candidates() {
     settleHere();
-    return table.isVoting() ? List.of() : listed();
+    List<Candidate> shares =
+        table.isVoting() ? List.of() : listed().stream().filter(this::hasTimeLeft).toList();
+    reporting = shares.stream().map(Gathering::slotOf).collect(toSet());
+    return shares;
+  }
+
+  /** That report has replaced the one before it, or the sequencer is not there to use either. */
+  public void reportEnded() {
+    reported = reporting;
+  }
+
+  /** Shares wait for the round under way, so they get as much more time as it has been given. */
+  public void roundMayTake(long patienceMs) {
+    slowRoundMs = Math.max(0, patienceMs - Timeouts.SILENT_MS);
+  }
+
+  private boolean hasTimeLeft(Candidate said) {
+    return context.loop().nowMs() <= dueMs(requireNonNull(entries.get(slotOf(said))).gathered());
   }
 
   /** Has the writes that are all here logged, and the shares that can no longer wait answered. */
@@ -240,8 +266,11 @@ public final class Gathering {
       if (gathered.follows()) {
         followedMs.put(gathered.slot(), nowMs);
       }
-      long dueMs = full ? entry.sinceMs() + Timeouts.OVERDUE_MS : dueMs(gathered);
-      boolean expired = nowMs > dueMs || table.closed();
+      boolean expired =
+          table.closed()
+              || (full
+                  ? nowMs > entry.sinceMs() + Timeouts.OVERDUE_MS
+                  : nowMs > dueMs(gathered) && withdraw(gathered.slot()));
       if ((isValid(gathered) && !expired) || !entries.remove(gathered.slot(), entry)) {
         continue;
       }
@@ -255,6 +284,18 @@ public final class Gathering {
       changed.accept(table);
     }
     table.account().setStalled(stalledBytes(nowMs));
+  }
+
+  /**
+   * Whether the sequencer has forgotten a share, which the next report makes it do. Until then it
+   * may ask for the share, and a round fails as a whole for want of one.
+   */
+  private boolean withdraw(Gathered.Slot slot) {
+    if (reporting.contains(slot)) {
+      changed.accept(table);
+      return false;
+    }
+    return !reported.contains(slot);
   }
 
   /** Those of the shares that stay only because they are large, and of all that follow them. */
@@ -280,7 +321,7 @@ public final class Gathering {
     Share share = gathered.share();
     long otherBytes = (long) share.rows().remaining() * (share.siblings().count() - 1);
     long uploadMs = Math.min(LONGEST_UPLOAD_MS, otherBytes / SLOW_BYTES_PER_SECOND * 1000);
-    return waitsSinceMs(gathered) + PATIENCE_MS + uploadMs;
+    return waitsSinceMs(gathered) + PATIENCE_MS + uploadMs + slowRoundMs;
   }
 
   /**

@@ -47,6 +47,7 @@ final class Reporter {
   private final Queue<Round> ended = new ArrayDeque<>();
   private Loop.Timer repeat = () -> {};
   private int reported;
+  private boolean awaited;
   private boolean running;
   private boolean changed;
 
@@ -68,13 +69,14 @@ final class Reporter {
     }
   }
 
-  /** The sequencer forgets the reports of all who were asked to vote. */
+  /** The sequencer forgets the reports of all who were asked to vote, and waits for new ones. */
   void ended(Round round) {
     ended.add(round);
     if (ended.size() > ENDS_KEPT) {
       ended.remove();
     }
     reported = 0;
+    awaited = true;
     changed();
   }
 
@@ -84,13 +86,14 @@ final class Reporter {
   }
 
   private void report() {
-    if (table.gathering().isEmpty() && reported == 0) {
+    if (table.gathering().isEmpty() && reported == 0 && !awaited) {
       running = false;
       return;
     }
     Futures.on(
         locate().thenCompose(this::reportTo),
         heard -> {
+          table.gathering().reportEnded();
           if (heard) {
             done();
           } else {
@@ -104,7 +107,8 @@ final class Reporter {
     sequencer = to;
     List<Candidates.Candidate> shares = table.gathering().candidates();
     changed = false;
-    boolean news = !shares.isEmpty() || reported > 0;
+    boolean news = !shares.isEmpty() || reported > 0 || awaited;
+    awaited = false;
     reported = shares.size();
     return news && table.vote() == null
         ? rounds.report(to, ref(), new Report(bucket, shares)).thenApply(Messages.Reply::yes)
@@ -123,6 +127,8 @@ final class Reporter {
   private void lookAgain() {
     sequencer = null;
     reported = 0;
+    awaited = false;
+    table.gathering().reportEnded();
     context.life().after(Timing.ROUND_MS, this::report);
   }
 

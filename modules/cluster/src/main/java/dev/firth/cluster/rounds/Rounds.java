@@ -21,6 +21,7 @@ import dev.firth.runtime.Json;
 import dev.firth.tables.Owners;
 import dev.firth.wire.TableRef;
 import dev.firth.wire.Timeouts;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -70,6 +71,10 @@ public final class Rounds {
   /** How long a node may take to answer if it answers within so long when called directly. */
   long patienceMs(Member node, long directMs) {
     return directMs + (outOfReach(node) ? LETTERS_MS : 0);
+  }
+
+  long patienceMs(Collection<Member> nodes, long directMs) {
+    return nodes.stream().mapToLong(node -> patienceMs(node, directMs)).max().orElseThrow();
   }
 
   CompletableFuture<Reply> report(Member to, TableRef table, Report report) {
@@ -166,6 +171,7 @@ public final class Rounds {
     if (reporter.hasEnded(prepare.round())) {
       return completedFuture(Reply.NO);
     }
+    table.gathering().roundMayTake(prepare.patienceMs());
     if (table.vote() instanceof Vote earlier && !earlier.round().equals(prepare.round())) {
       // Its sequencer has gone on, or has been replaced, and every round fails while it lasts.
       earlier.settle();

@@ -12,14 +12,17 @@ import dev.firth.cluster.log.Term;
 import dev.firth.cluster.rounds.Messages.End;
 import dev.firth.cluster.rounds.Messages.Prepare;
 import dev.firth.runtime.Futures;
+import dev.firth.runtime.Loop;
 import dev.firth.wire.Limits;
 import dev.firth.wire.TableRef;
 import dev.firth.wire.Timeouts;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +38,9 @@ final class Sequencer {
   /** An owner repeats its report well within this, even by letter. */
   private static final long REPORT_MS = 4_000;
 
+  /** An owner in reach that has heard of a round's end reports well within this. */
+  private static final long NEXT_REPORT_MS = 100;
+
   /** Slow logs are given twice as long after each abort, so many times. */
   private static final int MOST_DOUBLINGS = 2;
 
@@ -44,8 +50,13 @@ final class Sequencer {
   private final Rounds rounds;
   private final TableRef table;
   private final Map<String, Report> reports = new LinkedHashMap<>();
+
+  /** The owners of the last round that have not reported since. */
+  private final Set<String> awaited = new HashSet<>();
+
   private long term;
   private Term.@Nullable Marked record;
+  private Loop.Timer patience = () -> {};
   private int timeouts;
   private boolean running;
 
@@ -58,6 +69,7 @@ final class Sequencer {
 
   void hear(Member owner, List<Candidates.Candidate> shares) {
     reports.put(owner.id(), new Report(owner, shares, context.loop().nowMs()));
+    awaited.remove(owner.id());
     runSoon();
   }
 
@@ -69,7 +81,7 @@ final class Sequencer {
   }
 
   private void run() {
-    Map<Member, List<Gathering.Verdict>> plan = plan();
+    Map<Member, List<Gathering.Verdict>> plan = awaited.isEmpty() ? plan() : Map.of();
     if (plan.isEmpty()) {
       running = false;
       return;
@@ -83,6 +95,9 @@ final class Sequencer {
     Futures.on(
         votes(round, plan).thenCompose(timeMs -> commit(round, owners, timeMs)),
         timeMs -> {
+          if (timeMs.isPresent()) {
+            await(owners);
+          }
           end(owners);
           owners.forEach(owner -> rounds.end(owner, table, new End(round, timeMs.orElse(null))));
         },
@@ -115,8 +130,7 @@ final class Sequencer {
   private CompletableFuture<Optional<Long>> votes(
       Round round, Map<Member, List<Gathering.Verdict>> plan) {
     long directMs = Timeouts.SILENT_MS << Math.min(timeouts, MOST_DOUBLINGS);
-    long patienceMs =
-        plan.keySet().stream().mapToLong(o -> rounds.patienceMs(o, directMs)).max().orElseThrow();
+    long patienceMs = rounds.patienceMs(plan.keySet(), directMs);
     long startMs = context.loop().nowMs();
     CompletableFuture<Optional<Long>> result = new CompletableFuture<>();
     Futures.on(
@@ -158,6 +172,24 @@ final class Sequencer {
               }
               return timeMs.filter(_ -> stored.term().commits(round));
             });
+  }
+
+  /**
+   * The first to report would otherwise get a round for the few writes that only they share, and
+   * then the others would, in turn. A write that needs them all would never have one.
+   */
+  private void await(List<Member> owners) {
+    owners.forEach(owner -> awaited.add(owner.id()));
+    patience.cancel();
+    patience =
+        context
+            .loop()
+            .schedule(
+                rounds.patienceMs(owners, NEXT_REPORT_MS),
+                () -> {
+                  awaited.clear();
+                  runSoon();
+                });
   }
 
   /** Each of these reports again once it has heard of the end. */

@@ -86,7 +86,7 @@ final class Detours {
    * A late commit casts doubt on a node too. That is no reason to leave a link that works: letters
    * cost far more, and the node may only be full.
    */
-  private boolean outOfReach(Member owner) {
+  boolean outOfReach(Member owner) {
     return !failed.isEmpty() && failed.contains(owner) && health.outOfReach(owner);
   }
 

@@ -353,7 +353,7 @@ final class Route {
     if (found.orElse(null) instanceof BucketRecord record && record.epoch() > epoch) {
       router.companions(table, bucket).forEach(other -> other.follow(owner, record.owner()));
       learn(record.epoch(), record.owner());
-    } else if (router.accepting(table, bucket) != null) {
+    } else if (router.accepting(table, bucket) != null || cannotProbe()) {
       settle();
     } else if (!settled) {
       List<Pending> waiting = List.copyOf(unanswered);
@@ -367,6 +367,18 @@ final class Route {
           .filter(p -> !p.sent)
           .ifPresent(this::send);
     }
+  }
+
+  /**
+   * A share with siblings is answered only after a round, for which each of those must have been
+   * sent too. By letter that takes longer than the requests behind it can be held.
+   */
+  private boolean cannotProbe() {
+    return owner != null
+        && router.goesByLetter(owner)
+        && oldestShare(p -> p.mayForward) instanceof Pending probe
+        && probe.request instanceof Share share
+        && share.siblings().any();
   }
 
   private @Nullable Pending oldestShare(Predicate<Pending> among) {

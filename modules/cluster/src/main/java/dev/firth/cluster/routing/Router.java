@@ -275,6 +275,10 @@ public final class Router {
         .forEach(Route::lookAgain);
   }
 
+  boolean goesByLetter(Member owner) {
+    return detours.outOfReach(owner);
+  }
+
   void doubt(Member owner) {
     detours.failed(owner);
   }

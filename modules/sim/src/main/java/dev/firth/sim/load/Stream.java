@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.apache.iceberg.Schema;
 import org.jspecify.annotations.Nullable;
@@ -208,6 +209,17 @@ public final class Stream {
 
   public void repeat(Write write, Consumer<Answer> then) {
     send(clients.api().anyNode(), write, share(write), then);
+  }
+
+  /** Sends a share once, outside the pipeline. */
+  CompletableFuture<Answer> post(Write write, Siblings siblings) {
+    CompletableFuture<Answer> answer = new CompletableFuture<>();
+    send(node, write, share(write).among(siblings), answer::complete);
+    return answer;
+  }
+
+  World world() {
+    return world;
   }
 
   private void ask(Write write) {
