@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * {@link StoredRoster}, and spreads from node to node as a change.
  */
 public final class Roster {
-  static final Comparator<Member> BY_NAME =
+  private static final Comparator<Member> BY_NAME =
       Comparator.comparing(Member::name).thenComparing(Member::id);
 
   private static final Comparator<Member> BY_ID = Comparator.comparing(Member::id);
@@ -112,11 +112,17 @@ public final class Roster {
       if (change.from() == 0) {
         learn(change.to(), change.added());
       } else if (change.from() == counter) {
-        Set<String> removed = Set.copyOf(change.removed());
-        Stream<Member> kept = members.stream().filter(member -> !removed.contains(member.id()));
-        learn(change.to(), Stream.concat(kept, change.added().stream()).sorted(BY_NAME).toList());
+        learn(change.to(), merge(members, change.added(), Set.copyOf(change.removed())));
       }
     }
+  }
+
+  static List<Member> merge(List<Member> members, List<Member> added, Set<String> removed) {
+    return Stream.concat(members.stream(), added.stream())
+        .filter(member -> !removed.contains(member.id()))
+        .distinct()
+        .sorted(BY_NAME)
+        .toList();
   }
 
   /** Takes in a whole version, in name order, unless a later one is known. */
@@ -127,7 +133,10 @@ public final class Roster {
     Map<String, Member> nextById = next.stream().collect(toMap(Member::id, member -> member));
     List<Member> added = next.stream().filter(member -> !contains(member)).toList();
     List<Member> removed = members.stream().filter(m -> !nextById.containsKey(m.id())).toList();
-    if (counter > 0) {
+    if (version - counter > KEPT_CHANGES) {
+      // It may replace one that went back, after which equal numbers need not mean equal lists.
+      changes.clear();
+    } else if (counter > 0) {
       changes.add(new Change(counter, version, added, removed.stream().map(Member::id).toList()));
     }
     if (changes.size() > KEPT_CHANGES) {

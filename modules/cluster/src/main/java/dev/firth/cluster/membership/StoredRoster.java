@@ -23,7 +23,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Stream;
 
 /**
  * The one object on the store in which the {@link Roster} changes. A key takes only a few swaps a
@@ -42,6 +41,9 @@ public final class StoredRoster {
   private static final String UNNAMED = ".unnamed";
 
   private static final int MOST_MARKER_BYTES = 700;
+
+  /** More versions than a node can lag by. No number may be given to two lists. */
+  private static final long UNHEARD = 1_000_000;
 
   /**
    * The roster as it is stored.
@@ -66,12 +68,14 @@ public final class StoredRoster {
     }
   }
 
+  private static final Body NONE = new Body(FORMAT, 0, "", List.of(), false);
+
   private final Context context;
   private final Storage storage;
   private final Roster roster;
   private final Set<Member> enrolling = new HashSet<>();
   private Optional<Blob> blob = Optional.empty();
-  private Body body = new Body(FORMAT, 0, "", List.of(), false);
+  private Body body = NONE;
 
   public StoredRoster(Context context, Roster roster) {
     this.context = context;
@@ -261,13 +265,7 @@ public final class StoredRoster {
       // A node of an earlier release has made the first roster since this one looked.
       return open().thenCompose(_ -> swap(added, removed));
     }
-    return write(
-        Stream.concat(body.members().stream(), added.stream())
-            .filter(member -> !removed.contains(member.id()))
-            .distinct()
-            .sorted(Roster.BY_NAME)
-            .toList(),
-        false);
+    return write(Roster.merge(body.members(), added, removed), false);
   }
 
   private CompletableFuture<Void> write(List<Member> members, boolean upgrading) {
@@ -281,19 +279,61 @@ public final class StoredRoster {
     long floor = roster.counter();
     return blob.map(known -> storage.refresh(KEY, known))
         .orElseGet(() -> storage.get(KEY))
-        .thenAccept(found -> learn(found, floor))
+        .thenCompose(
+            found -> {
+              Body read = parse(found);
+              if (read.counter() < floor) {
+                return writeOver(found, read);
+              }
+              keep(found, read);
+              return Futures.done();
+            })
         .whenComplete((_, error) -> storage.damage().report(null, error));
+  }
+
+  /**
+   * Replaces a roster that is lost or has gone back. Nodes go by the highest version that any of
+   * them has heard of, so they would never follow it, and nor would a node that it let in.
+   */
+  private CompletableFuture<Void> writeOver(Optional<Blob> found, Body old) {
+    return storage
+        .requireSameDisk()
+        .thenCompose(
+            _ -> {
+              if (context.life().over()) {
+                return Futures.done();
+              }
+              long floor = roster.counter();
+              List<Member> members = Roster.merge(old.members(), roster.members(), Set.of());
+              Body next = new Body(FORMAT, floor + UNHEARD, context.loop().nonce(), members, false);
+              return storage
+                  .swap(KEY, found.map(Blob::etag).orElse(null), Json.write(next))
+                  .thenAccept(swap -> learn(swap.current(), floor));
+            });
+  }
+
+  private Body parse(Optional<Blob> found) {
+    if (found.isEmpty()) {
+      return NONE;
+    }
+    return found.map(Blob::etag).equals(blob.map(Blob::etag))
+        ? body
+        : Stored.require(KEY, found, Body.class).value();
   }
 
   /** The roster is never deleted, so one older than the floor, which was seen before, is damage. */
   private void learn(Optional<Blob> found, long floor) {
-    if (found.map(Blob::etag).equals(blob.map(Blob::etag)) || (found.isEmpty() && floor == 0)) {
+    if (found.map(Blob::etag).equals(blob.map(Blob::etag))) {
       return;
     }
     Body read = Stored.require(KEY, found, Body.class).value();
     if (read.counter() < floor) {
       throw DamagedException.wentBack(KEY, floor, read.counter());
     }
+    keep(found, read);
+  }
+
+  private void keep(Optional<Blob> found, Body read) {
     // A roster that has been restored may have its old counter under a new ETag.
     if (read.counter() >= body.counter()) {
       blob = found;
