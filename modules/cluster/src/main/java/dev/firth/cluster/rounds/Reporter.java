@@ -76,7 +76,7 @@ final class Reporter {
       ended.remove();
     }
     reported = 0;
-    awaited = true;
+    awaited = sequencer != null;
     changed();
   }
 
