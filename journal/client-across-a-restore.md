@@ -15,4 +15,4 @@ The client takes an earlier revision from a lookup that began after it had the l
 
 **Tests.** `RestoredTableTest`, and `test_a_writer_forgets_a_column_that_a_restore_has_taken_away`, which only hands the writer such a schema.
 
-**Cost.** Five bytes in each share. **Left:** Java clients up to 0.2.0 send no checksum.
+**Cost.** Five bytes in each share. **Left:** Java clients up to 0.2.0 send no checksum. An open writer's first writes are refused even if they would fit, and after an undone doubling a Java writer must be replaced.

@@ -13,6 +13,6 @@ The window thus grows with each network round trip, and can start smaller: 64 kB
 | Go by plain pongs | Nodes send them unasked, just when a link is slow |
 | Send an empty ask | Behind a balancer it would go through the store too |
 
-**Tests.** `SlowRoundsTest`, where the longest waits are now 6.7 and 7.7 s; `TiedWindowTest`; a case of 20 kB/s in `SlowLinkTest`, which took 1.8 times as long before.
+**Tests.** `SlowRoundsTest`, where the longest waits are now 6.7 and 7.7 s; `TiedWindowTest`; a case of 20 kB/s in `SlowLinkTest`, which took 1.8 times as long before. On three real nodes that were all cut from each other, 3.6 MB/s waited up to 8.2 s.
 
 **Cost.** Pings while a window is half full. An earlier node answers them with the tag -1, so its window grows only by grants and acknowledgements. At 12 kB/s, writes are given up in the simulation.

@@ -66,7 +66,8 @@ final class KnownTable {
     if (fresh.buckets() < before.buckets()) {
       markGone();
       throw new FirthException(
-          ErrorCode.STALE_TABLE, "The table " + before.table() + " was restored with fewer buckets");
+          ErrorCode.STALE_TABLE,
+          "The table " + before.table() + " was restored with fewer buckets");
     }
     grow(fresh.buckets());
     return take(fresh, before);
