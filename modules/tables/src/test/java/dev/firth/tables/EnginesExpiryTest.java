@@ -1,6 +1,7 @@
 package dev.firth.tables;
 
 import static dev.firth.tables.TestCluster.files;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
@@ -8,6 +9,7 @@ import dev.firth.runtime.Json;
 import dev.firth.runtime.api.Access;
 import dev.firth.runtime.api.ApiRequest;
 import dev.firth.runtime.api.ApiResponse;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -37,6 +39,25 @@ final class EnginesExpiryTest extends HistoryFixture {
     assertThat(expiry.join().status()).isEqualTo(200);
     assertThat(cluster.read().snapshot(oldest)).isNull();
     assertThat(planned(cluster.read().newIncrementalAppendScan())).hasSize(6);
+    Reachable.checkNothingIsMissing(cluster);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void itMayNameMoreSnapshotsThanAreLeft(int updates) {
+    table = cluster.create(1);
+    stream(12);
+    List<Long> ids = SnapshotUtil.currentAncestorIds(cluster.read());
+    Object first = Map.of("action", "remove-snapshots", "snapshot-ids", ids.subList(3, 12));
+    assertThat(cluster.loop.await(post(0, first)).status()).isEqualTo(200);
+    assertThat(cluster.read().snapshots()).hasSizeLessThan(10);
+
+    Object late = Map.of("action", "remove-snapshots", "snapshot-ids", ids.subList(2, 12));
+    ApiResponse answer = cluster.loop.await(post(1, Collections.nCopies(updates, late).toArray()));
+
+    assertThat(answer.status()).as(new String(answer.body(), UTF_8)).isEqualTo(200);
+    assertThat(cluster.read().snapshot(ids.get(2)).summary()).containsKey("firth.expired-ms");
+    assertThat(planned(cluster.read().newIncrementalAppendScan())).hasSize(12);
     Reachable.checkNothingIsMissing(cluster);
   }
 
@@ -81,8 +102,8 @@ final class EnginesExpiryTest extends HistoryFixture {
     return engine().currentSnapshot().snapshotId();
   }
 
-  private CompletableFuture<ApiResponse> post(int node, Object update) {
-    byte[] body = Json.write(Map.of("requirements", List.of(), "updates", List.of(update)));
+  private CompletableFuture<ApiResponse> post(int node, Object... updates) {
+    byte[] body = Json.write(Map.of("requirements", List.of(), "updates", List.of(updates)));
     List<String> path = List.of("v1", "namespaces", "fleet", "tables", "events");
     return cluster
         .node(node)

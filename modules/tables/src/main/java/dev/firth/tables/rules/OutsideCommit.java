@@ -158,12 +158,20 @@ public final class OutsideCommit {
   private TableMetadata update(
       TableMetadata.Builder builder, long lastSequence, Set<Long> retained) {
     long sequence = lastSequence;
+    Set<Long> removed = new HashSet<>();
     for (MetadataUpdate update : request.updates()) {
       if (update instanceof MetadataUpdate.AddSnapshot add) {
         Snapshot snapshot = placeAfter(add.snapshot(), sequence, retained);
         builder.addSnapshot(snapshot);
         sequence = snapshot.sequenceNumber();
         retained.add(snapshot.snapshotId());
+        removed.remove(snapshot.snapshotId());
+      } else if (update instanceof MetadataUpdate.RemoveSnapshots remove) {
+        // Some may have expired already, and the builder fails on more IDs than it has snapshots.
+        builder.removeSnapshots(
+            remove.snapshotIds().stream()
+                .filter(id -> retained.contains(id) && removed.add(id))
+                .toList());
       } else {
         update.applyTo(builder);
       }
