@@ -183,7 +183,7 @@ public final class OwnedBucket {
     // An ID says nothing of the other half's rows, unless it is from when they were this bucket's.
     if (half != null
         && !half.hasAll(table.known().current().layout(), share)
-        && !Repeats.fitsEarlierBucket(table.known().current().layout(), share, seen)) {
+        && !Repeats.fitsEarlierBucket(table.known().current(), share, seen)) {
       turnBack(
           share,
           callback,

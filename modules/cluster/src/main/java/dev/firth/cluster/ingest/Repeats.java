@@ -7,6 +7,7 @@ import dev.firth.rows.Retries;
 import dev.firth.rows.RowSchema;
 import dev.firth.rows.Spellings;
 import dev.firth.rows.StreamLayout;
+import dev.firth.tables.StreamTable;
 import dev.firth.wire.Answer;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.Share;
@@ -16,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.types.Type;
@@ -65,17 +67,21 @@ final class Repeats {
   }
 
   /**
-   * Whether the share's rows all fell in one bucket when the first try, now inherited, was made.
+   * Whether the share's rows all fell in one bucket when the first try, now inherited, was made. An
+   * ID without a digest is of release 0.1.0, which had no doublings.
    */
-  static boolean fitsEarlierBucket(StreamLayout layout, Share share, Sighting first) {
-    return !(first instanceof Sighting.Never)
-        && digests(first).stream()
-            .mapToInt(Digest::buckets)
-            .anyMatch(
-                n ->
-                    n != 0
-                        && RowSchema.of(layout.withBuckets(n), share.schemaId())
-                            .allIn(share.rows(), share.rowCount(), share.bucket() % n));
+  static boolean fitsEarlierBucket(StreamTable table, Share share, Sighting first) {
+    if (first instanceof Sighting.Never) {
+      return false;
+    }
+    IntStream counts =
+        BareIds.isBare(first)
+            ? IntStream.of(table.firstBuckets())
+            : digests(first).stream().mapToInt(Digest::buckets).filter(n -> n != 0);
+    return counts.anyMatch(
+        n ->
+            RowSchema.of(table.layout().withBuckets(n), share.schemaId())
+                .allIn(share.rows(), share.rowCount(), share.bucket() % n));
   }
 
   /**
