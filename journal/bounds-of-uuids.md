@@ -18,7 +18,7 @@ and commits a `replace` without the bounds that mislead: these, cut ones of a `f
 
 **Cost.** The first load waits for a read of all manifests, and gets 503 after 15 s until that is done. A first try also made it wait for a commit when there was nothing to mend, which `EarlierStoresTest` caught.
 
-**Left.** Older versions and tags keep their bounds, and so do the files of an import that was open during the upgrade. A Java delete that was between its plan and its commit across the whole upgrade gets 409, but its retry removes the same files by name.
+**Left.** Older versions and tags keep their bounds. An import that was open during the upgrade was [mended later](open-import-kept-old-bounds.md). A Java delete that was between its plan and its commit across the whole upgrade gets 409, but its retry removes the same files by name.
 
 That stops the wrong deletes, but not the missed rows, whose cause is in the files. Firth's own compaction could rewrite them, but not terabytes while a load waits. So the changelog still gives a rewrite by Spark, with statistics and dictionaries turned off for UUID columns.
 It was tried on tables that 0.2.0 wrote, with UUIDs, a `fixed(20)` and a file without null counts. Before it, two ranges found 100 of 200 rows and 0 of 100. After it, every filter, delete, `min` and `max` was right.

@@ -85,9 +85,15 @@ final class Lifecycle {
     return tables.read(plan.request().tableName()).thenCompose(head -> judge(plan, head));
   }
 
-  /** As {@link #find}, for a caller that needs nothing of the table. */
+  /** As {@link #find}, for a list. It also gives nothing if the table's head cannot be read. */
   CompletableFuture<Optional<Mark>> findMark(Plan plan) {
-    return tables.marks(plan.request().tableName()).thenCompose(marks -> markOf(plan, marks));
+    return tables
+        .marks(plan.request().tableName())
+        .thenCompose(
+            found ->
+                found
+                    .map(marks -> markOf(plan, marks))
+                    .orElseGet(() -> completedFuture(Optional.empty())));
   }
 
   CompletableFuture<Standing> standing(Plan plan) {

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** One node's way to the shared store: 50 to 200 ms, with replies lost and requests held. */
@@ -34,6 +35,9 @@ final class UnsteadyStore implements Store {
 
   /** How many of the next copies never reach the store. */
   int lostCopies;
+
+  /** The keys whose reads are refused. */
+  Predicate<String> unreadable = _ -> false;
 
   Function<Listed, String> listedEtag = Listed::etag;
 
@@ -58,7 +62,7 @@ final class UnsteadyStore implements Store {
 
   @Override
   public CompletableFuture<Optional<Blob>> get(String key) {
-    return slowly(() -> shared.get(key)).thenApply(this::counted);
+    return read(key, () -> shared.get(key)).thenApply(this::counted);
   }
 
   @Override
@@ -66,13 +70,13 @@ final class UnsteadyStore implements Store {
     forwardReads += offset < 0 ? 0 : 1;
     CompletableFuture<Void> wait =
         offset >= 0 && forwardReadMs > 0 ? loop.sleep(forwardReadMs) : Futures.done();
-    return wait.thenCompose(_ -> slowly(() -> shared.getRange(key, offset, length)))
+    return wait.thenCompose(_ -> read(key, () -> shared.getRange(key, offset, length)))
         .thenApply(this::counted);
   }
 
   @Override
   public CompletableFuture<Optional<Blob>> refresh(String key, Blob known) {
-    return slowly(() -> shared.refresh(key, known));
+    return read(key, () -> shared.refresh(key, known));
   }
 
   @Override
@@ -137,6 +141,12 @@ final class UnsteadyStore implements Store {
         12_000 + size / 5_000,
         () -> reply.completeExceptionally(new StoreException("timed out", true)));
     return reply;
+  }
+
+  private <T> CompletableFuture<T> read(String key, Supplier<CompletableFuture<T>> request) {
+    return unreadable.test(key)
+        ? failedFuture(new StoreException("refused", false))
+        : slowly(request);
   }
 
   private CompletableFuture<Void> released(String key) {

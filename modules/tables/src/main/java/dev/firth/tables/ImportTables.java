@@ -5,6 +5,7 @@ import dev.firth.tables.manifest.ManifestLayout;
 import dev.firth.wire.TableName;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.apache.iceberg.DataFile;
@@ -31,8 +32,11 @@ public interface ImportTables {
   /** Reads the head of a name from the store, after this call. */
   CompletableFuture<Target> read(TableName name);
 
-  /** As {@link #read}, without loading the table's definition, which may be large. */
-  CompletableFuture<Map<String, Mark>> marks(TableName name);
+  /**
+   * As {@link #read}, for a list: without the table's definition, which may be large, and with
+   * nothing if this one head cannot be read.
+   */
+  CompletableFuture<Optional<Map<String, Mark>>> marks(TableName name);
 
   CompletableFuture<Boolean> hasNamespace(TableName name);
 
@@ -79,7 +83,11 @@ public interface ImportTables {
    * @param layout lets a commit read one header for all the manifests that are alike. Null in the
    *     parts of earlier releases.
    */
-  record Part(Manifest manifest, long bytes, boolean byName, ManifestLayout.@Nullable Ref layout) {}
+  record Part(Manifest manifest, long bytes, boolean byName, ManifestLayout.@Nullable Ref layout) {
+    public boolean ofEarlierRelease() {
+      return layout == null;
+    }
+  }
 
   /** What a new table is made from. Its field IDs are assigned afresh. */
   record NewTable(Schema schema, PartitionSpec spec, Map<String, String> properties) {}

@@ -11,6 +11,7 @@ import dev.firth.runtime.Json;
 import dev.firth.runtime.api.Access;
 import dev.firth.runtime.api.ApiRequest;
 import dev.firth.runtime.api.ApiResponse;
+import dev.firth.tables.ImportTables.Part;
 import dev.firth.tables.head.Keys;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
@@ -324,19 +325,83 @@ final class MendedBoundsTest extends HistoryFixture {
     assertThat(boundedColumns()).containsExactly(ROBOT);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anImportThatWasOpenDuringTheUpgradeIsMendedOnceItCommits(boolean loadedFirst) {
+    create();
+    Part part = openImportOfAnEarlierRelease();
+    upgrade();
+    if (loadedFirst) {
+      engine();
+    }
+
+    cluster.loop.await(commitImport(part));
+
+    assertThat(locations(engine().newScan())).hasSize(2);
+    assertThat(boundedColumns()).containsExactly(ROBOT);
+    Reachable.checkNothingIsMissing(cluster);
+  }
+
+  /** The first look finds nothing to mend, and the import commits at some step of it. */
+  @Test
+  void aLookThatBeganBeforeSuchAnImportDoesNotVouchForIt() {
+    cluster.create(1);
+    for (int delayMs = -1_000; delayMs <= 1_000; delayMs += 100) {
+      createEmpty();
+      Part part = openImportOfAnEarlierRelease();
+      upgrade();
+      cluster.store.latency = true;
+
+      var commit = cluster.loop.sleep(Math.max(0, delayMs)).thenCompose(_ -> commitImport(part));
+      ApiResponse first =
+          cluster.loop.await(
+              cluster.loop.sleep(Math.max(0, -delayMs)).thenCompose(_ -> call("GET", new byte[0])));
+      cluster.loop.await(commit);
+      cluster.store.latency = false;
+
+      assertThat(first.status()).isEqualTo(200);
+      assertThat(
+              Json.read(first.body(), JsonNode.class).at("/metadata/current-snapshot-id").asLong())
+          .as("the first load, at %d ms", delayMs)
+          .isNotEqualTo(part.manifest().snapshotId());
+      assertThat(boundedColumns()).as("at %d ms", delayMs).containsExactly(ROBOT);
+    }
+  }
+
+  private Part openImportOfAnEarlierRelease() {
+    ImportTables imports = cluster.node(0).tables.imports();
+    var seen = cluster.loop.await(imports.read(TestCluster.EVENTS));
+    Definition target = cluster.loop.await(imports.open(seen, "night", null)).table();
+    String key = target.prefix() + "imports/night.avro";
+    Part part =
+        cluster.loop.await(imports.writeManifest(target, key, 7, List.of(misleadingFile()), false));
+    return new Part(part.manifest(), part.bytes(), false, null);
+  }
+
+  private CompletableFuture<?> commitImport(Part part) {
+    ImportTables imports = cluster.node(0).tables.imports();
+    return imports
+        .commit(TestCluster.EVENTS, "night", List.of(part), true)
+        .thenCompose(_ -> imports.clear(TestCluster.EVENTS, "night"));
+  }
+
   private static Map<String, Object> setMain(long id) {
     return Map.of(
         "action", "set-snapshot-ref", "ref-name", "main", "type", "branch", "snapshot-id", id);
   }
 
   private CompletableFuture<ApiResponse> commit(List<?> requirements, Object... updates) {
-    byte[] body = Json.write(Map.of("requirements", requirements, "updates", List.of(updates)));
+    return call(
+        "POST", Json.write(Map.of("requirements", requirements, "updates", List.of(updates))));
+  }
+
+  private CompletableFuture<ApiResponse> call(String method, byte[] body) {
     List<String> path = List.of("v1", "namespaces", "fleet", "tables", "events");
     return cluster
         .node(0)
         .tables
         .catalog()
-        .handle(new ApiRequest("POST", path, Map.of(), Map.of(), body, Access.OPEN, () -> false));
+        .handle(new ApiRequest(method, path, Map.of(), Map.of(), body, Access.OPEN, () -> false));
   }
 
   private static List<String> locations(TableScan scan) {
@@ -361,6 +426,11 @@ final class MendedBoundsTest extends HistoryFixture {
 
   private Table create() {
     cluster.create(1);
+    createEmpty();
+    return appendMisleading();
+  }
+
+  private void createEmpty() {
     recreateWithoutStreams(Map.of());
     engine()
         .updateSchema()
@@ -369,21 +439,21 @@ final class MendedBoundsTest extends HistoryFixture {
         .addColumn("charge", Types.IntegerType.get())
         .commit();
     engine().newAppend().commit();
-    return appendMisleading();
   }
 
   private Table appendMisleading() {
+    Table engine = engine();
+    engine.newAppend().appendFile(misleadingFile()).commit();
+    return engine;
+  }
+
+  private DataFile misleadingFile() {
     ByteBuffer five = Conversions.toByteBuffer(Types.IntegerType.get(), 5);
     Map<Integer, ByteBuffer> bounds =
         Map.of(ROBOT, five, 4, ByteBuffer.allocate(16), 5, ByteBuffer.allocate(16), 6, five);
     Map<Integer, Long> nulls = Map.of(ROBOT, 0L, 4, 0L, 5, 0L);
-    Table engine = engine();
     Metrics metrics = new Metrics(2L, null, null, nulls, null, bounds, bounds);
-    engine
-        .newAppend()
-        .appendFile(DataFiles.builder(engine.spec()).copy(newFile()).withMetrics(metrics).build())
-        .commit();
-    return engine;
+    return DataFiles.builder(engine().spec()).copy(newFile()).withMetrics(metrics).build();
   }
 
   private void upgrade() {

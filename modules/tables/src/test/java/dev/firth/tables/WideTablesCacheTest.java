@@ -47,7 +47,7 @@ final class WideTablesCacheTest {
     ImportTables tables = nodeWithRoomForOneWideTable();
     cluster.store.memory.delete(cluster.store.keys("tables/")).join();
 
-    assertThat(cluster.loop.await(tables.marks(FIRST))).isEmpty();
+    assertThat(cluster.loop.await(tables.marks(FIRST))).hasValue(Map.of());
   }
 
   private ImportTables nodeWithRoomForOneWideTable() {

@@ -21,6 +21,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.iceberg.DataFile;
@@ -52,8 +53,8 @@ public final class ImportHeads implements ImportTables {
   }
 
   @Override
-  public CompletableFuture<Map<String, Mark>> marks(TableName name) {
-    return context.heads().read(name).thenApply(stored -> stored.head().imports());
+  public CompletableFuture<Optional<Map<String, Mark>>> marks(TableName name) {
+    return context.heads().readForList(name).thenApply(head -> head.map(Head::imports));
   }
 
   @Override

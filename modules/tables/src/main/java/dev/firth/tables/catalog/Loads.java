@@ -32,6 +32,7 @@ import dev.firth.wire.TableRef;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -160,25 +161,38 @@ final class Loads {
 
   /** Reads the head, once any bounds of an earlier release that mislead have been taken out. */
   private CompletableFuture<StoredHead> readSound(TableName name) {
-    Heads heads = context.heads();
-    return heads
+    return context
+        .heads()
         .read(name)
         .thenCompose(
             stored ->
-                stored
-                    .head()
-                    .listed()
-                    .filter(table -> table.soundFrom() == null)
+                unsound(stored)
                     .map(
                         table ->
                             Futures.within(
-                                    context.loop(),
-                                    MENDING_MS,
-                                    "Mending the bounds that an earlier release gave " + name,
-                                    mender.mend(name, table))
-                                .exceptionallyCompose(Loads::passDamage)
-                                .thenCompose(_ -> heads.read(name)))
+                                context.loop(),
+                                MENDING_MS,
+                                "Mending the bounds that an earlier release gave " + name,
+                                mendAndRead(name, table)))
                     .orElseGet(() -> completedFuture(stored)));
+  }
+
+  /** It looks again if a commit may have brought in more such bounds since the look began. */
+  private CompletableFuture<StoredHead> mendAndRead(TableName name, Head.Table table) {
+    return mender
+        .mend(name, table)
+        .exceptionallyCompose(Loads::passDamage)
+        .thenCompose(_ -> context.heads().read(name))
+        .thenCompose(
+            stored ->
+                unsound(stored)
+                    .filter(later -> later.definition() != table.definition())
+                    .map(later -> mendAndRead(name, later))
+                    .orElseGet(() -> completedFuture(stored)));
+  }
+
+  private static Optional<Head.Table> unsound(StoredHead stored) {
+    return stored.head().listed().filter(table -> table.soundFrom() == null);
   }
 
   /**

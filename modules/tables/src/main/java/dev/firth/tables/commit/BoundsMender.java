@@ -48,7 +48,7 @@ public final class BoundsMender {
    */
   private final Map<TableName, Set<String>> sound = new HashMap<>();
 
-  /** A look that began before an engine's commit says nothing of what that has brought back. */
+  /** A look that began before a rollback or an import says nothing of what that has brought in. */
   private record Job(TableName name, long definition) {}
 
   public BoundsMender(Context context, Commits commits) {

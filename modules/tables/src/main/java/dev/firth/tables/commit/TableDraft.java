@@ -192,6 +192,9 @@ final class TableDraft {
     addSnapshot(new Summary(DataOperations.APPEND, added, List.of(), bytes, 0));
     reserved = false;
     byName |= parts.stream().anyMatch(ImportTables.Part::byName);
+    if (parts.stream().anyMatch(ImportTables.Part::ofEarlierRelease)) {
+      mendAgain();
+    }
     return tail.getLast().sequence();
   }
 
@@ -305,11 +308,17 @@ final class TableDraft {
       progress = Progress.start(StreamRules.buckets(definition.properties()), nowMs);
     }
     if (old.mayReturn()) {
-      revivedOldEntries = true;
-      soundFrom = null;
+      mendAgain();
     }
     manifests = null;
     replaceMetadata(before, after);
+  }
+
+  /** Entries of an earlier release come into use. The new counter voids any look under way. */
+  private void mendAgain() {
+    revivedOldEntries = true;
+    soundFrom = null;
+    definitionCounter = uploads.counter();
   }
 
   /** Expires what is due, and tells whether anything was. */

@@ -56,7 +56,8 @@ public record Head(
    * @param byName whether it has taken an import of files without field IDs
    * @param soundFrom the table's last number when its current version was found to have no bounds
    *     that mislead engines; null until a table of an earlier release has been looked through
-   * @param definition the counter of the last head that may have changed schemas or properties
+   * @param definition the counter of the last head that may have changed schemas or properties, or
+   *     brought in entries of an earlier release
    * @param committer the node that swaps this head; null until the table's first change
    */
   public record Table(

@@ -326,17 +326,21 @@ public final class Heads {
 
   /** The names under a prefix whose heads pass a test, or are damaged or missing and so might. */
   public CompletableFuture<List<TableName>> names(String prefix, Predicate<Head> test) {
-    return select(prefix, name -> mayPass(name, test));
+    return select(prefix, this::readUnlessDamaged, test);
   }
 
   /** The tables under a prefix that readers see, and the names whose heads cannot be read. */
   public CompletableFuture<List<TableName>> listed(String prefix) {
-    return select(
-        prefix,
-        name ->
-            mayPass(name, head -> head.listed().isPresent())
-                // If the whole store has failed, every table that was ever dropped would be listed.
-                .exceptionallyCompose(_ -> requireStoreWorks().thenApply(_ -> true)));
+    return select(prefix, this::readForList, head -> head.listed().isPresent());
+  }
+
+  /**
+   * Gives nothing if the head is damaged, or if the store refuses it and then answers another read.
+   * Without that proof, an outage would make a whole list wrong.
+   */
+  public CompletableFuture<Optional<Head>> readForList(TableName name) {
+    return readUnlessDamaged(name)
+        .exceptionallyCompose(_ -> requireStoreWorks().thenApply(_ -> Optional.empty()));
   }
 
   /** The bytes of a file that a retained version reaches. */
@@ -357,7 +361,9 @@ public final class Heads {
   }
 
   private CompletableFuture<List<TableName>> select(
-      String prefix, Function<TableName, CompletableFuture<Boolean>> test) {
+      String prefix,
+      Function<TableName, CompletableFuture<Optional<Head>>> reader,
+      Predicate<Head> test) {
     return names(prefix)
         .thenCombine(nameList.refresh(), (listed, _) -> checks.withKnown(prefix, listed))
         .thenCompose(
@@ -366,16 +372,19 @@ public final class Heads {
                     names,
                     Waves.RECORDS,
                     name ->
-                        test.apply(name).thenApply(passes -> passes ? List.of(name) : List.of())));
+                        reader
+                            .apply(name)
+                            .thenApply(
+                                head -> head.stream().allMatch(test) ? List.of(name) : List.of())));
   }
 
-  private CompletableFuture<Boolean> mayPass(TableName name, Predicate<Head> test) {
+  private CompletableFuture<Optional<Head>> readUnlessDamaged(TableName name) {
     return read(name)
-        .thenApply(stored -> test.test(stored.head()))
+        .thenApply(stored -> Optional.of(stored.head()))
         .exceptionallyCompose(
             error ->
                 Futures.cause(error) instanceof DamagedException
-                    ? completedFuture(true)
+                    ? completedFuture(Optional.empty())
                     : CompletableFuture.failedFuture(error));
   }
 
