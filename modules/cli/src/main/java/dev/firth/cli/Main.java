@@ -51,6 +51,11 @@ public final class Main {
 
   public static void main(String[] args) {
     FirthProcess.dieWithParent();
+    Optional<String> damage = ProcessText.damage(args);
+    if (damage.isPresent()) {
+      System.err.println("firth: " + damage.get());
+      System.exit(CommandLine.ExitCode.USAGE);
+    }
     joinLogs();
     StandardOutput output = StandardOutput.install();
     int status = commandLine(args).execute(args);

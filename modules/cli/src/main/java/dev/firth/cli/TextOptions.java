@@ -5,7 +5,7 @@ import java.nio.charset.Charset;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** What a user can say about CSV and JSON files whose content leaves it open. */
+/** What a user can say about files whose content leaves it open. */
 final class TextOptions {
   @Option(
       names = "--encoding",
@@ -18,6 +18,12 @@ final class TextOptions {
       paramLabel = "CHAR",
       description = "Between CSV cells; 'tab' for a tab (found from the file).")
   @Nullable String delimiter;
+
+  @Option(
+      names = "--quoting",
+      paramLabel = "csv|none",
+      description = "Whether quotes enclose cells, or are plain text (csv).")
+  ReadOptions.@Nullable Quoting quoting;
 
   @Option(names = "--no-header", description = "CSV files have the table's columns, in order.")
   boolean noHeader;
@@ -49,6 +55,11 @@ final class TextOptions {
       description = "How to read 1,234, if no number in the file settles it.")
   ReadOptions.@Nullable DecimalMark decimalMark;
 
+  @Option(
+      names = "--ignore-folder-columns",
+      description = "Do without columns that are only in folder names, such as depot=north.")
+  boolean ignoreFolderColumns;
+
   ReadOptions settings() {
     String between = "tab".equals(delimiter) || "\\t".equals(delimiter) ? "\t" : delimiter;
     if (between != null && between.length() != 1) {
@@ -67,6 +78,8 @@ final class TextOptions {
         dateOrder,
         decimalMark,
         keepTotals,
+        quoting,
+        ignoreFolderColumns,
         false);
   }
 }

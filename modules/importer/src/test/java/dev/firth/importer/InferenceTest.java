@@ -181,7 +181,8 @@ class InferenceTest {
 
   @Test
   void rowsUnderTheHeaderCanBeLeftOut() throws IOException {
-    ReadOptions skipTwo = new ReadOptions(null, null, false, 2, null, null, null, false, false);
+    ReadOptions skipTwo =
+        new ReadOptions(null, null, false, 2, null, null, null, false, null, false, false);
     Sample sample = sample("at,load//s,kg/\"two/lines\",Avg/1,2.5", skipTwo);
 
     assertThat(sample.inferred()).isEqualTo("at long, load double");
@@ -198,7 +199,8 @@ class InferenceTest {
     assertThatThrownBy(() -> sample(content, ReadOptions.NONE).rows("item string, n long"))
         .hasMessageContaining("--keep-totals");
 
-    ReadOptions keep = new ReadOptions(null, null, false, 0, null, null, null, true, false);
+    ReadOptions keep =
+        new ReadOptions(null, null, false, 0, null, null, null, true, null, false, false);
     assertThat(sample(content, keep).rows("item string, n long"))
         .isEqualTo(sample("n,item/1,a/1,Total/", ReadOptions.NONE).rows("item string, n long"));
   }

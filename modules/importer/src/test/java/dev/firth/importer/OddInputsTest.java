@@ -53,6 +53,24 @@ class OddInputsTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"", "/a.csv"})
+  void aFoldersColumnIsFoundInWhatAShellsPatternNames(String below) throws IOException {
+    for (String city : List.of("Oslo", "Bern")) {
+      Path own = Files.createDirectories(folder.resolve("run=5/city=" + city));
+      Files.writeString(own.resolve("a.csv"), "v\n1\n");
+    }
+    List<String> one = List.of(folder + "/run=5/city=Oslo" + below);
+    List<String> both = List.of(one.getFirst(), folder + "/run=5/city=Bern" + below);
+
+    FolderColumns.requireInFiles(one, inputs.find(one), readers);
+    assertThatThrownBy(() -> FolderColumns.requireInFiles(both, inputs.find(both), readers))
+        .hasMessageContainingAll("Column 'city'", "--ignore-folder-columns");
+    ReadOptions ignoring =
+        new ReadOptions(null, null, false, 0, null, null, null, false, null, true, false);
+    FolderColumns.requireInFiles(both, inputs.find(both), new Readers(inputs, ignoring, _ -> {}));
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"a.csv.gz", "a.jsonl.gz", "a.parquet"})
   void aFileThatWasNeverFinishedIsRefused(String name) throws IOException {
     InputFile file =
@@ -70,7 +88,8 @@ class OddInputsTest {
   @ParameterizedTest
   @ValueSource(strings = {"a long, b string", "a long, b long"})
   void quotedEmptyCellsAreBlankIfTheyStandForNull(String columns) throws IOException {
-    ReadOptions emptyIsNull = new ReadOptions(null, null, false, 0, "", null, null, false, false);
+    ReadOptions emptyIsNull =
+        new ReadOptions(null, null, false, 0, "", null, null, false, null, false, false);
     assertThat(sample("a,b/1,2/\"\",\"\"/", emptyIsNull).rows(columns))
         .isEqualTo(sample("a,b/1,2/", ReadOptions.NONE).rows(columns));
   }
@@ -94,7 +113,7 @@ class OddInputsTest {
             new Stall(),
             new ByteArrayInputStream(all, cut, all.length - cut));
     ReadOptions options =
-        new ReadOptions(null, null, false, skipped, null, null, null, false, false);
+        new ReadOptions(null, null, false, skipped, null, null, null, false, null, false, false);
     RowFeed feed = feed();
 
     TextPipe.read(

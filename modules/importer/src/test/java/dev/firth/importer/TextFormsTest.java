@@ -153,7 +153,17 @@ class TextFormsTest {
   void optionsSettleWhatTheFileLeavesOpen() throws IOException {
     ReadOptions options =
         new ReadOptions(
-            "windows-1252", '~', true, 0, "-", DateOrder.MDY, DecimalMark.COMMA, false, false);
+            "windows-1252",
+            '~',
+            true,
+            0,
+            "-",
+            DateOrder.MDY,
+            DecimalMark.COMMA,
+            false,
+            null,
+            false,
+            false);
     byte[] content = "Zürich~01/02/2024~1.234~1\n-~-~-~0\n".getBytes(ISO_8859_1);
 
     assertThat(new Sample(folder, content, options).rows(COLUMNS))
@@ -183,7 +193,7 @@ class TextFormsTest {
   void lettersBeyondAsciiMayBeDelimitersAndNullTexts() throws IOException {
     for (char delimiter : ",§".toCharArray()) {
       ReadOptions options =
-          new ReadOptions(null, delimiter, false, 0, "—", null, null, false, false);
+          new ReadOptions(null, delimiter, false, 0, "—", null, null, false, null, false, false);
       String content = "city,km\n—,1\u00a0234.5\nKøge,—\n".replace(',', delimiter);
       assertThat(new Sample(folder, content.getBytes(UTF_8), options).rows(COLUMNS))
           .isEqualTo(text("{\"km\": 1234.5} {\"city\": \"Køge\"}").rows(COLUMNS));

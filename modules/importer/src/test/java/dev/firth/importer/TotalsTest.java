@@ -16,7 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class TotalsTest {
   private static final String COLUMNS = "a string, b string, c string";
   private static final ReadOptions KEEP =
-      new ReadOptions(null, null, false, 0, null, null, null, true, false);
+      new ReadOptions(null, null, false, 0, null, null, null, true, null, false, false);
 
   @TempDir Path folder;
 

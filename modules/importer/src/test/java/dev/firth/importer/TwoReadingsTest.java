@@ -20,9 +20,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A text that can be read in two ways is refused. In these files, / stands for a line end. */
 class TwoReadingsTest {
   private static final ReadOptions SKIP_ONE =
-      new ReadOptions(null, null, false, 1, null, null, null, false, false);
+      new ReadOptions(null, null, false, 1, null, null, null, false, null, false, false);
   private static final ReadOptions COMMA =
-      new ReadOptions(null, null, false, 0, null, null, DecimalMark.COMMA, false, false);
+      new ReadOptions(
+          null, null, false, 0, null, null, DecimalMark.COMMA, false, null, false, false);
 
   @TempDir Path folder;
 
@@ -51,6 +52,8 @@ class TwoReadingsTest {
           kg;m/1,5;2,25 | kg double, m double
           kg,m/"1,5","1.234,5" | kg double, m double
           a,b,c,d/-7,+7,1e16,1.2E4 | a long, b long, c double, d double
+          a;b;c/192.168.001.001;172.016.254.000;010.000.000.001 | a string, b string, c string
+          a;b;c/1.000.000.000;100.000.000.000;192.168.001.300 | a long, b long, c long
           a,b,c,d/-007,+01,12E3,12e3 | a string, b string, c string, d string
           """)
   void inferenceTakes(String content, String columns) throws IOException {
@@ -58,7 +61,14 @@ class TwoReadingsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"long, -007", "double, -007", "double, -01.5", "long, 12E3", "double, 12E3"})
+  @CsvSource({
+    "long, -007",
+    "double, -007",
+    "double, -01.5",
+    "long, 12E3",
+    "double, 12E3",
+    "long, 192.168.001.020"
+  })
   void anInferredColumnRefusesALaterCode(String type, String code) {
     ReadOptions inferred = ReadOptions.NONE.forInferredColumns();
     for (String content : new String[] {"v/" + code, "{\"v\": \"" + code + "\"}"}) {
@@ -140,11 +150,24 @@ class TwoReadingsTest {
   void aLineThatCouldBeTheHeaderIsNotSkipped() throws IOException {
     String routes = "route/north|dock/south|gate/";
     assertThatThrownBy(() -> sample(routes).inferred()).hasMessageContaining("the only column");
-    ReadOptions commas = new ReadOptions(null, ',', false, 0, null, null, null, false, false);
+    ReadOptions commas =
+        new ReadOptions(null, ',', false, 0, null, null, null, false, null, false, false);
     assertThat(sample(routes, commas).inferred()).isEqualTo("route string");
 
     assertThatThrownBy(() -> sample("# robot,km/r1,far/r2,1.5/").inferred())
         .hasMessageContaining("a comment, or the header");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, None", "3, NULL", "3, null", "1, NA"})
+  void aWordForNullThatFitsAFixedColumnIsAValue(int bytes, String word) throws IOException {
+    String row = "{\"v\": \"%s\"}";
+    String column = "v fixed(%d)".formatted(bytes);
+    assertThat(sample(row.formatted(word)).piped(column))
+        .isEqualTo(sample(row.formatted(word)).rows(column))
+        .isNotEqualTo(sample("{}").rows(column));
+    assertThat(sample(row.formatted(word)).piped("v fixed(8)"))
+        .isEqualTo(sample("{}").rows("v fixed(8)"));
   }
 
   private Sample sample(String content) throws IOException {

@@ -10,6 +10,7 @@ import dev.firth.rows.RowSchema;
 import dev.firth.rows.TextRows;
 import dev.firth.runtime.Json;
 import dev.firth.runtime.ManualLoop;
+import dev.firth.store.Listed;
 import dev.firth.store.MemoryStore;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import java.util.List;
@@ -85,6 +86,16 @@ class NightlyJobsTest {
     load("tuesday", plan, "4.5", "5.5");
 
     assertThatThrownBy(() -> load("again", plan, "4.5", "5.5")).hasMessageContaining("append");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Earlier releases claimed no loads, and nothing leads from a table to their plans",
+      withExceptions = AssertionError.class)
+  void theSameRowsAreARepeatThoughAnEarlierReleaseLoadedThem() {
+    store.delete(store.list("imports/loads/", "").join().stream().map(Listed::key).toList()).join();
+
+    assertThatThrownBy(() -> load("again", "1.5", "2.5", "3.5")).hasMessageContaining("monday");
   }
 
   private String load(String id, String... values) {

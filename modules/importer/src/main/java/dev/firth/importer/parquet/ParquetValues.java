@@ -23,6 +23,7 @@ import org.apache.parquet.schema.LogicalTypeAnnotation.DateLogicalTypeAnnotation
 import org.apache.parquet.schema.LogicalTypeAnnotation.DecimalLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.TimeLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.TimestampLogicalTypeAnnotation;
+import org.apache.parquet.schema.LogicalTypeAnnotation.UUIDLogicalTypeAnnotation;
 import org.apache.parquet.schema.PrimitiveType;
 import org.jspecify.annotations.Nullable;
 
@@ -105,16 +106,17 @@ final class ParquetValues {
     return Double.isFinite(value) ? value : String.valueOf(value);
   }
 
-  /** Writers often leave out whether bytes are text, so the table's column decides. */
+  /** Writers often leave out what bytes stand for. Only then does the table's column decide. */
   private static Object bytes(Field target, @Nullable LogicalTypeAnnotation logical, byte[] bytes) {
     ByteBuffer buffer = ByteBuffer.wrap(bytes);
     boolean uuid = target.type.typeId() == TypeID.UUID;
     if (logical instanceof DecimalLogicalTypeAnnotation decimal) {
       return new BigDecimal(new BigInteger(bytes), decimal.getScale());
-    } else if (uuid && bytes.length == UUID_BYTES) {
-      return new UUID(buffer.getLong(), buffer.getLong());
     } else if (!uuid && (target.kind == Kind.BINARY || target.kind == Kind.FIXED)) {
       return Base64.getEncoder().encodeToString(bytes);
+    } else if (logical instanceof UUIDLogicalTypeAnnotation
+        || (logical == null && uuid && bytes.length == UUID_BYTES)) {
+      return new UUID(buffer.getLong(), buffer.getLong());
     }
     try {
       return UTF_8.newDecoder().decode(buffer).toString();

@@ -16,6 +16,10 @@ final class CellTypes {
   private static final Pattern NOT_FINITE =
       Pattern.compile("nan|[-+]?inf(inity)?", Pattern.CASE_INSENSITIVE);
 
+  /** Such as 192.168.001.020, but no round number of billions. */
+  private static final String PADDED_ADDRESS =
+      "(?!.*(\\.000){3})(1\\d\\d|2[0-4]\\d|25[0-5])(\\.([01]\\d\\d|2[0-4]\\d|25[0-5])){3}";
+
   /**
    * Postal codes, serial and telephone numbers, IP addresses and the likes of 12E3, which are not
    * quantities. A program that prints an exponent gives it a sign, or writes 1.2E4 or 1e16.
@@ -23,7 +27,8 @@ final class CellTypes {
   private static final Pattern CODE =
       Pattern.compile(
           "[-+]?0\\d.*|\\d+E\\d+|\\d\\d+e\\d+|"
-              + "\\+\\d{7,}|[\\d ]+ \\d+|\\d{1,3}(\\.(1\\d\\d|2[0-4]\\d|25[0-5])){3}");
+              + "\\+\\d{7,}|[\\d ]+ \\d+|\\d{1,3}(\\.(1\\d\\d|2[0-4]\\d|25[0-5])){3}|"
+              + PADDED_ADDRESS);
 
   private static final Pattern INTEGER = Pattern.compile("-?\\d+");
 

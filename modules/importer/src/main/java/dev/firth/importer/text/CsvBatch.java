@@ -119,6 +119,17 @@ final class CsvBatch extends CsvHandler<CsvBatch> {
     return (places[2 * cell + 1] & 1) != 0;
   }
 
+  boolean hasInQuotes(char ascii) {
+    for (int cell = 0; cell < firstCells[records]; cell++) {
+      for (int at = 0; isQuoted(cell) && at < length(cell); at++) {
+        if (text.array()[start(cell) + at] == ascii) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
   /** A cell as the parser gave it, at the start of an array that the next call uses again. */
   char[] chars(int cell) {
     int start = start(cell);

@@ -70,6 +70,11 @@ final class CsvColumns {
 
   /** Whether every record has the header's number of cells, and is plainly a row. */
   private boolean isRegular() {
+    // Lines that are joined into one record of this width have delimiters within their quotes.
+    JoinedLines joined = rows.joinedLines();
+    if (joined != null && batch.hasInQuotes(joined.delimiter())) {
+      return false;
+    }
     byte[] text = batch.text().array();
     for (int record = 0; record < batch.records(); record++) {
       int cell = batch.firstCell(record);

@@ -139,7 +139,7 @@ final class CsvDialect implements Dialect {
   private CsvRows cells(Field row, @Nullable Field[] columns, CellText text) {
     List<Type> types =
         Arrays.stream(columns).map(f -> f == null ? Widening.NOTHING : f.type).toList();
-    CsvRows cells = new CsvRows(row, columns, spelling(types), text, options, syntax.padded());
+    CsvRows cells = new CsvRows(row, columns, spelling(types), text, options, syntax);
     if (header != null) {
       cells.refuseRepeatsOf(header.record().getFields());
     }
@@ -252,9 +252,11 @@ final class CsvDialect implements Dialect {
     }
   }
 
-  private static BadLine malformed(long line, CsvParseException e) {
+  private BadLine malformed(long line, CsvParseException e) {
     String problem = String.valueOf((e.getCause() == null ? e : e.getCause()).getMessage());
-    return new BadLine(line, "malformed CSV: " + problem.replaceAll(" (in|at|\\().*line.*", ""));
+    String hint = syntax.mayLackQuoting() ? " (if quotes are plain text, give --quoting none)" : "";
+    return new BadLine(
+        line, "malformed CSV: " + problem.replaceAll(" (in|at|\\().*line.*", "") + hint);
   }
 
   @Override

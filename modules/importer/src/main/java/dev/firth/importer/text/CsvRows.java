@@ -33,6 +33,9 @@ final class CsvRows extends CsvHandler<CsvRows> implements TextRows.Encoder<IOEx
   private final char @Nullable [] nullText;
   private final boolean padded;
 
+  /** Null if quotes surely enclose cells, or surely do not. */
+  private final @Nullable JoinedLines joinedLines;
+
   /** For each of the table's columns, its cell or -1. */
   private final int[] cellOf;
 
@@ -77,7 +80,7 @@ final class CsvRows extends CsvHandler<CsvRows> implements TextRows.Encoder<IOEx
       Spelling spelling,
       CellText cellText,
       ReadOptions options,
-      boolean padded) {
+      CsvSyntax syntax) {
     this.row = row;
     this.inferred = options.inferred();
     this.columns = columns;
@@ -86,7 +89,7 @@ final class CsvRows extends CsvHandler<CsvRows> implements TextRows.Encoder<IOEx
     this.dates = new DigitDates(spelling::order);
     this.mark = Arrays.stream(columns).anyMatch(CsvRows::hasFractions) ? markOf(spelling) : '.';
     this.nullText = options.nullText() == null ? null : cellText.spell(options.nullText());
-    this.padded = padded;
+    this.padded = syntax.padded();
     this.cellOf = Arrays.stream(row.children).mapToInt(Arrays.asList(columns)::indexOf).toArray();
     this.columnOf = Arrays.stream(columns).mapToInt(Arrays.asList(row.children)::indexOf).toArray();
     int[] used = Arrays.stream(cellOf).filter(cell -> cell >= 0).toArray();
@@ -94,6 +97,7 @@ final class CsvRows extends CsvHandler<CsvRows> implements TextRows.Encoder<IOEx
     this.lacksRequiredColumn =
         IntStream.range(0, cellOf.length).anyMatch(i -> cellOf[i] < 0 && row.children[i].required);
     this.width = Arrays.stream(used).max().orElse(-1) + 1;
+    this.joinedLines = syntax.mayLackQuoting() ? new JoinedLines(syntax.delimiter(), width) : null;
     this.parser = new RowParser(row, values);
     parser.screenWith(Lossless.screen(inferred));
     this.starts = new int[width + 1];
@@ -130,6 +134,10 @@ final class CsvRows extends CsvHandler<CsvRows> implements TextRows.Encoder<IOEx
 
   RepeatedHeader header() {
     return header;
+  }
+
+  @Nullable JoinedLines joinedLines() {
+    return joinedLines;
   }
 
   char mark() {
@@ -170,7 +178,9 @@ final class CsvRows extends CsvHandler<CsvRows> implements TextRows.Encoder<IOEx
 
   @Override
   public void encode(RowParser unused, Bytes out) {
-    if (cells < width) {
+    if (joinedLines != null && joinedLines.couldBeRows(cells)) {
+      throw new BadValue(row, JoinedLines.REFUSAL);
+    } else if (cells < width) {
       throw new BadValue(row, "it has %d cell(s), and %d are expected".formatted(cells, width));
     } else if (likeHeader) {
       throw new BadValue(row, CsvHeader.REPEATED);
@@ -206,6 +216,9 @@ final class CsvRows extends CsvHandler<CsvRows> implements TextRows.Encoder<IOEx
     likeHeader = true;
     plain = !lacksRequiredColumn;
     problem = null;
+    if (joinedLines != null) {
+      joinedLines.beginRecord();
+    }
     values.truncate(0);
     values.put(allPresent, 0, allPresent.size());
   }
@@ -214,6 +227,9 @@ final class CsvRows extends CsvHandler<CsvRows> implements TextRows.Encoder<IOEx
   @Override
   protected void addField(char[] buffer, int offset, int length, boolean inQuotes) {
     int cell = cells++;
+    if (inQuotes && joinedLines != null) {
+      joinedLines.addQuoted(cell, buffer, offset, offset + length);
+    }
     likeHeader = likeHeader && header.hasCell(cell, buffer, offset, offset + length);
     Field field = cell < wantedCells ? columns[cell] : null;
     if (field != null && literal && length > 0 && buffer[offset] > ' ') {

@@ -7,6 +7,7 @@ import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
+import dev.firth.importer.text.ReadOptions.Quoting;
 import java.io.StringReader;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -14,13 +15,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How a CSV text separates its cells.
  *
  * @param padded whether a space follows each delimiter, and is no part of the next cell
+ * @param quoting what the user has said of it
  */
-record CsvSyntax(char delimiter, boolean padded) {
+record CsvSyntax(char delimiter, boolean padded, @Nullable Quoting quoting) {
+  /** The parser must have a quote. No decoded cell starts with the second half of a pair. */
+  private static final char NO_QUOTE = Character.MAX_LOW_SURROGATE;
+
   private static final String DELIMITERS = ",;\t|";
   private static final int JUDGED_RECORDS = 100;
   private static final int SEARCHED_CHARS = 64 << 10;
@@ -39,7 +45,7 @@ record CsvSyntax(char delimiter, boolean padded) {
         candidates
             .chars()
             .filter(c -> c == candidates.charAt(0) || head.sample().indexOf(c, 0, searched) >= 0)
-            .mapToObj(c -> fit((char) c, head))
+            .mapToObj(c -> fit((char) c, options.quoting(), head))
             .sorted(BETTER.reversed())
             .toList();
     Fit best = fits.getFirst();
@@ -52,9 +58,19 @@ record CsvSyntax(char delimiter, boolean padded) {
     return best.syntax();
   }
 
+  char quote() {
+    return quoting == Quoting.NONE ? NO_QUOTE : '"';
+  }
+
+  /** Databases and shell tools put tabs or bars between cells, and no quotes around them. */
+  boolean mayLackQuoting() {
+    return quoting == null && delimiter != ',' && delimiter != ';';
+  }
+
   CsvReader.CsvReaderBuilder reader() {
     return CsvReader.builder()
         .fieldSeparator(delimiter)
+        .quoteCharacter(quote())
         .trimWhitespacesAroundQuotes(padded)
         .allowUnclosedQuote(false)
         .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
@@ -114,13 +130,13 @@ record CsvSyntax(char delimiter, boolean padded) {
     return filled;
   }
 
-  private static Fit fit(char delimiter, TextHead head) {
+  private static Fit fit(char delimiter, @Nullable Quoting quoting, TextHead head) {
     List<CsvRecord> loosely =
-        new CsvSyntax(delimiter, true)
+        new CsvSyntax(delimiter, true, quoting)
             .records(head.sample(), head.whole())
             .limit(JUDGED_RECORDS)
             .toList();
-    CsvSyntax syntax = new CsvSyntax(delimiter, isPadded(delimiter, loosely, head));
+    CsvSyntax syntax = new CsvSyntax(delimiter, isPadded(delimiter, loosely, head), quoting);
     Map<Integer, Long> widths =
         loosely.stream().collect(groupingBy(CsvRecord::getFieldCount, counting()));
     return widths.entrySet().stream()

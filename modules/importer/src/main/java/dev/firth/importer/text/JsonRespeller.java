@@ -8,12 +8,16 @@ import dev.firth.rows.format.Field;
 import dev.firth.rows.format.Kind;
 import java.io.IOException;
 import java.util.function.BiFunction;
+import java.util.regex.Pattern;
+import org.apache.iceberg.types.Type.TypeID;
 
 /**
  * Rewrites a JSON row that a person or a spreadsheet made into the form that a table takes: its
  * column names, numbers without quotes, ISO dates. What it cannot mend it copies, to be refused.
  */
 final class JsonRespeller {
+  private static final Pattern BASE64 = Pattern.compile("[A-Za-z0-9+/]+");
+
   private final BiFunction<Field, String, String> standard;
 
   JsonRespeller(BiFunction<Field, String, String> standard) {
@@ -41,7 +45,7 @@ final class JsonRespeller {
         && token != JsonToken.VALUE_NULL
         && field.kind == Kind.STRING) {
       out.writeString(in.getText());
-    } else if (token == JsonToken.VALUE_STRING && field.kind != Kind.BINARY) {
+    } else if (token == JsonToken.VALUE_STRING && !isBytes(field, in.getText())) {
       string(field, in.getText(), out);
     } else if (token == JsonToken.VALUE_NUMBER_FLOAT && in.isNaN()) {
       out.writeString(in.getText());
@@ -50,6 +54,14 @@ final class JsonRespeller {
     } else {
       out.copyCurrentStructure(in);
     }
+  }
+
+  /** Words for null, such as None, are base64 too. Where one fits its column, it is a value. */
+  private static boolean isBytes(Field field, String text) {
+    return field.kind == Kind.BINARY
+        || (field.typeId == TypeID.FIXED
+            && text.length() * 3 / 4 == field.width
+            && BASE64.matcher(text).matches());
   }
 
   private void object(Field field, JsonParser in, TokenBuffer out) throws IOException {

@@ -28,7 +28,7 @@ final class Totals {
     long quotes = 0;
     for (String line : tail.lines().skip(1).toList().reversed()) {
       // The text ends outside quotes, so an odd number from here on means that a cell is open.
-      quotes += line.chars().filter(c -> c == '"').count();
+      quotes += line.chars().filter(c -> c == syntax.quote()).count();
       if (quotes % 2 == 0) {
         var record = syntax.records(line, true).findFirst();
         if (record.isPresent() && mayBe(record.get().getFields())) {

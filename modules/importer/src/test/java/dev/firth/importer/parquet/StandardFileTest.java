@@ -100,6 +100,23 @@ final class StandardFileTest {
   }
 
   @Test
+  void bytesAreAUuidOrTextAsTheFileSays() throws IOException {
+    Consumer<Group> letters = row -> row.append("v", "not-a-valid-uuid");
+    for (String kind : new String[] {"STRING", "ENUM", "JSON"}) {
+      ParquetSample text = new ParquetSample(folder, "required binary v (" + kind + ");", letters);
+      refused(() -> text.convertRows("v uuid"), "'not-a-valid-uuid' is not a uuid");
+    }
+    assertThat(new ParquetSample(folder, "required binary v;", letters).convertRows("v uuid"))
+        .isOne();
+
+    Consumer<Group> noText =
+        row ->
+            row.append("v", Binary.fromConstantByteArray("\u00ff".repeat(16).getBytes(ISO_8859_1)));
+    String uuid = "required fixed_len_byte_array(16) v (UUID);";
+    assertThat(new ParquetSample(folder, uuid, noText).convertRows("v string")).isOne();
+  }
+
+  @Test
   void aDoubleBecomesAFloatOnlyIfItIsOne() throws IOException {
     String field = "required double v;";
     assertThat(

@@ -1,0 +1,69 @@
+package dev.firth.importer.text;
+
+/**
+ * Tells a record whose quotes join lines that could each be a row. In a text without quoting, that
+ * comes of one cell that starts with a quote and a later one that ends with it, such as 5".
+ */
+final class JoinedLines {
+  static final String REFUSAL =
+      "quotes join lines that could each be a row. Give --quoting none if they are plain text, or"
+          + " --quoting csv if they enclose a cell";
+
+  private final char delimiter;
+  private final int width;
+
+  private boolean joined;
+  private boolean shortLine;
+
+  /** The cell in which the current line starts. */
+  private int firstCell;
+
+  /** How many delimiters the current line has had within quotes. */
+  private int enclosed;
+
+  /** A row needs {@code width} cells. */
+  JoinedLines(char delimiter, int width) {
+    this.delimiter = delimiter;
+    this.width = width;
+  }
+
+  char delimiter() {
+    return delimiter;
+  }
+
+  void beginRecord() {
+    joined = false;
+    shortLine = false;
+    firstCell = 0;
+    enclosed = 0;
+  }
+
+  void addQuoted(int cell, char[] text, int from, int to) {
+    for (int at = from; at < to; at++) {
+      if (text[at] == delimiter) {
+        enclosed++;
+      } else if (isLineEnd(text[at])) {
+        boolean emptyLine = at > from && isLineEnd(text[at - 1]);
+        shortLine |= !emptyLine && cellsThrough(cell) < width;
+        joined = true;
+        firstCell = cell;
+        enclosed = 0;
+      }
+    }
+  }
+
+  /**
+   * For a record that has ended. With one column, any line could be a row, and so shows nothing.
+   */
+  boolean couldBeRows(int cells) {
+    return joined && width > 1 && !shortLine && cellsThrough(cells - 1) >= width;
+  }
+
+  private int cellsThrough(int cell) {
+    return cell - firstCell + 1 + enclosed;
+  }
+
+  private static boolean isLineEnd(char c) {
+    return c == '\n' || c == '\r';
+  }
+}
