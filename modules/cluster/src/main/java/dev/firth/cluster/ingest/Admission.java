@@ -93,7 +93,11 @@ final class Admission {
       while (!line.isEmpty()) {
         Waiter waiter = line.waiters.first();
         remove(waiter);
-        waiter.callback.accept(bucket.notOwner());
+        if (waiter.share instanceof Share share) {
+          bucket.handBack(share, waiter.callback);
+        } else {
+          waiter.callback.accept(bucket.notOwner());
+        }
       }
     }
   }

@@ -82,7 +82,7 @@ public final class OwnedBucket {
     if (accepting) {
       table.admission().submit(this, share, callback);
     } else {
-      callback.accept(notOwner());
+      handBack(share, callback);
     }
   }
 
@@ -155,7 +155,7 @@ public final class OwnedBucket {
   /** Answers the share, or returns what to wait for before asking again. */
   @Nullable CompletableFuture<Void> decide(Share share, Consumer<Answer> callback) {
     if (!accepting) {
-      callback.accept(notOwner());
+      handBack(share, callback);
       return null;
     }
     if (damage().stopping(share.table().name()) instanceof DamagedException found) {
@@ -375,6 +375,15 @@ public final class OwnedBucket {
 
   private boolean crowded(long nowMs) {
     return asks.crowded(nowMs) || shares.crowded(nowMs);
+  }
+
+  /** Refuses a share because this bucket has stopped accepting. */
+  void handBack(Share share, Consumer<Answer> callback) {
+    if (callback instanceof Reroutable sender) {
+      sender.reroute(share, notOwner());
+    } else {
+      callback.accept(notOwner());
+    }
   }
 
   Answer notOwner() {

@@ -8,6 +8,7 @@ import dev.firth.cluster.Member;
 import dev.firth.cluster.Writes;
 import dev.firth.cluster.ingest.Ingest;
 import dev.firth.cluster.ingest.OwnedBucket;
+import dev.firth.cluster.ingest.Reroutable;
 import dev.firth.cluster.ingest.Tickets;
 import dev.firth.cluster.membership.Health;
 import dev.firth.cluster.membership.Timing;
@@ -300,7 +301,16 @@ public final class Router {
   }
 
   private record Noting(Router router, TableRef table, long ticket, Consumer<Answer> sender)
-      implements Consumer<Answer> {
+      implements Reroutable {
+    @Override
+    public void reroute(Share share, Answer refusal) {
+      if (router.context.life().over()) {
+        accept(refusal);
+      } else {
+        router.passOn(share, true, answer -> accept(router.advised(answer)));
+      }
+    }
+
     @Override
     public void accept(Answer answer) {
       // An owner finds an ID reused only in the share's turn, and says so only when that is
