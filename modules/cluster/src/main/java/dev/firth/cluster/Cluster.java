@@ -11,6 +11,7 @@ import dev.firth.cluster.membership.OwnAddress;
 import dev.firth.cluster.membership.Pulse;
 import dev.firth.cluster.membership.StallMeter;
 import dev.firth.cluster.membership.Upgrade;
+import dev.firth.cluster.ownership.Closer;
 import dev.firth.cluster.ownership.Doubler;
 import dev.firth.cluster.ownership.Revisions;
 import dev.firth.cluster.rounds.Rounds;
@@ -114,6 +115,7 @@ public final class Cluster implements Writes, Owners {
     world
         .storage()
         .witnessedBy(() -> lastHeartbeat.requireOnStore(current.context.self(), current.beats()));
+    serveLetters(Closer.STOP, request -> current.closer.stopAsked(request));
     serveLetters(Doubler.CLOSE, request -> current.doubler.closeAsked(request));
     serveLetters(Rounds.OPERATION, request -> current.rounds.askedByLetter(request));
     serveLetters(Revisions.LEARN, request -> current.revisions.learnAsked(request));

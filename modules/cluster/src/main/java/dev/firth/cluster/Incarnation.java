@@ -91,7 +91,7 @@ final class Incarnation {
         new Heir(context, storedRoster, health, directory, ids, ingest.backlog().sharedFlushes());
     mover = new Mover(context, ingest, health, directory);
     balancer = new Balancer(context, ingest, health, mover);
-    closer = new Closer(context, tables, ingest, directory, health);
+    closer = new Closer(context, tables, owners, ingest, directory, health);
     doubler = new Doubler(context, tables, owners, directory, mover);
     revisions = new Revisions(context, tables, owners, directory);
     ingest.awaitRevisionsBy(revisions::await);

@@ -25,7 +25,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class DropStoriesTest {
   private static final String PATH = "namespaces/fleet/tables/frames";
@@ -182,9 +181,6 @@ final class DropStoriesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Every owner must close its bucket, and that call does not go round a cut",
-      withExceptions = AssertionError.class)
   void aPurgeSucceedsOnANodeThatIsCutFromTheOwners() {
     Story story = new Story(1, 16);
     IntStream.range(0, 16).forEach(bucket -> story.write(story.stream(bucket)));
@@ -204,7 +200,7 @@ final class DropStoriesTest {
       statuses.add(answer.join().status());
     }
 
-    assertThat(statuses).containsAnyOf(204, 404);
+    assertThat(statuses).startsWith(204).containsOnly(204, 404);
   }
 
   private static CompletableFuture<ApiResponse> purgeThrough(Host host) {

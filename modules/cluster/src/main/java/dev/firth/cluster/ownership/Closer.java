@@ -18,6 +18,7 @@ import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
 import dev.firth.store.DamagedException;
 import dev.firth.store.Storage;
+import dev.firth.tables.Owners;
 import dev.firth.tables.Peer;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
@@ -39,7 +40,8 @@ import org.jspecify.annotations.Nullable;
  * acknowledge a write meant for a new one of the same name.
  */
 public final class Closer {
-  private static final String STOP = "stop-table";
+  public static final String STOP = "stop-table";
+
   private static final String DAMAGED = "table-damaged";
 
   /** An owner answers when its log is durable, and gives way if that takes longer than this. */
@@ -51,18 +53,25 @@ public final class Closer {
 
   private final Context context;
   private final KnownTables tables;
+  private final Owners owners;
   private final Ingest ingest;
   private final Directory directory;
   private final Health health;
 
   public Closer(
-      Context context, KnownTables tables, Ingest ingest, Directory directory, Health health) {
+      Context context,
+      KnownTables tables,
+      Owners owners,
+      Ingest ingest,
+      Directory directory,
+      Health health) {
     this.health = health;
     this.context = context;
     this.tables = tables;
+    this.owners = owners;
     this.ingest = ingest;
     this.directory = directory;
-    context.peers().serve(STOP, request -> stopAsked(Json.read(request, Stop.class)));
+    context.peers().serve(STOP, this::stopAsked);
     context
         .peers()
         .serve(
@@ -86,15 +95,16 @@ public final class Closer {
             IntStream.range(0, buckets).boxed().toList(), bucket -> directory.peek(table, bucket))
         .thenCompose(
             reads -> {
-              List<Member> owners =
+              List<Member> holders =
                   reads.stream()
                       .flatMap(read -> Stream.ofNullable(read.record().owner()))
                       .distinct()
                       .toList();
-              Inquiry inquiry = new Inquiry(table.name(), owners.stream().map(Member::id).toList());
+              Inquiry inquiry =
+                  new Inquiry(table.name(), holders.stream().map(Member::id).toList());
               Set<String> urls = new TreeSet<>();
               Stream.ofNullable(committer).map(Peer::url).forEach(urls::add);
-              for (Member owner : owners) {
+              for (Member owner : holders) {
                 urls.add(owner.url());
                 health.heirs(owner).forEach(heir -> urls.add(heir.url()));
               }
@@ -144,11 +154,14 @@ public final class Closer {
 
   /** An owner that cannot say that it has stopped must be waited for, until its log is sealed. */
   private CompletableFuture<Void> askToStop(Member owner, TableRef table) {
-    return context
-        .peers()
-        .call(owner.url(), STOP, Json.write(new Stop(owner.id(), table)), CALL_TIMEOUT_MS)
-        .thenApply(_ -> true)
-        .exceptionallyCompose(_ -> fenced(owner))
+    byte[] request = Json.write(new Stop(owner.id(), table));
+    return hasStopped(owner, context.peers().call(owner.url(), STOP, request, CALL_TIMEOUT_MS))
+        // A drop is too rare a call to count on a cut having been noticed before it.
+        .thenCompose(
+            stopped ->
+                stopped
+                    ? completedFuture(true)
+                    : hasStopped(owner, owners.callByLetter(owner.id(), STOP, request)))
         .thenAccept(
             stopped -> {
               if (!stopped) {
@@ -158,6 +171,10 @@ public final class Closer {
                         .formatted(owner.name(), table));
               }
             });
+  }
+
+  private CompletableFuture<Boolean> hasStopped(Member owner, CompletableFuture<byte[]> answer) {
+    return answer.thenApply(_ -> true).exceptionallyCompose(_ -> fenced(owner));
   }
 
   /** Damage may keep an owner from ever being retired, and the seal is what stops its answers. */
@@ -200,7 +217,9 @@ public final class Closer {
                         .thenApply(slot -> slot <= seal.getAsLong()));
   }
 
-  private CompletableFuture<byte[]> stopAsked(Stop stop) {
+  /** Answers once this node acknowledges no more writes to the table. */
+  public CompletableFuture<byte[]> stopAsked(byte[] request) {
+    Stop stop = Json.read(request, Stop.class);
     if (!stop.incarnation().equals(context.self().id())) {
       throw new FirthException(ErrorCode.NOT_OWNER, "This is another incarnation");
     }
