@@ -36,4 +36,29 @@ final class UnnoticedDamageStoriesTest {
       assertThat(write.acknowledged()).as("acknowledged on the empty disk").isFalse();
     }
   }
+
+  @Test
+  @ExpectedToFail(
+      value = "A swap lands on the old disk, and its node then takes the right head for an old one",
+      withExceptions = AssertionError.class)
+  void aTableResumesOnTheRightDiskAfterItsHeadWasSwappedOnAnOldOne() {
+    Story story = new Story(1, 1, 600_000);
+    story.until(story.write(story.stream(0))::visible);
+    story.stopReaders();
+    // The old disk differs only in its heartbeats.
+    Runnable oldDisk = store(story).backUp("nodes/");
+    story.faults.hold(request -> Step.of(request) == Step.HEAD, FOREVER);
+    story.write(story.stream(0));
+    story.world.run(2_000);
+
+    Runnable rightDisk = store(story).backUp("");
+    oldDisk.run();
+    story.faults.heal();
+    story.world.run(10_000);
+    store(story).lose("");
+    rightDisk.run();
+    story.world.run(20_000);
+
+    assertThat(story.rig.running()).flatMap(host -> host.node().status().damage()).isEmpty();
+  }
 }
