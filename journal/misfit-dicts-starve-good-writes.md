@@ -14,7 +14,7 @@ A node takes any outdated batch for one that its sender will convert and send ag
 
 **Test:** `test_a_backlog_of_them_holds_up_no_good_write` holds the writer back until all its writes are queued. Without the word `final`, 257 of 300 good writes give up within 10 s, and 1,354 of 1,500 within 30 s.
 
-An earlier test left it to a race how many of 1,500 misfits got in, with a limit of 10 s. Sometimes only 165 did, but all of them take 11 s, so it could fail by chance. The case of 300 keeps its limit.
+An earlier test left it to a race how many of 1,500 misfits got in, with a limit of 10 s. Sometimes only 165 did, but all of them take 11 s, so it could fail by chance. Its first replacement had 300, which the check of it found looser. In six runs of the old test 92 to 469 got in, so the case with its limit has 500, and also a misfit that `write` itself refuses.
 The 11 s are not CPU: about nine pairs pass in each log segment. Having misfits use up their grants changed nothing, and was dropped.
 
 **Cost:** one more word in the protocol of Arrow batches.

@@ -13,7 +13,7 @@ from firth._rows import DictConverter
 SCHEMA = pa.schema([("key", pa.string()), ("old", pa.int64())])
 
 
-@pytest.mark.parametrize(("pairs", "limit_s"), [(300, 10), (1500, 60)])
+@pytest.mark.parametrize(("pairs", "limit_s"), [(500, 10), (1500, 60)])
 def test_a_backlog_of_them_holds_up_no_good_write(
     cluster: DevCluster, table: str, pairs: int, limit_s: int
 ) -> None:
@@ -36,6 +36,9 @@ def test_a_backlog_of_them_holds_up_no_good_write(
         good.append(writer.write({"key": "k"}))
         misfits.append(writer.write({"key": "k", "old": n}))
     may_look.set()
+    assert misfits[0].exception()
+    with pytest.raises(firth.FirthError, match="old"):
+        writer.write({"key": "k", "old": 0})
     with contextlib.suppress(firth.FirthError):
         writer.close()
 
