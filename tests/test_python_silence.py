@@ -224,6 +224,21 @@ def test_no_write_passes_one_that_is_given_up_before_its_caller_can_know(nodes: 
         writer.close()
 
 
+def test_a_write_that_waits_for_room_is_given_up_with_those_before_it(nodes: list[Node]) -> None:
+    del nodes[1:]
+    writer = connect(nodes, give_up_after_s=SILENT_S).writer(TABLE, max_in_flight_bytes=1)
+    nodes[0].awake.clear()
+    first = writer.write({"robot": "r"})
+    first.add_done_callback(lambda _: nodes[0].awake.set())
+    blocked = writer.write({"robot": "r"})
+
+    assert "Gave up" in str(blocked.exception())
+    writer._table.cluster.give_up_after_s = 60
+    writer.write({"robot": "r"}).result()
+    with pytest.raises(firth.FirthError, match="2 writes failed"):
+        writer.close()
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only failures bring news of nodes")
 def test_a_writer_turns_to_a_node_that_joined_while_all_went_well(nodes: list[Node]) -> None:
     first, *later = nodes

@@ -20,13 +20,7 @@ _TICK_S = 0.05
 
 # What a stream has delivered, and when.
 _Answer = tuple[Stream, Any, float]
-
-
-class _Reporting:
-    """Says that the caller is about to hear of the writes that have been given up."""
-
-
-_Event = Write | _Answer | _Reporting | None
+_Event = Write | _Answer | None
 
 
 class Pipeline:
@@ -49,8 +43,10 @@ class Pipeline:
         self._events: queue.SimpleQueue[_Event] = queue.SimpleQueue()
         # Events that have been looked at ahead of their turn.
         self._seen: deque[_Event] = deque()
-        # Why writes were given up, until the caller hears of it.
+        # Why writes were last given up, how often they were, and how often the caller has heard.
         self._gap: FirthError | None = None
+        self._gaps = 0
+        self.gaps_reported = 0
         self._sent: deque[Write] = deque()
         self._waiting: deque[Write] = deque()
         self._stream: Stream | None = None
@@ -121,12 +117,10 @@ class Pipeline:
         except queue.Empty:
             return
         if isinstance(event, Write):
-            if self._gap:
+            if self._gap and event.gaps_known < self._gaps:
                 event.fail(self._gap)
             else:
                 self._waiting.append(event)
-        elif isinstance(event, _Reporting):
-            self._gap = None
         elif event is None:
             self._finishing = True
         elif event[0] is self._stream:
@@ -355,10 +349,14 @@ class Pipeline:
         self._sent.clear()
 
     def _fail_all(self, error: FirthError) -> None:
-        """Ends every write, and all that come before the caller can know, so none follows a gap."""
+        """Ends every write, and all that are made before the caller can know: none may pass."""
         self._rewind()
         if self._waiting:
             self._gap = error
-            self._outcomes.before_next(lambda: self._events.put(_Reporting()))
+            self._gaps += 1
+            self._outcomes.before_next(self._report_gap)
         while self._waiting:
             self._waiting.popleft().fail(error)
+
+    def _report_gap(self) -> None:
+        self.gaps_reported += 1

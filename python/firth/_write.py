@@ -19,6 +19,8 @@ class Write:
     # The revision of the table for which the dicts were converted, or 0 for Arrow data.
     revision: int
     dicts: KeptDicts | None
+    # How often the caller had heard that writes were given up, when it made this one.
+    gaps_known: int
     end: Callable[[Receipt | FirthError], None]
     submitted_at: float = field(default_factory=time.monotonic)
     # Whether a try has gone unanswered, or may have been taken in part.

@@ -223,6 +223,7 @@ class Writer:
         batch = pa.ipc.open_stream(copy).read_next_batch()
         size = copy.size + (dicts.size if dicts else 0) + _OVERHEAD_BYTES
         with self._room:
+            gaps = self._pipeline.gaps_reported
             while not self._closed and self._bytes and self._bytes + size > self._max_bytes:
                 if self._is_own_thread():
                     raise FirthError("overloaded", "A callback cannot wait for room", retry=True)
@@ -232,7 +233,7 @@ class Writer:
             self._bytes += size
             pending = Pending(write_id, result)
             end = functools.partial(self._end, pending, size)
-            self._pipeline.submit(Write(write_id, batch, row_bytes, revision, dicts, end))
+            self._pipeline.submit(Write(write_id, batch, row_bytes, revision, dicts, gaps, end))
             if self._closed and not pending.ended:
                 # A signal handler closed the writer just before the write was handed over.
                 raise RuntimeError("The writer is closed")

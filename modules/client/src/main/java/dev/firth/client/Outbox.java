@@ -5,6 +5,8 @@ import dev.firth.client.stream.Session;
 import dev.firth.client.stream.Write;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +14,10 @@ import org.jspecify.annotations.Nullable;
 final class Outbox {
   private final Session session;
   private final long maxBytes;
+
+  /** The writes whose callers wait for room. They have taken none. */
+  private final Set<Write> waiting = new HashSet<>(0);
+
   private long bytes;
   private boolean closed;
   private boolean disconnected;
@@ -28,20 +34,52 @@ final class Outbox {
     this.maxBytes = maxBytes;
   }
 
-  /** Blocks while the client is full. A write that is larger than the limit goes alone. */
+  /**
+   * Blocks while the client is full. A write that is larger than the limit goes alone. One that
+   * waits here is given up with those before it, like one that has room.
+   */
   synchronized void submit(Write write) {
-    while (!closed && bytes > 0 && bytes + write.bytes() > maxBytes) {
-      if (IoThread.isCurrent()) {
-        throw new FirthException(
-            ErrorCode.OVERLOADED, "The client is full, and a callback cannot wait for room");
-      }
-      Waits.interruptibly(this::wait);
+    requireOpen();
+    if (hasRoomFor(write)) {
+      bytes += write.bytes();
+      session.submit(write);
+    } else if (IoThread.isCurrent()) {
+      throw new FirthException(
+          ErrorCode.OVERLOADED, "The client is full, and a callback cannot wait for room");
+    } else {
+      submitOnceItFits(write);
     }
+  }
+
+  private void submitOnceItFits(Write write) {
+    waiting.add(write);
+    session.hold(write);
+    try {
+      // If it is given up, its caller must hear of the earlier failures before it writes on.
+      while (waiting.contains(write) && (write.isGivenUp() || !hasRoomFor(write))) {
+        Waits.interruptibly(this::wait);
+        requireOpen();
+      }
+    } catch (RuntimeException e) {
+      if (session.forget(write)) {
+        waiting.remove(write);
+      }
+      throw e;
+    }
+    if (waiting.remove(write)) {
+      bytes += write.bytes();
+      session.release(write);
+    }
+  }
+
+  private boolean hasRoomFor(Write write) {
+    return bytes == 0 || bytes + write.bytes() <= maxBytes;
+  }
+
+  private void requireOpen() {
     if (closed) {
       throw new IllegalStateException("The client is closed");
     }
-    bytes += write.bytes();
-    session.submit(write);
   }
 
   /** Sends a write that only serves one which has been submitted, and so takes no room. */
@@ -50,8 +88,10 @@ final class Outbox {
   }
 
   /** Called once for each submitted write, before its future completes. */
-  synchronized void ended(long writeBytes, @Nullable FirthException failure) {
-    bytes -= writeBytes;
+  synchronized void ended(Write write, @Nullable FirthException failure) {
+    if (!waiting.remove(write)) {
+      bytes -= write.bytes();
+    }
     if (failure != null && failures.count++ == 0) {
       failures.first = failure;
     }

@@ -224,7 +224,7 @@ public final class TableWriter {
 
     @Override
     public void acknowledged(Write write, List<Answer.Ack> acks) {
-      outbox.ended(write.bytes(), null);
+      outbox.ended(write, null);
       result.complete(new WriteResult(write.id(), acks));
     }
 
@@ -238,7 +238,7 @@ public final class TableWriter {
       }
       FirthException failure =
           new FirthException(refusal.code(), "Write " + write.id() + ": " + refusal.message());
-      outbox.ended(write.bytes(), failure);
+      outbox.ended(write, failure);
       result.completeExceptionally(failure);
     }
   }

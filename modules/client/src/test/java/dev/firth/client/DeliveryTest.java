@@ -258,6 +258,46 @@ class DeliveryTest {
   }
 
   @Test
+  void givingUpFailsAWriteThatWaitsForRoomBehindIt() {
+    cluster.refusals = share -> share.id().equals("w:1") ? ErrorCode.OVERLOADED : null;
+    FirthClient client = withRoomForOneWrite();
+    TableWriter table = client.table(TABLE);
+    Rows rows = rows(table, 10, 0);
+    var first = table.write("w:1", rows);
+    var blocked = table.write("w:2", rows);
+
+    assertThat(first).isCompletedExceptionally();
+    assertThat(codeOf(blocked)).isEqualTo(ErrorCode.UNAVAILABLE);
+    cluster.refusals = share -> null;
+    var again = table.write("w:1", rows);
+    table.write("w:2", rows).join();
+    assertThat(again).isCompleted();
+    assertThat(cluster.log(0)).containsExactly("w:1", "w:2");
+    assertThatThrownBy(client::close).hasMessageContaining("2 writes failed");
+  }
+
+  @Test
+  void givingUpSparesAWriteThatWaitsForAnotherBucketOrHasStoppedWaiting() {
+    cluster.refusals = share -> share.id().equals("w:1") ? ErrorCode.OVERLOADED : null;
+    FirthClient client = withRoomForOneWrite();
+    TableWriter table = client.table(TABLE);
+    Rows rows = rows(table, 10, 0);
+    Rows elsewhere = rows(table, 10, 3);
+    var unused = table.write("w:1", rows);
+    Thread.currentThread().interrupt();
+    assertThatThrownBy(() -> table.write("w:2", rows).join()).isInstanceOf(FirthException.class);
+    assertThat(Thread.interrupted()).isTrue();
+
+    table.write("w:3", elsewhere).join();
+    assertThatThrownBy(client::close).hasMessageContaining("A write failed");
+  }
+
+  private FirthClient withRoomForOneWrite() {
+    return FirthClient.connect(
+        cluster.settings().withGiveUpAfter(Duration.ofSeconds(2)).withMaxInFlightBytes(1));
+  }
+
+  @Test
   void givingUpNamesOnlyTheWritesOwnRefusal() {
     cluster.nodes.forEach(node -> node.ignores = share -> share.bucket() == 0);
     cluster.refusals = share -> ErrorCode.OVERLOADED;

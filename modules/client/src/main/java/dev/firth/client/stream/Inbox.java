@@ -14,8 +14,9 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Stream;
 
 /**
- * The writes that have been submitted, and that the session's thread has yet to start. They are in
- * no lane, but their callers cannot know that, so they too must not pass a write that is given up.
+ * The writes that are held or submitted, and that the session's thread has yet to start. They are
+ * in no lane, but their callers cannot know that, so they too must not pass a write that is given
+ * up.
  */
 final class Inbox {
   /** One of so many buckets, or of an unknown number if that is 0. */
@@ -35,7 +36,7 @@ final class Inbox {
     writes.add(write);
   }
 
-  /** False if the write has been given up meanwhile. */
+  /** For any thread. False if the write has been given up meanwhile. */
   boolean take(Write write) {
     return write.givenUp == null && writes.remove(write);
   }
@@ -57,13 +58,12 @@ final class Inbox {
           buckets(write)
               .flatMap(own -> gaps.keySet().stream().filter(own::sharesKeysWith))
               .findFirst();
-      if (gap.isPresent()) {
+      if (gap.isPresent() && take(write)) {
         write.giveUpUnsent(requireNonNull(gaps.get(gap.get())));
         noteGaps(write, gaps);
         followers.add(write);
       }
     }
-    writes.removeIf(write -> write.givenUp != null);
     return followers;
   }
 

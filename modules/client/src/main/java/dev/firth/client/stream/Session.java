@@ -56,8 +56,23 @@ public final class Session {
   }
 
   public void submit(Write write) {
+    hold(write);
+    release(write);
+  }
+
+  /** Takes a write that is not to be sent yet. It is given up with those that it follows. */
+  public void hold(Write write) {
     inbox.add(write);
+  }
+
+  /** Sends a held write, unless it has been given up. */
+  public void release(Write write) {
     transport.execute(() -> start(write));
+  }
+
+  /** Takes a held write back. False if it has been given up, of which its listener is told. */
+  public boolean forget(Write write) {
+    return inbox.take(write);
   }
 
   /** Opens once every write submitted so far has ended. */

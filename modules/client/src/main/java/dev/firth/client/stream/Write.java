@@ -59,7 +59,7 @@ public final class Write {
   @Nullable TiedWindow window;
 
   /** The outcome of those of its parts that the client has given up, if any. */
-  Answer.@Nullable Refusal givenUp;
+  volatile Answer.@Nullable Refusal givenUp;
 
   /** Whether its window has yet to let it out. */
   boolean heldBack;
@@ -342,6 +342,11 @@ public final class Write {
 
   public long bytes() {
     return bytes;
+  }
+
+  /** For any thread. */
+  public boolean isGivenUp() {
+    return givenUp != null;
   }
 
   /** For a write that is in no lane. */
