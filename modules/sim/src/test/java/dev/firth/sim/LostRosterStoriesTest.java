@@ -28,6 +28,26 @@ class LostRosterStoriesTest {
     assertMended(seed, story -> store(story).backUp(KEY));
   }
 
+  @Stories
+  void theyWriteOverOneThatAJoinHasBroughtBackToTheSameNumber(long seed) {
+    Story story = new Story(seed, 4);
+    Runnable goBack = store(story).backUp(KEY);
+    story.until(story.rig.start("node-3")::started);
+    story.world.run(A_WHILE_MS);
+    List<Host> old = List.copyOf(story.rig.running());
+
+    story.faults.hold(r -> r.key().equals(KEY) && old.contains(r.from()), Story.FOREVER);
+    goBack.run();
+    story.until(story.rig.start("node-4")::started);
+    story.faults.heal();
+    story.world.run(2 * A_WHILE_MS);
+
+    assertThat(story.rig.running())
+        .hasSize(5)
+        .allSatisfy(host -> assertThat(host.node().status().members()).hasSize(5));
+    story.end();
+  }
+
   private static void assertMended(long seed, Function<Story, Runnable> harm) {
     for (boolean restartAtOnce : List.of(false, true)) {
       Story story = new Story(seed, 4);

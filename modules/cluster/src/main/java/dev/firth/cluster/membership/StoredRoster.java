@@ -282,13 +282,19 @@ public final class StoredRoster {
         .thenCompose(
             found -> {
               Body read = parse(found);
-              if (read.counter() < floor) {
+              if (read.counter() < floor || isFork(read)) {
                 return writeOver(found, read);
               }
               keep(found, read);
               return Futures.done();
             })
         .whenComplete((_, error) -> storage.damage().report(null, error));
+  }
+
+  /** Whether it went back, and changes have since given the known number to another list. */
+  private boolean isFork(Body read) {
+    return read.counter() == roster.counter()
+        && !Set.copyOf(read.members()).equals(Set.copyOf(roster.members()));
   }
 
   /**
