@@ -9,7 +9,7 @@
 **Cause.** These reads were bounded by their number, if at all. A head does not tell its metadata file's size.
 
 **Fix.** `Lane`. A first read asks for a range that holds most files whole, and tells the size of any other. A file of over 64 kB then takes a turn by its size, until it has been parsed, and keeps nothing while it waits.
-Commits, readers, engines' manifests and background work each have a lane, so that a crowd in one holds up no other. A load keeps no answer while it waits for owners to hear of a revision.
+Commits, writers' lookups, readers, engines' manifests and background work each have a lane, so that a crowd in one holds up no other. A load keeps no answer while it waits for owners to hear of a revision.
 An engine's new manifest of over a tenth of the node's memory gets 413. Files that a table has already are never refused.
 
 | Option | Verdict |
@@ -17,6 +17,8 @@ An engine's new manifest of over a tenth of the node's memory gets 413. Files th
 | The size in the head | Changes a stored format, and old heads lack it |
 | A list or a HEAD before each read | One more trip for every table, also in a takeover |
 | Parse on the readers' threads, so that parsed files cannot pile up before them | A commit can share that read, and would wait at their priority. A turn now ends with an empty task on those threads. |
+
+Lookups at first shared the readers' lane. The test of this fix showed a first write to a table with 100 kB of metadata waiting 22 s behind loads of 150 large ones. A lookup still shares a read of its own table that a load has queued.
 
 **Tests.** `LargeLoadsTest`, `LargeManifestsTest`.
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.firth.runtime.api.Access;
 import dev.firth.runtime.api.ApiRequest;
 import dev.firth.runtime.api.ApiResponse;
+import dev.firth.wire.TableName;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -15,9 +16,10 @@ class LargeLoadsTest {
   private static final int TABLES = 12;
   private static final int BYTES = 2 << 20;
 
-  @Test
-  void loadsOfManyLargeTablesTakeTurns() {
-    TestCluster cluster = new TestCluster(1, 1);
+  private final TestCluster cluster = new TestCluster(1, 1);
+
+  /** A node that has read none of the large tables, nor one that has these properties. */
+  private TestNode freshNode(Map<String, String> ofSmall) {
     cluster.node(0).call("POST", "v1/namespaces", Map.of("namespace", List.of("fleet")));
     Map<String, String> properties = Map.of("note", "x".repeat(BYTES));
     for (int n = 0; n < TABLES; n++) {
@@ -27,9 +29,26 @@ class LargeLoadsTest {
     }
     cluster
         .node(0)
-        .call("POST", "v1/namespaces/fleet/tables", TestCluster.creation("small", Map.of()));
+        .call("POST", "v1/namespaces/fleet/tables", TestCluster.creation("small", ofSmall));
     cluster.memoryBytes = BYTES;
-    TestNode fresh = new TestNode(cluster, 0);
+    return new TestNode(cluster, 0);
+  }
+
+  @Test
+  void aWritersLookupWaitsForNoLoadsOfOtherTables() {
+    TestNode fresh = freshNode(Map.of("firth.bucket-key", "robot", "notes", "x".repeat(100_000)));
+    List<CompletableFuture<ApiResponse>> loads =
+        IntStream.range(0, TABLES).mapToObj(n -> load(fresh, "t" + n)).toList();
+    cluster.loop.advance(700);
+
+    cluster.loop.await(fresh.tables.streams().load(new TableName("fleet", "small")));
+
+    assertThat(loads).filteredOn(CompletableFuture::isDone).hasSizeLessThan(TABLES - 1);
+  }
+
+  @Test
+  void loadsOfManyLargeTablesTakeTurns() {
+    TestNode fresh = freshNode(Map.of());
 
     List<CompletableFuture<ApiResponse>> loads =
         IntStream.range(0, TABLES).mapToObj(n -> load(fresh, "t" + n)).toList();

@@ -68,7 +68,7 @@ public final class Streams implements StreamTables {
 
   @Override
   public CompletableFuture<StreamTable> load(TableName name) {
-    Lane lane = heads.forReaders();
+    Lane lane = heads.forLookups();
     return read(name, lane)
         .thenCompose(
             stored ->

@@ -50,6 +50,7 @@ public final class Heads {
 
   private final ReachedFiles files;
   private final Lane forWrites;
+  private final Lane forLookups;
   private final Lane forReaders;
   private final Lane enginesManifests;
   private final Lane keptManifests;
@@ -79,6 +80,7 @@ public final class Heads {
     this.storage = storage;
     files = new ReachedFiles(storage, this);
     forWrites = Lane.ofMetadata(storage, memoryBytes, Futures::done);
+    forLookups = Lane.ofMetadata(storage, memoryBytes, Futures::done);
     forReaders = Lane.ofMetadata(storage, memoryBytes, () -> loop.serve(() -> true));
     enginesManifests = Lane.ofManifests(storage, memoryBytes);
     keptManifests = Lane.ofManifests(storage, memoryBytes);
@@ -229,7 +231,12 @@ public final class Heads {
     return forWrites;
   }
 
-  /** For loads, lookups and upkeep, so that no commit waits behind them. */
+  /** For writers that ask for a table by its name. */
+  public Lane forLookups() {
+    return forLookups;
+  }
+
+  /** For loads and upkeep, so that no write or commit waits behind them. */
   public Lane forReaders() {
     return forReaders;
   }
