@@ -5,7 +5,7 @@
 **Cause.** A share named its schema only by the table's UUID, a revision and a schema ID, and a restored table gives those numbers out again. The Java client never took an earlier revision, and Python did not look the table up after `invalid`.
 
 **Fix.** A table's description gives each schema a checksum, and the Java client sends it with each share. A node refuses a share with `conflict` if that, its revision or its bucket is not the table's.
-The client takes an earlier revision from a lookup that began after it had the later one. With fewer buckets it drops what it knows, so that `table` gives a new writer. Python looks the table up when dicts get `invalid`. Its rows, like those of HTTP and Flight, go by name, and so reached no other column.
+The client takes an earlier revision from a lookup that began after it had the later one. With fewer buckets it drops what it knows, so that `table` gives a new writer. Python looks the table up when dicts get `invalid`. Its rows, like those of HTTP and Flight, go by name, and so reached no other column, [except by a former name](python-former-name-across-a-restore.md).
 
 | Option, not built | Why not |
 |---|---|

@@ -21,6 +21,7 @@ class Form(NamedTuple):
 
     schema: pa.Schema
     revision: int
+    checksum: int
     # Whether the batch will be given up if it is outdated, and not be converted again.
     final: bool
 
@@ -36,7 +37,7 @@ def new_schema(uuid: str, form: Form) -> bytes:
 
 def _header(uuid: str, form: Form) -> bytes:
     message = pa.ipc.read_message(form.schema.serialize()).metadata.to_pybytes()
-    note = f"{uuid} {form.revision}{' final' if form.final else ''}"
+    note = f"{uuid} {form.revision}.{form.checksum}{' final' if form.final else ''}"
     return _field(_HEADER, message) + _field(_METADATA, note.encode())
 
 

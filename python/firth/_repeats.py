@@ -85,7 +85,7 @@ class Repeats:
             if isinstance(self._answers.get(), FirthError):
                 self.close()
         for write, batch in tries:
-            form = _messages.Form(batch.schema, write.revision, final=True)
+            form = _messages.Form(batch.schema, write.revision, write.checksum, final=True)
             self._stream = self._stream or self._open(url, form)
             self._stream.send(write.id, batch, form)
 

@@ -87,9 +87,10 @@ class DictConverter:
     pyarrow alone would drop unknown keys, cut 1.5 to 1 and take a local time for UTC.
     """
 
-    def __init__(self, schema: pa.Schema, revision: int = 0) -> None:
+    def __init__(self, schema: pa.Schema, revision: int = 0, checksum: int = 0) -> None:
         self.schema = schema
         self.revision = revision
+        self.checksum = checksum
         self._clean = _struct(list(schema))
 
     def convert(self, rows: list[Any]) -> pa.Table:

@@ -58,8 +58,9 @@ class Table:
             raise self._gone() if error.code == "not_found" else error from None
 
     def _take(self, description: Any) -> None:
+        schema = self._same(description)["schema"]
         self.converter = DictConverter(
-            to_arrow(self._same(description)["schema"]), description["revision"]
+            to_arrow(schema), description["revision"], schema.get("checksum", 0)
         )
         self.cluster.nodes.learn([node["url"] for node in description["nodes"]])
 

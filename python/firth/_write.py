@@ -18,6 +18,8 @@ class Write:
     size: int
     # The revision of the table for which the dicts were converted, or 0 for Arrow data.
     revision: int
+    # That of its schema, or 0. A restored table gives its revisions out again.
+    checksum: int
     dicts: KeptDicts | None
     # How often the caller had heard that writes were given up, when it made this one.
     gaps_known: int
@@ -33,7 +35,7 @@ class Write:
 
     @property
     def form(self) -> Form:
-        return Form(self.batch.schema, self.revision, final=self.misfit is not None)
+        return Form(self.batch.schema, self.revision, self.checksum, final=self.misfit is not None)
 
     def may_be_misjudged(self, code: str) -> bool:
         """Whether a refusal with this code may hold only for this conversion of its dicts."""
@@ -48,7 +50,7 @@ class Write:
             self.misfit = misfit
             return
         self.size = pa.ipc.get_record_batch_size(self.batch)
-        self.revision = converter.revision
+        self.revision, self.checksum = converter.revision, converter.checksum
         self.compared = False
 
     def fail(self, error: FirthError) -> None:

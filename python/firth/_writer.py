@@ -18,7 +18,7 @@ from firth._frames import as_arrow
 from firth._outcomes import Outcomes, Pending
 from firth._pipeline import Pipeline
 from firth._receipt import Receipt
-from firth._rows import KeptDicts, Rows, listed
+from firth._rows import DictConverter, KeptDicts, Rows, listed
 from firth._table import Table
 from firth._write import Write
 
@@ -86,17 +86,17 @@ class Writer:
         if not 0 < len(write_id.encode()) <= _ID_BYTES:
             code = "too_large" if write_id else "invalid"
             raise FirthError(code, f"A write ID takes 1 to {_ID_BYTES} bytes")
-        table, revision, kept = as_arrow(rows, self.schema), 0, None
+        table, converter, kept = as_arrow(rows, self.schema), None, None
         if table is None:
             dicts = listed(rows)
-            table, revision = self._convert(dicts)
+            table, converter = self._convert(dicts)
             kept = KeptDicts(dicts)
         result: Future[Receipt] = Future()
         result.set_running_or_notify_cancel()
         if table.num_rows == 0:
             result.set_result(Receipt(write_id, ()))
         else:
-            self._submit(write_id, table, revision, kept, result)
+            self._submit(write_id, table, converter, kept, result)
         return result
 
     def written(self, key: Any, ids: Sequence[str]) -> list[bool]:
@@ -195,20 +195,20 @@ class Writer:
         if self._is_own_thread():
             raise RuntimeError("A callback cannot wait for the writes of its own thread")
 
-    def _convert(self, dicts: list[Any]) -> tuple[pa.Table, int]:
+    def _convert(self, dicts: list[Any]) -> tuple[pa.Table, DictConverter]:
         converter = self._table.converter
         try:
-            return converter.convert(dicts), converter.revision
+            return converter.convert(dicts), converter
         except FirthError:
             self._table.reload()
         converter = self._table.converter
-        return converter.convert(dicts), converter.revision
+        return converter.convert(dicts), converter
 
     def _submit(
         self,
         write_id: str,
         table: pa.Table,
-        revision: int,
+        converter: DictConverter | None,
         dicts: KeptDicts | None,
         result: Future[Receipt],
     ) -> None:
@@ -222,6 +222,7 @@ class Writer:
             )
         batch = pa.ipc.open_stream(copy).read_next_batch()
         size = copy.size + (dicts.size if dicts else 0) + _OVERHEAD_BYTES
+        revision, checksum = (converter.revision, converter.checksum) if converter else (0, 0)
         with self._room:
             gaps = self._pipeline.gaps_reported
             while not self._closed and self._bytes and self._bytes + size > self._max_bytes:
@@ -233,7 +234,9 @@ class Writer:
             self._bytes += size
             pending = Pending(write_id, result)
             end = functools.partial(self._end, pending, size)
-            self._pipeline.submit(Write(write_id, batch, row_bytes, revision, dicts, gaps, end))
+            self._pipeline.submit(
+                Write(write_id, batch, row_bytes, revision, checksum, dicts, gaps, end)
+            )
             if self._closed and not pending.ended:
                 # A signal handler closed the writer just before the write was handed over.
                 raise RuntimeError("The writer is closed")

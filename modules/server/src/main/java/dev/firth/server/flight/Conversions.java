@@ -36,12 +36,14 @@ final class Conversions {
   private final Inbox inbox;
   private final Executor home;
   private final int madeFor;
+  private final int checksum;
   private final boolean isFinal;
   private BatchReader reader;
 
   Conversions(BatchReader reader, Notes.Meant meant, Intake intake, Inbox inbox, Executor home) {
     this.reader = reader;
     this.madeFor = meant.revision();
+    this.checksum = meant.checksum();
     this.isFinal = meant.isFinal();
     this.intake = intake;
     this.inbox = inbox;
@@ -87,6 +89,7 @@ final class Conversions {
 
   private CompletableFuture<Converted> convert(Target target, String id, Data data) {
     follow(target);
+    requireSameHistory();
     BatchReader current = reader;
     return intake
         .convert(data.body().remaining(), () -> current.read(id, data), home)
@@ -133,6 +136,19 @@ final class Conversions {
                     current.target(), refusal, earlier -> current.rebound(earlier).read(id, data)),
             home)
         .thenApply(write -> new Converted(write, refusal));
+  }
+
+  /** A restored table gives its revisions out again, and the batch's names may then mean others. */
+  private void requireSameHistory() {
+    Target target = target();
+    if (checksum != 0
+        && outdated() == null
+        && checksum != target.compiled().checksum(target.schema().schemaId())) {
+      throw new FirthException(
+          ErrorCode.INVALID,
+          "The rows are for columns that %s does not have, as after a restore. Write them again"
+              .formatted(target.table().ref()));
+    }
   }
 
   private @Nullable FirthException outdated() {

@@ -40,10 +40,11 @@ final class Notes {
    * What a sender says with a schema: its table's UUID and, after a space, the revision for which
    * it has converted its values. The first may be empty and the second 0.
    *
+   * @param checksum that of the revision's schema, which may follow it after a dot, or 0
    * @param isFinal whether the sender gives up a batch that is outdated, as it cannot convert it
    */
-  record Meant(String uuid, int revision, boolean isFinal) {
-    static final Meant ANY = new Meant("", 0, false);
+  record Meant(String uuid, int revision, int checksum, boolean isFinal) {
+    static final Meant ANY = new Meant("", 0, 0, false);
 
     static Meant parse(ByteBuffer metadata) {
       String[] words = StandardCharsets.UTF_8.decode(metadata).toString().split(" ", 3);
@@ -51,8 +52,10 @@ final class Notes {
         throw new FirthException(ErrorCode.INVALID, "Only 'final' may follow a schema's revision");
       }
       try {
-        int revision = words.length == 1 ? 0 : Integer.parseUnsignedInt(words[1]);
-        return new Meant(words[0], revision, words.length == 3);
+        String[] numbers = (words.length == 1 ? "0" : words[1]).split("\\.", 2);
+        int checksum = numbers.length == 1 ? 0 : Integer.parseUnsignedInt(numbers[1]);
+        return new Meant(
+            words[0], Integer.parseUnsignedInt(numbers[0]), checksum, words.length == 3);
       } catch (NumberFormatException e) {
         throw new FirthException(ErrorCode.INVALID, "A schema's revision must be a number", e);
       }
