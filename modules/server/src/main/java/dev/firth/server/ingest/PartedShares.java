@@ -18,9 +18,9 @@ import java.util.stream.IntStream;
 
 /**
  * Has a write compared with a first try from before a doubling. Shares that are refused with {@link
- * ErrorCode#SHARE_PARTED} are joined as half as many buckets would have had them, and sent again.
- * Their ID is used, so they add no rows and need no place in a stream's order. Shares that are new
- * go again with them as one write, and so are logged only if the rest proves to be a retry.
+ * ErrorCode#SHARE_PARTED} are joined as fewer buckets would have had them, and sent again. Their ID
+ * is used, so they add no rows and need no place in a stream's order. Shares that are new go again
+ * with them as one write, and so are logged only if the rest proves to be a retry.
  */
 public final class PartedShares {
   private PartedShares() {}
@@ -33,20 +33,22 @@ public final class PartedShares {
     // Any other write's rows are garbage as soon as they are logged.
     return shares.size() < 2 || buckets == write.target().table().firstBuckets()
         ? answers
-        : answers.thenCompose(all -> join(intake, write, shares, all, buckets / 2, io));
+        : answers.thenCompose(all -> join(intake, write, shares, all, buckets, io));
   }
 
+  /** {@code sentAs} is the N under which the parted shares were last sent. */
   private static CompletableFuture<List<Answer>> join(
       Intake intake,
       Write write,
       List<Share> shares,
       List<Answer> answers,
-      int buckets,
+      int sentAs,
       Executor io) {
     List<Integer> parted = refusedWith(ErrorCode.SHARE_PARTED, answers);
     if (parted.isEmpty()) {
       return CompletableFuture.completedFuture(answers);
     }
+    int buckets = nextToJoin(write.parts(), parted, sentAs);
     Map<Integer, List<BucketRows>> groups =
         write.parts().stream().collect(groupingBy(part -> part.bucket() % buckets));
     List<Integer> all = List.copyOf(groups.keySet());
@@ -73,8 +75,22 @@ public final class PartedShares {
               for (int n = 0; n < again.size(); n++) {
                 next.set(again.get(n), results.get(wanted.size() + n));
               }
-              return join(intake, write, shares, next, buckets / 2, io);
+              return join(intake, write, shares, next, buckets, io);
             });
+  }
+
+  /**
+   * The greatest N under which a parted share has more rows. Under any greater, the same shares
+   * would be refused again, and in a cut each trip takes a second or more.
+   */
+  private static int nextToJoin(List<BucketRows> parts, List<Integer> parted, int sentAs) {
+    int wholeFrom =
+        parted.stream()
+            .mapToInt(i -> parts.get(i).bucket() % sentAs)
+            .map(bucket -> Share.wholeFrom(bucket, sentAs, parts, part -> part.bucket() % sentAs))
+            .max()
+            .orElseThrow();
+    return wholeFrom / 2;
   }
 
   private static List<Integer> refusedWith(ErrorCode code, List<Answer> answers) {
