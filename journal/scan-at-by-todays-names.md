@@ -7,3 +7,6 @@
 **Fix.** `TableAtVersion` gives the library specs that are bound to the version's schema, whichever version it is.
 
 **Test.** `tests/test_scan_at.py`, with renamed, dropped and partition columns, and a later spec.
+
+**A regression**, found by the test of the fixes. At first every spec was bound, and binding checks names. A later partition field with a name that another column had at V made each `--at V` fail.
+Now only the specs of the version's manifests are bound, which costs a read of the manifest list. The same test has such a field.

@@ -24,6 +24,7 @@ def test_conditions_name_the_versions_columns(
         live.update_schema().rename_column(old, new).commit()
     live.update_schema().delete_column("gone").add_column("later", IntegerType()).commit()
     live.update_spec().add_identity("later").commit()
+    live.update_spec().add_identity("km").commit()
     if not latest:
         with firth.Client(cluster.url) as client, client.writer(table) as writer:
             writer.wait_visible(writer.write([{"k": "b"}]))

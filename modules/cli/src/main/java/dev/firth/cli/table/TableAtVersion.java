@@ -1,9 +1,12 @@
 package dev.firth.cli.table;
 
 import static java.util.stream.Collectors.toMap;
+import static java.util.stream.Collectors.toSet;
 
 import java.util.Map;
+import java.util.Set;
 import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.TableScan;
@@ -17,20 +20,26 @@ public final class TableAtVersion extends BaseTable {
   private static final long serialVersionUID = 1L;
 
   private final Schema columns;
+  private final Set<Integer> specIds;
 
   private TableAtVersion(BaseTable table, long snapshotId) {
     super(table.operations(), table.name(), _ -> {});
     columns = SnapshotUtil.schemaFor(table, snapshotId);
+    specIds =
+        table.snapshot(snapshotId).allManifests(table.io()).stream()
+            .map(ManifestFile::partitionSpecId)
+            .collect(toSet());
   }
 
   public static TableScan scan(BaseTable table, long snapshotId) {
     return new TableAtVersion(table, snapshotId).newScan().useSnapshot(snapshotId);
   }
 
-  /** A later spec may have a column that the version lacks, but none of its files has that spec. */
+  /** Only those of the version's files: a later spec may not fit the version's columns. */
   @Override
   public Map<Integer, PartitionSpec> specs() {
     return super.specs().values().stream()
+        .filter(spec -> specIds.contains(spec.specId()))
         .collect(toMap(PartitionSpec::specId, spec -> spec.toUnbound().bind(columns, true)));
   }
 }
