@@ -18,3 +18,8 @@
 The node was left as it is, and the sentence corrected. JavaScript and Go print a whole double without a point, so a refusal would stop programs that follow the released manual, and repeats of acknowledged writes.
 
 **Cost.** Two options. Quoted cells between tabs or bars are scanned once more, and a batch with a delimiter in quotes is encoded by rows. Neither was measured.
+
+**Above the rows**, found by the test of the fixes. With `--skip-rows 1`, the unit `"` and a later `5"` left out the rows between, with status 0, and a quote in the header took rows too.
+Only encoded rows reached `JoinedLines`. Now `CsvDialect` shows it the titles, the header and the skipped rows as well. `QuotingTest` has the cases.
+
+**Open.** With `--delimiter` set to a tab, the manual promises the error for a single column too. `QuotingTest.theyAreFoundInASingleColumn` is expected to fail. To refuse there is to refuse every cell of several lines.

@@ -13,7 +13,9 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Quotes may be plain text. In these files, / is a line end, > a tab and ' a double quote. */
 class QuotingTest {
@@ -41,6 +43,44 @@ class QuotingTest {
     assertThatThrownBy(() -> sample(content, null).piped(COLUMNS))
         .hasMessageContaining("--quoting none");
     assertThat(sample(content, Quoting.NONE).rows(COLUMNS)).isNotEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1, 2, id>note>tag/->'>kg/1>3>a/2>5'>b/3>4>c/",
+    "2, 2, id>note>tag/->'>kg/1>5'>a/2>3>b/3>4>c/",
+    "2, 3, id|note|tag/-|in|kg/-|'|kg/1|5'|a/3|4|c/",
+    "0, 1, id>'note>tag/1>5'>a/3>4>c/"
+  })
+  void theyAreFoundInTheHeaderAndInSkippedRows(int skipped, int line, String content) {
+    String[] refusal = {"line " + line, "--quoting none"};
+    assertThatThrownBy(() -> skipping(skipped, content, null).inferred())
+        .hasMessageContainingAll(refusal);
+    assertThatThrownBy(() -> skipping(skipped, content, null).rows(COLUMNS))
+        .hasMessageContainingAll(refusal);
+    assertThatThrownBy(() -> skipping(skipped, content, null).piped(COLUMNS))
+        .hasMessageContainingAll(refusal);
+  }
+
+  @Test
+  void skippedRowsAreReadLikeOthers() throws IOException {
+    String inches = HEADER + "->'>kg/1>5'>a/2>b>c/";
+    assertThat(skipping(1, inches, Quoting.NONE).rows(COLUMNS))
+        .isEqualTo(commas("1,'5''',a/2,b,c/"));
+    assertThat(skipping(1, inches, Quoting.CSV).rows(COLUMNS)).isEqualTo(commas("2,b,c/"));
+    assertThat(skipping(1, "'A/title'>>/" + HEADER + "->'two/lines'>kg/2>b>c/", null).rows(COLUMNS))
+        .isEqualTo(commas("2,b,c/"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Any line could be a row of one column, so JoinedLines passes them all",
+      withExceptions = AssertionError.class)
+  void theyAreFoundInASingleColumn() throws IOException {
+    ReadOptions tabs =
+        new ReadOptions(null, '\t', false, 0, null, null, null, false, null, false, false);
+    Sample sample = new Sample(folder, spell("note/'big/mid/disk 5'/").getBytes(UTF_8), tabs);
+    assertThatThrownBy(() -> sample.rows("note string")).hasMessageContaining("--quoting none");
   }
 
   @Test
@@ -84,6 +124,12 @@ class QuotingTest {
 
   private Sample sample(String content, @Nullable Quoting quoting) throws IOException {
     return new Sample(folder, spell(content).getBytes(UTF_8), options(quoting));
+  }
+
+  private Sample skipping(int rows, String content, @Nullable Quoting quoting) throws IOException {
+    ReadOptions options =
+        new ReadOptions(null, null, false, rows, null, null, null, false, quoting, false, false);
+    return new Sample(folder, spell(content).getBytes(UTF_8), options);
   }
 
   private static String spell(String content) {

@@ -13,6 +13,7 @@ import java.nio.charset.CharacterCodingException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -51,6 +52,22 @@ final class CsvDialect implements Dialect {
     this.width = sampledRows().findFirst().map(CsvRecord::getFieldCount).orElse(0);
     if (header != null && head.undecodableLine() <= header.line()) {
       throw new BadLine(head.undecodableLine(), BadLine.notIn(head.charset()));
+    }
+    if (header != null && syntax.mayLackQuoting()) {
+      requireNoJoinedLinesAboveRows(new JoinedLines(syntax.delimiter(), header.width()));
+    }
+  }
+
+  /** The header and the records that are left out never reach {@link CsvRows#encode}. */
+  private void requireNoJoinedLinesAboveRows(JoinedLines joined) {
+    Optional<CsvRecord> first =
+        syntax
+            .records(head.sample(), head.whole())
+            .takeWhile(record -> record.getStartingLineNumber() <= lastHeaderLine)
+            .filter(joined::couldBeRows)
+            .findFirst();
+    if (first.isPresent()) {
+      throw new BadLine(first.get().getStartingLineNumber(), JoinedLines.REFUSAL);
     }
   }
 

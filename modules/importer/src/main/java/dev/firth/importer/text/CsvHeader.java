@@ -41,6 +41,15 @@ record CsvHeader(List<CsvRecord> titles, CsvRecord record) {
     return record.getStartingLineNumber();
   }
 
+  /** How many cells a row needs. Nameless ones at the end may be missing. */
+  int width() {
+    int width = record.getFieldCount();
+    while (width > 0 && record.getField(width - 1).isBlank()) {
+      width--;
+    }
+    return width;
+  }
+
   List<String> names() {
     List<String> names = record.getFields().stream().map(String::strip).toList();
     for (int i = 0; i < names.size(); i++) {

@@ -1,5 +1,7 @@
 package dev.firth.importer.text;
 
+import de.siegmar.fastcsv.reader.CsvRecord;
+
 /**
  * Tells a record whose quotes join lines that could each be a row. In a text without quoting, that
  * comes of one cell that starts with a quote and a later one that ends with it, such as 5".
@@ -57,6 +59,16 @@ final class JoinedLines {
    */
   boolean couldBeRows(int cells) {
     return joined && width > 1 && !shortLine && cellsThrough(cells - 1) >= width;
+  }
+
+  /** For a record that was read whole. Only a quoted cell can hold a line end or a delimiter. */
+  boolean couldBeRows(CsvRecord record) {
+    beginRecord();
+    for (int cell = 0; cell < record.getFieldCount(); cell++) {
+      char[] text = record.getField(cell).toCharArray();
+      addQuoted(cell, text, 0, text.length);
+    }
+    return couldBeRows(record.getFieldCount());
   }
 
   private int cellsThrough(int cell) {
