@@ -13,6 +13,6 @@ Still open: a write of many keys takes a trip for each doubling, and so does any
 Even then two trips can outlast 2.5 s: some new writes did in this run.
 
 One run with the fix, on six cores that a build shared: Flight 19.6 s, HTTP 15.1 s, Python 19.5 s and Java 21.2 s. All but HTTP's were in a cut that began in a doubling.
-That run also reported 54 shares placed under 4 buckets after the doubling to 8 had been answered, in `store-other`, and two gaps of 11 s in which no load of a table was answered. Neither is explained.
+That run also reported 54 shares placed under 4 buckets after the doubling to 8 had been answered, in `store-other`, and two gaps of 11 s in which no load of a table was answered. The gaps are not explained. The first is a [doubling that was answered early](doubling-answered-early.md).
 
 Test: `PartedSharesTest`, which counts trips to mock owners. Its case of many keys and six doublings is expected to fail.
