@@ -42,6 +42,20 @@ By the medians the nodes take 10% more CPU, or 12% against the two runs that cou
 The requests are beyond doubt: 18% more puts, and twice the gets. The protocol threads took 2.6 to 2.7 cores, against 2.2 in the runs that count, and the clients and the store each took over half a core more.
 That fills the machine, which is the likely cause of the slower acks. It was not traced, and no run with more cores has tested it.
 
+### The last fixes tip a full machine over
+
+`fleet` ran three more times on another machine of 32 cores, in this order, with little else running. None counts, as the nodes waited longer for a core than they ran.
+
+| Commit | MB/s | Nodes' cores | Clients' cores | Longest ack | Longest to be visible | Promises |
+|---|---|---|---|---|---|---|
+| f748b4ae | 1,034 | 12.4 | 14.7 | **25.0 s** | 5.9 s | **Broke the 15 s** in 107 tables |
+| c044bb0d | 1,463 | 13.8 | 11.9 | 12.6 s | 5.6 s | Held |
+| f748b4ae | 1,076 | 12.5 | 14.6 | **29.3 s** | 6.1 s | **Broke the 15 s** in 247 tables |
+
+No row was lost or wrong. The earlier commit only just fitted, and the later one does not: the clients share the machine, take more of it, and the nodes fall behind.
+In a profile of one client process, about 9% of the samples were in the queue that [keeps the order after a write is given up](../modules/client/src/main/java/dev/firth/client/stream/Inbox.java) and in the splitter. That may not be all of the cause.
+It was found in the last check, and the fixes stay, since they prevent a wrong order.
+
 ## Imports
 
 `measure.imports` ran for four inputs at once on such a VM, each with its own cluster on 8 vCPUs (`taskset`) and with `REPEATS` set to 1. The two commits took turns, three times, and both had the later one's `import_inputs.py`.
