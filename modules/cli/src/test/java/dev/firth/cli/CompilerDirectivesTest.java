@@ -18,7 +18,7 @@ class CompilerDirectivesTest {
             "dev/firth/tables/manifest/",
             "c2 directives",
             "Enable:true Exclude:false",
-            "dev/firth/cluster/ownership/",
+            "dev/firth/cluster/recovery/",
             "c2 directives",
             "Enable:true Exclude:true");
   }

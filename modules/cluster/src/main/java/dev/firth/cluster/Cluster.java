@@ -3,18 +3,18 @@ package dev.firth.cluster;
 import static java.util.Objects.requireNonNull;
 
 import dev.firth.cluster.flush.Backlog;
-import dev.firth.cluster.membership.Comeback;
+import dev.firth.cluster.membership.ClusterIdentity;
 import dev.firth.cluster.membership.Health;
-import dev.firth.cluster.membership.Kin;
+import dev.firth.cluster.membership.Heartbeat;
 import dev.firth.cluster.membership.NodeRecord;
 import dev.firth.cluster.membership.OwnAddress;
-import dev.firth.cluster.membership.Pulse;
+import dev.firth.cluster.membership.RejoinBackoff;
 import dev.firth.cluster.membership.StallMeter;
 import dev.firth.cluster.membership.Upgrade;
-import dev.firth.cluster.ownership.Closer;
-import dev.firth.cluster.ownership.Doubler;
-import dev.firth.cluster.ownership.Revisions;
 import dev.firth.cluster.rounds.Rounds;
+import dev.firth.cluster.tablechange.Closer;
+import dev.firth.cluster.tablechange.Doubler;
+import dev.firth.cluster.tablechange.Revisions;
 import dev.firth.cluster.time.ClusterClock;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Loop;
@@ -89,9 +89,9 @@ public final class Cluster implements Writes, Owners {
   private final Map<String, Function<byte[], CompletableFuture<byte[]>>> letterHandlers =
       new HashMap<>();
   private final StallMeter stalls;
-  private final Comeback comeback;
+  private final RejoinBackoff comeback;
   private final OwnAddress address;
-  private final Kin kin;
+  private final ClusterIdentity identity;
   private Incarnation current;
   private boolean opened;
   private @Nullable CompletableFuture<Void> drained;
@@ -108,9 +108,9 @@ public final class Cluster implements Writes, Owners {
     this.lastHeartbeat = new LastHeartbeat(world.loop(), world.storage());
     this.pastLives = new PastLives(world.loop(), world.storage());
     this.stalls = new StallMeter(world.loop());
-    this.comeback = new Comeback(world.loop(), stalls);
+    this.comeback = new RejoinBackoff(world.loop(), stalls);
     this.address = new OwnAddress(world.loop(), world.peers(), settings.url());
-    this.kin = new Kin(world.storage());
+    this.identity = new ClusterIdentity(world.storage());
     this.current = incarnate();
     world
         .storage()
@@ -142,8 +142,8 @@ public final class Cluster implements Writes, Owners {
     return tables;
   }
 
-  public Kin kin() {
-    return kin;
+  public ClusterIdentity identity() {
+    return identity;
   }
 
   /**
@@ -463,8 +463,8 @@ public final class Cluster implements Writes, Owners {
             new Overload(loop, counters),
             settings.bufferBytes());
     counters.add(Counters.Name.INCARNATIONS, 1);
-    Pulse pulse = new Pulse(context, world.pulseLoop(), world.pulseStore());
-    return new Incarnation(context, pulse, stalls, world.clock(), known, this, settings);
+    Heartbeat heartbeat = new Heartbeat(context, world.pulseLoop(), world.pulseStore());
+    return new Incarnation(context, heartbeat, stalls, world.clock(), known, this, settings);
   }
 
   private void join() {
@@ -473,7 +473,7 @@ public final class Cluster implements Writes, Owners {
     life.onEnd(this::rejoin);
     current.router.letterCalls().serve(letterHandlers);
     Futures.on(
-        joining.open().thenRun(() -> opened(joining)).thenCompose(_ -> joining.join(kin)),
+        joining.open().thenRun(() -> opened(joining)).thenCompose(_ -> joining.join(identity)),
         _ -> started.complete(null),
         error -> {
           if (Upgrade.refused(error)) {

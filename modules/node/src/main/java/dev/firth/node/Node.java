@@ -4,7 +4,7 @@ import dev.firth.cluster.BucketMap;
 import dev.firth.cluster.Cluster;
 import dev.firth.cluster.NodeStatus;
 import dev.firth.cluster.Writes;
-import dev.firth.cluster.membership.Kin;
+import dev.firth.cluster.membership.ClusterIdentity;
 import dev.firth.cluster.membership.NodeRecord;
 import dev.firth.cluster.time.ClusterClock;
 import dev.firth.cluster.time.Timekeeper;
@@ -124,8 +124,8 @@ public final class Node {
     return cluster.buckets(table);
   }
 
-  public Kin kin() {
-    return cluster.kin();
+  public ClusterIdentity identity() {
+    return cluster.identity();
   }
 
   public NodeStatus status() {

@@ -2,7 +2,7 @@ package dev.firth.server;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.firth.cluster.membership.Kin;
+import dev.firth.cluster.membership.ClusterIdentity;
 import dev.firth.node.Environment;
 import dev.firth.node.Node;
 import dev.firth.node.Rehearsal;
@@ -55,7 +55,7 @@ public final class NodeServer implements AutoCloseable {
   private final Threads threads = new Threads();
   private final NettyLoop loop = threads.protocol();
   private final Notice notice = new Notice(loop);
-  private final Introductions introductions = Introductions.by(loop, this::kin);
+  private final Introductions introductions = Introductions.by(loop, this::identity);
   private final NettyPeers peers;
   private final Environment environment;
   private final CompletableFuture<Void> left = new CompletableFuture<>();
@@ -86,7 +86,7 @@ public final class NodeServer implements AutoCloseable {
     Rehearsal.run(environment.allocator());
     probe.join();
     Node started = onLoop(() -> node = new Node(environment, settings.node()));
-    Acquaintances acquaintances = onLoop(() -> new Acquaintances(loop, peers, started.kin()));
+    Acquaintances acquaintances = onLoop(() -> new Acquaintances(loop, peers, started.identity()));
     listen(started, acquaintances);
     Futures.enter(loop, started::start).join();
     Futures.logFailure(Futures.enter(loop, acquaintances::meet), "Meeting other nodes");
@@ -174,7 +174,7 @@ public final class NodeServer implements AutoCloseable {
             loop,
             () ->
                 served
-                    .kin()
+                    .identity()
                     .own()
                     .thenAccept(
                         own -> {
@@ -210,8 +210,8 @@ public final class NodeServer implements AutoCloseable {
         introductions);
   }
 
-  private Kin kin() {
-    return requireNonNull(node).kin();
+  private ClusterIdentity identity() {
+    return requireNonNull(node).identity();
   }
 
   private <T> T onLoop(Callable<T> work) {

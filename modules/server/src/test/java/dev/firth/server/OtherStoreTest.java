@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.firth.cluster.Member;
-import dev.firth.cluster.membership.Kin;
+import dev.firth.cluster.membership.ClusterIdentity;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Peers;
 import dev.firth.server.net.NodeDialer;
@@ -76,11 +76,12 @@ class OtherStoreTest {
   @ValueSource(strings = {Frames.PEER_PROTOCOL, NettyPeers.PROTOCOL})
   void aNodeThatFindsTheCopyAtAnAddressDoesNotTakeItForAPeer(String protocol) {
     try (Threads threads = new Threads()) {
-      Kin kin = new Kin(new Storage(threads.protocol(), original.store()));
-      kin.recorded(new Member(original.incarnation(), "", "", ""), null);
+      ClusterIdentity identity =
+          new ClusterIdentity(new Storage(threads.protocol(), original.store()));
+      identity.recorded(new Member(original.incarnation(), "", "", ""), null);
       NodeDialer dialer =
           new NodeDialer(
-              threads.protocol(), null, null, Introductions.by(threads.protocol(), () -> kin));
+              threads.protocol(), null, null, Introductions.by(threads.protocol(), () -> identity));
 
       Futures.enter(threads.protocol(), () -> dialer.dial(original.url(1), Frames.PATH, protocol))
           .join();

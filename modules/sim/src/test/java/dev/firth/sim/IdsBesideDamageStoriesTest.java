@@ -11,7 +11,7 @@ import static dev.firth.sim.Damages.startAll;
 import static dev.firth.sim.Damages.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.firth.cluster.ownership.BucketRecord;
+import dev.firth.cluster.directory.BucketRecord;
 import dev.firth.ids.Packs;
 import dev.firth.runtime.Json;
 import dev.firth.sim.load.Stream;

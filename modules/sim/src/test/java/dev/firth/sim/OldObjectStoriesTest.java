@@ -16,7 +16,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.firth.cluster.Member;
 import dev.firth.cluster.Records;
-import dev.firth.cluster.ownership.BucketRecord;
+import dev.firth.cluster.directory.BucketRecord;
 import dev.firth.ids.IdSnapshot;
 import dev.firth.ids.Packs;
 import dev.firth.runtime.Futures;

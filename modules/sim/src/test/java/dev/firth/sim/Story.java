@@ -2,7 +2,7 @@ package dev.firth.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.firth.cluster.ownership.BucketRecord;
+import dev.firth.cluster.directory.BucketRecord;
 import dev.firth.runtime.Json;
 import dev.firth.sim.check.Write;
 import dev.firth.sim.faults.Faults;

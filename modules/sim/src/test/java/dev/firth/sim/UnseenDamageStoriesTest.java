@@ -21,7 +21,7 @@ import static dev.firth.sim.Story.at;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.firth.cluster.Records;
-import dev.firth.cluster.ownership.BucketRecord;
+import dev.firth.cluster.directory.BucketRecord;
 import dev.firth.ids.IdSnapshot;
 import dev.firth.node.Node;
 import dev.firth.runtime.Futures;

@@ -20,24 +20,24 @@ public final class LogEnds implements LogGuard {
 
   private final Context context;
   private final Health health;
-  private final Pulse pulse;
+  private final Heartbeat heartbeat;
 
-  public LogEnds(Context context, Health health, Pulse pulse) {
+  public LogEnds(Context context, Health health, Heartbeat heartbeat) {
     this.context = context;
     this.health = health;
-    this.pulse = pulse;
+    this.heartbeat = heartbeat;
     context.peers().serve(TELL, body -> hear(Json.read(body, Word.class)));
   }
 
   /** The last heartbeat is the one recent object that is never deleted. */
   @Override
   public CompletableFuture<?> checkStore() {
-    return NodeRecord.read(context.storage(), context.self().id(), pulse.beats());
+    return NodeRecord.read(context.storage(), context.self().id(), heartbeat.beats());
   }
 
   @Override
   public void reached(long position) {
-    pulse.logReached(position);
+    heartbeat.logReached(position);
     byte[] word = Json.write(new Word(context.self().id(), position));
     for (Member heir : health.heirs(context.self())) {
       var _ = context.peers().call(heir.url(), TELL, word, Timing.ROUND_MS);

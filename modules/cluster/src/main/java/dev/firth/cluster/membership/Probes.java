@@ -79,17 +79,22 @@ final class Probes {
 
   private final Context context;
   private final Roster roster;
-  private final Pulse pulse;
+  private final Heartbeat heartbeat;
   private final ClusterClock clock;
   private final BooleanSupplier well;
   private final Map<String, Caller> callers = new HashMap<>();
   private boolean catchingUp;
   private boolean owns;
 
-  Probes(Context context, Roster roster, Pulse pulse, ClusterClock clock, BooleanSupplier well) {
+  Probes(
+      Context context,
+      Roster roster,
+      Heartbeat heartbeat,
+      ClusterClock clock,
+      BooleanSupplier well) {
     this.context = context;
     this.roster = roster;
-    this.pulse = pulse;
+    this.heartbeat = heartbeat;
     this.clock = clock;
     this.well = well;
     context.peers().serve(PROBE, body -> answer(Json.read(body, Request.class)));
@@ -144,7 +149,7 @@ final class Probes {
   private CompletableFuture<Outcome> send(
       String url, String id, @Nullable String read, @Nullable Member reach, long timeoutMs) {
     Member self = context.self();
-    int busy = (int) (100 * pulse.recorded().usage().busy());
+    int busy = (int) (100 * heartbeat.recorded().usage().busy());
     Request request =
         new Request(id, self.id(), self.url(), busy, roster.counter(), clock.time(), read, reach);
     long askedMs = context.loop().nowMs();
@@ -190,8 +195,8 @@ final class Probes {
             passed ->
                 Json.write(
                     new Answer(
-                        pulse.record(),
-                        pulse.quiet(),
+                        heartbeat.record(),
+                        heartbeat.quiet(),
                         owns,
                         well.getAsBoolean(),
                         context.storage().lossy(),
@@ -221,12 +226,12 @@ final class Probes {
       List<String> rest = Collections.nCopies(Timing.TRIAL_READS - 1, key);
       long answerAtMs = context.loop().nowMs() + Timing.LATE_MS;
       var reads =
-          pulse
+          heartbeat
               .reads(key)
               .thenCompose(
                   first ->
                       first && context.loop().nowMs() < answerAtMs
-                          ? Futures.map(rest, pulse::reads)
+                          ? Futures.map(rest, heartbeat::reads)
                           : completedFuture(List.of(false)));
       return Futures.within(context.loop(), Timing.LATE_MS, "Reading " + key, reads)
           .handle((read, error) -> error == null && !read.contains(false));

@@ -33,18 +33,23 @@ final class StoreCheck {
   private final Context context;
   private final Health health;
   private final Probes probes;
-  private final Pulse pulse;
+  private final Heartbeat heartbeat;
   private final Consumer<String> giveWay;
   private CompletableFuture<Void> cleared = Futures.done();
   private long blindMs = Watch.NEVER;
   private boolean looking;
   private int hanging;
 
-  StoreCheck(Context context, Health health, Probes probes, Pulse pulse, Consumer<String> giveWay) {
+  StoreCheck(
+      Context context,
+      Health health,
+      Probes probes,
+      Heartbeat heartbeat,
+      Consumer<String> giveWay) {
     this.context = context;
     this.health = health;
     this.probes = probes;
-    this.pulse = pulse;
+    this.heartbeat = heartbeat;
     this.giveWay = giveWay;
     context.storage().onSlow(this::look);
   }
@@ -60,7 +65,7 @@ final class StoreCheck {
   }
 
   private void look(String key) {
-    if (looking || StoredRoster.holds(key) || !pulse.landing() || context.life().over()) {
+    if (looking || StoredRoster.holds(key) || !heartbeat.landing() || context.life().over()) {
       return;
     }
     looking = true;
@@ -91,7 +96,7 @@ final class StoreCheck {
    * to spare has no such excuse.
    */
   private int patience() {
-    double busy = Math.max(context.loop().utilization(), pulse.recorded().usage().busy());
+    double busy = Math.max(context.loop().utilization(), heartbeat.recorded().usage().busy());
     boolean hasRoom = busy < FlowLimits.LINGER_FROM;
     return hasRoom || health.canSpareOne() ? 2 : (int) (2 * Timing.HINDERED_MS / Timing.BEAT_MS);
   }
@@ -124,7 +129,7 @@ final class StoreCheck {
   private void read(String key, CompletableFuture<Void> answered) {
     hanging++;
     var _ =
-        pulse
+        heartbeat
             .reads(key)
             .whenComplete((_, _) -> hanging--)
             .thenApply(read -> read && answered.complete(null));
@@ -134,7 +139,7 @@ final class StoreCheck {
   private CompletableFuture<Boolean> outrun(CompletableFuture<Void> answered, int heartbeats) {
     return heartbeats == 0
         ? CompletableFuture.completedFuture(false)
-        : await(answered, pulse.beats() + heartbeats);
+        : await(answered, heartbeat.beats() + heartbeats);
   }
 
   private CompletableFuture<Boolean> await(CompletableFuture<Void> answered, long beats) {
@@ -143,11 +148,11 @@ final class StoreCheck {
         .sleep(Timing.ROUND_MS)
         .thenCompose(
             _ -> {
-              if (answered.isDone() || !pulse.landing() || context.life().over()) {
+              if (answered.isDone() || !heartbeat.landing() || context.life().over()) {
                 return CompletableFuture.completedFuture(false);
               }
-              pulse.wake();
-              return pulse.beats() >= beats
+              heartbeat.wake();
+              return heartbeat.beats() >= beats
                   ? CompletableFuture.completedFuture(true)
                   : await(answered, beats);
             });

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class Watcher {
   private final Context context;
   private final Roster roster;
-  private final Pulse pulse;
+  private final Heartbeat heartbeat;
   private final Probes probes;
   private final ClusterClock clock;
   private final Predicate<Member> suspect;
@@ -35,13 +35,13 @@ final class Watcher {
   Watcher(
       Context context,
       Roster roster,
-      Pulse pulse,
+      Heartbeat heartbeat,
       Probes probes,
       ClusterClock clock,
       Predicate<Member> suspect) {
     this.context = context;
     this.roster = roster;
-    this.pulse = pulse;
+    this.heartbeat = heartbeat;
     this.probes = probes;
     this.clock = clock;
     this.suspect = suspect;
@@ -172,7 +172,7 @@ final class Watcher {
     long sentMs = context.loop().nowMs();
     if (watch.near) {
       // Only a watcher whose own heartbeats land may accuse.
-      pulse.wake();
+      heartbeat.wake();
     } else if (watch.nextReadMs == Watch.NEVER) {
       // Every node may doubt the same one at the same moment.
       watch.nextReadMs = sentMs + context.loop().random().nextLong(roster.sharedReadPauseMs());

@@ -5,12 +5,12 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.cluster.Context;
 import dev.firth.cluster.Member;
+import dev.firth.cluster.directory.Directory;
 import dev.firth.cluster.ingest.Candidates;
 import dev.firth.cluster.ingest.Ingest;
 import dev.firth.cluster.ingest.OwnedTable;
 import dev.firth.cluster.log.Round;
 import dev.firth.cluster.membership.Timing;
-import dev.firth.cluster.ownership.Directory;
 import dev.firth.cluster.rounds.Messages.Report;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Loop;

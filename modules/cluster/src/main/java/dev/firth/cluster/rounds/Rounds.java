@@ -5,11 +5,11 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.cluster.Context;
 import dev.firth.cluster.Member;
+import dev.firth.cluster.directory.Directory;
 import dev.firth.cluster.ingest.Ingest;
 import dev.firth.cluster.ingest.OwnedTable;
 import dev.firth.cluster.ingest.Vote;
 import dev.firth.cluster.membership.Timing;
-import dev.firth.cluster.ownership.Directory;
 import dev.firth.cluster.rounds.Messages.End;
 import dev.firth.cluster.rounds.Messages.Envelope;
 import dev.firth.cluster.rounds.Messages.Prepare;

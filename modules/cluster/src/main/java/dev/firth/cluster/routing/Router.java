@@ -6,15 +6,15 @@ import dev.firth.cluster.Context;
 import dev.firth.cluster.KnownTables;
 import dev.firth.cluster.Member;
 import dev.firth.cluster.Writes;
+import dev.firth.cluster.directory.BucketRecords;
+import dev.firth.cluster.directory.Directory;
+import dev.firth.cluster.directory.OwnerNews;
 import dev.firth.cluster.ingest.Ingest;
 import dev.firth.cluster.ingest.OwnedBucket;
 import dev.firth.cluster.ingest.Reroutable;
 import dev.firth.cluster.ingest.Tickets;
 import dev.firth.cluster.membership.Health;
 import dev.firth.cluster.membership.Timing;
-import dev.firth.cluster.ownership.BucketRecords;
-import dev.firth.cluster.ownership.Directory;
-import dev.firth.cluster.ownership.News;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
 import dev.firth.store.DamagedException;
@@ -360,7 +360,7 @@ public final class Router {
     return new FirthException(ErrorCode.UNAVAILABLE, "The bucket is changing hands");
   }
 
-  private void heard(News.Change change) {
+  private void heard(OwnerNews.Change change) {
     if (routes.containsKey(change.table())) {
       route(change.table(), change.bucket()).heard(change.epoch(), change.owner());
     }

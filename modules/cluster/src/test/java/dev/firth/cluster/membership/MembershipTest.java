@@ -144,15 +144,15 @@ class MembershipTest {
     HoldingStore store = new HoldingStore(loop, behind, 200);
     String id = loop.nonce() + padding;
     Context context = Fixtures.context(loop, store, id, new DirectPeers("http://" + id));
-    Pulse pulse = new Pulse(context, loop, store);
+    Heartbeat heartbeat = new Heartbeat(context, loop, store);
     Roster roster = new Roster(context);
     StoredRoster stored = new StoredRoster(context, roster);
     Health health =
-        new Health(context, roster, pulse, new StallMeter(loop), new ClusterClock(loop));
+        new Health(context, roster, heartbeat, new StallMeter(loop), new ClusterClock(loop));
     context.life().every(100, () -> health.report(Progress.START, true, 0));
     return stored
         .open()
-        .thenCompose(_ -> pulse.start())
+        .thenCompose(_ -> heartbeat.start())
         .thenCompose(_ -> stored.join())
         .thenRun(
             () ->

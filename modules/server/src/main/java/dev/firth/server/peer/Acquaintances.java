@@ -3,7 +3,7 @@ package dev.firth.server.peer;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.cluster.Member;
-import dev.firth.cluster.membership.Kin;
+import dev.firth.cluster.membership.ClusterIdentity;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
 import dev.firth.runtime.Loop;
@@ -32,14 +32,14 @@ public final class Acquaintances {
 
   private final Loop loop;
   private final Peers peers;
-  private final Kin kin;
+  private final ClusterIdentity identity;
   private final SequencedSet<String> known = new LinkedHashSet<>();
   private final SharedReads<String, Boolean> inquiries = new SharedReads<>(this::inquire);
 
-  public Acquaintances(Loop loop, Peers peers, Kin kin) {
+  public Acquaintances(Loop loop, Peers peers, ClusterIdentity identity) {
     this.loop = loop;
     this.peers = peers;
-    this.kin = kin;
+    this.identity = identity;
     peers.serve(
         OPERATION,
         request -> {
@@ -82,7 +82,7 @@ public final class Acquaintances {
   }
 
   private List<Member> some(String preferred) {
-    List<Member> others = new ArrayList<>(kin.others());
+    List<Member> others = new ArrayList<>(identity.others());
     Collections.shuffle(others, loop.random());
     others.sort(Comparator.comparing(member -> !member.id().equals(preferred)));
     return others.stream().limit(ASKED_AT_ONCE).toList();

@@ -1,6 +1,6 @@
 package dev.firth.server.peer;
 
-import dev.firth.cluster.membership.Kin;
+import dev.firth.cluster.membership.ClusterIdentity;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Loop;
 import dev.firth.wire.ErrorCode;
@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * As a connection between nodes opens, each end names its incarnation in {@link
- * Frames#NODE_HEADER}, and the other looks for it on its own store. See {@link Kin}. Safe for any
- * thread.
+ * Frames#NODE_HEADER}, and the other looks for it on its own store. See {@link ClusterIdentity}.
+ * Safe for any thread.
  */
 public interface Introductions {
   /** What this node calls itself. It waits until the node has a record on the store. */
@@ -23,16 +23,17 @@ public interface Introductions {
   CompletableFuture<Void> vouch(@Nullable String incarnation);
 
   /** The supplier is asked on the loop. */
-  static Introductions by(Loop loop, Supplier<Kin> kin) {
+  static Introductions by(Loop loop, Supplier<ClusterIdentity> identity) {
     return new Introductions() {
       @Override
       public CompletableFuture<String> own() {
-        return Futures.enter(loop, () -> kin.get().own());
+        return Futures.enter(loop, () -> identity.get().own());
       }
 
       @Override
       public CompletableFuture<Void> vouch(@Nullable String incarnation) {
-        return Futures.enter(loop, () -> kin.get().includes(incarnation == null ? "" : incarnation))
+        return Futures.enter(
+                loop, () -> identity.get().includes(incarnation == null ? "" : incarnation))
             .thenAccept(
                 included -> {
                   if (!included) {

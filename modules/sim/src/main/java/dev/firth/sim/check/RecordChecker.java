@@ -4,9 +4,9 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.firth.cluster.checkpoint.Holdings;
+import dev.firth.cluster.directory.BucketRecord;
 import dev.firth.cluster.membership.NodeRecord;
-import dev.firth.cluster.ownership.BucketRecord;
-import dev.firth.cluster.ownership.Holdings;
 import dev.firth.ids.IdSnapshot;
 import dev.firth.runtime.Json;
 import dev.firth.sim.world.Request;

@@ -1,0 +1,57 @@
+package dev.firth.cluster.checkpoint;
+
+import dev.firth.cluster.Member;
+import dev.firth.cluster.log.DeadLog;
+import dev.firth.cluster.log.Segment;
+import dev.firth.cluster.membership.NodeRecord;
+import dev.firth.runtime.Futures;
+import dev.firth.store.Listed;
+import dev.firth.store.Storage;
+import dev.firth.tables.head.Waves;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** What a retired incarnation leaves on the store and nobody needs: its log and its holdings. */
+public final class RetiredLogCleaner {
+  private RetiredLogCleaner() {}
+
+  public static CompletableFuture<Void> erase(Storage storage, NodeRecord retired) {
+    String id = retired.member().id();
+    return DeadLog.erase(storage, id, retired.progress().position())
+        .thenCompose(_ -> storage.list(Holdings.prefix(id)))
+        .thenCompose(found -> storage.delete(found.stream().map(Listed::key).toList()));
+  }
+
+  /**
+   * Erases what has landed since its writer was cleared away. Every other writer is enrolled, since
+   * a roster that has gone back may lack it, and its rows would then have no heir.
+   */
+  static CompletableFuture<Void> sweep(Storage storage, Consumer<Member> enroll) {
+    return Futures.both(
+        DeadLog.segments(storage),
+        storage.list(Holdings.PREFIX),
+        (segments, holdings) -> {
+          List<String> writers =
+              Stream.concat(segments.stream(), holdings.stream())
+                  .map(Segment::writer)
+                  .distinct()
+                  .toList();
+          return Waves.each(writers, Waves.RECORDS, id -> eraseOrEnroll(storage, id, enroll));
+        });
+  }
+
+  private static CompletableFuture<Void> eraseOrEnroll(
+      Storage storage, String id, Consumer<Member> enroll) {
+    return NodeRecord.read(storage, id)
+        .thenCompose(
+            found -> {
+              if (found.value().state() == NodeRecord.State.RETIRED) {
+                return erase(storage, found.value());
+              }
+              enroll.accept(found.value().member());
+              return Futures.done();
+            });
+  }
+}

@@ -1,0 +1,139 @@
+package dev.firth.cluster.directory;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.firth.cluster.Context;
+import dev.firth.cluster.KnownTable;
+import dev.firth.cluster.KnownTables;
+import dev.firth.cluster.directory.BucketRecords.Read;
+import dev.firth.cluster.ingest.Ingest;
+import dev.firth.cluster.ingest.OwnedBucket;
+import dev.firth.runtime.Futures;
+import dev.firth.store.DamagedException;
+import dev.firth.tables.StreamTable;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Starts to own a bucket, if its record and its table's head agree on where it goes on. A bucket
+ * changes hands only with all its rows committed, so they differ only when one has gone back. Rows
+ * that were taken then would repeat committed offsets or leave a gap, and reach no version.
+ */
+final class Adoption {
+  private final Context context;
+  private final Ingest ingest;
+  private final BucketRecords records;
+
+  Adoption(Context context, Ingest ingest, BucketRecords records) {
+    this.context = context;
+    this.ingest = ingest;
+    this.records = records;
+  }
+
+  /** For a record that names this incarnation. Damage stops the table until a repeat succeeds. */
+  CompletableFuture<Void> adopt(KnownTable table, Read read) {
+    return context.storage().damage().guard(read.table().name(), () -> attempt(table, read));
+  }
+
+  /**
+   * For a record that is about to be replaced though its owner has written nothing. If it has gone
+   * back, its successor would hide that, and the write IDs of the true one would be collected.
+   */
+  CompletableFuture<Void> verify(KnownTable table, Read read) {
+    CompletableFuture<Void> marked = records.holdToMark(read);
+    return read.etag() == null
+        ? marked
+        : context
+            .storage()
+            .damage()
+            .guard(read.table().name(), () -> unlessOvertaken(read, compare(table, read)))
+            .thenCombine(marked, (_, _) -> null);
+  }
+
+  /**
+   * A record that seems never to have been written is missing, if the bucket has rows or has been
+   * split.
+   */
+  CompletableFuture<Read> confirm(KnownTable table, Read read) {
+    StreamTable head = table.outline();
+    return read.etag() == null && (head.committed(read.bucket()) > 0 || head.doubled())
+        ? records.read(read.table(), read.bucket())
+        : completedFuture(read);
+  }
+
+  private CompletableFuture<Void> attempt(KnownTable table, Read read) {
+    BucketRecord record = read.record();
+    String etag = requireNonNull(read.etag());
+    boolean adopted = ingest.adopted(read.table(), read.bucket(), record.epoch());
+    return unlessOvertaken(
+            read,
+            ingest.adopt(
+                table,
+                read.bucket(),
+                record.epoch(),
+                record.buckets(),
+                record.ids(),
+                etag,
+                () -> CompletableFuture.allOf(compare(table, read), records.markAdopted(read))))
+        .thenRun(
+            () -> {
+              if (!adopted
+                  && ingest.accepting(read.table(), read.bucket()) instanceof OwnedBucket bucket) {
+                bucket.confirmBy(() -> requireStillOwned(bucket, read));
+              }
+            });
+  }
+
+  /** The bucket has taken nothing, so the node can leave it to whoever its record names now. */
+  private CompletableFuture<Void> requireStillOwned(OwnedBucket bucket, Read adopted) {
+    return records
+        .read(adopted.table(), adopted.bucket())
+        .thenAccept(
+            now -> {
+              if (now.record().closed()) {
+                bucket.table().known().learn(Optional.empty());
+              } else if (bucket.accepting() && !now.record().equals(adopted.record())) {
+                context.life().end("the record of " + bucket + " is no longer the one it adopted");
+              }
+            });
+  }
+
+  private CompletableFuture<Void> compare(KnownTable table, Read read) {
+    return context
+        .streams()
+        .loadToOwn(read.table())
+        .thenCompose(
+            head -> {
+              table.learn(head);
+              long committed =
+                  head.orElseThrow(() -> KnownTables.gone(read.table())).committed(read.bucket());
+              long start = read.record().ids().through();
+              if (committed > start) {
+                throw new DamagedException(
+                    BucketRecords.key(read.table(), read.bucket()),
+                    "has gone back: bucket %d is at offset %d by the head and at %d by its record"
+                        .formatted(read.bucket(), committed, start));
+              }
+              return committed == start
+                  ? Futures.done()
+                  : context
+                      .streams()
+                      .require(read.table().name(), List.of(read.evidence()))
+                      .thenCompose(_ -> compare(table, read));
+            });
+  }
+
+  /** Once a record has been replaced, the head moves on and the IDs that it named are collected. */
+  private CompletableFuture<Void> unlessOvertaken(Read read, CompletableFuture<Void> check) {
+    return check.exceptionallyCompose(
+        error ->
+            Futures.cause(error) instanceof DamagedException
+                ? records
+                    .read(read.table(), read.bucket())
+                    .thenCompose(now -> now.equals(read) ? failedFuture(error) : Futures.done())
+                : failedFuture(error));
+  }
+}

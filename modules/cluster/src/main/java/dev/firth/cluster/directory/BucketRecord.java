@@ -1,0 +1,49 @@
+package dev.firth.cluster.directory;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.firth.cluster.Member;
+import dev.firth.cluster.Records;
+import dev.firth.ids.IdSnapshot;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Who owns a bucket, and everything that the owner starts from. A record is replaced only when the
+ * head covers all the bucket's rows and {@code ids} holds all its write IDs, by the owner itself or
+ * by a node that has sealed the owner's log. It is never deleted.
+ *
+ * @param epoch rises with every swap
+ * @param owner null when the last owner left with nobody to hand over to
+ * @param closed whether the table has been dropped, which is final
+ * @param ids whose {@code through} is the offset that this epoch starts at
+ * @param buckets the N by which its keys are chosen, or 0 if it has never been split. The bucket
+ *     gets no owner until the table's head has that many.
+ */
+public record BucketRecord(
+    int format,
+    long epoch,
+    String nonce,
+    @Nullable Member owner,
+    boolean closed,
+    IdSnapshot ids,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) int buckets) {
+
+  public BucketRecord {
+    Records.checkFormat(format);
+    requireNonNull(ids);
+  }
+
+  /** Whether both give a bucket to the same owner, to start from the same place. */
+  public boolean sameAs(BucketRecord other) {
+    return Objects.equals(owner, other.owner)
+        && closed == other.closed
+        && ids.equals(other.ids)
+        && buckets == other.buckets;
+  }
+
+  public boolean ownedBy(Member member) {
+    return owner != null && owner.id().equals(member.id());
+  }
+}

@@ -1,0 +1,214 @@
+package dev.firth.cluster.directory;
+
+import dev.firth.cluster.Context;
+import dev.firth.cluster.Member;
+import dev.firth.cluster.Records;
+import dev.firth.cluster.ingest.OwnedBucket;
+import dev.firth.ids.IdSnapshot;
+import dev.firth.runtime.Futures;
+import dev.firth.runtime.Json;
+import dev.firth.store.Blob;
+import dev.firth.store.DamagedException;
+import dev.firth.store.Marks;
+import dev.firth.store.Stored;
+import dev.firth.tables.head.Evidence;
+import dev.firth.wire.TableRef;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Reads and swaps bucket records. A swap answers with whatever the record then is. */
+public final class BucketRecords {
+  /**
+   * A bucket's record as it was read.
+   *
+   * @param etag null for a bucket that has never had an owner
+   */
+  public record Read(TableRef table, int bucket, BucketRecord record, @Nullable String etag) {
+    /**
+     * A bucket changes hands only with all its rows committed. It is split only once the head shows
+     * the doubling, and closed only once the head shows the drop.
+     */
+    Evidence evidence() {
+      return new Evidence(table, bucket, record.ids().through(), record.buckets(), record.closed());
+    }
+  }
+
+  public static final String PREFIX = "buckets/";
+
+  private static final BucketRecord UNBORN =
+      new BucketRecord(Records.FORMAT, 0, "", null, false, IdSnapshot.EMPTY, 0);
+
+  private final Context context;
+
+  /** The highest epoch seen under each key. A record is never deleted, and its epoch only rises. */
+  private final Map<String, Long> epochs = new HashMap<>();
+
+  public BucketRecords(Context context) {
+    this.context = context;
+  }
+
+  /** The record of a bucket that is known to have had an owner. */
+  public CompletableFuture<Read> read(TableRef table, int bucket) {
+    return read(table, bucket, 1);
+  }
+
+  /** The record of a bucket that may never have had an owner. */
+  public CompletableFuture<Read> find(TableRef table, int bucket) {
+    return read(table, bucket, 0);
+  }
+
+  /** Fails, and stops the table, if the record is older than this epoch or than one seen before. */
+  CompletableFuture<Read> read(TableRef table, int bucket, long leastEpoch) {
+    String key = key(table, bucket);
+    long floor = Math.max(leastEpoch, epochs.getOrDefault(key, 0L));
+    return context
+        .storage()
+        .damage()
+        .guard(
+            table.name(),
+            () -> context.storage().get(key).thenApply(f -> parse(table, bucket, f, floor)));
+  }
+
+  /** As {@link #read}, for a record that is about to be replaced by another node than its owner. */
+  public CompletableFuture<Read> readMarked(TableRef table, int bucket, long leastEpoch) {
+    return Futures.both(
+        read(table, bucket, leastEpoch),
+        mark(table, bucket),
+        (read, mark) -> atLeast(read, mark.counter()));
+  }
+
+  /** Fails if a later owner has adopted the bucket, and its record is no longer on the store. */
+  CompletableFuture<Void> holdToMark(Read read) {
+    return mark(read.table(), read.bucket())
+        .thenCompose(mark -> atLeast(read, mark.counter()))
+        .thenAccept(_ -> {});
+  }
+
+  /** Until an owner's first commit, only its record and this mark show that it may have written. */
+  CompletableFuture<Void> markAdopted(Read read) {
+    return mark(read.table(), read.bucket())
+        .thenCompose(mark -> context.storage().marks().raise(mark, read.record().epoch()))
+        .thenCompose(epoch -> atLeast(read, epoch))
+        .thenAccept(_ -> {});
+  }
+
+  private CompletableFuture<Marks.Mark> mark(TableRef table, int bucket) {
+    return context.storage().marks().read(key(table, bucket));
+  }
+
+  /** The record may have moved on, and its mark with it, since it was read. */
+  private CompletableFuture<Read> atLeast(Read read, long epoch) {
+    epochs.merge(key(read.table(), read.bucket()), epoch, Math::max);
+    return read.record().epoch() >= epoch
+        ? CompletableFuture.completedFuture(read)
+        : read(read.table(), read.bucket());
+  }
+
+  public CompletableFuture<Read> handOver(Read from, @Nullable Member to, IdSnapshot ids) {
+    return swap(from, to, false, ids, from.record().buckets());
+  }
+
+  /** Closes a bucket, leaving the record of its lower half in a table of so many buckets. */
+  public CompletableFuture<Read> split(Read from, IdSnapshot ids, int buckets) {
+    return swap(from, null, false, ids.forHalves(buckets / 2), buckets);
+  }
+
+  /** Gives the upper half the same record, unless it has one. */
+  public CompletableFuture<Read> addUpperHalf(Read lower) {
+    int buckets = lower.record().buckets();
+    Read unborn = new Read(lower.table(), lower.bucket() + buckets / 2, UNBORN, null);
+    return split(unborn, lower.record().ids(), buckets);
+  }
+
+  /** Puts a copy of the lower half's record in the place of what the upper half has. */
+  public CompletableFuture<Read> replaceUpperHalf(Read lower, Read upper) {
+    return swap(upper, null, false, lower.record().ids(), lower.record().buckets());
+  }
+
+  public CompletableFuture<Read> close(Read from) {
+    return swap(from, null, true, IdSnapshot.EMPTY, 0);
+  }
+
+  /** Takes a bucket from a retired owner, which never wrote to it. */
+  public CompletableFuture<Void> vacate(String key, Stored<BucketRecord> from) {
+    BucketRecord old = from.value();
+    BucketRecord next =
+        new BucketRecord(
+            Records.FORMAT,
+            old.epoch() + 1,
+            context.loop().nonce(),
+            null,
+            false,
+            old.ids(),
+            old.buckets());
+    // One that is behind its mark has moved on since, or is named when its bucket is wanted.
+    return context
+        .storage()
+        .marks()
+        .read(key)
+        .thenCompose(
+            mark ->
+                mark.counter() > old.epoch()
+                    ? Futures.done()
+                    : context
+                        .storage()
+                        .swap(key, from.etag(), Json.write(next))
+                        .thenAccept(_ -> {}));
+  }
+
+  /** The record under which a bucket was adopted, as far as a swap needs it. */
+  public static Read of(OwnedBucket bucket) {
+    BucketRecord record =
+        new BucketRecord(
+            Records.FORMAT, bucket.epoch(), "", null, false, IdSnapshot.EMPTY, bucket.splitUnder());
+    return new Read(bucket.table().known().ref(), bucket.number(), record, bucket.recordEtag());
+  }
+
+  private CompletableFuture<Read> swap(
+      Read from, @Nullable Member owner, boolean closed, IdSnapshot ids, int buckets) {
+    long epoch = from.record().epoch() + 1;
+    BucketRecord next =
+        new BucketRecord(
+            Records.FORMAT, epoch, context.loop().nonce(), owner, closed, ids, buckets);
+    return context
+        .storage()
+        .swap(key(from.table(), from.bucket()), from.etag(), Json.write(next))
+        .thenApply(
+            swap -> parse(from.table(), from.bucket(), swap.current(), Math.max(1, epoch - 1)))
+        .whenComplete(
+            (_, error) ->
+                context
+                    .storage()
+                    .damage()
+                    .found(
+                        from.table().name(),
+                        error,
+                        () -> read(from.table(), from.bucket(), Math.max(1, epoch - 1))))
+        // A record that has been restored may be the same under a new ETag.
+        .thenCompose(
+            now ->
+                now.record().epoch() < epoch
+                    ? swap(now, owner, closed, ids, buckets)
+                    : CompletableFuture.completedFuture(now));
+  }
+
+  private Read parse(TableRef table, int bucket, Optional<Blob> found, long floor) {
+    if (found.isEmpty() && floor == 0) {
+      return new Read(table, bucket, UNBORN, null);
+    }
+    String key = key(table, bucket);
+    Stored<BucketRecord> stored = Stored.require(key, found, BucketRecord.class);
+    if (stored.value().epoch() < floor) {
+      throw DamagedException.wentBack(key, floor, stored.value().epoch());
+    }
+    epochs.merge(key, stored.value().epoch(), Math::max);
+    return new Read(table, bucket, stored.value(), stored.etag());
+  }
+
+  public static String key(TableRef table, int bucket) {
+    return PREFIX + table.uuid() + "/" + bucket;
+  }
+}

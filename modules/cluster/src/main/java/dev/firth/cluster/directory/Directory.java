@@ -1,0 +1,341 @@
+package dev.firth.cluster.directory;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.firth.cluster.Context;
+import dev.firth.cluster.KnownTable;
+import dev.firth.cluster.KnownTables;
+import dev.firth.cluster.Member;
+import dev.firth.cluster.directory.BucketRecords.Read;
+import dev.firth.cluster.ingest.Ingest;
+import dev.firth.cluster.membership.Health;
+import dev.firth.cluster.membership.NodeRecord;
+import dev.firth.cluster.membership.Roster;
+import dev.firth.cluster.placement.BucketLoad;
+import dev.firth.cluster.placement.Offers;
+import dev.firth.cluster.placement.Placement;
+import dev.firth.cluster.placement.Successors;
+import dev.firth.cluster.recovery.TableRecovery;
+import dev.firth.runtime.Futures;
+import dev.firth.runtime.SharedReads;
+import dev.firth.tables.BucketClosed;
+import dev.firth.tables.Owners;
+import dev.firth.tables.head.Evidence;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import dev.firth.wire.TableRef;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/**
+ * Finds a bucket's owner, giving it one if it has none, and adopts the buckets that turn out to be
+ * this node's. So no bucket depends on anyone having seen an event: a write is enough to revive it.
+ */
+public final class Directory {
+  private final Context context;
+  private final KnownTables tables;
+  private final Ingest ingest;
+  private final Roster roster;
+  private final Health health;
+  private final BucketRecords records;
+  private final Adoption adoption;
+  private final OwnerNews news;
+  private final Offers offers;
+  private final Successors successors;
+  private final Map<BucketLoad.Key, CompletableFuture<Read>> locating = new HashMap<>();
+  private final Map<OwnerNews.Change, CompletableFuture<Void>> adopting = new HashMap<>();
+
+  /** What the sealed incarnations that this node is taking over have left. */
+  private final Map<Member, List<TableRecovery>> sealedLogs = new HashMap<>();
+
+  private final Map<Member, Set<BucketLoad.Key>> soughtOfSuspects = new HashMap<>();
+
+  private final SharedReads<String, NodeRecord.State> states;
+  private Consumer<TableRef> onClosed = _ -> {};
+  private Consumer<Member> unlisted = _ -> {};
+
+  public Directory(
+      Context context, KnownTables tables, Ingest ingest, Roster roster, Health health) {
+    this.context = context;
+    this.tables = tables;
+    this.ingest = ingest;
+    this.roster = roster;
+    this.health = health;
+    this.records = new BucketRecords(context);
+    this.adoption = new Adoption(context, ingest, records);
+    this.offers = new Offers(context, ingest, health);
+    this.successors = new Successors(context, health, offers);
+    this.states =
+        new SharedReads<>(
+            id -> NodeRecord.read(context.storage(), id).thenApply(r -> r.value().state()));
+    this.news =
+        new OwnerNews(
+            context,
+            health,
+            read -> tables.find(read.table()).thenCompose(table -> adopt(table, read)));
+  }
+
+  /**
+   * The bucket's record, which names an owner that may or may not be alive. Fails with {@link
+   * ErrorCode#STALE_TABLE} if the table has been dropped, and with {@link BucketClosed} during a
+   * doubling.
+   */
+  public CompletableFuture<Read> locate(TableRef table, int bucket) {
+    return shared(
+        locating,
+        new BucketLoad.Key(table, bucket),
+        () ->
+            Futures.both(
+                tables.find(table),
+                // Whoever names a bucket that is new here has seen the head after its doubling.
+                tables.cached(table) instanceof KnownTable cached && bucket >= cached.buckets()
+                    ? records.read(table, bucket)
+                    : records.find(table, bucket),
+                (known, read) ->
+                    adoption.confirm(known, read).thenCompose(sure -> settle(known, sure))));
+  }
+
+  /** How many buckets are being located now. */
+  public int locating() {
+    return locating.size();
+  }
+
+  public OwnerNews news() {
+    return news;
+  }
+
+  /** The bucket's record as it is, with or without an owner. */
+  public CompletableFuture<Read> peek(TableRef table, int bucket) {
+    return records.find(table, bucket);
+  }
+
+  /** See {@link Owners#evidence}. */
+  public CompletableFuture<List<Evidence>> evidence(TableRef table, int buckets) {
+    return Futures.map(
+        // An adoption has compared its bucket's record with the head.
+        IntStream.range(0, buckets).filter(bucket -> !ingest.holds(table, bucket)).boxed().toList(),
+        bucket -> peek(table, bucket).thenApply(Read::evidence));
+  }
+
+  /** Fails if a record that nobody has written under has gone back. */
+  public CompletableFuture<Void> verify(KnownTable table, Read read) {
+    return adoption.verify(table, read);
+  }
+
+  /** As {@link #peek}, but fails if a record that must exist is missing. */
+  public CompletableFuture<Read> peek(KnownTable table, int bucket) {
+    return peek(table.ref(), bucket).thenCompose(read -> adoption.confirm(table, read));
+  }
+
+  /** The table's other buckets, if it is of the kind that is placed and moved whole. */
+  public IntStream companions(TableRef table, int bucket) {
+    return tables.cached(table) instanceof KnownTable known && !Placement.spreads(known.buckets())
+        ? IntStream.range(0, known.buckets()).filter(other -> other != bucket)
+        : IntStream.empty();
+  }
+
+  /**
+   * Where a bucket should go, of the nodes that seem well. A node that has just lost it may have
+   * rejoined already, with the same trouble, and is passed over.
+   */
+  public Member place(Read read, int buckets) {
+    Member last = read.record().owner();
+    List<Member> healthy =
+        health.healthy().stream().filter(m -> last == null || !m.url().equals(last.url())).toList();
+    return healthy.isEmpty()
+        ? context.self()
+        : Placement.choose(read.table(), buckets, read.bucket(), healthy);
+  }
+
+  /**
+   * Whether an incarnation is retired, by a read that begins now. A record that still names one was
+   * never written to: its heirs moved on all that were, before they retired it.
+   */
+  CompletableFuture<Boolean> retired(Member member) {
+    return states.read(member.id()).thenApply(NodeRecord.State.RETIRED::equals);
+  }
+
+  /** Whether an incarnation has yet to be frozen, by a read that begins now. */
+  public CompletableFuture<Boolean> live(Member member) {
+    return states.read(member.id()).thenApply(NodeRecord.State.LIVE::equals);
+  }
+
+  /** Takes note of everything that a sealed incarnation may have written to. */
+  public void sealed(Member dead, List<TableRecovery> left) {
+    sealedLogs.put(dead, left);
+    // Those who asked for these are waiting, and would only ask again in their own time.
+    for (BucketLoad.Key key : soughtOfSuspects.getOrDefault(dead, Set.of())) {
+      if (neverWrote(dead, key.table(), key.number())) {
+        var _ = locate(key.table(), key.number());
+      }
+    }
+    soughtOfSuspects.remove(dead);
+  }
+
+  public void forgetSealedExcept(Collection<Member> kept) {
+    sealedLogs.keySet().retainAll(kept);
+    soughtOfSuspects.keySet().retainAll(kept);
+  }
+
+  /** The listener hears of each table in which a bucket is found closed for a doubling. */
+  public void onClosed(Consumer<TableRef> listener) {
+    onClosed = listener;
+  }
+
+  /** The listener hears of each owner that is not retired, and not on the roster as known here. */
+  public void onUnlisted(Consumer<Member> listener) {
+    unlisted = listener;
+  }
+
+  public Offers offers() {
+    return offers;
+  }
+
+  public Successors successors() {
+    return successors;
+  }
+
+  public BucketRecords records() {
+    return records;
+  }
+
+  public CompletableFuture<Read> settle(KnownTable table, Read read) {
+    BucketRecord record = read.record();
+    Member owner = record.owner();
+    if (record.closed()) {
+      return holdHeadTo(read)
+          .thenApply(
+              _ -> {
+                table.learn(Optional.empty());
+                throw KnownTables.gone(table.ref());
+              });
+    }
+    if (record.buckets() > table.buckets()) {
+      return settleSplit(table, read);
+    }
+    if (owner == null) {
+      return assign(table, read);
+    }
+    if (context.isSelf(owner)) {
+      return adopt(table, read).thenApply(_ -> read);
+    }
+    if (neverWrote(owner, read.table(), read.bucket())) {
+      return assign(table, read);
+    }
+    if (roster.contains(owner) && !health.retired(owner)) {
+      if (health.suspect(owner)) {
+        soughtOfSuspects
+            .computeIfAbsent(owner, _ -> new LinkedHashSet<>())
+            .add(new BucketLoad.Key(read.table(), read.bucket()));
+      }
+      return completedFuture(read);
+    }
+    return retired(owner)
+        .thenCompose(
+            is -> {
+              if (is) {
+                return assign(table, read);
+              }
+              unlisted.accept(owner);
+              return completedFuture(read);
+            });
+  }
+
+  /** Only the head can tell whether the doubling that split this bucket is over. */
+  private CompletableFuture<Read> settleSplit(KnownTable table, Read read) {
+    int buckets = read.record().buckets();
+    return context
+        .streams()
+        .load(table.ref())
+        .thenCompose(
+            head -> {
+              table.learn(head);
+              if (head.isEmpty()) {
+                throw KnownTables.gone(table.ref());
+              } else if (buckets > table.buckets()) {
+                boolean underWay = head.get().doubling() && buckets == 2 * table.buckets();
+                return (underWay ? Futures.done() : holdHeadTo(read))
+                    .thenApply(
+                        _ -> {
+                          onClosed.accept(table.ref());
+                          throw new BucketClosed(
+                              table.ref(), buckets / 2, read.record().ids().through());
+                        });
+              }
+              return settle(table, read);
+            });
+  }
+
+  /** Fails, and stops the table, if its head is older than the record allows. */
+  private CompletableFuture<Void> holdHeadTo(Read read) {
+    return context.streams().require(read.table().name(), List.of(read.evidence()));
+  }
+
+  /** No heir will hand on a bucket that was given to a node just as it died. */
+  private boolean neverWrote(Member owner, TableRef ref, int bucket) {
+    return sealedLogs.get(owner) instanceof List<TableRecovery> left
+        && left.stream().noneMatch(table -> table.has(ref, bucket));
+  }
+
+  private CompletableFuture<Read> assign(KnownTable table, Read read) {
+    return verify(table, read).thenCompose(_ -> handOver(table, read));
+  }
+
+  /**
+   * A node off the roster may choose itself, and has no heirs, so its death would strand the
+   * bucket.
+   */
+  private CompletableFuture<Read> handOver(KnownTable table, Read read) {
+    if (context.life().over() || !roster.contains(context.self())) {
+      throw new FirthException(ErrorCode.UNAVAILABLE, "The node is rejoining");
+    }
+    Member chosen = place(read, table.buckets());
+    return records
+        .handOver(read, chosen, read.record().ids())
+        .thenCompose(
+            next -> {
+              boolean won = next.record().ownedBy(chosen);
+              if (won) {
+                news.announce(List.of(next));
+              }
+              return won && !context.isSelf(chosen) ? completedFuture(next) : settle(table, next);
+            });
+  }
+
+  private CompletableFuture<Void> adopt(KnownTable table, Read read) {
+    return shared(
+        adopting,
+        OwnerNews.Change.of(read),
+        () -> adoption.adopt(table, read).thenCompose(_ -> passOnIfDraining(table, read)));
+  }
+
+  /** A bucket that arrives during a drain would otherwise wait until this node has retired. */
+  private CompletableFuture<Void> passOnIfDraining(KnownTable table, Read read) {
+    return ingest.draining()
+            && !ingest.adopted(read.table(), read.bucket(), read.record().epoch())
+            && !context.isSelf(place(read, table.buckets()))
+        ? handOver(table, read).thenAccept(_ -> {})
+        : Futures.done();
+  }
+
+  /** Starts the work, unless it is running already. */
+  public static <K, V> CompletableFuture<V> shared(
+      Map<K, CompletableFuture<V>> running, K key, Supplier<CompletableFuture<V>> work) {
+    CompletableFuture<V> result = running.get(key);
+    if (result == null) {
+      result = new CompletableFuture<>();
+      running.put(key, result);
+      Futures.pipe(work.get().whenComplete((_, _) -> running.remove(key)), result);
+    }
+    return result;
+  }
+}

@@ -1,0 +1,113 @@
+package dev.firth.cluster.directory;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.firth.cluster.Context;
+import dev.firth.cluster.Member;
+import dev.firth.cluster.directory.BucketRecords.Read;
+import dev.firth.cluster.membership.Health;
+import dev.firth.runtime.Futures;
+import dev.firth.runtime.Json;
+import dev.firth.wire.TableRef;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * Word of buckets' new owners, which saves other nodes from reading their records. It says only
+ * what a record has said, so late news is like a slow read. If it is lost, the next write to the
+ * bucket has the same effect.
+ */
+public final class OwnerNews {
+  private static final String NEWS = "new-owners";
+  private static final long CALL_TIMEOUT_MS = 2_000;
+
+  /** In a larger cluster only the new owners are told, and each node has few routes that wait. */
+  private static final int MOST_HEARERS = 32;
+
+  /** A bucket's owner in one epoch. */
+  public record Change(TableRef table, int bucket, long epoch, Member owner) {
+    static Change of(Read read) {
+      return new Change(
+          read.table(),
+          read.bucket(),
+          read.record().epoch(),
+          requireNonNull(read.record().owner()));
+    }
+  }
+
+  /** {@code yours} are the whole records of the buckets that went to the hearer. */
+  record Bulletin(List<Change> changes, List<Read> yours) {}
+
+  private final Context context;
+  private final Health health;
+  private final Function<Read, CompletableFuture<Void>> adopt;
+  private final List<Consumer<Change>> listeners = new ArrayList<>();
+
+  OwnerNews(Context context, Health health, Function<Read, CompletableFuture<Void>> adopt) {
+    this.context = context;
+    this.health = health;
+    this.adopt = adopt;
+    context
+        .peers()
+        .serve(
+            NEWS,
+            request -> {
+              hear(Json.read(request, Bulletin.class));
+              return completedFuture(new byte[0]);
+            });
+  }
+
+  /** The listener hears of a bucket that comes to this node again, once it takes writes here. */
+  public void listen(Consumer<Change> listener) {
+    listeners.add(listener);
+  }
+
+  /** Tells of records that a swap has answered with. */
+  public void announce(List<Read> swapped) {
+    List<Read> owned = swapped.stream().filter(read -> read.record().owner() != null).toList();
+    List<Change> changes = owned.stream().map(Change::of).toList();
+    Set<Member> hearers = new LinkedHashSet<>();
+    changes.forEach(change -> hearers.add(change.owner()));
+    // Nobody is waiting on the last owner of a bucket that has had none.
+    if (changes.stream().anyMatch(change -> change.epoch() > 1)) {
+      hearers.add(context.self());
+      List<Member> healthy = health.healthy();
+      hearers.addAll(healthy.size() <= MOST_HEARERS ? healthy : List.of());
+    }
+    for (Member hearer : hearers) {
+      List<Read> theirs = owned.stream().filter(read -> read.record().ownedBy(hearer)).toList();
+      tell(hearer, new Bulletin(changes, theirs));
+    }
+  }
+
+  private void tell(Member hearer, Bulletin bulletin) {
+    if (context.isSelf(hearer)) {
+      context.life().after(0, () -> hear(bulletin));
+    } else {
+      var _ = context.peers().call(hearer.url(), NEWS, Json.write(bulletin), CALL_TIMEOUT_MS);
+    }
+  }
+
+  private void hear(Bulletin bulletin) {
+    if (context.life().over()) {
+      return;
+    }
+    for (Read read : bulletin.yours()) {
+      // It may have been meant for an earlier incarnation at this address.
+      if (context.isSelf(read.record().owner())) {
+        Futures.on(adopt.apply(read), _ -> pass(Change.of(read)), _ -> {});
+      }
+    }
+    bulletin.changes().forEach(this::pass);
+  }
+
+  private void pass(Change change) {
+    listeners.forEach(listener -> listener.accept(change));
+  }
+}

@@ -1,0 +1,141 @@
+package dev.firth.cluster.recovery;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.firth.cluster.Context;
+import dev.firth.cluster.Member;
+import dev.firth.cluster.checkpoint.RetiredLogCleaner;
+import dev.firth.cluster.directory.Directory;
+import dev.firth.cluster.flush.SharedFlushes;
+import dev.firth.cluster.log.ReplayMemory;
+import dev.firth.cluster.membership.Health;
+import dev.firth.cluster.membership.NodeRecord;
+import dev.firth.cluster.membership.StoredRoster;
+import dev.firth.cluster.membership.Timing;
+import dev.firth.cluster.membership.Watch;
+import dev.firth.ids.WriteIds;
+import dev.firth.runtime.Futures;
+import dev.firth.runtime.Json;
+import dev.firth.store.Stored;
+import dev.firth.wire.TableRef;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** Acts on what the health sees: takes over dead nodes, and clears away retired ones. */
+public final class Heir {
+
+  private final Context context;
+  private final StoredRoster roster;
+  private final Health health;
+  private final Takeover.Tools tools;
+  private Map<Watch, Takeover> takeovers = new LinkedHashMap<>();
+
+  public Heir(
+      Context context,
+      StoredRoster roster,
+      Health health,
+      Directory directory,
+      WriteIds ids,
+      SharedFlushes shared) {
+    this.context = context;
+    this.roster = roster;
+    this.health = health;
+    Rescue rescue = new Rescue(context, shared, this::rescueAdvanced);
+    this.tools =
+        new Takeover.Tools(
+            context, health, directory, rescue, ids, new ReplayMemory(context.bufferBytes()));
+  }
+
+  public void start() {
+    health.start(this::advance);
+    context
+        .peers()
+        .serve(
+            CoHeirs.WORD,
+            request -> {
+              hear(Json.read(request, CoHeirs.Word.class));
+              return completedFuture(new byte[0]);
+            });
+    context.life().repeat(2 * Timing.ROUND_MS, "Clearing away retired nodes", this::clearRetired);
+  }
+
+  /** The age of the oldest row in a dead node's log that no version has yet, or 0. */
+  public long oldestInvisibleMs() {
+    return tools.rescue().oldestInvisibleMs();
+  }
+
+  private void advance() {
+    choose();
+    takeovers.values().forEach(Takeover::advance);
+  }
+
+  private void choose() {
+    Map<Watch, Takeover> next = new LinkedHashMap<>();
+    for (Watch watch : health.watches()) {
+      Member member = watch.member();
+      if (health.suspect(member)
+          && watch.record().isPresent()
+          && !health.retired(member)
+          && health.heirs(member).contains(context.self())) {
+        Takeover running = takeovers.get(watch);
+        next.put(watch, running != null ? running : new Takeover(tools, watch));
+      }
+    }
+    takeovers = next;
+    tools.rescue().forgetExcept(next.keySet().stream().map(w -> w.member().id()).toList());
+    if (next.isEmpty()) {
+      tools.memory().clear();
+    }
+    tools.directory().forgetSealedExcept(next.keySet().stream().map(Watch::member).toList());
+  }
+
+  private void rescueAdvanced(String incarnation, TableRef table) {
+    takeovers.forEach(
+        (watch, takeover) -> {
+          if (watch.member().id().equals(incarnation)) {
+            takeover.rescueAdvanced(table);
+          }
+        });
+  }
+
+  private void hear(CoHeirs.Word word) {
+    for (Watch watch : health.watches()) {
+      if (watch.member().equals(word.record().member()) && !context.life().over()) {
+        // Word of a live record may be old, and so shows no silence.
+        if (word.record().state() != NodeRecord.State.LIVE) {
+          long nowMs = context.loop().nowMs();
+          watch.saw(new Stored<>(word.record(), word.etag()), nowMs, nowMs);
+        }
+        choose();
+        if (takeovers.get(watch) instanceof Takeover takeover) {
+          takeover.hear(word);
+          takeover.advance();
+        }
+      }
+    }
+  }
+
+  /** The first heir does it, and the others now and then, in case that one cannot. */
+  private boolean ourTurnToClear(Member retired) {
+    return health.heirs(retired).indexOf(context.self()) == 0
+        || context.loop().random().nextInt(16) == 0;
+  }
+
+  /** A member leaves the roster last, so that a clearing that fails is repeated. */
+  private CompletableFuture<Void> clearRetired() {
+    List<Watch> retired =
+        health.watches().stream()
+            .filter(watch -> health.retired(watch.member()) && ourTurnToClear(watch.member()))
+            .toList();
+    if (retired.isEmpty()) {
+      return Futures.done();
+    }
+    return Futures.each(
+            retired,
+            watch ->
+                RetiredLogCleaner.erase(context.storage(), watch.record().orElseThrow().value()))
+        .thenCompose(_ -> roster.remove(retired.stream().map(Watch::member).toList()));
+  }
+}

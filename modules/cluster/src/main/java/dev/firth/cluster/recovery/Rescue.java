@@ -1,0 +1,291 @@
+package dev.firth.cluster.recovery;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.firth.cluster.Context;
+import dev.firth.cluster.KnownTables;
+import dev.firth.cluster.Stage;
+import dev.firth.cluster.flush.FlushWriter;
+import dev.firth.cluster.flush.SharedFlushes;
+import dev.firth.cluster.log.DeadLog;
+import dev.firth.cluster.log.Part;
+import dev.firth.cluster.log.Round;
+import dev.firth.cluster.placement.Placement;
+import dev.firth.rows.LoggedRows;
+import dev.firth.rows.StreamLayout;
+import dev.firth.runtime.Futures;
+import dev.firth.runtime.Gate;
+import dev.firth.tables.Flush;
+import dev.firth.tables.StreamTable;
+import dev.firth.wire.Basis;
+import dev.firth.wire.TableRef;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
+
+/**
+ * Makes a table's head cover the rows in a sealed log. Any number of nodes may do so at once, with
+ * the log's own writer among them: the head's offsets take each row from only one.
+ */
+final class Rescue {
+  private static final long SLOW_MS = 2_000;
+
+  /**
+   * A rescue up to its commit.
+   *
+   * @param head nothing if the table has been dropped
+   * @param flushes the rows that the head lacks, of the table's parts up to {@code lastSlot}
+   */
+  record Begun(Optional<StreamTable> head, long lastSlot, List<Flush> flushes) {}
+
+  private final Context context;
+  private final FlushWriter writer;
+  private final SharedFlushes shared;
+
+  /** Bounds the rows in memory, over all the logs that this node is rescuing. */
+  private final Gate memory;
+
+  private final BiConsumer<String, TableRef> advanced;
+  private final Stage running;
+
+  /** By incarnation and table, when the oldest row that the head lacked was logged. */
+  private final Map<String, Map<TableRef, Long>> oldestWallMs = new HashMap<>();
+
+  private long slowUntilMs = Long.MIN_VALUE;
+
+  /**
+   * {@code advanced} is given the log's incarnation and the table whenever a rescue of many files
+   * or many pieces has stored one more.
+   */
+  Rescue(Context context, SharedFlushes shared, BiConsumer<String, TableRef> advanced) {
+    this.advanced = advanced;
+    this.context = context;
+    this.shared = shared;
+    this.running = new Stage(context.loop(), SLOW_MS);
+    this.writer = new FlushWriter(context);
+    this.memory = new Gate(context.bufferBytes() / 3);
+  }
+
+  /** Writes files but changes no table, so the log need not be sealed yet. */
+  CompletableFuture<Begun> begin(DeadLog log, TableRef table, List<Part> parts) {
+    return running.during(
+        context
+            .streams()
+            .load(table)
+            .thenCompose(
+                head -> {
+                  head.ifPresent(found -> giveNotice(found, log, parts));
+                  return begin(log, head, parts);
+                }));
+  }
+
+  /** A spread table's other owners must flush too before its rescue can be committed. */
+  private void giveNotice(StreamTable head, DeadLog log, List<Part> parts) {
+    if (Placement.spreads(head.layout().buckets()) && !pieces(head, parts).isEmpty()) {
+      context
+          .streams()
+          .expectRescue(head.ref(), parts.getLast().throughWallMs(), log.incarnation());
+    }
+  }
+
+  /** Answers with a head that covers the parts, or with nothing if the table has been dropped. */
+  CompletableFuture<Optional<StreamTable>> finish(
+      DeadLog log, List<Part> parts, CompletableFuture<Begun> begun) {
+    return running.during(begun.thenCompose(start -> commit(log, parts, start)));
+  }
+
+  /** Fails if a rescue of the table would fail whatever its log holds. */
+  CompletableFuture<Void> requirePossible(TableRef table) {
+    return context
+        .streams()
+        .load(table)
+        .thenAccept(head -> head.ifPresent(_ -> shared.requireWritable(table)));
+  }
+
+  /**
+   * Whether rescues here are slow now, or were a moment ago. It is asked several times a second.
+   */
+  boolean slow() {
+    long nowMs = context.loop().nowMs();
+    slowUntilMs = running.behind() ? nowMs + SLOW_MS : slowUntilMs;
+    return nowMs < slowUntilMs;
+  }
+
+  /** The age of the oldest row that is still to be rescued, or 0. */
+  long oldestInvisibleMs() {
+    long nowMs = context.loop().wallMs();
+    return oldestWallMs.values().stream()
+        .flatMap(tables -> tables.values().stream())
+        .reduce(0L, (most, loggedMs) -> Math.max(most, nowMs - loggedMs));
+  }
+
+  void recovered(String incarnation, TableRef table) {
+    oldestWallMs.getOrDefault(incarnation, new HashMap<>()).remove(table);
+  }
+
+  void forgetExcept(List<String> incarnations) {
+    oldestWallMs.keySet().retainAll(incarnations);
+  }
+
+  private void noteOldest(StreamTable head, DeadLog log, List<Part> parts) {
+    List<List<Part>> pieces = pieces(head, parts);
+    if (pieces.isEmpty()) {
+      recovered(log.incarnation(), head.ref());
+    } else {
+      oldestWallMs
+          .computeIfAbsent(log.incarnation(), _ -> new HashMap<>())
+          .put(head.ref(), pieces.getFirst().getFirst().loggedWallMs());
+    }
+  }
+
+  private CompletableFuture<Begun> begin(
+      DeadLog log, Optional<StreamTable> found, List<Part> parts) {
+    found.ifPresent(head -> noteOldest(head, log, parts));
+    return found
+        .map(head -> flushes(head, log, parts))
+        .orElseGet(() -> completedFuture(List.of()))
+        .thenApply(
+            flushes -> new Begun(found, parts.isEmpty() ? -1 : parts.getLast().slot(), flushes));
+  }
+
+  private CompletableFuture<Optional<StreamTable>> commit(
+      DeadLog log, List<Part> parts, Begun begun) {
+    if (begun.head().isEmpty()) {
+      return completedFuture(begun.head());
+    }
+    StreamTable head = begun.head().get();
+    List<Part> later = parts.stream().filter(part -> part.slot() > begun.lastSlot()).toList();
+    return layoutFor(head, later)
+        .thenCompose(layout -> flushes(head.with(layout), log, later))
+        .thenApply(more -> Stream.concat(begun.flushes().stream(), more.stream()).toList())
+        .thenCompose(
+            flushes ->
+                flushes.isEmpty()
+                    ? completedFuture(begun.head())
+                    : offer(head, log, flushes)
+                        .thenCompose(next -> begin(log, next, parts))
+                        .thenCompose(again -> commit(log, parts, again)));
+  }
+
+  /** Rows that were logged after the head was read may be for a later revision of the table. */
+  private CompletableFuture<StreamLayout> layoutFor(StreamTable head, List<Part> later) {
+    StreamLayout layout = head.layout();
+    return later.stream()
+            .flatMap(part -> part.entries().stream())
+            .allMatch(
+                e ->
+                    e.schemaId() == layout.schemaId()
+                        && (e.specId() == Basis.NO_SPEC || layout.specs().containsKey(e.specId())))
+        ? completedFuture(layout)
+        : context
+            .streams()
+            .load(head.ref())
+            .thenApply(now -> now.orElseThrow(() -> KnownTables.gone(head.ref())).layout());
+  }
+
+  private CompletableFuture<Optional<StreamTable>> offer(
+      StreamTable head, DeadLog log, List<Flush> flushes) {
+    return context
+        .streams()
+        .rescue(head.ref(), flushes, log.incarnation())
+        .thenApply(
+            next -> {
+              if (next.isPresent() && next.get().committed().equals(head.committed())) {
+                throw new IllegalStateException(
+                    "The log's rows of " + head.ref() + " do not continue " + head.committed());
+              }
+              return next;
+            });
+  }
+
+  private CompletableFuture<List<Flush>> flushes(StreamTable head, DeadLog log, List<Part> parts) {
+    List<List<Part>> pieces = pieces(head, parts);
+    return Futures.map(
+        pieces,
+        piece ->
+            (piece.equals(pieces.getFirst())
+                    ? flush(head, log, piece)
+                    : share(head, log, piece)
+                        .thenApply(
+                            flush -> {
+                              advanced.accept(log.incarnation(), head.ref());
+                              return flush;
+                            }))
+                .thenApply(flush -> flush.tiedBy(ties(piece))));
+  }
+
+  private static List<Flush.Tie> ties(List<Part> piece) {
+    return piece.stream().flatMap(part -> Stream.ofNullable(part.round())).map(Round::tie).toList();
+  }
+
+  /**
+   * A hot table's writers wait for its rescue, so other nodes write its further pieces meanwhile.
+   */
+  private CompletableFuture<Flush> share(StreamTable head, DeadLog log, List<Part> piece) {
+    if (piece.stream()
+        .flatMap(part -> part.entries().stream())
+        .anyMatch(e -> e.offset() < head.committed(e.bucket()))) {
+      return flush(head, log, piece);
+    }
+    return shared
+        .delegate(
+            new SharedFlushes.Request(
+                head.ref(),
+                log.incarnation(),
+                piece.stream().map(Part::slot).toList(),
+                piece.stream().mapToLong(Part::length).sum(),
+                piece.getFirst().loggedWallMs(),
+                piece.getLast().throughWallMs()))
+        .thenCompose(
+            helped ->
+                helped
+                    .map(CompletableFuture::completedFuture)
+                    .orElseGet(() -> flush(head, log, piece)));
+  }
+
+  /** Groups the parts that hold uncommitted rows into flushes of a bounded size. */
+  private List<List<Part>> pieces(StreamTable head, List<Part> parts) {
+    List<List<Part>> pieces = new ArrayList<>();
+    long room = 0;
+    for (Part part : parts) {
+      if (part.entries().stream().anyMatch(e -> e.offset() >= head.committed(e.bucket()))) {
+        if (room <= 0) {
+          pieces.add(new ArrayList<>());
+          room = FlushWriter.FLUSH_BYTES / 2 / context.loop().scale();
+        }
+        pieces.getLast().add(part);
+        room -= part.length();
+      }
+    }
+    return pieces;
+  }
+
+  private CompletableFuture<Flush> flush(StreamTable head, DeadLog log, List<Part> piece) {
+    long oldestMs = piece.getFirst().loggedWallMs();
+    long throughMs = piece.getLast().throughWallMs();
+    return memory.run(
+        piece.stream().mapToLong(Part::length).sum(),
+        () ->
+            Futures.done()
+                .thenRun(() -> shared.requireWritable(head.ref()))
+                .thenCompose(_ -> Futures.map(piece, log::rows))
+                .thenCompose(read -> writer.encode(head.layout(), () -> uncommitted(head, read)))
+                .thenCompose(
+                    encoded -> {
+                      encoded.afterEachFile(() -> advanced.accept(log.incarnation(), head.ref()));
+                      return writer.upload(head, log.incarnation(), encoded, oldestMs, throughMs);
+                    }));
+  }
+
+  private static List<LoggedRows> uncommitted(StreamTable head, List<List<LoggedRows>> parts) {
+    return parts.stream()
+        .flatMap(List::stream)
+        .filter(share -> share.offset() >= head.committed(share.bucket()))
+        .toList();
+  }
+}

@@ -1,0 +1,142 @@
+package dev.firth.cluster.recovery;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.firth.cluster.FlowLimits;
+import dev.firth.cluster.checkpoint.Holdings;
+import dev.firth.cluster.directory.BucketRecords;
+import dev.firth.cluster.log.Entry;
+import dev.firth.cluster.log.Part;
+import dev.firth.cluster.placement.BucketLoad;
+import dev.firth.ids.IdSnapshot;
+import dev.firth.ids.Sighting;
+import dev.firth.ids.WriteIds;
+import dev.firth.tables.head.Evidence;
+import dev.firth.wire.TableRef;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/**
+ * What a sealed incarnation left of one table.
+ *
+ * @param bucketCount how many buckets the table has, or 0 if it was not held at that checkpoint
+ * @param held its buckets at its last checkpoint
+ * @param parts the table's parts of its log, in order
+ * @param entries every bucket that it may have written to, with that bucket's entries in the log
+ */
+public record TableRecovery(
+    TableRef ref,
+    int bucketCount,
+    List<Holdings.Bucket> held,
+    List<Part> parts,
+    Map<Integer, List<Entry>> entries) {
+  static List<TableRecovery> of(Holdings holdings, List<Part> parts) {
+    Map<TableRef, TableRecovery> tables = new LinkedHashMap<>();
+    for (Holdings.Table table : holdings.tables()) {
+      tables.put(
+          table.ref(),
+          holding(table.ref(), requireNonNullElse(table.bucketCount(), 0), table.buckets()));
+    }
+    for (Part part : parts) {
+      TableRecovery recovery =
+          tables.computeIfAbsent(part.table(), table -> holding(table, 0, List.of()));
+      recovery.parts.add(part);
+      for (Entry entry : part.entries()) {
+        recovery.entries.computeIfAbsent(entry.bucket(), _ -> new ArrayList<>()).add(entry);
+      }
+    }
+    return List.copyOf(tables.values());
+  }
+
+  private static TableRecovery holding(
+      TableRef table, int bucketCount, List<Holdings.Bucket> held) {
+    TableRecovery recovery =
+        new TableRecovery(table, bucketCount, held, new ArrayList<>(), new TreeMap<>());
+    held.forEach(bucket -> recovery.entries.put(bucket.bucket(), new ArrayList<>()));
+    return recovery;
+  }
+
+  /** The buckets, each with the cost of its shares in the log. */
+  Stream<BucketLoad> costs() {
+    return entries.entrySet().stream()
+        .map(
+            bucket ->
+                new BucketLoad(
+                    new BucketLoad.Key(ref, bucket.getKey()),
+                    bucketCount,
+                    bucket.getValue().stream()
+                        .mapToLong(e -> (long) e.length() + FlowLimits.SHARE_COST)
+                        .sum()));
+  }
+
+  public boolean has(TableRef table, int bucket) {
+    return ref.equals(table) && entries.containsKey(bucket);
+  }
+
+  /** The latest epoch in which the dead owner held a bucket. Its record is no older. */
+  long lastEpoch(int bucket) {
+    return LongStream.concat(
+            held.stream().filter(b -> b.bucket() == bucket).mapToLong(Holdings.Bucket::epoch),
+            requireNonNull(entries.get(bucket)).stream().mapToLong(Entry::epoch))
+        .max()
+        .orElseThrow();
+  }
+
+  /** What the head must cover, as the owner lets go of a row only once that is committed. */
+  List<Evidence> evidence() {
+    List<Evidence> all = new ArrayList<>();
+    entries.forEach(
+        (bucket, logged) -> {
+          if (logged.isEmpty()) {
+            held.stream()
+                .filter(b -> b.bucket() == bucket)
+                .forEach(b -> all.add(new Evidence(ref, bucket, b.ids().through())));
+          } else if (logged.getFirst().offset() != Entry.UNKNOWN_OFFSET) {
+            all.add(new Evidence(ref, bucket, logged.getFirst().offset()));
+          }
+        });
+    return all;
+  }
+
+  int anyBucket() {
+    return parts.isEmpty()
+        ? held.getFirst().bucket()
+        : parts.getLast().entries().getLast().bucket();
+  }
+
+  /** The write IDs of a bucket whose record still names the dead owner. */
+  WriteIds.Tail ids(BucketRecords.Read read) {
+    long epoch = read.record().epoch();
+    IdSnapshot snapshot =
+        held.stream()
+            .filter(bucket -> bucket.bucket() == read.bucket() && bucket.epoch() == epoch)
+            .map(Holdings.Bucket::ids)
+            .findAny()
+            .orElse(read.record().ids());
+    List<WriteIds.Logged> writes = new ArrayList<>();
+    long next = snapshot.through();
+    for (Entry e : requireNonNull(entries.get(read.bucket()))) {
+      if (e.offset() < snapshot.through()) {
+        continue;
+      }
+      if (e.offset() != next || e.epoch() != epoch) {
+        throw new IllegalStateException(
+            "Bucket %d of %s needs offset %d of epoch %d, but the log goes on with %s"
+                .formatted(read.bucket(), ref, next, epoch, e));
+      }
+      writes.add(
+          new WriteIds.Logged(
+              e.id(),
+              new Sighting.Recent(
+                  e.offset(), e.rowCount(), e.schemaId(), e.digest(), (int) e.epoch(), e.stub())));
+      next = e.endOffset();
+    }
+    return new WriteIds.Tail(ref, read.bucket(), snapshot, writes);
+  }
+}

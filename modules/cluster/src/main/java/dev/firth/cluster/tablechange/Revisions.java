@@ -1,0 +1,179 @@
+package dev.firth.cluster.tablechange;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.firth.cluster.Context;
+import dev.firth.cluster.KnownTable;
+import dev.firth.cluster.KnownTables;
+import dev.firth.cluster.directory.BucketRecords.Read;
+import dev.firth.cluster.directory.Directory;
+import dev.firth.cluster.membership.Timing;
+import dev.firth.runtime.Futures;
+import dev.firth.runtime.Json;
+import dev.firth.tables.Owners;
+import dev.firth.tables.Peer;
+import dev.firth.tables.StreamTable;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import dev.firth.wire.TableRef;
+import dev.firth.wire.Timeouts;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/**
+ * Tells a table's owners of its new revision. It is enough to tell those that the buckets' records
+ * name after the change, since any later owner reads the head as it adopts its bucket.
+ */
+public final class Revisions {
+  public static final String LEARN = "learn-revision";
+
+  record Learn(String incarnation, TableRef table) {}
+
+  private final Context context;
+  private final KnownTables tables;
+  private final Owners owners;
+  private final Directory directory;
+  private final Announcements announcements;
+
+  public Revisions(Context context, KnownTables tables, Owners owners, Directory directory) {
+    this.context = context;
+    this.tables = tables;
+    this.owners = owners;
+    this.directory = directory;
+    this.announcements = new Announcements(context, this::tellOwners);
+    context.peers().serve(LEARN, this::learnAsked);
+  }
+
+  /** See {@link Owners#announceRevision}. */
+  public CompletableFuture<Void> announce(TableRef table) {
+    Round round = new Round(table);
+    // Other nodes are told only to spare their writers from being turned back.
+    CompletableFuture<Void> others =
+        round.revision.thenCompose(
+            _ -> Futures.each(owners.members(), peer -> round.tell(peer).exceptionally(_ -> null)));
+    CompletableFuture<Void> all =
+        round
+            .persist()
+            .thenCompose(
+                _ ->
+                    Futures.within(context.loop(), Timing.ROUND_MS, "Telling other nodes", others)
+                        .exceptionally(_ -> null));
+    return Futures.within(context.loop(), Timeouts.HANDOFF_MS, "Telling the owners", all)
+        .whenComplete((_, _) -> round.over = true)
+        .exceptionally(
+            error -> {
+              throw new FirthException(
+                  ErrorCode.UNAVAILABLE,
+                  "%s has been changed, but not all of its owners are known to have heard of it: %s"
+                      .formatted(table, Futures.cause(error).getMessage()),
+                  error);
+            });
+  }
+
+  /** See {@link Owners#awaitRevision}. */
+  public CompletableFuture<Void> await(TableRef table, int revision) {
+    return announcements.await(table, revision);
+  }
+
+  private CompletableFuture<Void> tellOwners(TableRef table) {
+    Round round = new Round(table);
+    return Futures.within(
+            context.loop(), Timeouts.HANDOFF_MS, "Telling the owners", round.persist())
+        .whenComplete((_, _) -> round.over = true);
+  }
+
+  public CompletableFuture<byte[]> learnAsked(byte[] request) {
+    Learn learn = Json.read(request, Learn.class);
+    if (!learn.incarnation().equals(context.self().id())) {
+      return failedFuture(new FirthException(ErrorCode.NOT_OWNER, "This is another incarnation"));
+    }
+    return tables.refresh(learn.table()).thenApply(_ -> new byte[0]);
+  }
+
+  /** One announcement. It goes on until each bucket's owner has answered or has been replaced. */
+  private final class Round {
+    private final TableRef table;
+    private final Map<Peer, CompletableFuture<Void>> told = new HashMap<>();
+    private final BitSet done = new BitSet();
+
+    /** From the first head that is read. Nobody is told before that, so all learn at least this. */
+    final CompletableFuture<Integer> revision = new CompletableFuture<>();
+
+    boolean over;
+
+    Round(TableRef table) {
+      this.table = table;
+    }
+
+    CompletableFuture<Void> persist() {
+      return context
+          .streams()
+          .load(table)
+          .thenCompose(
+              head ->
+                  head.isEmpty()
+                      ? Futures.done()
+                      : tables.find(table).thenCompose(known -> attempt(known, head.get())))
+          .exceptionallyCompose(
+              error ->
+                  over
+                      ? failedFuture(error)
+                      : context.loop().sleep(Timing.ROUND_MS).thenCompose(_ -> persist()));
+    }
+
+    private CompletableFuture<Void> attempt(KnownTable known, StreamTable head) {
+      known.learn(Optional.of(head));
+      revision.complete(head.layout().revision());
+      told.values().removeIf(CompletableFuture::isCompletedExceptionally);
+      List<Integer> open =
+          IntStream.range(0, head.layout().buckets()).filter(b -> !done.get(b)).boxed().toList();
+      return Futures.each(
+              open,
+              bucket ->
+                  directory
+                      .peek(known, bucket)
+                      .thenCompose(read -> tellOwner(known, read))
+                      .thenRun(() -> done.set(bucket)))
+          .thenRun(() -> announcements.made(table, revision.join()));
+    }
+
+    /** Settling passes on a bucket whose owner is retired, which nothing else may ever do. */
+    private CompletableFuture<Void> tellOwner(KnownTable known, Read read) {
+      if (read.record().owner() == null) {
+        return Futures.done();
+      }
+      return directory
+          .settle(known, read)
+          .thenApply(owned -> requireNonNull(owned.record().owner()).peer())
+          // A letter to an owner that has died would be waited for longer than its takeover.
+          .thenCompose(
+              owner ->
+                  Futures.within(
+                      context.loop(), Timeouts.SILENT_MS, "Telling an owner", tell(owner)));
+    }
+
+    CompletableFuture<Void> tell(Peer node) {
+      return told.computeIfAbsent(node, this::call);
+    }
+
+    private CompletableFuture<Void> call(Peer node) {
+      byte[] request = Json.write(new Learn(node.id(), table));
+      CompletableFuture<byte[]> answer;
+      if (node.id().equals(context.self().id())) {
+        answer = learnAsked(request);
+      } else if (owners.condition(node.id()) == Owners.Condition.OUT_OF_REACH) {
+        answer = owners.callByLetter(node.id(), LEARN, request);
+      } else {
+        answer = context.peers().call(node.url(), LEARN, request, Timeouts.SILENT_MS);
+        Futures.on(answer, _ -> {}, _ -> owners.doubt(node.id()));
+      }
+      return answer.thenAccept(_ -> {});
+    }
+  }
+}
