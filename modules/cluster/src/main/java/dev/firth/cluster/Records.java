@@ -2,8 +2,11 @@ package dev.firth.cluster;
 
 /** The format version that the cluster's JSON records carry. */
 public final class Records {
-  /** Format 1 means the same. Earlier releases refuse this one, and so act on no such record. */
-  public static final int FORMAT = 2;
+  /**
+   * Earlier formats are read as they are. Earlier releases refuse this one, and so act on no such
+   * record.
+   */
+  public static final int FORMAT = 3;
 
   private Records() {}
 

@@ -58,7 +58,9 @@ final class Letter {
       throw new IllegalArgumentException("it is cut short");
     }
     ByteBuffer in = ByteBuffer.wrap(bytes);
-    Records.checkFormat(in.getInt());
+    if (in.getInt() != Records.FORMAT) {
+      throw new IllegalArgumentException("it has another release's format");
+    }
     int expected = in.getInt();
     CRC32C checksum = new CRC32C();
     checksum.update(in.duplicate());
