@@ -290,7 +290,12 @@ final class HistoryModelTest extends HistoryFixture {
     }
     Table engine = engine();
     long id = pick(SnapshotUtil.currentAncestorIds(engine));
-    engine.manageSnapshots().rollbackTo(id).commit();
+    try {
+      engine.manageSnapshots().rollbackTo(id).commit();
+    } catch (BadRequestException refused) {
+      assertThat(refused).hasMessageContaining("thinned out");
+      return;
+    }
     rows.clear();
     rows.addAll(rowsOf(engine, engine.currentSnapshot()));
     assertThat(versions).contains(rows);

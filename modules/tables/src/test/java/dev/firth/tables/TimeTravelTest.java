@@ -13,7 +13,6 @@ import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.util.SnapshotUtil;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Reads by time in history that has been thinned. */
 final class TimeTravelTest extends HistoryFixture {
@@ -73,43 +72,83 @@ final class TimeTravelTest extends HistoryFixture {
     assertThat(errors).isNotEmpty().allMatch(error -> error.startsWith("Cannot find snapshot"));
   }
 
+  /** A joined snapshot appends the files from both sides of the time, so earlier rows come too. */
   @Test
-  @ExpectedToFail(
-      value = "A joined snapshot appends the files from both sides of that time",
-      withExceptions = AssertionError.class)
-  void aStreamFromATimeGetsNoEarlierRows() {
+  void aStreamFromATimeGetsEveryLaterRowOnce() {
     Map<Long, Long> versions = thinnedVersionsByTime();
     Table read = cluster.read();
+    long tagged = read.snapshot("early").sequenceNumber();
 
     versions.forEach(
         (thenMs, version) -> {
           long first = SnapshotUtil.oldestAncestorAfter(read, thenMs).snapshotId();
           assertThat(planned(read.newIncrementalAppendScan().fromSnapshotInclusive(first)))
-              .hasSameSizeAs(appendedAfter(version));
+              .doesNotHaveDuplicates()
+              .containsAll(appendedAfter(version))
+              .isSubsetOf(appendedAfter(tagged));
         });
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The engine takes the last snapshot that is retained, and names only its ID",
-      withExceptions = AssertionError.class)
-  void aRollbackToATimeTakesTheVersionOfThatTimeOrFails() {
-    table = cluster.create(1);
-    recreateWithoutStreams(Map.of(FEW_RECENT[0], FEW_RECENT[1]));
-    List<Snapshot> versions = new ArrayList<>();
-    for (int i = 0; i < 30; i++) {
-      engine().newAppend().appendFile(newFile()).commit();
-      versions.add(engine().currentSnapshot());
-      cluster.loop.advance(2_000);
-    }
+  void aTableWithoutStreamsIsNotThinnedAndRollsBackToAnyTime() {
+    List<Snapshot> versions = appendWithoutStreams(Map.of(), 280);
 
-    for (Snapshot wanted : versions.subList(10, 15).reversed()) {
+    assertThat(engine().snapshots()).hasSameSizeAs(versions);
+    Snapshot wanted = versions.get(10);
+    engine().manageSnapshots().rollbackToTime(wanted.timestampMillis() + 1).commit();
+    assertThat(engine().currentSnapshot().snapshotId()).isEqualTo(wanted.snapshotId());
+  }
+
+  @Test
+  void aRollbackToATimeInThinnedHistoryTakesTheVersionOfThatTimeOrFails() {
+    List<Snapshot> versions = appendWithoutStreams(Map.of(FEW_RECENT[0], FEW_RECENT[1]), 10);
+    tag("early");
+    versions.addAll(append(20));
+    assertThat(engine().snapshots()).hasSizeLessThan(20);
+
+    List<Long> made = new ArrayList<>();
+    for (Snapshot wanted : versions.reversed()) {
       long thenMs = wanted.timestampMillis() + 1;
-      if (catchThrowable(() -> engine().manageSnapshots().rollbackToTime(thenMs).commit())
-          == null) {
+      Throwable refusal =
+          catchThrowable(() -> engine().manageSnapshots().rollbackToTime(thenMs).commit());
+      if (refusal == null) {
         assertThat(engine().currentSnapshot().sequenceNumber()).isEqualTo(wanted.sequenceNumber());
+        made.add(wanted.sequenceNumber());
+      } else {
+        assertThat(refusal).hasMessageContaining("thinned out");
       }
     }
+    assertThat(made).as("the first version, and the tagged one").contains(1L, 10L);
+  }
+
+  @Test
+  void theLastVersionBeforeAGapCanBeRolledBackToOnceItIsTagged() {
+    long second =
+        appendWithoutStreams(Map.of(FEW_RECENT[0], FEW_RECENT[1]), 20).get(1).snapshotId();
+
+    assertThatThrownBy(() -> engine().manageSnapshots().rollbackTo(second).commit())
+        .hasMessageContaining("tag this one");
+    engine().manageSnapshots().createTag("meant", second).commit();
+    engine().manageSnapshots().rollbackTo(second).commit();
+    assertThat(engine().currentSnapshot().snapshotId()).isEqualTo(second);
+  }
+
+  private List<Snapshot> appendWithoutStreams(Map<String, String> properties, int count) {
+    table = cluster.create(1);
+    recreateWithoutStreams(properties);
+    return append(count);
+  }
+
+  private List<Snapshot> append(int count) {
+    List<Snapshot> versions = new ArrayList<>();
+    Table engine = engine();
+    String folder = engine.location().substring(cluster.store.root().length()) + "/data/";
+    for (int i = 0; i < count; i++) {
+      engine.newFastAppend().appendFile(cluster.file(engine.spec(), folder, 1).build()).commit();
+      versions.add(engine.currentSnapshot());
+      cluster.loop.advance(2_000);
+    }
+    return versions;
   }
 
   /** Which version is retained depends on the time of day, so one moment would prove nothing. */

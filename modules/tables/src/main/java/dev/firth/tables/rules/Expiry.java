@@ -19,6 +19,13 @@ import org.apache.iceberg.TableProperties;
 public final class Expiry {
   public static final String RECENT_PROPERTY = "firth.recent-snapshots";
   private static final int DEFAULT_RECENT = 200;
+
+  /**
+   * A table without streams gets few versions and can be rolled back, so it keeps them all. This
+   * many take about 2 MB of metadata, and only a sink that commits all day makes more.
+   */
+  private static final int DEFAULT_RECENT_WITHOUT_STREAMS = 2_000;
+
   private static final int MAX_PREVIOUS_FILES = 8;
   private static final int MAX_KEPT = 10_000;
 
@@ -58,7 +65,7 @@ public final class Expiry {
 
   private Expiry() {}
 
-  /** The length of the unbroken run. */
+  /** The length of the unbroken run in a table that takes streams. */
   public static int recent(Map<String, String> properties) {
     return (int) Settings.number(properties, RECENT_PROPERTY, DEFAULT_RECENT, MAX_KEPT);
   }
@@ -120,7 +127,12 @@ public final class Expiry {
     }
     Set<Long> all = keptByRefs(metadata, ancestry, minimum(properties), nowMs);
     Set<String> writers = new HashSet<>();
-    int recent = recent(properties);
+    boolean streams = StreamRules.buckets(properties) > 0;
+    long recent =
+        streams
+            ? recent(properties)
+            : Settings.number(
+                properties, RECENT_PROPERTY, DEFAULT_RECENT_WITHOUT_STREAMS, MAX_KEPT);
     int newer = 0;
     for (Snap snap : metadata.snapshots().reversed()) {
       if (snap.expiredMs().isPresent()) {
@@ -152,8 +164,24 @@ public final class Expiry {
     }
     all.addAll(lasting);
     lasting.addAll(ancestry.forks(ancestry.withAncestors(all)));
+    if (!streams) {
+      lasting.addAll(successors(metadata, lasting, lineage));
+    }
     all.addAll(lasting);
     return new Kept(all, lasting, oldestMs);
+  }
+
+  /**
+   * The versions of the main branch that directly follow these. A rollback by time to a version
+   * that was thinned out lands on the last one before the gap, and is refused there. With a
+   * successor to take that place, the version itself can still be rolled back to.
+   */
+  private static List<Long> successors(Metadata metadata, Set<Long> ids, Set<Long> lineage) {
+    return metadata.snapshots().stream()
+        .filter(snap -> lineage.contains(snap.id()) && ids.contains(snap.parent()))
+        .filter(snap -> !snap.synthetic() && snap.expiredMs().isEmpty())
+        .map(Snap::id)
+        .toList();
   }
 
   /** The time before which versions go. Tables take their steps at different times. */

@@ -10,6 +10,7 @@ import dev.firth.wire.FirthException;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.iceberg.MetadataUpdate;
@@ -22,6 +23,7 @@ final class HistoryRules {
     refuseLostNames(before, updates, after);
     refuseCutOff(before, after);
     refuseUntrueStates(before, after);
+    refuseRollbackIntoGap(before, after);
     refuseRepublishing(before, after);
   }
 
@@ -122,6 +124,30 @@ final class HistoryRules {
           && Writers.source(snap).filter(published::contains).isPresent()) {
         throw new FirthException(
             ErrorCode.INVALID, "That snapshot has been published, in a version that has expired");
+      }
+    }
+  }
+
+  /**
+   * For a rollback by time, an engine picks the last ancestor before that time and sends only its
+   * ID. If the versions after that one were thinned out, the time may have meant any of them.
+   */
+  private static void refuseRollbackIntoGap(Metadata before, Metadata after) {
+    Snap target = after.current().orElse(null);
+    if (target == null || before.referenced().contains(target.id())) {
+      return;
+    }
+    Set<Long> lineage = before.lineage();
+    for (Snap next : before.snapshots()) {
+      if (lineage.contains(next.id())
+          && Objects.equals(next.parent(), target.id())
+          && next.synthetic()
+          && next.appends()
+          && next.sequence() > target.sequence() + 1) {
+        throw new FirthException(
+            ErrorCode.INVALID,
+            "The versions after snapshot %d have been thinned out, so a rollback by time may mean a later one. Choose another snapshot, or tag this one to roll back to it"
+                .formatted(target.id()));
       }
     }
   }
