@@ -72,6 +72,7 @@ final class JobArguments {
   @Option(names = "--no-split", description = "Read each file in one piece.")
   boolean noSplit;
 
+  @Mixin FolderOptions folders = new FolderOptions();
   @Mixin TextOptions text = new TextOptions();
 
   Job job() throws IOException {
@@ -87,6 +88,7 @@ final class JobArguments {
         id,
         table,
         inputs,
+        folders.rules(),
         columns,
         partitionBy,
         all,

@@ -30,6 +30,7 @@ final class WriteCommand implements Callable<Integer> {
       description = "Makes the write IDs from this name, so that a repeat adds nothing.")
   @Nullable String writer;
 
+  @Mixin FolderOptions folders = new FolderOptions();
   @Mixin TextOptions text = new TextOptions();
   @Mixin WorkerAccess access = new WorkerAccess();
   @Mixin Output output = new Output();
@@ -46,7 +47,8 @@ final class WriteCommand implements Callable<Integer> {
       FileWrites.Written written =
           piped
               ? writes.pipe(System.in, text.settings(), access::note)
-              : writes.files(inputs, access.stores(client), text.settings(), access::note);
+              : writes.files(
+                  inputs, folders.rules(), access.stores(client), text.settings(), access::note);
       output.print(written, () -> describe(written));
     }
     return 0;

@@ -7,6 +7,7 @@ import dev.firth.client.Rows;
 import dev.firth.client.TableLayout;
 import dev.firth.client.TableWriter;
 import dev.firth.client.WriteResult;
+import dev.firth.importer.input.FolderRules;
 import dev.firth.importer.input.InputFile;
 import dev.firth.importer.input.Inputs;
 import dev.firth.importer.input.ObjectStores;
@@ -82,11 +83,15 @@ public final class FileWrites {
 
   /** Reads the files through once, so that a bad row anywhere means that nothing is written. */
   public Written files(
-      List<String> places, ObjectStores stores, ReadOptions given, Consumer<String> notes)
+      List<String> places,
+      FolderRules folders,
+      ObjectStores stores,
+      ReadOptions given,
+      Consumer<String> notes)
       throws IOException {
     ReadOptions options = forTable(given);
     Inputs inputs = new Inputs(stores).checkingEachRead();
-    List<InputFile> files = inputs.find(places);
+    List<InputFile> files = inputs.find(places, folders, notes);
     Readers quiet = new Readers(inputs, options, _ -> {});
     FolderColumns.requireInFiles(places, files, quiet);
     SplitFrames.requireIndexInColumns(files, quiet);

@@ -1,5 +1,6 @@
 package dev.firth.importer;
 
+import dev.firth.importer.input.FolderRules;
 import dev.firth.importer.text.ReadOptions;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,7 @@ public record Job(
     @Nullable String id,
     String table,
     List<String> places,
+    FolderRules folders,
     @Nullable String schema,
     List<String> partitionBy,
     Map<String, String> properties,

@@ -57,7 +57,7 @@ public final class Planner {
 
   public ImportStatus plan(Job job) throws IOException {
     TableName.parse(job.table());
-    List<InputFile> files = inputs.find(job.places());
+    List<InputFile> files = inputs.find(job.places(), job.folders(), notes);
     if (job.id() != null) {
       Optional<ImportStatus> earlier = unlessMissing(client.bulkImport(job.id())::status);
       return earlier.isPresent() ? resume(earlier.get(), job, files) : open(job.id(), job, files);

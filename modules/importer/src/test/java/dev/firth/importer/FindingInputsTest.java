@@ -57,7 +57,7 @@ class FindingInputsTest {
     put("in/day.parquet", "");
     put("in/day.parquet/0.parquet", "n");
     put("in/next.parquet", "");
-    put("in/next.parquet/_temporary/0.parquet", "n");
+    put("in/next.parquet/_SUCCESS", "n");
 
     assertThat(find("in").uri()).isEqualTo("s3://lake/in/day.parquet/0.parquet");
     assertThatThrownBy(() -> find("in/next.parquet")).hasMessageContaining("There are no files");

@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
 import dev.firth.runtime.api.Access;
+import dev.firth.runtime.api.Access.Scope;
 import dev.firth.runtime.api.ApiRequest;
 import dev.firth.runtime.api.ApiResponse;
 import dev.firth.wire.TableName;
@@ -148,13 +149,22 @@ final class CatalogTest {
     cluster.create(1);
     Map<Map<String, String>, String> cases =
         Map.of(
-            Map.of("firth.bucket-key", "nope"), "not 'nope'",
-            Map.of("firth.bucket-key", "_offset"), "not '_offset'",
-            Map.of("firth.bucket-key", "robot", "firth.buckets", "1025"), "from 1 to 1024",
-            Map.of("firth.bucket-key", "robot", "firth.buckets", "0"), "from 1 to 1024",
-            Map.of("firth.buckets", "2"), "needs firth.bucket-key",
-            Map.of("format-version", "1"), "format 2",
-            Map.of("write.data.path", "s3://other/x"), "write.data.path");
+            Map.of("firth.bucket-key", "nope"),
+            "not 'nope'",
+            Map.of("firth.bucket-key", "_offset"),
+            "not '_offset'",
+            Map.of("firth.bucket-key", "robot", "firth.buckets", "1025"),
+            "from 1 to 1024",
+            Map.of("firth.bucket-key", "robot", "firth.buckets", "0"),
+            "from 1 to 1024",
+            Map.of("firth.buckets", "2"),
+            "needs firth.bucket-key",
+            Map.of("format-version", "1"),
+            "format 2",
+            Map.of("encryption.key-id", "k1"),
+            "encryption.key-id",
+            Map.of("write.data.path", "s3://other/x"),
+            "write.data.path");
 
     cases.forEach(
         (properties, message) -> {

@@ -7,28 +7,15 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableSet;
 import java.util.Optional;
-import java.util.TreeSet;
-import java.util.regex.Pattern;
-import java.util.stream.Stream;
+import java.util.function.Consumer;
 
 /** Finds and reads input files, on a disk or on a store. Safe for any thread. */
 public final class Inputs {
-  /**
-   * What Spark, Hadoop and desktops leave beside data: {@code _SUCCESS}, {@code .crc} and so on.
-   */
-  private static final Pattern NOT_DATA = Pattern.compile("(^|/)[._]|/$");
-
   /** A store's reads cost a round trip each. A disk's should stay in the processor's cache. */
   private static final int STORE_READ_BYTES = 16 << 20;
 
@@ -51,19 +38,15 @@ public final class Inputs {
     return new Inputs(stores, true);
   }
 
-  /** The files at or under these paths and URIs, each once, in the order given. */
+  /** As the other, but it refuses all that needs an option. */
   public List<InputFile> find(List<String> places) throws IOException {
-    Map<Object, InputFile> files = new LinkedHashMap<>();
-    for (String place : places) {
-      List<InputFile> found = onStore(place) ? findOnStore(place) : findOnDisk(Path.of(place));
-      if (found.isEmpty()) {
-        throw new FirthException(ErrorCode.NOT_FOUND, "There are no files at " + place);
-      }
-      for (InputFile file : found) {
-        files.putIfAbsent(onStore(place) ? file.uri() : identity(file), file);
-      }
-    }
-    return List.copyOf(files.values());
+    return find(places, FolderRules.STRICT, _ -> {});
+  }
+
+  /** The files at or under these paths and URIs, each once, in the order given. */
+  public List<InputFile> find(List<String> places, FolderRules rules, Consumer<String> notes)
+      throws IOException {
+    return new InputSearch(stores, rules).find(places, notes);
   }
 
   /** The one spelling of a place, whatever the working directory. */
@@ -165,67 +148,7 @@ public final class Inputs {
     }
   }
 
-  private List<InputFile> findOnStore(String place) throws IOException {
-    String folder = absolute(place) + "/";
-    List<InputFile> listed = stores.list(folder);
-    NavigableSet<String> uris = new TreeSet<>(listed.stream().map(InputFile::uri).toList());
-    List<InputFile> below =
-        listed.stream()
-            .filter(file -> file.uri().length() > folder.length())
-            .filter(file -> !NOT_DATA.matcher(file.uri().substring(folder.length())).find())
-            .filter(file -> !isMarker(file, uris))
-            .toList();
-    Optional<InputFile> single =
-        place.endsWith("/")
-            ? Optional.empty()
-            : stores.find(place).filter(file -> !isMarker(file, uris));
-    if (below.isEmpty()) {
-      return single.stream().toList();
-    }
-    if (single.isPresent()) {
-      throw new FirthException(
-          ErrorCode.INVALID,
-          "%s is both a file and a folder. For the folder, give %s. For the file, copy it elsewhere"
-              .formatted(place, folder));
-    }
-    return below;
-  }
-
-  /** Some tools mark a folder with an empty object of its name. */
-  private static boolean isMarker(InputFile file, NavigableSet<String> uris) {
-    String folder = file.uri() + "/";
-    String next = uris.ceiling(folder);
-    return file.size() == 0 && next != null && next.startsWith(folder);
-  }
-
-  /** Links give one file several paths, but one identity. */
-  private static Object identity(InputFile file) throws IOException {
-    Path path = Path.of(file.uri()).toRealPath();
-    // Some mounted file systems give many files one key, so it counts only with hard links.
-    if (path.getFileSystem().supportedFileAttributeViews().contains("unix")
-        && (int) Files.getAttribute(path, "unix:nlink") > 1) {
-      return Files.readAttributes(path, "unix:dev,ino,size,lastModifiedTime");
-    }
-    return path;
-  }
-
-  private static List<InputFile> findOnDisk(Path place) throws IOException {
-    if (!Files.exists(place)) {
-      throw new NoSuchFileException(place.toString());
-    }
-    List<InputFile> files = new ArrayList<>();
-    try (Stream<Path> tree = Files.walk(place, FileVisitOption.FOLLOW_LINKS)) {
-      for (Path path : tree.sorted().toList()) {
-        if (!Files.isDirectory(path)
-            && !NOT_DATA.matcher(place.relativize(path).toString()).find()) {
-          files.add(describe(path));
-        }
-      }
-    }
-    return files;
-  }
-
-  private static InputFile describe(Path path) throws IOException {
+  static InputFile describe(Path path) throws IOException {
     BasicFileAttributes file = Files.readAttributes(path, BasicFileAttributes.class);
     if (!file.isRegularFile()) {
       throw new FirthException(
@@ -235,7 +158,7 @@ public final class Inputs {
         absolute(path.toString()), file.size(), file.lastModifiedTime().toMillis(), null);
   }
 
-  private static boolean onStore(String place) {
+  static boolean onStore(String place) {
     return place.startsWith(ObjectStores.SCHEME);
   }
 

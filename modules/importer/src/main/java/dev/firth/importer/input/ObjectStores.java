@@ -65,6 +65,20 @@ public final class ObjectStores {
     return page(uri, "").stream().findFirst().filter(file -> file.uri().equals(uri));
   }
 
+  /** The first objects whose URIs start so, or none if the store refuses to list them. */
+  List<InputFile> firstIfAllowed(String prefix) throws IOException {
+    try {
+      return page(prefix, "");
+    } catch (IOException e) {
+      if (e.getCause() != null
+          && Futures.cause(e.getCause()) instanceof StoreException refusal
+          && !refusal.retry()) {
+        return List.of();
+      }
+      throw e;
+    }
+  }
+
   /** Every object whose URI starts so, in order. */
   List<InputFile> list(String prefix) throws IOException {
     List<InputFile> page = page(prefix, "");

@@ -92,6 +92,15 @@ public final class TableRules {
         throw invalid("The property " + property + " cannot be set: files stay under " + location);
       }
     }
+    // A table that an earlier release let have the property can still be changed.
+    String keyId = after.properties().get(TableProperties.ENCRYPTION_TABLE_KEY);
+    if (keyId != null
+        && (before == null
+            || !keyId.equals(before.properties().get(TableProperties.ENCRYPTION_TABLE_KEY)))) {
+      throw invalid(
+          "The property %s cannot be set: Firth does not encrypt files. Use the store's server-side encryption"
+              .formatted(TableProperties.ENCRYPTION_TABLE_KEY));
+    }
     if (after.schema() == null || after.spec() == null) {
       throw invalid("The current schema and partition spec cannot be removed");
     }
