@@ -1,5 +1,7 @@
 package dev.firth.wire;
 
+import java.util.List;
+
 /** What becomes of a {@link Share} or an {@link Ask}, or the reply to a ping. */
 public sealed interface Answer {
   /**
@@ -14,6 +16,8 @@ public sealed interface Answer {
    *     the owner
    * @param lingerMs how long the sender should gather requests for this connection before it sends
    *     them. The node that it is connected to is short of CPU, and pays for each packet.
+   * @param parts for a {@linkplain Share#spread spread} share, one for each bucket that has rows of
+   *     it. The rest then speaks of the bucket that it was sent to. Otherwise there are none.
    */
   record Ack(
       int bucket,
@@ -24,12 +28,29 @@ public sealed interface Answer {
       String owner,
       boolean crowded,
       boolean goDirect,
-      int lingerMs)
+      int lingerMs,
+      List<Ack> parts)
       implements Answer {
     public static final long NO_OFFSET = -1;
 
     /** Stands for an earlier owner, whose lost answer this is. It is no address. */
     public static final String FORMER_OWNER = "-";
+
+    /** The owner in a part that has crossed the network. */
+    public static final String UNNAMED_OWNER = "";
+
+    public Ack(
+        int bucket,
+        long epoch,
+        long offset,
+        int rows,
+        boolean duplicate,
+        String owner,
+        boolean crowded,
+        boolean goDirect,
+        int lingerMs) {
+      this(bucket, epoch, offset, rows, duplicate, owner, crowded, goDirect, lingerMs, List.of());
+    }
 
     public Ack(int bucket, long epoch, long offset, int rows, boolean duplicate, String owner) {
       this(bucket, epoch, offset, rows, duplicate, owner, false, false, 0);
@@ -40,13 +61,19 @@ public sealed interface Answer {
       return crowded || goDirect || lingerMs > 0;
     }
 
-    /** For a sender to whom it is no duplicate. */
-    public Ack asNew() {
-      return new Ack(bucket, epoch, offset, rows, false, owner, crowded, goDirect, lingerMs);
+    /** One acknowledgement for each bucket that has rows of the write. */
+    public List<Ack> byBucket() {
+      return parts.isEmpty() ? List.of(this) : parts;
+    }
+
+    public Ack withParts(List<Ack> all) {
+      return new Ack(
+          bucket, epoch, offset, rows, duplicate, owner, crowded, goDirect, lingerMs, all);
     }
 
     public Ack withAdvice(boolean isCrowded, boolean direct, int newLingerMs) {
-      return new Ack(bucket, epoch, offset, rows, duplicate, owner, isCrowded, direct, newLingerMs);
+      return new Ack(
+          bucket, epoch, offset, rows, duplicate, owner, isCrowded, direct, newLingerMs, parts);
     }
   }
 

@@ -9,8 +9,16 @@ import java.nio.ByteBuffer;
  * @param bytes the rows of all the shares that wait
  * @param firstBytes the rows of the first, which is the least that a grant can be used for
  * @param waitedMs the age of the first, by which a bucket's senders take their turns
+ * @param spread the shares are {@linkplain Share#spread spread}, and need room with a coordinator
  */
-public record Ask(TableRef table, int bucket, int shares, long bytes, int firstBytes, long waitedMs)
+public record Ask(
+    TableRef table,
+    int bucket,
+    int shares,
+    long bytes,
+    int firstBytes,
+    long waitedMs,
+    boolean spread)
     implements Request {
   /**
    * The least that is worth an ask, as a {@linkplain UnaskedWindow#costOf cost}. An ask and its
@@ -21,6 +29,10 @@ public record Ask(TableRef table, int bucket, int shares, long bytes, int firstB
 
   private static final ByteBuffer NO_ROWS = ByteBuffer.allocate(0);
 
+  public Ask(TableRef table, int bucket, int shares, long bytes, int firstBytes, long waitedMs) {
+    this(table, bucket, shares, bytes, firstBytes, waitedMs, false);
+  }
+
   @Override
   public ByteBuffer rows() {
     return NO_ROWS;
@@ -28,7 +40,7 @@ public record Ask(TableRef table, int bucket, int shares, long bytes, int firstB
 
   /** This ask as it stands some time later. */
   public Ask after(long elapsedMs) {
-    return new Ask(table, bucket, shares, bytes, firstBytes, waitedMs + elapsedMs);
+    return new Ask(table, bucket, shares, bytes, firstBytes, waitedMs + elapsedMs, spread);
   }
 
   /** This ask, cut down to about so many bytes, but never to less than its first share. */
@@ -38,6 +50,6 @@ public record Ask(TableRef table, int bucket, int shares, long bytes, int firstB
       return this;
     }
     int keptShares = (int) Math.max(1, (double) shares * kept / bytes);
-    return new Ask(table, bucket, keptShares, kept, firstBytes, waitedMs);
+    return new Ask(table, bucket, keptShares, kept, firstBytes, waitedMs, spread);
   }
 }

@@ -16,11 +16,7 @@ public enum ErrorCode {
   UNSUPPORTED_MEDIA_TYPE(415, false),
   /** A write ID came back with different rows. */
   ID_REUSED(422, false),
-  /**
-   * The share's ID was used before a doubling, which has parted its rows from others of the write.
-   * They can be compared with the first try only as one share, under fewer buckets.
-   */
-  SHARE_PARTED(409, false),
+
   /** The node, or this table's share of it, is full for now. */
   OVERLOADED(429, true),
   /** A bug or corrupt data. The outcome is unknown, so a retry must keep its ID. */
@@ -36,9 +32,7 @@ public enum ErrorCode {
   /** The write was split before the buckets were doubled. Clients are told {@link #STALE_TABLE}. */
   STALE_BUCKETS(503, true),
   /** The rows were made for an earlier revision of the table, and their ID is new to the bucket. */
-  STALE_REVISION(503, true),
-  /** A new share must wait until its write's parted shares have been joined and compared. */
-  SIBLING_PARTED(503, true);
+  STALE_REVISION(503, true);
 
   private final int httpStatus;
   private final boolean retry;

@@ -3,6 +3,7 @@ package dev.firth.wire;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
@@ -44,14 +45,18 @@ public final class Frames {
   public static final byte GRANT = 8;
   public static final byte PING = 9;
   public static final byte PONG = 10;
+  public static final byte ACK_WITH_PARTS = 11;
+  public static final byte SPREAD_SHARE = 12;
+  public static final byte GRANTED_SPREAD_SHARE = 13;
+  public static final byte SPREAD_ASK = 14;
 
-  /** Added to a share's type when {@link Share#wholeFrom()} follows its number of rows. */
+  /** Clients up to 0.3.0 add this to a share's type, and a count that no longer matters. */
   private static final int SAYS_WHOLE = 64;
 
   /** Added to a share's type when its {@link Basis} comes last before its rows. */
   private static final int SAYS_BASIS = 32;
 
-  /** Added to a share's type when its {@link Siblings} come first of all that it may add. */
+  /** Clients of 0.3.0 add this to the type of each share of a write that they have split. */
   private static final int SAYS_SIBLINGS = 16;
 
   /** Added to a share's type if it has {@link Basis#schemaChecksum}. */
@@ -75,8 +80,11 @@ public final class Frames {
   /** The type and the tag, which every frame has. */
   public static final int MIN_BYTES = 1 + Integer.BYTES;
 
-  /** The most that precedes a share's rows, and the most that an answer takes, with the length. */
+  /** The most that precedes a share's rows, with the length. */
   public static final int HEAD_BYTES = 8192;
+
+  /** The most that an answer takes, with the length. */
+  public static final int ANSWER_BYTES = HEAD_BYTES + Limits.BUCKETS * 3 * Counts.MAX_BYTES;
 
   public static final int MAX_BYTES = HEAD_BYTES + Limits.WRITE_BYTES;
 
@@ -121,12 +129,19 @@ public final class Frames {
 
   /** Whether a sender may send a frame of this type. */
   public static boolean isForNode(byte type) {
-    return isShare(type) || type == ASK || type == PING;
+    return isShare(type) || isAsk(type) || type == PING; }
+
+  public static boolean isAsk(byte type) {
+    return type == ASK || type == SPREAD_ASK;
+  }
+
+  private static boolean isSpread(int kind) {
+    return kind == SPREAD_SHARE || kind == GRANTED_SPREAD_SHARE;
   }
 
   public static boolean isShare(byte type) {
     int kind = type & ~SAYS_ANY;
-    return kind == SHARE || kind == TICKETED_SHARE || kind == GRANTED_SHARE;
+    return kind == SHARE || kind == TICKETED_SHARE || kind == GRANTED_SHARE || isSpread(kind);
   }
 
   public static void putPing(ByteBuffer out, int tag) {
@@ -136,7 +151,7 @@ public final class Frames {
   /** Writes all of a request's frame but its rows, which the caller sends next. */
   public static void putHead(ByteBuffer out, int tag, Request request) {
     if (request instanceof Ask ask) {
-      int start = begin(out, ASK, tag);
+      int start = begin(out, ask.spread() ? SPREAD_ASK : ASK, tag);
       putBucket(out, ask);
       Counts.put(out, ask.shares());
       Counts.put(out, ask.bytes());
@@ -152,9 +167,9 @@ public final class Frames {
     Place place = share.place();
     boolean tickets = place.ticket() != Place.NO_TICKET || place.afterTicket() != Place.NO_TICKET;
     byte type = share.granted() ? GRANTED_SHARE : tickets ? TICKETED_SHARE : SHARE;
+if (share.spread()) { type = share.granted() ? GRANTED_SPREAD_SHARE : SPREAD_SHARE; }
     Basis basis = share.basis();
-    int says = (share.wholeFrom() == 0 ? 0 : SAYS_WHOLE) | (basis.revision() == 0 ? 0 : SAYS_BASIS);
-    says |= share.siblings().any() ? SAYS_SIBLINGS : 0;
+    int says = basis.revision() == 0 ? 0 : SAYS_BASIS;
     says |= basis.schemaChecksum() == 0 ? 0 : SAYS_CHECKSUM;
     int start = begin(out, (byte) (type | says), tag);
     if (type != SHARE) {
@@ -165,13 +180,7 @@ public final class Frames {
     putText(out, place.after() == null ? "" : place.after());
     Counts.put(out, share.schemaId());
     Counts.put(out, share.rowCount());
-    if (share.siblings().any()) {
-      Counts.put(out, share.siblings().count());
-      out.putLong(share.siblings().token());
-    }
-    if (share.wholeFrom() != 0) {
-      Counts.put(out, share.wholeFrom());
-    }
+    
     if (basis.revision() != 0) {
       Counts.put(out, basis.revision());
       Counts.put(out, CLAIMS.indexOf(basis.claim()));
@@ -202,8 +211,11 @@ public final class Frames {
     String after = getText(frame, Limits.WRITE_ID_BYTES, "preceding write ID");
     int schemaId = Counts.getInt(frame);
     int rowCount = Counts.getInt(frame);
-    Siblings siblings = (type(frame) & SAYS_SIBLINGS) == 0 ? Siblings.NONE : getSiblings(frame);
-    int wholeFrom = (type(frame) & SAYS_WHOLE) == 0 ? 0 : Counts.getInt(frame);
+    if ((type(frame) & SAYS_SIBLINGS) != 0) {
+      throw invalid("A write of several keys must be sent whole. Upgrade the client to 0.4.0 or later");
+    } else if ((type(frame) & SAYS_WHOLE) != 0) {
+      Counts.getInt(frame);
+    }
     Basis basis = (type(frame) & SAYS_BASIS) == 0 ? Basis.NONE : getBasis(frame);
     if ((type(frame) & SAYS_CHECKSUM) != 0) {
       basis = basis.withChecksum(Counts.getInt(frame));
@@ -224,17 +236,10 @@ public final class Frames {
         schemaId,
         rowCount,
         frame.slice(),
-        kind == GRANTED_SHARE,
-        wholeFrom,
-        basis,
-        siblings);
+        kind == GRANTED_SHARE || kind == GRANTED_SPREAD_SHARE, basis, isSpread(kind));
   }
 
-  private static Siblings getSiblings(ByteBuffer frame) {
-    int count = Counts.getInt(frame);
-    if (count < 2 || count > Limits.BUCKETS) {
-      throw invalid("A share with siblings cannot be one of " + count);
-    } else if (frame.remaining() < Long.BYTES) {
+   else if (frame.remaining() < Long.BYTES) {
       throw invalid("The frame is cut short");
     }
     return new Siblings(frame.getLong(), count);
@@ -263,7 +268,7 @@ public final class Frames {
     if (shares == 0 || firstBytes > Math.min(bytes, Limits.WRITE_BYTES)) {
       throw invalid("An ask needs a first share, which fits both its total and a write");
     }
-    return new Ask(table, bucket, shares, bytes, firstBytes, waitedMs);
+    return new Ask(table, bucket, shares, bytes, firstBytes, waitedMs, type(frame) == SPREAD_ASK);
   }
 
   /**
@@ -275,15 +280,14 @@ public final class Frames {
   public static void putAnswer(ByteBuffer out, int tag, Answer answer, String lastOwner) {
     int start = begin(out, typeOf(answer), tag);
     if (answer instanceof Answer.Ack ack) {
-      Counts.put(out, ack.bucket());
-      Counts.put(out, ack.epoch());
-      Counts.put(out, ack.offset() + 1);
-      Counts.put(out, ack.rows());
-      Counts.put(out, ack.duplicate() ? 1 : 0);
+      putPlace(out, ack);
       putText(out, ack.owner().equals(lastOwner) ? "" : ack.owner());
-      if (ack.hasAdvice()) {
+      if (ack.hasAdvice() || !ack.parts().isEmpty()) {
         Counts.put(out, (ack.crowded() ? CROWDED : 0) | (ack.goDirect() ? GO_DIRECT : 0));
-        Counts.put(out, ack.lingerMs());
+        Counts.put(out, ack.lingerMs()); }
+      if (!ack.parts().isEmpty()) {
+        Counts.put(out, ack.parts().size());
+        ack.parts().forEach(part -> putPlace(out, part));
       }
     } else if (answer instanceof Answer.Grant grant) {
       Counts.put(out, grant.bytes());
@@ -306,26 +310,38 @@ public final class Frames {
       return new Answer.Grant(Counts.getLong(frame), getOwner(frame, lastOwner));
     } else if (type(frame) == PONG) {
       return Answer.PONG;
-    } else if (type(frame) != ACK && type(frame) != ADVISING_ACK) {
+    } else if (type(frame) != ACK && type(frame) != ADVISING_ACK && type(frame) != ACK_WITH_PARTS) {
       throw invalid("A frame of type " + type(frame) + " is not an answer");
     }
-    int bucket = Counts.getInt(frame);
-    long epoch = Counts.getLong(frame);
-    long offset = Counts.getLong(frame) - 1;
-    int rows = Counts.getInt(frame);
-    boolean duplicate = Counts.getInt(frame) != 0;
+    Answer.Ack place = getPlace(frame);
     String owner = getOwner(frame, lastOwner);
     int advice = type(frame) == ACK ? 0 : Counts.getInt(frame);
-    return new Answer.Ack(
-        bucket,
-        epoch,
-        offset,
-        rows,
-        duplicate,
-        owner,
-        (advice & CROWDED) != 0,
-        (advice & GO_DIRECT) != 0,
-        type(frame) == ACK ? 0 : Counts.getInt(frame));
+    int lingerMs = type(frame) == ACK ? 0 : Counts.getInt(frame);
+    return new Answer.Ack(place.bucket(), place.epoch(), place.offset(), place.rows(), place.duplicate(),
+        owner, (advice & CROWDED) != 0, (advice & GO_DIRECT) != 0, lingerMs,
+        type(frame) == ACK_WITH_PARTS ? getParts(frame) : List.of());
+  }
+
+  /** Writes where an acknowledgement says that its rows lie. */
+  private static void putPlace(ByteBuffer out, Answer.Ack ack) {
+    Counts.put(out, ack.bucket());
+    Counts.put(out, ack.epoch());
+    Counts.put(out, ack.offset() + 1);
+    Counts.put(out, ack.rows());
+    Counts.put(out, ack.duplicate() ? 1 : 0);
+  }
+
+  private static Answer.Ack getPlace(ByteBuffer frame) {
+    return new Answer.Ack(Counts.getInt(frame), Counts.getLong(frame), Counts.getLong(frame) - 1,
+        Counts.getInt(frame), Counts.getInt(frame) != 0, Answer.Ack.UNNAMED_OWNER);
+  }
+
+  private static List<Answer.Ack> getParts(ByteBuffer frame) {
+    List<Answer.Ack> parts = new ArrayList<>();
+    for (int left = Counts.getInt(frame); left > 0; left--) {
+      parts.add(getPlace(frame));
+    }
+    return parts;
   }
 
   /** The {@code lastOwner} of the answer that follows this one. */
@@ -338,7 +354,7 @@ public final class Frames {
 
   private static byte typeOf(Answer answer) {
     if (answer instanceof Answer.Ack ack) {
-      return ack.hasAdvice() ? ADVISING_ACK : ACK;
+      return !ack.parts().isEmpty() ? ACK_WITH_PARTS : ack.hasAdvice() ? ADVISING_ACK : ACK;
     } else if (answer instanceof Answer.Grant) {
       return GRANT;
     }

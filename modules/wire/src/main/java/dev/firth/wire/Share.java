@@ -1,21 +1,18 @@
 package dev.firth.wire;
 
 import java.nio.ByteBuffer;
-import java.util.List;
-import java.util.function.ToIntFunction;
 
 /**
- * The rows of one write that fall in one bucket: the unit that is logged atomically and once.
+ * A write on its way to a bucket's owner, or the part of one that a bucket logs.
  *
  * @param id the write ID
  * @param place keeps a pipelined stream in order across retries, routes and owners
  * @param schemaId the Iceberg schema that the rows are encoded in
  * @param rows the encoded rows, from position to limit. Readers never move the position.
  * @param granted it is sent on an {@link Answer.Grant}, so the owner has kept room for it
- * @param wholeFrom the least N under which its bucket would get these rows of the write and no
- *     others, or 0 if the sender does not say
  * @param basis the definition of the table that the rows were made for
- * @param siblings the shares that it is taken with, or not at all
+ * @param spread its rows may fall in any buckets. {@code bucket} then only chooses the node that
+ *     coordinates it, and the stream in which it has its place.
  */
 public record Share(
     TableRef table,
@@ -26,32 +23,11 @@ public record Share(
     int rowCount,
     ByteBuffer rows,
     boolean granted,
-    int wholeFrom,
     Basis basis,
-    Siblings siblings)
+    boolean spread)
     implements Request {
 
-  /**
-   * Finds {@link #wholeFrom()} for the part of a write that goes to this bucket.
-   *
-   * @param buckets any N that the table has had
-   * @param parts all of the write's
-   */
-  public static <T> int wholeFrom(
-      int bucket, int buckets, List<T> parts, ToIntFunction<T> bucketOf) {
-    // Every N that the table has had is this odd number times a power of two.
-    int odd = buckets / Integer.lowestOneBit(buckets);
-    int power = 1;
-    for (T part : parts) {
-      // Two parts are in one bucket under each N that divides their distance.
-      int distance = bucketOf.applyAsInt(part) - bucket;
-      if (Integer.lowestOneBit(distance) >= power && distance % odd == 0) {
-        power = 2 * Integer.lowestOneBit(distance);
-      }
-    }
-    return odd * power;
-  }
-
+  /** A write of one bucket that names no revision of its table. */
   public Share(
       TableRef table,
       int bucket,
@@ -60,71 +36,34 @@ public record Share(
       int schemaId,
       int rowCount,
       ByteBuffer rows) {
-    this(table, bucket, id, place, schemaId, rowCount, rows, false, 0);
-  }
-
-  public Share(
-      TableRef table,
-      int bucket,
-      String id,
-      Place place,
-      int schemaId,
-      int rowCount,
-      ByteBuffer rows,
-      boolean granted,
-      int wholeFrom) {
-    this(table, bucket, id, place, schemaId, rowCount, rows, granted, wholeFrom, Basis.NONE);
-  }
-
-  public Share(
-      TableRef table,
-      int bucket,
-      String id,
-      Place place,
-      int schemaId,
-      int rowCount,
-      ByteBuffer rows,
-      boolean granted,
-      int wholeFrom,
-      Basis basis) {
-    this(
-        table,
-        bucket,
-        id,
-        place,
-        schemaId,
-        rowCount,
-        rows,
-        granted,
-        wholeFrom,
-        basis,
-        Siblings.NONE);
-  }
-
-  public Share among(Siblings other) {
-    return new Share(
-        table, bucket, id, place, schemaId, rowCount, rows, granted, wholeFrom, basis, other);
+    this(table, bucket, id, place, schemaId, rowCount, rows, false, Basis.NONE, false);
   }
 
   public Share on(Basis other) {
-    return new Share(
-        table, bucket, id, place, schemaId, rowCount, rows, granted, wholeFrom, other, siblings);
+    return new Share(table, bucket, id, place, schemaId, rowCount, rows, granted, other, spread);
   }
 
   /** The same rows, in other bytes. */
   public Share with(ByteBuffer other) {
+    return new Share(table, bucket, id, place, schemaId, rowCount, other, granted, basis, spread);
+  }
+
+  /** Those of the write's rows that fall in one bucket. */
+  public Share part(int itsBucket, int itsRowCount, ByteBuffer itsRows) {
     return new Share(
-        table, bucket, id, place, schemaId, rowCount, other, granted, wholeFrom, basis, siblings);
+        table, itsBucket, id, place, schemaId, itsRowCount, itsRows, granted, basis, false);
   }
 
   public Share asGranted() {
-    return new Share(
-        table, bucket, id, place, schemaId, rowCount, rows, true, wholeFrom, basis, siblings);
+    return new Share(table, bucket, id, place, schemaId, rowCount, rows, true, basis, spread);
+  }
+
+  public Share asSpread() {
+    return new Share(table, bucket, id, place, schemaId, rowCount, rows, granted, basis, true);
   }
 
   public Share at(Place other) {
-    return new Share(
-        table, bucket, id, other, schemaId, rowCount, rows, granted, wholeFrom, basis, siblings);
+    return new Share(table, bucket, id, other, schemaId, rowCount, rows, granted, basis, spread);
   }
 
   /** This share with rows that outlive the network buffer it was read from. */
