@@ -129,7 +129,8 @@ public final class Frames {
 
   /** Whether a sender may send a frame of this type. */
   public static boolean isForNode(byte type) {
-    return isShare(type) || isAsk(type) || type == PING; }
+    return isShare(type) || isAsk(type) || type == PING;
+  }
 
   public static boolean isAsk(byte type) {
     return type == ASK || type == SPREAD_ASK;
@@ -167,7 +168,9 @@ public final class Frames {
     Place place = share.place();
     boolean tickets = place.ticket() != Place.NO_TICKET || place.afterTicket() != Place.NO_TICKET;
     byte type = share.granted() ? GRANTED_SHARE : tickets ? TICKETED_SHARE : SHARE;
-if (share.spread()) { type = share.granted() ? GRANTED_SPREAD_SHARE : SPREAD_SHARE; }
+    if (share.spread()) {
+      type = share.granted() ? GRANTED_SPREAD_SHARE : SPREAD_SHARE;
+    }
     Basis basis = share.basis();
     int says = basis.revision() == 0 ? 0 : SAYS_BASIS;
     says |= basis.schemaChecksum() == 0 ? 0 : SAYS_CHECKSUM;
@@ -180,7 +183,7 @@ if (share.spread()) { type = share.granted() ? GRANTED_SPREAD_SHARE : SPREAD_SHA
     putText(out, place.after() == null ? "" : place.after());
     Counts.put(out, share.schemaId());
     Counts.put(out, share.rowCount());
-    
+
     if (basis.revision() != 0) {
       Counts.put(out, basis.revision());
       Counts.put(out, CLAIMS.indexOf(basis.claim()));
@@ -212,7 +215,8 @@ if (share.spread()) { type = share.granted() ? GRANTED_SPREAD_SHARE : SPREAD_SHA
     int schemaId = Counts.getInt(frame);
     int rowCount = Counts.getInt(frame);
     if ((type(frame) & SAYS_SIBLINGS) != 0) {
-      throw invalid("A write of several keys must be sent whole. Upgrade the client to 0.4.0 or later");
+      throw invalid(
+          "A write of several keys must be sent whole. Upgrade the client to 0.4.0 or later");
     } else if ((type(frame) & SAYS_WHOLE) != 0) {
       Counts.getInt(frame);
     }
@@ -236,13 +240,9 @@ if (share.spread()) { type = share.granted() ? GRANTED_SPREAD_SHARE : SPREAD_SHA
         schemaId,
         rowCount,
         frame.slice(),
-        kind == GRANTED_SHARE || kind == GRANTED_SPREAD_SHARE, basis, isSpread(kind));
-  }
-
-   else if (frame.remaining() < Long.BYTES) {
-      throw invalid("The frame is cut short");
-    }
-    return new Siblings(frame.getLong(), count);
+        kind == GRANTED_SHARE || kind == GRANTED_SPREAD_SHARE,
+        basis,
+        isSpread(kind));
   }
 
   private static Basis getBasis(ByteBuffer frame) {
@@ -284,7 +284,8 @@ if (share.spread()) { type = share.granted() ? GRANTED_SPREAD_SHARE : SPREAD_SHA
       putText(out, ack.owner().equals(lastOwner) ? "" : ack.owner());
       if (ack.hasAdvice() || !ack.parts().isEmpty()) {
         Counts.put(out, (ack.crowded() ? CROWDED : 0) | (ack.goDirect() ? GO_DIRECT : 0));
-        Counts.put(out, ack.lingerMs()); }
+        Counts.put(out, ack.lingerMs());
+      }
       if (!ack.parts().isEmpty()) {
         Counts.put(out, ack.parts().size());
         ack.parts().forEach(part -> putPlace(out, part));
@@ -317,8 +318,16 @@ if (share.spread()) { type = share.granted() ? GRANTED_SPREAD_SHARE : SPREAD_SHA
     String owner = getOwner(frame, lastOwner);
     int advice = type(frame) == ACK ? 0 : Counts.getInt(frame);
     int lingerMs = type(frame) == ACK ? 0 : Counts.getInt(frame);
-    return new Answer.Ack(place.bucket(), place.epoch(), place.offset(), place.rows(), place.duplicate(),
-        owner, (advice & CROWDED) != 0, (advice & GO_DIRECT) != 0, lingerMs,
+    return new Answer.Ack(
+        place.bucket(),
+        place.epoch(),
+        place.offset(),
+        place.rows(),
+        place.duplicate(),
+        owner,
+        (advice & CROWDED) != 0,
+        (advice & GO_DIRECT) != 0,
+        lingerMs,
         type(frame) == ACK_WITH_PARTS ? getParts(frame) : List.of());
   }
 
@@ -332,8 +341,13 @@ if (share.spread()) { type = share.granted() ? GRANTED_SPREAD_SHARE : SPREAD_SHA
   }
 
   private static Answer.Ack getPlace(ByteBuffer frame) {
-    return new Answer.Ack(Counts.getInt(frame), Counts.getLong(frame), Counts.getLong(frame) - 1,
-        Counts.getInt(frame), Counts.getInt(frame) != 0, Answer.Ack.UNNAMED_OWNER);
+    return new Answer.Ack(
+        Counts.getInt(frame),
+        Counts.getLong(frame),
+        Counts.getLong(frame) - 1,
+        Counts.getInt(frame),
+        Counts.getInt(frame) != 0,
+        Answer.Ack.UNNAMED_OWNER);
   }
 
   private static List<Answer.Ack> getParts(ByteBuffer frame) {
