@@ -18,7 +18,9 @@ public enum Breach {
   BACKWARD_VERSION("P5"),
   UNREADABLE_VERSION("P5"),
   TWO_OWNERS("P6"),
-  REFUSED("P6");
+  REFUSED("P6"),
+  /** The table was not spread as its workload asks, so the run did not test what it is meant to. */
+  TOO_FEW_OWNERS("min_owners");
 
   private final String promise;
 

@@ -178,14 +178,15 @@ final class BucketLedger {
   /** Each client sends a table's writes in order of number, and they must stay in that order. */
   void checkStreamOrder(Scenario scenario) {
     // A write of several keys is answered only when its slowest bucket is.
-    boolean ackedAlone = table.group().keysPerWrite().max() == 1;
+    boolean robotsWriteOneKey = table.group().keysPerWrite().max() == 1;
     Int2IntMap lastOfClient = new Int2IntOpenHashMap();
     lastOfClient.defaultReturnValue(-1);
     for (int position = 0; position < placements.length; position++) {
       if (streamAcked[position] == NEVER) {
         continue;
       }
-      int last = lastOfClient.put(scenario.connection(table.robot(write(position), 0)), position);
+      boolean ackedAlone = robotsWriteOneKey && !table.isFromGateway(write(position));
+      int last = lastOfClient.put(scenario.client(table.writer(write(position))), position);
       if (last >= 0 && write(last) > write(position)) {
         report(Breach.REORDERED, position, "was sent on the same stream before " + name(last));
       } else if (last >= 0 && ackedAlone && streamAcked[position] < streamAcked[last]) {

@@ -1,6 +1,7 @@
 package dev.firth.bench.check;
 
 import dev.firth.bench.model.Scenario;
+import dev.firth.bench.model.TableModel;
 import java.util.TreeMap;
 
 /**
@@ -11,6 +12,12 @@ public final class Figures {
   public static final int SPAN_S = 10;
 
   public final Waits ack = new Waits();
+
+  /** The same waits, apart for writes of one key and of several. */
+  public final Waits robotAck = new Waits();
+
+  public final Waits gatewayAck = new Waits();
+
   public final Waits visible = new Waits();
 
   /** How long after they were due the generator sent writes. */
@@ -34,6 +41,9 @@ public final class Figures {
 
   /** The longest wait to become visible, warm-up included and outages left out. */
   public long longestInvisibleMicros;
+
+  /** The most nodes that one table was spread over; see {@link Spread}. */
+  public int mostOwners;
 
   public long versions;
 
@@ -63,10 +73,12 @@ public final class Figures {
     }
   }
 
-  void noteWrite(Scenario scenario, long due, Outcome write, long seen, long invisible) {
+  void noteWrite(Scenario scenario, TableModel table, Outcome write, long seen, long invisible) {
+    long due = table.dueMicros(write.write());
     long acked = write.answered();
     if (scenario.timed(due)) {
       ack.add(acked - due);
+      (table.keys(write.write()) > 1 ? gatewayAck : robotAck).add(acked - due);
       visible.add(seen - acked);
       sendLag.add(write.sent() - due);
     }
@@ -95,6 +107,10 @@ public final class Figures {
     worstCutMissMicros = Math.max(worstCutMissMicros, micros);
   }
 
+  void noteOwners(int owners) {
+    mostOwners = Math.max(mostOwners, owners);
+  }
+
   void noteUnacked() {
     unackedWrites++;
   }
@@ -117,6 +133,9 @@ public final class Figures {
   /** Adds another's measurements to these, and returns these. */
   public Figures add(Figures other) {
     ack.add(other.ack);
+    robotAck.add(other.robotAck);
+    gatewayAck.add(other.gatewayAck);
+    noteOwners(other.mostOwners);
     visible.add(other.visible);
     sendLag.add(other.sendLag);
     other.timeline.forEach(

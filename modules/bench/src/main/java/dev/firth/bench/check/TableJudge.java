@@ -97,6 +97,7 @@ public final class TableJudge {
       figures.noteRefusal(ledger.longestRefusal(facts.outages()));
     }
     new CutCheck(table, facts.clocks(), violations, figures).run(versions, ledgers);
+    figures.noteOwners(Spread.check(scenario, table, outcomes, violations));
     Unmoved.note(scenario, table, outcomes, figures);
     for (int i = 0; i < imports.size(); i++) {
       ImportModel load = imports.get(i);
@@ -155,7 +156,7 @@ public final class TableJudge {
       report(Breach.REFUSED, ack.write(), "waited " + seconds(delayed) + span(ack));
     }
     if (!ack.resend()) {
-      figures.noteWrite(scenario, table.dueMicros(ack.write()), ack, seen, invisible);
+      figures.noteWrite(scenario, table, ack, seen, invisible);
     }
   }
 

@@ -27,14 +27,14 @@ final class Generator {
   private final IntFunction<FirthClient> clients;
   private final RunClock clock;
   private final Sends sends;
-  private final int[] writesOfRobot;
+  private final int[] writesOfWriter;
   private final PriorityQueue<Due> schedule =
       new PriorityQueue<>(Comparator.comparingLong(Due::at));
 
   private record Stream(TableModel table, String name, long writes, WriteEncoder encoder) {}
 
   /** A write's first send if {@code resendOf} is empty, and otherwise a repeat under that ID. */
-  private record Due(long at, Stream stream, long write, int robot, String resendOf) {}
+  private record Due(long at, Stream stream, long write, int writer, String resendOf) {}
 
   Generator(
       Scenario scenario,
@@ -47,7 +47,7 @@ final class Generator {
     this.clients = clients;
     this.clock = clock;
     this.sends = sends;
-    writesOfRobot = new int[scenario.workload().robots()];
+    writesOfWriter = new int[scenario.writers()];
     RowWriter buffer = new RowWriter(1 << 16);
     byte[] scratch =
         ColumnModel.scratch(
@@ -79,9 +79,9 @@ final class Generator {
 
   private void scheduleFrom(Stream stream, long first) {
     for (long write = first; write < stream.writes; write++) {
-      int robot = stream.table.robot(write, 0);
-      if (connections.has(scenario.connection(robot))) {
-        schedule.add(new Due(stream.table.dueMicros(write), stream, write, robot, ""));
+      int writer = stream.table.writer(write);
+      if (connections.has(scenario.client(writer))) {
+        schedule.add(new Due(stream.table.dueMicros(write), stream, write, writer, ""));
         return;
       }
     }
@@ -89,15 +89,15 @@ final class Generator {
 
   private void sendFirst(Due due) {
     TableModel table = due.stream.table;
-    // A robot has one counter for all its tables, so each table sees numbers with gaps.
+    // A writer has one counter for all its tables, so each table sees numbers with gaps.
     String id =
         table.group().idForm() == Group.IdForm.UUID
             ? table.uuid(due.write).toString()
-            : table.shape().fleet().name(due.robot) + ":" + writesOfRobot[due.robot]++;
+            : table.writerName(due.writer) + ":" + writesOfWriter[due.writer]++;
     long resendAfter = table.resendAfterMicros(due.write);
     if (send(due, id) && resendAfter >= 0) {
       long at = Math.min(due.at + resendAfter, scenario.endMicros());
-      schedule.add(new Due(at, due.stream, due.write, due.robot, id));
+      schedule.add(new Due(at, due.stream, due.write, due.writer, id));
     }
   }
 
@@ -107,7 +107,7 @@ final class Generator {
     if (!sends.admit(stream.table, due.write, resend)) {
       return false;
     }
-    FirthClient client = clients.apply(scenario.connection(due.robot));
+    FirthClient client = clients.apply(scenario.client(due.writer));
     TableWriter writer = client.table(stream.name);
     Rows rows = Rows.encoded(writer.layout(), stream.encoder.encode(due.write));
     sends.send(

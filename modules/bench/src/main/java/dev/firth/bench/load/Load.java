@@ -1,5 +1,6 @@
 package dev.firth.bench.load;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import dev.firth.bench.Parallel;
 import dev.firth.bench.RunClock;
 import dev.firth.bench.Slice;
@@ -12,6 +13,7 @@ import dev.firth.client.ClientGroup;
 import dev.firth.client.ClientSettings;
 import dev.firth.client.FirthClient;
 import dev.firth.wire.FirthException;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,9 +51,10 @@ public final class Load implements AutoCloseable {
             settings
                 // With room to resend and redial after a fault.
                 .withIoThreads(Math.ceilDiv(3 * threads, 2))
+                .withMaxConnections(openFiles() / 4 * 3)
                 .withMaxInFlightBytes(Long.MAX_VALUE)
                 .withGiveUpAfter(GIVE_UP_AFTER));
-    int total = scenario.workload().connections();
+    int total = scenario.clients();
     for (int i = connections.index(); i < total; i += connections.count()) {
       clients.add(group.newClient());
     }
@@ -61,6 +64,12 @@ public final class Load implements AutoCloseable {
           Math.max(32, 4 * settings.urls().size()),
           table -> client.table(table.name().toString()).layout());
     }
+  }
+
+  /** How many files a process may have open. */
+  public static int openFiles() {
+    var system = ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class);
+    return Math.clamp(system.getMaxFileDescriptorCount(), 0, Integer.MAX_VALUE);
   }
 
   /** The generator threads that the whole load needs, over all processes. */

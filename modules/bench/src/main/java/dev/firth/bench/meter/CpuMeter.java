@@ -34,6 +34,15 @@ public final class CpuMeter {
    * @param byThread by name, without its number
    */
   public record Usage(double total, double kernel, double starved, Map<String, Double> byThread) {
+    public static final Usage NONE = new Usage(0, 0, 0, Map.of());
+
+    public Usage plus(Usage other) {
+      Map<String, Double> threads = new TreeMap<>(byThread);
+      other.byThread.forEach((name, used) -> threads.merge(name, used, Double::sum));
+      return new Usage(
+          total + other.total, kernel + other.kernel, starved + other.starved, threads);
+    }
+
     /** Cores, over the time since an earlier reading. */
     public Usage coresSince(Usage start, double elapsedS) {
       Map<String, Double> threads = new TreeMap<>();
@@ -52,15 +61,12 @@ public final class CpuMeter {
   }
 
   /** Waits out the time from 0 to the end, and returns the cores that this process used in it. */
-  public static double ownCores(RunClock clock, long end) throws InterruptedException {
+  public static Usage ownCores(RunClock clock, long end) throws InterruptedException {
+    CpuMeter own = new CpuMeter(() -> List.of(ProcessHandle.current().pid()));
     clock.sleepUntil(0);
-    double start = ownSeconds();
+    Usage start = own.read();
     clock.sleepUntil(end);
-    return (ownSeconds() - start) / (end / 1e6);
-  }
-
-  private static double ownSeconds() {
-    return ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toMillis() / 1e3;
+    return own.read().coresSince(start, end / 1e6);
   }
 
   /** CPU seconds so far. */

@@ -113,9 +113,24 @@ public final class Scenario {
         + 1e6 * workload.imports().stream().mapToDouble(Import::mb).sum();
   }
 
-  /** The client that a robot writes through. */
-  public int connection(int robot) {
-    return robot % workload.connections();
+  /** The robots and the gateways. */
+  public int writers() {
+    return workload.robots() + gateways();
+  }
+
+  /** The robots' clients, and one for each gateway. */
+  public int clients() {
+    return workload.connections() + gateways();
+  }
+
+  private int gateways() {
+    return workload.streams().stream().mapToInt(group -> group.gateways().count()).max().orElse(0);
+  }
+
+  /** The client that a {@linkplain TableModel#writer writer} writes through. */
+  public int client(int writer) {
+    int gateway = writer - workload.robots();
+    return gateway < 0 ? writer % workload.connections() : workload.connections() + gateway;
   }
 
   /** Whether a time on the run's clock falls in the timed part. */

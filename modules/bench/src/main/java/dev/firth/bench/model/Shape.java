@@ -53,6 +53,6 @@ public record Shape(Group group, Fleet fleet, List<ColumnModel> columns, double 
   }
 
   double meanWriteBytes() {
-    return meanRowBytes * group.rowsPerWrite().at(0.5);
+    return meanRowBytes * group.meanRows();
   }
 }

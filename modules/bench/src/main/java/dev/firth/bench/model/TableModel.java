@@ -1,6 +1,7 @@
 package dev.firth.bench.model;
 
 import dev.firth.bench.workload.Group;
+import dev.firth.bench.workload.Range;
 import dev.firth.wire.TableName;
 import java.util.UUID;
 import java.util.stream.LongStream;
@@ -20,6 +21,8 @@ public final class TableModel {
   private static final int RESEND = 3;
   private static final int RESEND_DELAY = 4;
   private static final int ID = 5;
+  private static final int FROM_GATEWAY = 6;
+  private static final int GATEWAY = 7;
 
   private static final int SHARE_SAMPLES = 32;
 
@@ -33,6 +36,7 @@ public final class TableModel {
   private final long microsPerWrite;
   private final int hotBucket;
   private final double hotShare;
+  private final double gatewayWrites;
 
   TableModel(int index, TableName name, Shape shape, long seed, RateCurve curve, double mbPerS) {
     this.index = index;
@@ -42,9 +46,10 @@ public final class TableModel {
     this.curve = curve;
     writesPerS = mbPerS * 1e6 / shape.meanWriteBytes();
     phase = Hashes.fraction(seed);
-    microsPerWrite = (long) Math.max(group().rowsPerWrite().max(), Math.min(1e9, 1e6 / writesPerS));
+    microsPerWrite = (long) Math.max(group().mostRows(), Math.min(1e9, 1e6 / writesPerS));
     hotBucket = shape.fleet().bucket(Hashes.below(Hashes.mix(seed), shape.fleet().size()));
     hotShare = shape.fleet().extraShare(hotBucket, group().hotBucketFactor());
+    gatewayWrites = group().gatewayWrites();
   }
 
   /** This table's place in {@link Scenario#tables}. */
@@ -79,17 +84,23 @@ public final class TableModel {
 
   /** A write has a share for each bucket that it has rows in. This is an estimate. */
   public double sharesPerS() {
+    return sharesPerS(gatewayWrites, true) + sharesPerS(1 - gatewayWrites, false);
+  }
+
+  private double sharesPerS(double partOfWrites, boolean fromGateway) {
     WriteLayout layout = new WriteLayout(this);
-    return writesPerS
-        * LongStream.range(0, SHARE_SAMPLES).map(write -> layout.of(write).shares()).sum()
-        / SHARE_SAMPLES;
+    long shares =
+        LongStream.range(0, partOfWrites > 0 ? Integer.MAX_VALUE : 0)
+            .filter(write -> isFromGateway(write) == fromGateway)
+            .limit(SHARE_SAMPLES)
+            .map(write -> layout.of(write).shares())
+            .sum();
+    return writesPerS * partOfWrites * shares / SHARE_SAMPLES;
   }
 
   /** Nulls count too. */
   public double cellsPerS() {
-    return writesPerS
-        * group().rowsPerWrite().at(0.5)
-        * (Shape.FIRST_COLUMN + shape.columns().size());
+    return writesPerS * group().meanRows() * (Shape.FIRST_COLUMN + shape.columns().size());
   }
 
   public int hotBucket() {
@@ -107,15 +118,35 @@ public final class TableModel {
   }
 
   public int rows(long write) {
-    return group().rowsPerWrite().pick(draw(write, ROWS));
+    Range rows =
+        isFromGateway(write) ? group().gateways().robotsPerWrite() : group().rowsPerWrite();
+    return rows.pick(draw(write, ROWS));
   }
 
   /** How many robots take turns in a write's rows. */
   public int keys(long write) {
-    return group().keysPerWrite().pick(draw(write, KEYS));
+    return isFromGateway(write) ? rows(write) : group().keysPerWrite().pick(draw(write, KEYS));
   }
 
-  /** The robot of one of a write's keys. That of key 0 is the writer. */
+  /** Whether one of the stream's {@code gateways} sends a write. */
+  public boolean isFromGateway(long write) {
+    return gatewayWrites > 0 && Hashes.fraction(draw(write, FROM_GATEWAY)) < gatewayWrites;
+  }
+
+  /** Who sends a write: the robot of its first key, or a gateway. Those are numbered after them. */
+  public int writer(long write) {
+    return isFromGateway(write)
+        ? shape.fleet().size() + Hashes.below(draw(write, GATEWAY), group().gateways().count())
+        : robot(write, 0);
+  }
+
+  /** What a writer's IDs start with. */
+  public String writerName(int writer) {
+    int gateway = writer - shape.fleet().size();
+    return gateway < 0 ? shape.fleet().name(writer) : "gateway-" + gateway;
+  }
+
+  /** The robot of one of a write's keys. */
   public int robot(long write, int key) {
     long hash = Hashes.of(draw(write, ROBOT), key);
     return Hashes.fraction(Hashes.mix(hash)) < hotShare

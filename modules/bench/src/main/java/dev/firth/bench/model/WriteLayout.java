@@ -15,7 +15,7 @@ public final class WriteLayout {
 
   public WriteLayout(TableModel table) {
     this.table = table;
-    int mostRows = (int) table.group().rowsPerWrite().max();
+    int mostRows = table.group().mostRows();
     robots = new int[mostRows];
     placeInShare = new int[mostRows];
     nextInShare = new int[mostRows];

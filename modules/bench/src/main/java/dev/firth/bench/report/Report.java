@@ -127,6 +127,12 @@ public final class Report {
     put(into, "mb_per_s", figures.ackedBytes / 1e6 / seconds);
     put(into, "writes_per_s", figures.ackedWrites / seconds);
     putWaits(into, "ack", figures.ack);
+    if (!figures.robotAck.isEmpty()) {
+      putWaits(into, "robot_ack", figures.robotAck);
+    }
+    if (!figures.gatewayAck.isEmpty()) {
+      putWaits(into, "gateway_ack", figures.gatewayAck);
+    }
     putWaits(into, "visible", figures.visible);
     put(into, "longest_invisible_s", figures.longestInvisibleMicros / 1e6);
     put(into, "longest_refusal_s", figures.longestRefusalMicros / 1e6);
@@ -137,6 +143,7 @@ public final class Report {
     put(into, "uncut_share", (double) figures.uncutVersions / figures.datedVersions);
     put(into, "cut_miss_max_s", figures.worstCutMissMicros / 1e6);
     into.put("live_files", figures.liveFiles);
+    into.put("most_owners", figures.mostOwners);
   }
 
   private static void putWaits(ObjectNode into, String name, Waits waits) {
@@ -150,7 +157,8 @@ public final class Report {
     put(json, "warm_up_s", results.scenario().warmUpS());
     put(json, "check_s", results.checkSeconds());
     json.put("connections", results.connections());
-    put(json, "client_cores", results.clientCores());
+    put(json, "client_cores", results.clientCores().total());
+    putThreads("client_cores_by_thread", results.clientCores());
     put(json, "send_lag_p99_s", paced.sendLag.seconds(99));
   }
 
@@ -169,8 +177,12 @@ public final class Report {
     put(json, "node_peak_mb", costs.nodePeakMb());
     put(json, "node_starved_cores", costs.nodeCores().starved());
     put(json, "node_kernel_cores", costs.nodeCores().kernel());
-    ObjectNode threads = json.putObject("node_cores_by_thread");
-    costs.nodeCores().byThread().entrySet().stream()
+    putThreads("node_cores_by_thread", costs.nodeCores());
+  }
+
+  private void putThreads(String key, CpuMeter.Usage cores) {
+    ObjectNode threads = json.putObject(key);
+    cores.byThread().entrySet().stream()
         .filter(thread -> thread.getValue() >= 0.001)
         .sorted(Map.Entry.<String, Double>comparingByValue().reversed())
         .forEach(thread -> put(threads, thread.getKey(), thread.getValue()));

@@ -5,6 +5,7 @@ import dev.firth.bench.check.Violation;
 import dev.firth.bench.check.Waits;
 import dev.firth.bench.faults.Saboteur;
 import dev.firth.bench.imports.Planner;
+import dev.firth.bench.meter.CpuMeter;
 import dev.firth.bench.meter.Meters;
 import dev.firth.bench.model.Scenario;
 import java.util.List;
@@ -22,7 +23,7 @@ public record Results(
     List<Violation> violations,
     Map<String, Figures> groups,
     List<Planner.Result> imports,
-    double clientCores,
+    CpuMeter.Usage clientCores,
     int connections,
     double checkSeconds,
     @Nullable Local local) {

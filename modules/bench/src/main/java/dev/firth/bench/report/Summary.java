@@ -33,6 +33,10 @@ final class Summary {
   private void figures(JsonNode report) {
     add("Acknowledged", "%.1f MB/s, %,.0f writes/s", report, "mb_per_s", "writes_per_s");
     waits("Ack", "ack", report);
+    if (report.has("robot_ack_p50_s") && report.has("gateway_ack_p50_s")) {
+      waits("  robots", "robot_ack", report);
+      waits("  gateways", "gateway_ack", report);
+    }
     waits("Ack to visible", "visible", report);
     if (report.path("groups").size() > 1) {
       report.path("groups").forEachEntry((name, group) -> waits("  " + name, "visible", group));

@@ -24,6 +24,7 @@ import dev.firth.bench.model.TableModel;
 import dev.firth.bench.report.Report;
 import dev.firth.bench.report.Results;
 import dev.firth.bench.workload.Group;
+import dev.firth.client.Catalog;
 import dev.firth.client.ClientGroup;
 import dev.firth.client.FirthClient;
 import dev.firth.local.ClusterInfo;
@@ -32,6 +33,7 @@ import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -127,16 +129,20 @@ final class Coordinator {
             scenario.warmUpS(),
             scenario.workload().seconds(),
             scenario.bytesPerS() / 1e6,
-            scenario.workload().connections()));
+            scenario.clients()));
     return new RunClock(start.zero());
   }
 
   private static TableModel create(FirthClient client, TableModel table) {
     String schema = SchemaParser.toJson(table.shape().schema());
+    Group group = table.group();
+    Map<String, String> properties =
+        new HashMap<>(Catalog.streamProperties(Group.KEY_COLUMN, group.buckets()));
+    if (group.minOwners() > 0) {
+      properties.put("firth.min-owners", String.valueOf(group.minOwners()));
+    }
     try {
-      client
-          .catalog()
-          .createTable(table.name().toString(), schema, Group.KEY_COLUMN, table.group().buckets());
+      client.catalog().createTable(table.name().toString(), schema, null, properties);
     } catch (FirthException e) {
       // The namespace is this run's alone, so a conflict is with our own unanswered request.
       if (e.code() != ErrorCode.CONFLICT) {
@@ -152,7 +158,8 @@ final class Coordinator {
         event -> out.accept(String.format(Locale.ROOT, "%6.1f s  %s", clock.now() / 1e6, event));
     Future<Observed> observing = Parallel.start(() -> observe(clients, clock, events));
     Future<List<Planner.Result>> planning = Parallel.start(() -> plan(clients, clock, events));
-    Future<Double> ownCores = Parallel.start(() -> CpuMeter.ownCores(clock, scenario.endMicros()));
+    Future<CpuMeter.Usage> ownCores =
+        Parallel.start(() -> CpuMeter.ownCores(clock, scenario.endMicros()));
     showProgress(clock, events);
 
     Observed observed = observing.get();
@@ -171,13 +178,13 @@ final class Coordinator {
     long checkStart = clock.now();
 
     Map<String, Figures> groups = new TreeMap<>();
-    double cores = testbed == null ? 0 : ownCores.get();
+    CpuMeter.Usage cores = testbed == null ? CpuMeter.Usage.NONE : ownCores.get();
     int connections = 0;
     for (Messages.Findings shard :
         meeting.gather(Messages.FINDINGS, shards, Messages.Findings.class)) {
       shard.violations().forEach(violations::add);
       shard.groups().forEach((name, figures) -> groups.merge(name, figures, Figures::add));
-      cores += shard.cores();
+      cores = cores.plus(shard.cores());
       connections += shard.connections();
     }
     double checkS = (clock.now() - checkStart) / 1e6;

@@ -3,6 +3,7 @@ package dev.firth.bench.run;
 import dev.firth.bench.Meeting;
 import dev.firth.bench.check.Figures;
 import dev.firth.bench.check.Violation;
+import dev.firth.bench.meter.CpuMeter;
 import dev.firth.bench.model.Scenario;
 import dev.firth.bench.workload.WorkloadFile;
 import java.io.IOException;
@@ -73,5 +74,8 @@ final class Messages {
    * @param connections those that its clients held at the end
    */
   record Findings(
-      List<Violation> violations, Map<String, Figures> groups, double cores, int connections) {}
+      List<Violation> violations,
+      Map<String, Figures> groups,
+      CpuMeter.Usage cores,
+      int connections) {}
 }

@@ -77,7 +77,8 @@ public final class Shard {
       try (CatalogWatch watch = new CatalogWatch(scenario, access, clock, violations)) {
         Audit audit = new Audit(scenario, self, meeting, io, violations);
         audit.tables().forEach(watch::watch);
-        Future<Double> cores = Parallel.start(() -> CpuMeter.ownCores(clock, scenario.endMicros()));
+        Future<CpuMeter.Usage> cores =
+            Parallel.start(() -> CpuMeter.ownCores(clock, scenario.endMicros()));
         Future<?> imports = Parallel.start(() -> runImportWorkers(load::newClient, clock));
         List<Outcomes> outcomes = load.run(clock, this::postProgress);
         int connections = load.connections();

@@ -2,11 +2,13 @@ package dev.firth.bench.check;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.firth.bench.model.WriteLayout;
 import dev.firth.wire.Answer;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToIntBiFunction;
 import org.apache.iceberg.data.Record;
 import org.junit.jupiter.api.Test;
 
@@ -342,6 +344,43 @@ class CheckerTest {
     long write = run.takeWrite();
     run.ack(write, false, run.log(write), 0, 1, 2, 8);
     assertThat(run.finish()).containsExactly(Breach.TWO_OWNERS);
+  }
+
+  @Test
+  void aTableMustHaveItsOwnersAtOneTimeAndKeepThem() {
+    assertThat(ownedBy((bucket, late) -> bucket)).isEmpty();
+    assertThat(ownedBy((bucket, late) -> 7)).containsExactly(Breach.TOO_FEW_OWNERS);
+    assertThat(ownedBy((bucket, late) -> late ? 8 : 7)).containsExactly(Breach.TOO_FEW_OWNERS);
+    assertThat(ownedBy((bucket, late) -> late ? 7 : bucket)).containsExactly(Breach.TOO_FEW_OWNERS);
+    assertThat(ownedBy((bucket, late) -> late ? bucket : 7)).containsExactly(Breach.TOO_FEW_OWNERS);
+  }
+
+  /** Checks a table of two buckets that should have two owners, and changes epoch halfway. */
+  private static List<Breach> ownedBy(ToIntBiFunction<Integer, Boolean> owner) {
+    ForgedRun forged = new ForgedRun(2, 1, "\"min_owners\": 2,");
+    for (long i = 0; i < forged.model.writes(); i++) {
+      long write = forged.takeWrite();
+      boolean late = write >= forged.model.writes() / 2;
+      int node = owner.applyAsInt(new WriteLayout(forged.model).of(write).bucket(0), late);
+      forged.ack(write, false, forged.log(write), forged.now, forged.now + 1, late ? 2 : 1, node);
+    }
+    return forged.finish();
+  }
+
+  @Test
+  void theWaitsOfGatewaysAndRobotsAreToldApart() {
+    String gateways = "{\"count\": 2, \"share\": 0.5, \"robots_per_write\": [5, 9]}";
+    ForgedRun mixed = new ForgedRun(4, 1, "\"gateways\": " + gateways + ",");
+    for (long i = 0; i < mixed.model.writes(); i++) {
+      long write = mixed.takeWrite();
+      long due = mixed.model.dueMicros(write);
+      long wait = mixed.model.isFromGateway(write) ? 2000 : 1000;
+      mixed.ack(write, false, mixed.log(write), due, due + wait, 1, 7);
+    }
+    mixed.now += 10_000;
+    assertThat(mixed.finish()).isEmpty();
+    assertThat(mixed.figures.robotAck.seconds(100)).isEqualTo(0.001);
+    assertThat(mixed.figures.gatewayAck.seconds(0)).isEqualTo(0.002);
   }
 
   @Test

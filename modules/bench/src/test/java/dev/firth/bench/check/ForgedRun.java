@@ -46,7 +46,7 @@ final class ForgedRun {
       """
       {"seconds": 1, "robots": 24, "connections": 24,
        "streams": [{"name": "s", "tables": 1, "buckets": %d, "mb_per_s": 0.008,
-         "rows_per_write": [2, 6], "keys_per_write": %d,
+         "rows_per_write": [2, 6], "keys_per_write": %d, %s
          "columns": [
            {"name": "flag", "type": "boolean", "null_fraction": 0.3},
            {"name": "i", "type": "int", "distinct": 3}, {"name": "l", "type": "long"},
@@ -87,8 +87,13 @@ final class ForgedRun {
   private int files;
 
   ForgedRun(int buckets, int keysPerWrite) {
-    scenario =
-        new Scenario(WorkloadFile.parse(WORKLOAD.formatted(buckets, keysPerWrite), ""), "n", 0);
+    this(buckets, keysPerWrite, "");
+  }
+
+  /** With more fields of the stream, each followed by a comma. */
+  ForgedRun(int buckets, int keysPerWrite, String more) {
+    String workload = WORKLOAD.formatted(buckets, keysPerWrite, more);
+    scenario = new Scenario(WorkloadFile.parse(workload, ""), "n", 0);
     model = scenario.tables().getFirst();
     history = scenario.imports().getFirst();
     nextOffset = new long[buckets];

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.firth.bench.workload.WorkloadFile;
+import java.util.Arrays;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -68,6 +69,26 @@ class ScenarioTest {
     assertThat(FaultSchedule.of(scenario.workload()))
         .map(strike -> (int) strike.atS())
         .containsExactly(1, 6, 11, 16);
+  }
+
+  @Test
+  void gatewaysSendTheirShareOfTheRowsThroughClientsOfTheirOwn() {
+    String json =
+        """
+        {"seconds": 20, "robots": 5000, "connections": 10,
+         "streams": [{"name": "s", "tables": 1, "buckets": 16, "mb_per_s": 1.9,
+           "rows_per_write": [1, 3],
+           "gateways": {"count": 3, "share": 0.25, "robots_per_write": [20, 60]}}]}
+        """;
+    Scenario mixed = new Scenario(WorkloadFile.parse(json, ""), "ns", 0);
+    TableModel both = mixed.busiestTable();
+    long[] rowsOfClient = new long[mixed.clients()];
+    for (long write = 0; write < both.writes(); write++) {
+      rowsOfClient[mixed.client(both.writer(write))] += both.rows(write);
+    }
+    assertThat(rowsOfClient).hasSize(13);
+    assertThat(Arrays.stream(rowsOfClient, 0, 10).sum()).isCloseTo(1_500_000, withinPercentage(2));
+    assertThat(Arrays.stream(rowsOfClient, 10, 13).sum()).isCloseTo(500_000, withinPercentage(3));
   }
 
   private LongStream writes() {
