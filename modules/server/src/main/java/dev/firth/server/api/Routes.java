@@ -66,7 +66,7 @@ public final class Routes {
     this.node = node;
     this.notice = notice;
     this.trouble = trouble;
-    reads = new Reads(loop);
+    reads = new Reads(loop, intake.budget().limit() / 4);
     bodies = new JsonBodies(loop, 2 * intake.budget().limit());
     reports = new NodeReports(loop, peers, node::status);
     addTables(intake);
@@ -94,7 +94,8 @@ public final class Routes {
     json(
         "GET",
         "/api/tables",
-        (sent, caller) -> reads.run(List.of(), () -> tables.list(sent, caller)));
+        (sent, caller) ->
+            reads.run(Reads.Kind.OTHER, List.of(), sent, () -> tables.list(sent, caller)));
     json("GET", "/api/tables/*", tables::describe);
     json("GET", "/api/tables/*/buckets", tables::buckets);
     json(
@@ -134,7 +135,8 @@ public final class Routes {
           caller.require(Scope.READ, null);
           int from = firstNode(request);
           String filter = request.query().getOrDefault("filter", "");
-          return reads.run(List.of(), () -> survey.take(node.status(), from, filter));
+          return reads.run(
+              Reads.Kind.OTHER, List.of(), request, () -> survey.take(node.status(), from, filter));
         });
   }
 
@@ -176,7 +178,7 @@ public final class Routes {
               !isRead && caller.allowsAnywhere(forBodies) ? sent : withoutBody(sent);
           Supplier<CompletableFuture<ApiResponse>> work = () -> handler.get().handle(request);
           if (isRead) {
-            return reads.run(subject.apply(request.path()), work);
+            return reads.run(kindOf(request.path()), subject.apply(request.path()), request, work);
           }
           return Futures.enter(
               loop,
@@ -185,6 +187,13 @@ public final class Routes {
                   : () ->
                       bodies.parsing(subject.apply(request.path()), request.body(), copies, work));
         });
+  }
+
+  /** A table's path in the catalog is {@code v1/namespaces/N/tables/T}. */
+  private static Reads.Kind kindOf(List<String> path) {
+    boolean isTable =
+        path.size() == 5 && path.get(1).equals("namespaces") && path.get(3).equals("tables");
+    return isTable ? Reads.Kind.LOAD : Reads.Kind.OTHER;
   }
 
   private static ApiRequest withoutBody(ApiRequest sent) {
