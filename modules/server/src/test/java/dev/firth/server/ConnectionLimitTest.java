@@ -59,6 +59,28 @@ class ConnectionLimitTest {
   }
 
   @Test
+  void theLastQuarterIsForClientsThatHaveNoOtherConnection() throws Exception {
+    String optional =
+        upgrade(Frames.PROTOCOL).replace("Host:", Frames.OPTIONAL_HEADER + ": 1\r\nHost:");
+    List<Socket> first = List.copyOf(sockets);
+    for (Socket socket : first.subList(0, MOST / 4)) {
+      socket.close();
+    }
+    while (statusOf(upgrade(Frames.PROTOCOL)) != 101) {
+      Thread.sleep(20);
+    }
+    assertThat(statusOf(optional)).isEqualTo(429);
+
+    for (Socket socket : first) {
+      socket.close();
+    }
+    while (statusOf(optional) != 101) {
+      sockets.getLast().close();
+      Thread.sleep(20);
+    }
+  }
+
+  @Test
   void stillLetsInProbesAndNodesButNobodyWhoStaysSilent() throws Exception {
     assertThat(statusOf("GET /ready HTTP/1.1\r\nHost: localhost\r\n\r\n")).isEqualTo(200);
     assertThat(statusOf(upgrade(NettyPeers.PROTOCOL))).isEqualTo(101);

@@ -34,6 +34,9 @@ public final class Frames {
    */
   public static final String CLUSTER_HEADER = "Firth-Cluster";
 
+  /** Marks the upgrade of a client that has a connection already, and can do without this one. */
+  public static final String OPTIONAL_HEADER = "Firth-Optional";
+
   public static final byte SHARE = 1;
   public static final byte ACK = 2;
   public static final byte REFUSAL = 3;

@@ -169,7 +169,7 @@ final class FrameSocket implements Link {
   private void upgradeOnceSecure(Pipe pipe) throws IOException {
     if (state == State.SECURING && pipe.isReady()) {
       state = State.UPGRADING;
-      pipe.send(Upgrade.request(node, token.get()));
+      pipe.send(Upgrade.request(node, token.get(), listener.isOptional()));
     }
   }
 

@@ -22,7 +22,7 @@ final class Upgrade {
 
   private Upgrade() {}
 
-  static ByteBuffer request(Node node, @Nullable String token) {
+  static ByteBuffer request(Node node, @Nullable String token, boolean optional) {
     String authorization = Http.authorization(token);
     String tag = node.clusterTag();
     return ISO_8859_1.encode(
@@ -30,6 +30,7 @@ final class Upgrade {
             + ("Host: " + node.uri().getRawAuthority() + "\r\n")
             + (authorization == null ? "" : "Authorization: " + authorization + "\r\n")
             + (tag == null ? "" : Frames.CLUSTER_HEADER + ": " + tag + "\r\n")
+            + (optional ? Frames.OPTIONAL_HEADER + ": 1\r\n" : "")
             + ("Connection: Upgrade\r\nUpgrade: " + Frames.PROTOCOL + END_OF_HEAD));
   }
 

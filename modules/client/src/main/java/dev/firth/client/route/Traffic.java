@@ -85,6 +85,11 @@ public final class Traffic {
     return busy;
   }
 
+  /** Whether an owner gets so much that it would deserve a connection in a calm cluster too. */
+  public boolean isHeavy(Node owner) {
+    return weightOf(owner) >= OPEN_WEIGHT;
+  }
+
   public boolean worthKeeping(Node owner) {
     Flow flow = flowTo(owner);
     return flow != null && (flow.direct || flow.weight >= KEEP_WEIGHT);

@@ -22,6 +22,9 @@ final class Connections {
   /** No more dials are under way at once, so the slower they are, the fewer are made. */
   private static final int DIALS = 2;
 
+  /** About how long a client adds no optional connection after a node has declined one. */
+  private static final long DECLINED_MS = 60_000;
+
   private final Transport transport;
   private final Nodes nodes;
   private final Connection.Events events;
@@ -43,6 +46,7 @@ final class Connections {
 
   private long dialAtMs;
   private long moveAtMs;
+  private long optionalAtMs;
   private long dialPatienceMs = Timeouts.SILENT_MS;
   private long reviewedAtMs;
   private long reviewAtMs;
@@ -99,7 +103,7 @@ final class Connections {
     }
     Connection first = inUse.get(0);
     if (inUse.stream().noneMatch(connection -> nodes.isWithinReach(connection.node))) {
-      open(nodes.pickSeed(nowMs, transport.random()));
+      open(nodes.pickSeed(nowMs, transport.random()), false);
     } else if (nowMs - first.dialledAtMs > dialPatienceMs / 2) {
       dial(anyNode(first.node, nowMs));
     }
@@ -135,6 +139,12 @@ final class Connections {
 
   /** Closes a connection whose node is silent, unreachable or cannot serve, and keeps away. */
   void leave(Connection connection, long nowMs) {
+    if (connection.wasDeclined()) {
+      // The node is well. It keeps its last connections for clients that have none.
+      optionalAtMs = nowMs + transport.random().nextLong(DECLINED_MS / 2, DECLINED_MS * 3 / 2);
+      drop(connection, nowMs);
+      return;
+    }
     left = connection.node;
     connection.node.shun(nowMs);
     if (home == null && nowMs - connection.dialledAtMs > dialPatienceMs) {
@@ -219,20 +229,22 @@ final class Connections {
   private void dialBusyOwners(long nowMs) {
     for (Node owner : traffic.busyOwners(nowMs)) {
       // One dial is kept free for a home.
-      if (transport.hasRoom() && dials() < DIALS - 1) {
-        dial(owner);
+      boolean mayDial = transport.hasRoom() && dials() < DIALS - 1 && inUseTo(owner) == null;
+      boolean optional = !traffic.isHeavy(owner);
+      if (mayDial && (!optional || nowMs >= optionalAtMs)) {
+        open(owner, optional);
       }
     }
   }
 
   private void dial(Node node) {
     if (inUseTo(node) == null && dials() < DIALS) {
-      open(node);
+      open(node, false);
     }
   }
 
-  private void open(Node node) {
-    Connection connection = new Connection(transport, node, events);
+  private void open(Node node, boolean optional) {
+    Connection connection = new Connection(transport, node, optional, events);
     all.add(connection);
     inUse.add(connection);
   }

@@ -13,6 +13,9 @@ public interface Link {
 
   /** The link's user. Called on the transport's thread, and never after the link has closed. */
   interface Listener {
+    /** Whether the client can do without this link; see {@link Frames#OPTIONAL_HEADER}. */
+    boolean isOptional();
+
     void opened();
 
     /** The next request to send, now that there is room for one. */

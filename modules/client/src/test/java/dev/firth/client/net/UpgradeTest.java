@@ -21,7 +21,7 @@ final class UpgradeTest {
     String answer = "HTTP/1.1 101 Switching Protocols\r\nfirth-cluster: new\r\n\r\n";
     assertThat(Upgrade.accepted(given, ISO_8859_1.encode(answer))).isTrue();
 
-    assertThat(ISO_8859_1.decode(Upgrade.request(learned, null)).toString())
+    assertThat(ISO_8859_1.decode(Upgrade.request(learned, null, false)).toString())
         .contains("Firth-Cluster: new\r\n");
   }
 }

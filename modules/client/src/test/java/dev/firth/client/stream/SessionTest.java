@@ -1,5 +1,6 @@
 package dev.firth.client.stream;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.firth.client.route.Nodes;
@@ -8,6 +9,7 @@ import dev.firth.client.stream.FakeTransport.FakeLink;
 import dev.firth.wire.Answer;
 import dev.firth.wire.Ask;
 import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
 import dev.firth.wire.Share;
 import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
@@ -90,6 +92,29 @@ class SessionTest {
     link.answerLast(ack(A, false));
     write(route, 100);
     assertThat(link.sent).hasSize(before + 4);
+  }
+
+  @Test
+  void aDeclinedOptionalConnectionIsNotSoonTriedAgainAndItsNodeIsNotShunned() {
+    FakeLink home = connectedTo(A, B);
+    net.reachable = A::equals;
+    Route elsewhere = new Route(TABLE, 1);
+    for (int second = 0; second < 25; second++) {
+      write(route, 100);
+      home.answerLast(ack(A, false));
+      write(elsewhere, 100);
+      home.answerLast(new Answer.Ack(1, 1, 0, 1, false, B, false, true, 0));
+      net.advance(1_000);
+      for (FakeLink link : List.copyOf(net.links)) {
+        if (link.url.equals(B) && !link.closed && link.listener.isOptional()) {
+          link.closed = true;
+          link.listener.failed(new FirthException(ErrorCode.OVERLOADED, "full"));
+        }
+      }
+      assertThat(requireNonNull(nodes.named(B)).isShunned(net.nowMs())).isFalse();
+    }
+    assertThat(net.links).filteredOn(link -> link.url.equals(B)).hasSize(1);
+    assertThat(home.listener.isOptional()).isFalse();
   }
 
   @Test

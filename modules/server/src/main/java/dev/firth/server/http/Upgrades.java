@@ -55,6 +55,9 @@ public record Upgrades(
       if (seat.isInLobby()) {
         throw Connections.full();
       }
+      if (request.headers().contains(Frames.OPTIONAL_HEADER)) {
+        seat.makeOptional();
+      }
       enter(channel, upgrade, response, caller);
       return Futures.done();
     }
@@ -64,7 +67,7 @@ public record Upgrades(
         .whenCompleteAsync(
             (own, error) -> {
               if (error == null) {
-                seat.giveUp();
+                seat.giveToNode();
                 response.headers().set(Frames.NODE_HEADER, own);
                 closeAtExpiry(channel, caller);
                 enter(channel, upgrade, response, Caller.UNRESTRICTED);

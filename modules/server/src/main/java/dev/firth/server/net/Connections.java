@@ -17,8 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps clients' connections within their share of the node's memory and open files, so that they
- * cannot cut it off from the store. When that is used up, those that have long been unused make way
- * for new ones. Any thread may call.
+ * cannot cut it off from the store. The last quarter is kept for clients that have no other
+ * connection. When that is used up, optional ones and those that have long been unused make way.
+ * Any thread may call.
  */
 public final class Connections {
   /**
@@ -27,13 +28,26 @@ public final class Connections {
    */
   private static final int LOBBY = 256;
 
+  /** Evicted connections that their threads have yet to close. */
+  private static final int CLOSING = 256;
+
+  /** The pools of the two store threads and of the heartbeats' thread. */
+  private static final int STORE_FILES = 3 * 1024;
+
+  /** The JVM's own, and connections to other nodes that are not counted yet. */
+  private static final int OTHER_FILES = 512;
+
+  private static final double OPTIONAL_UP_TO = 0.75;
+  private static final long SEARCH_SPACING_MS = 250;
+
   private static final AttributeKey<Seat> SEAT = AttributeKey.valueOf("seat");
 
   /** The most that clients may hold. */
   public record Limits(long bytes, long files) {
-    /** Leaves an eighth of the process's files, and at least 512, for the node's own use. */
+    /** Keeps back the files that the node itself may need, up to half of the process's. */
     public static Limits within(long bytes, long processFiles) {
-      return new Limits(bytes, processFiles - Math.max(2 * LOBBY, processFiles / 8));
+      long own = Math.max(STORE_FILES + LOBBY + CLOSING + OTHER_FILES, processFiles / 8);
+      return new Limits(bytes, processFiles - Math.min(own, processFiles / 2));
     }
   }
 
@@ -45,6 +59,9 @@ public final class Connections {
     private final Runnable hangUp;
     private volatile long usedAtMs = clock.getAsLong();
     private boolean given;
+    private boolean optional;
+    private boolean evicted;
+    private boolean ofNode;
 
     private Seat(long ownBytes, int ownFiles, boolean inLobby, Runnable hangUp) {
       this.hangUp = hangUp;
@@ -63,15 +80,52 @@ public final class Connections {
       usedAtMs = clock.getAsLong();
     }
 
-    public void giveUp() {
+    /** Notes that its holder can do without it. Throws {@link #full} if others may need it. */
+    public void makeOptional() {
+      synchronized (Connections.this) {
+        optional = true;
+        if (fullness() > OPTIONAL_UP_TO) {
+          throw full();
+        }
+      }
+    }
+
+    /** Notes that its holder is another node. That is never evicted, and clients get less. */
+    public void giveToNode() {
       synchronized (Connections.this) {
         if (!given) {
-          given = true;
-          seats.remove(this);
-          bytes -= ownBytes;
-          files -= ownFiles;
-          waiting -= inLobby ? 1 : 0;
+          vacate();
+          ofNode = true;
+          nodeLinks++;
         }
+      }
+    }
+
+    /** Its connection has closed, or its call has ended. */
+    public void giveUp() {
+      synchronized (Connections.this) {
+        vacate();
+        closing -= evicted ? ownFiles : 0;
+        nodeLinks -= ofNode ? 1 : 0;
+        evicted = false;
+        ofNode = false;
+      }
+    }
+
+    private void evict() {
+      vacate();
+      evicted = true;
+      closing += ownFiles;
+      hangUp.run();
+    }
+
+    private void vacate() {
+      if (!given) {
+        given = true;
+        seats.remove(this);
+        bytes -= ownBytes;
+        files -= ownFiles;
+        waiting -= inLobby ? 1 : 0;
       }
     }
   }
@@ -83,6 +137,8 @@ public final class Connections {
   private long bytes;
   private long files;
   private int waiting;
+  private int closing;
+  private int nodeLinks;
 
   public Connections(Limits limits, LongSupplier clockMs) {
     this.clock = clockMs;
@@ -112,7 +168,7 @@ public final class Connections {
 
   /** How much of the tighter limit is used, from 0 to 1. */
   public synchronized double fullness() {
-    return Math.max((double) bytes / limits.bytes(), (double) files / limits.files());
+    return Math.max((double) bytes / limits.bytes(), (double) filesInUse() / limits.files());
   }
 
   /** A seat for a call on a connection that has one. Throws {@link #full} if there is no room. */
@@ -143,28 +199,33 @@ public final class Connections {
   }
 
   private boolean fits(long moreBytes, int moreFiles) {
-    return bytes + moreBytes <= limits.bytes() && files + moreFiles <= limits.files();
+    return bytes + moreBytes <= limits.bytes() && filesInUse() + moreFiles <= limits.files();
   }
 
-  /** The search visits every seat, so it is made at most once a second, and frees several. */
+  /** For each link from another node, there is likely one to it. */
+  private long filesInUse() {
+    return files + 2L * nodeLinks;
+  }
+
+  /**
+   * The search visits every seat, so it is made a few times a second at most, and frees several.
+   */
   private void evictUnused() {
     long nowMs = clock.getAsLong();
     if (nowMs < searchAtMs) {
       return;
     }
-    searchAtMs = nowMs + Timeouts.OVERDUE_MS;
+    searchAtMs = nowMs + SEARCH_SPACING_MS;
     record Unused(Seat seat, long sinceMs) {}
     List<Unused> oldest =
         seats.stream()
             .map(seat -> new Unused(seat, seat.usedAtMs))
-            .filter(unused -> nowMs - unused.sinceMs() > Timeouts.HANDOFF_MS)
+            .filter(
+                unused -> unused.seat().optional || nowMs - unused.sinceMs() > Timeouts.HANDOFF_MS)
             .sorted(Comparator.comparingLong(Unused::sinceMs))
-            .limit(1 + seats.size() / 16)
+            .limit(Math.min(1 + seats.size() / 64, CLOSING - closing))
             .toList();
-    for (Unused unused : oldest) {
-      unused.seat().giveUp();
-      unused.seat().hangUp.run();
-    }
+    oldest.forEach(unused -> unused.seat().evict());
   }
 
   private synchronized @Nullable Seat seat(

@@ -89,6 +89,11 @@ final class SlowUplink implements Transport {
     }
 
     @Override
+    public boolean isOptional() {
+      return listener.isOptional();
+    }
+
+    @Override
     public Link.@Nullable Tagged next() {
       while (bufferedBytes < BUFFER_BYTES && listener.next() instanceof Link.Tagged taken) {
         buffer.add(taken);
