@@ -66,7 +66,7 @@ def test_parquet_that_does_not_fit_is_converted(
     (tmp_path / "_SUCCESS").touch()
     partitioning = ["--partition-by", "bucket(3, robot)", "--partition-by", "day"]
 
-    cluster.firth("import", table, str(tmp_path), *partitioning)
+    cluster.firth("import", table, str(tmp_path), *partitioning, "--ignore-case")
 
     assert all_types.values(cluster.read(table, 0)) == all_types.rows(range(30))
     one_robot = cluster.catalog().load_table(table).scan("robot = 'robot-3'").to_arrow()
@@ -161,7 +161,7 @@ def test_a_column_that_is_only_in_folder_names_is_not_dropped(
     cluster: DevCluster, table: str, tmp_path: Path
 ) -> None:
     pq.write_to_dataset(pa.table({"n": [1], "depot": ["north"]}), tmp_path, ["depot"])
-    assert "Column 'depot'" in failure(cluster, "import", table, str(tmp_path))
+    assert "Column 'depot'" in failure(cluster, "import", table, str(tmp_path), "--schema=n long")
 
 
 def test_steps_and_a_changed_input(cluster: DevCluster, table: str, tmp_path: Path) -> None:
@@ -189,7 +189,7 @@ def test_write_takes_all_of_its_files_or_none_and_can_be_repeated(
     cluster.catalog().create_table(table, schema, properties={"firth.bucket-key": "robot"})
     good, keyless, last = (tmp_path / name for name in ["good.csv", "keyless.csv", "last.json"])
     good.write_text("Robot,N\n" + "".join(f"r{n % 9},{n}\n" for n in range(200_000)))
-    keyless.write_text("robot,n\nr1,1\n,2\n")
+    keyless.write_text("Robot,N\nr1,1\n,2\n")
     last.write_text(json.dumps([{"robot": f"r{n}", "n": -1} for n in range(9)], indent=2))
 
     assert "keyless.csv, line 3, column 'robot'" in failure(

@@ -26,9 +26,8 @@ def test_a_column_in_the_name_of_any_folder(
     (folder / "a.csv").write_text("n,city\n2,Oslo\n")
     (folder / "b.csv").write_text("n\n3\n")
 
-    inputs = tmp_path / "a.csv", tmp_path / "more"
-    assert f"'city' of {folder / 'b.csv'}" in refusal(cluster, table, *inputs)
-    cluster.firth("import", table, str(inputs[0]), str(folder), "--expect-rows=3")
+    cluster.firth("import", table, str(tmp_path / "a.csv"), str(tmp_path / "more"))
+    assert cluster.read(table, 3).sort_by("n")["city"].to_pylist() == ["Bern", "Oslo", "Oslo"]
 
 
 def test_columns_stay_inferred_for_later_imports(

@@ -104,9 +104,9 @@ def test_files_that_would_lose_something_are_refused_whole(
     with cluster.catalog().load_table(table).update_spec() as spec:
         spec.add_field("robot", IdentityTransform())
     too_long = csv(tmp_path / "long.csv", range(100_000), "r" * 2000 + ",1\n")
-    pq.write_to_dataset(pa.table({"robot": ["r"], "n": [1]}), tmp_path / "folders", ["n"])
+    pq.write_to_dataset(pa.table({"robot": ["r"], "m": [1]}), tmp_path / "folders", ["m"])
 
-    for place, problem in (too_long, "partition value"), (tmp_path / "folders", "Column 'n'"):
+    for place, problem in (too_long, "partition value"), (tmp_path / "folders", "Column 'm'"):
         assert problem in cluster.firth("write", table, str(place), check=False).stderr
 
     with firth.Client(cluster.url) as client:

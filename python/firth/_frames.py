@@ -27,6 +27,7 @@ def as_arrow(rows: Any, target: pa.Schema) -> pa.Table | None:
         table = _from_pandas(rows, dict(_types(target)))
     elif (table := _from_arrow(rows)) is None:
         return None
+    _require_no_range_index(table)
     for path, kind in _types(table.schema):
         if getattr(kind, "extension_name", None) == "pandas.period":
             raise invalid(f"Column '{path}' holds periods. Make them times, as to_timestamp() does")
@@ -66,14 +67,50 @@ def _is_frame_of(library: str, rows: object) -> bool:
 
 
 def _from_pandas(frame: Any, types: dict[str, pa.DataType]) -> pa.Table:
-    # An index that has a name is data, as after set_index. Any other only numbers the rows.
-    named = [name for name in frame.index.names if name and name not in frame.columns]
-    frame = frame.reset_index(named) if named else frame
-    if frame.columns.has_duplicates:
-        raise invalid(f"Column '{frame.columns[frame.columns.duplicated()][0]}' is given twice")
-    return pa.table(
-        {str(name): _column(str(name), values, types) for name, values in frame.items()}
-    )
+    frame = _with_index_as_columns(frame)
+    columns: dict[str, pa.Array] = {}
+    for label, values in frame.items():
+        if (name := str(label)) in columns:
+            raise invalid(f"Column '{name}' is given twice")
+        columns[name] = _column(name, values, types)
+    return pa.table(columns)
+
+
+def _with_index_as_columns(frame: Any) -> Any:
+    """An index that has a name is data, as after set_index. Only row numbers are left out."""
+    names = list(frame.index.names)
+    kept = []
+    for position, name in enumerate(names):
+        if name is not None and name not in frame.columns:
+            kept.append(position)
+            continue
+        level = frame.index.get_level_values(position)
+        numbers_rows = name is None and names.count(None) == 1 and level.inferred_type == "integer"
+        if len(level) and not numbers_rows and not _is_a_column(level, frame):
+            problem = "has no name" if name is None else f"differs from its column '{name}'"
+            raise invalid(
+                f"The frame's index {problem}, and its values would be lost. Give it a name of its"
+                " own with rename_axis(), or leave it out with reset_index(drop=True)"
+            )
+    return frame.reset_index(kept) if kept else frame
+
+
+def _is_a_column(level: Any, frame: Any) -> bool:
+    return any(level.to_series(index=frame.index).equals(values) for _, values in frame.items())
+
+
+def _require_no_range_index(table: pa.Table) -> None:
+    """from_pandas keeps an evenly spaced index in the schema's metadata, and in no column."""
+    for index in (table.schema.pandas_metadata or {}).get("index_columns", []):
+        name = index.get("name") if isinstance(index, dict) else None
+        if name is None or str(name) in table.column_names:
+            continue
+        # A range of another length was left by the frame that these rows were picked from.
+        if 0 < len(table) == len(range(index["start"], index["stop"], index["step"])):
+            raise invalid(
+                f"The pandas index '{name}' is only in the table's metadata, and would be lost."
+                " Give from_pandas preserve_index=True, or False to leave it out"
+            )
 
 
 def _column(name: str, values: Any, types: dict[str, pa.DataType]) -> pa.Array:

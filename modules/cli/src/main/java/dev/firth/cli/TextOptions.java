@@ -2,6 +2,8 @@ package dev.firth.cli;
 
 import dev.firth.importer.text.ReadOptions;
 import java.nio.charset.Charset;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -31,8 +33,33 @@ final class TextOptions {
   @Option(
       names = "--skip-rows",
       paramLabel = "N",
-      description = "Rows under a CSV header that are not data, such as units (0).")
+      description =
+          "CSV rows that are not data, such as units: under the header, or with --no-header the first (0).")
   int skipRows;
+
+  @Option(
+      names = "--skip-lines",
+      paramLabel = "N",
+      description = "Lines of text above the header or the first row (titles and # comments).")
+  @Nullable Integer skipLines;
+
+  @Option(
+      names = "--skip-column",
+      paramLabel = "NAME",
+      description = "Leaves out a column of the inputs. May be repeated.")
+  List<String> skipColumns = new ArrayList<>();
+
+  @Option(
+      names = "--ignore-case",
+      description = "The inputs spell one column in several ways, such as speed and Speed.")
+  boolean ignoreCase;
+
+  @Option(
+      names = "--nanos",
+      paramLabel = "truncate|long",
+      description =
+          "Cuts times to microseconds, or keeps nanoseconds since 1970 in a long (refuses them).")
+  ReadOptions.@Nullable Nanos nanos;
 
   @Option(names = "--keep-totals", description = "A last CSV line that looks like totals is a row.")
   boolean keepTotals;
@@ -52,12 +79,12 @@ final class TextOptions {
   @Option(
       names = "--decimal-mark",
       paramLabel = "point|comma",
-      description = "How to read 1,234, if no number in the file settles it.")
+      description = "How to read 1,234 or 3,10, if no number in the file settles it.")
   ReadOptions.@Nullable DecimalMark decimalMark;
 
   @Option(
       names = "--ignore-folder-columns",
-      description = "Do without columns that are only in folder names, such as depot=north.")
+      description = "Takes no columns from folder names such as depot=north.")
   boolean ignoreFolderColumns;
 
   ReadOptions settings() {
@@ -66,8 +93,8 @@ final class TextOptions {
       throw new IllegalArgumentException(
           "--delimiter must be one character, not '" + between + "'");
     }
-    if (skipRows < 0 || (skipRows > 0 && noHeader)) {
-      throw new IllegalArgumentException("--skip-rows is a number of rows under a header");
+    if (skipRows < 0 || (skipLines != null && skipLines < 0)) {
+      throw new IllegalArgumentException("--skip-rows and --skip-lines cannot be negative");
     }
     return new ReadOptions(
         encoding == null ? null : encoding.name(),
@@ -80,6 +107,10 @@ final class TextOptions {
         keepTotals,
         quoting,
         ignoreFolderColumns,
-        false);
+        false,
+        skipLines,
+        List.copyOf(skipColumns),
+        ignoreCase,
+        nanos);
   }
 }

@@ -93,7 +93,6 @@ public final class FileWrites {
     Inputs inputs = new Inputs(stores).checkingEachRead();
     List<InputFile> files = inputs.find(places, folders, notes);
     Readers quiet = new Readers(inputs, options, _ -> {});
-    FolderColumns.requireInFiles(places, files, quiet);
     SplitFrames.requireIndexInColumns(files, quiet);
     Trial trial = new Trial();
     RowFeed tried = new RowFeed(schema, new WriteCuts(), trial);

@@ -1,76 +1,72 @@
 package dev.firth.importer;
 
-import static java.util.stream.Collectors.groupingBy;
-import static java.util.stream.Collectors.mapping;
-import static java.util.stream.Collectors.toSet;
-
 import dev.firth.importer.input.InputFile;
-import dev.firth.importer.input.Inputs;
 import dev.firth.importer.schema.ColumnNames;
-import dev.firth.wire.ErrorCode;
-import dev.firth.wire.FirthException;
-import java.io.IOException;
+import dev.firth.importer.schema.Widening;
+import dev.firth.importer.text.CellTypes;
+import dev.firth.importer.text.FileColumns;
+import dev.firth.rows.format.Field;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
-import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
+import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.Types;
 
-/** Spark and Hive move a partition column out of the files and into the folders' names. */
+/** The columns that the folders of all of a job's files name, as {@code depot=north} does. */
 final class FolderColumns {
-  private static final Pattern COLUMN_FOLDER = Pattern.compile("/([^/=]+)=[^/]*(?=/)");
-  private static final int FILES_AT_ONCE = 32;
+  /** Digits that a long gives back as they are. */
+  private static final Pattern INTEGER = Pattern.compile("0|-?[1-9]\\d{0,17}");
+
+  private static final Pattern ISO_DATE = Pattern.compile("\\d{4}-\\d\\d-\\d\\d");
 
   private FolderColumns() {}
 
-  /**
-   * Refuses any file that lacks a column which one of its folders names. A folder at or above its
-   * place counts only if the inputs have several values for it, as those of a shell's pattern do.
-   */
-  static void requireInFiles(List<String> places, List<InputFile> files, Readers readers)
-      throws IOException {
-    if (readers.options().ignoreFolderColumns()) {
-      return;
-    }
-    List<String> roots = places.stream().map(Inputs::absolute).toList();
-    Map<String, Set<String>> spellings =
-        files.stream()
-            .flatMap(FolderColumns::folders)
-            .collect(groupingBy(folder -> folder.group(1), mapping(MatchResult::group, toSet())));
-    Parallel.each(
-        files.stream().filter(file -> !named(file, roots, spellings).isEmpty()).toList(),
-        FILES_AT_ONCE,
-        file -> require(file, named(file, roots, spellings), readers.columnNames(file)));
-  }
-
-  private static Stream<MatchResult> folders(InputFile file) {
-    return COLUMN_FOLDER.matcher(file.uri()).results();
-  }
-
-  private static List<String> named(
-      InputFile file, List<String> roots, Map<String, Set<String>> spellings) {
-    int root =
-        roots.stream()
-            .filter(place -> (file.uri() + "/").startsWith(place + "/"))
-            .mapToInt(String::length)
-            .max()
-            .orElse(0);
-    return folders(file)
-        .filter(f -> f.start() >= root || spellings.getOrDefault(f.group(1), Set.of()).size() > 1)
-        .map(folder -> folder.group(1))
-        .toList();
-  }
-
-  private static void require(InputFile file, List<String> named, List<String> columns) {
-    for (String name : named) {
-      if (!columns.isEmpty() && ColumnNames.indexOf(columns, name) < 0) {
-        throw new FirthException(
-            ErrorCode.INVALID,
-            ("Column '%s' of %s is only in a folder's name, and would be lost. Write it into the"
-                    + " files, or give --ignore-folder-columns to do without it")
-                .formatted(name, file.uri()));
+  /** The row, and after its own columns those that only folders name. */
+  static Types.StructType addTo(Type row, List<InputFile> files, Readers readers) {
+    Map<String, Set<String>> values = new LinkedHashMap<>();
+    for (InputFile file : files) {
+      for (FileColumns.Folder folder : readers.columns(file).folders()) {
+        values
+            .computeIfAbsent(folder.name(), _ -> new HashSet<>())
+            .add(Objects.requireNonNullElse(folder.value(), ""));
       }
     }
+    List<Types.NestedField> fields = new ArrayList<>(row.asStructType().fields());
+    List<String> inFiles = Widening.names(row);
+    values.forEach(
+        (name, texts) -> {
+          if (ColumnNames.indexOf(inFiles, name) < 0) {
+            Type type =
+                texts.stream()
+                    .map(FolderColumns::typeOf)
+                    .reduce(Widening.NOTHING, (a, b) -> Widening.merge(a, b, name, true));
+            fields.add(Widening.field(name, type));
+          }
+        });
+    return Types.StructType.of(fields);
+  }
+
+  /** Refuses a folder that names no column of the table. It reads no file. */
+  static void requireIn(Field row, List<InputFile> files, Readers readers) {
+    for (InputFile file : files) {
+      FileColumns columns = readers.columns(file);
+      columns.folders().forEach(folder -> columns.columnOf(row, folder));
+    }
+  }
+
+  private static Type typeOf(String value) {
+    if (value.isEmpty()) {
+      return Widening.NOTHING;
+    } else if (INTEGER.matcher(value).matches()) {
+      return Types.LongType.get();
+    } else if (value.equals("true") || value.equals("false")) {
+      return Types.BooleanType.get();
+    }
+    return ISO_DATE.matcher(value).matches() ? CellTypes.ofString(value) : Types.StringType.get();
   }
 }

@@ -1,12 +1,16 @@
 package dev.firth.importer;
 
 import dev.firth.client.ImportStatus;
+import dev.firth.importer.input.Inputs;
+import dev.firth.importer.schema.NameSpellings;
 import dev.firth.importer.text.ReadOptions;
 import dev.firth.runtime.Json;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.types.Types.NestedField;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  *     have headers, or the table is new and so cannot change.
  * @param units null in the plans of earlier releases
  * @param schemaId the table's at the time of the plan, if it existed; likewise
+ * @param spellings the inputs' names that are not spelled as the table's; null up to 0.3.0
  */
 record JobOptions(
     int importerFormat,
@@ -32,7 +37,8 @@ record JobOptions(
     long bytes,
     @Nullable List<Integer> columns,
     @Nullable Units units,
-    @Nullable Integer schemaId) {
+    @Nullable Integer schemaId,
+    @Nullable Map<String, String> spellings) {
   static final int FORMAT = 1;
 
   static JobOptions of(ImportStatus status) {
@@ -50,6 +56,14 @@ record JobOptions(
    */
   static boolean isOfEarlierRelease(ImportStatus status) {
     return status.options().has("importer_format") && !status.options().hasNonNull("units");
+  }
+
+  /** Plans up to 0.3.0 matched names in any spelling, and took no values from folders. */
+  Readers readers(Inputs inputs, Consumer<String> notes) {
+    return spellings == null
+        ? new Readers(
+            inputs, read.with("ignore_case", true).with("ignore_folder_columns", true), notes)
+        : new Readers(inputs, read, NameSpellings.pinned(spellings), notes);
   }
 
   static @Nullable List<Integer> columnsToPin(ReadOptions read, Optional<Schema> table) {

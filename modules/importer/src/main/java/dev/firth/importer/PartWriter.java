@@ -99,7 +99,9 @@ final class PartWriter implements AutoCloseable {
     if (units != null) {
       units.require(slice);
     }
-    StandardFile file = new StandardFile(slice, Field.row(spec.schema().columns(), spec));
+    Field row = Field.row(spec.schema().columns(), spec);
+    slice.notes(row).forEach(readers.notes());
+    StandardFile file = new StandardFile(slice, row);
     if (!file.fits(spec)) {
       convert(slice.bytes(), 2 * slice.bytes(), feed -> readers.readParquet(slice, feed));
     } else {

@@ -97,7 +97,8 @@ public final class Planner {
     long bytes = files.stream().mapToLong(InputFile::size).sum();
     Optional<Schema> existing =
         unlessMissing(() -> SchemaParser.fromJson(client.catalog().schema(job.table())));
-    Target target = target(job, existing, files, count);
+    Readers readers = new Readers(inputs, job.read(), _ -> {});
+    Target target = target(job, existing, files, count, readers);
     ReadOptions read = target.inferred() ? job.read().forInferredColumns() : job.read();
     JobOptions options =
         new JobOptions(
@@ -108,7 +109,8 @@ public final class Planner {
             bytes,
             JobOptions.columnsToPin(read, existing),
             target.units(),
-            existing.map(Schema::schemaId).orElse(null));
+            existing.map(Schema::schemaId).orElse(null),
+            readers.spellings().inexact());
     List<JsonNode> parts =
         Parts.split(files, count, job.split()).stream()
             .map(Json.MAPPER::<JsonNode>valueToTree)
@@ -126,10 +128,9 @@ public final class Planner {
 
   private record Target(ImportPlan plan, Units units, boolean inferred) {}
 
-  private Target target(Job job, Optional<Schema> existing, List<InputFile> files, int parts)
+  private Target target(
+      Job job, Optional<Schema> existing, List<InputFile> files, int parts, Readers readers)
       throws IOException {
-    Readers readers = new Readers(inputs, job.read(), _ -> {});
-    FolderColumns.requireInFiles(job.places(), files, readers);
     SplitFrames.requireIndexInColumns(files, readers);
     if (existing.isPresent()) {
       if (job.schema() != null || !job.partitionBy().isEmpty() || !job.properties().isEmpty()) {

@@ -7,19 +7,25 @@ import dev.firth.importer.input.RowFeed;
 import dev.firth.importer.parquet.ParquetRows;
 import dev.firth.importer.parquet.ParquetSchema;
 import dev.firth.importer.parquet.ParquetSlice;
+import dev.firth.importer.parquet.StandardFile;
+import dev.firth.importer.schema.NameSpellings;
 import dev.firth.importer.schema.Widening;
+import dev.firth.importer.text.FileColumns;
 import dev.firth.importer.text.Lossless;
 import dev.firth.importer.text.ReadOptions;
 import dev.firth.importer.text.TextFile;
 import dev.firth.rows.RowSchema;
 import dev.firth.rows.StreamLayout;
+import dev.firth.rows.format.Field;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.apache.iceberg.PartitionSpec;
@@ -28,10 +34,19 @@ import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
 
 /** Reads files of any format, which is told by their content and not by their names. */
-record Readers(Inputs inputs, ReadOptions options, Consumer<String> notes) {
+record Readers(
+    Inputs inputs, ReadOptions options, NameSpellings spellings, Consumer<String> notes) {
   private static final int SAMPLED_FILES = 16;
   private static final int TRIED_BYTES = 256 << 10;
   private static final List<String> NEVER_EMPTY = List.of(".parquet", ".gz");
+
+  Readers(Inputs inputs, ReadOptions options, Consumer<String> notes) {
+    this(inputs, options, NameSpellings.learning(), notes);
+  }
+
+  FileColumns columns(InputFile file) {
+    return new FileColumns(file.uri(), options, spellings);
+  }
 
   /** The range's row groups, or nothing if the file is text. */
   Optional<ParquetSlice> parquet(Range range) throws IOException {
@@ -41,12 +56,12 @@ record Readers(Inputs inputs, ReadOptions options, Consumer<String> notes) {
           range.file().uri() + " has no bytes, so whatever wrote it did not finish");
     }
     return ParquetSlice.isParquet(inputs, range.file())
-        ? Optional.of(new ParquetSlice(inputs, range))
+        ? Optional.of(new ParquetSlice(inputs, range, columns(range.file())))
         : Optional.empty();
   }
 
   void readText(Range range, RowFeed feed) throws IOException {
-    new TextFile(inputs, range.file(), options).read(range, screened(feed), notes);
+    new TextFile(inputs, range.file(), columns(range.file())).read(range, screened(feed), notes);
   }
 
   void readParquet(ParquetSlice slice, RowFeed feed) throws IOException {
@@ -65,8 +80,9 @@ record Readers(Inputs inputs, ReadOptions options, Consumer<String> notes) {
       return;
     }
     for (Range piece : file.whole().cut(Parts.PIECE_BYTES)) {
-      ParquetSlice slice = new ParquetSlice(inputs, piece);
+      ParquetSlice slice = new ParquetSlice(inputs, piece, columns(file));
       if (!slice.isEmpty()) {
+        slice.notes(feed.row()).forEach(notes);
         readParquet(slice, feed);
       }
     }
@@ -76,20 +92,16 @@ record Readers(Inputs inputs, ReadOptions options, Consumer<String> notes) {
   Schema infer(List<InputFile> files) throws IOException {
     Type row = Widening.NOTHING;
     boolean anyText = false;
-    for (InputFile file : sample(files)) {
-      boolean text = parquet(file.whole()).isEmpty();
-      anyText |= text;
-      Type found =
-          text
-              ? new TextFile(inputs, file, options).rowType()
-              : ParquetSchema.rowType(inputs, file);
-      row = Widening.merge(row, found, "", text);
+    for (Sampled file : sampleTypes(files)) {
+      anyText |= file.text();
+      row = Widening.merge(row, file.row(), "", file.text());
     }
     if (!row.isStructType() || row.asStructType().fields().isEmpty()) {
       throw new FirthException(
           ErrorCode.INVALID,
           "The inputs show no columns, from " + files.getFirst().uri() + " on. Give a --schema");
     }
+    row = FolderColumns.addTo(row, files, this);
     for (Types.NestedField column : row.asStructType().fields()) {
       if (anyText && StreamLayout.isPosition(column)) {
         throw new FirthException(
@@ -98,42 +110,59 @@ record Readers(Inputs inputs, ReadOptions options, Consumer<String> notes) {
                 .formatted(column.name()));
       }
     }
-    return Widening.finish(row);
+    return Widening.finish(row, options.nanos() == ReadOptions.Nanos.LONG);
+  }
+
+  private record Sampled(Type row, boolean text) {}
+
+  private List<Sampled> sampleTypes(List<InputFile> files) throws IOException {
+    List<InputFile> sample = sample(files);
+    Map<InputFile, Sampled> types = new ConcurrentHashMap<>();
+    Parallel.each(
+        sample,
+        SAMPLED_FILES,
+        file ->
+            types.put(
+                file,
+                parquet(file.whole()).isEmpty()
+                    ? new Sampled(new TextFile(inputs, file, columns(file)).rowType(), true)
+                    : new Sampled(ParquetSchema.rowType(inputs, file, columns(file)), false)));
+    return sample.stream().map(types::get).toList();
   }
 
   /**
-   * Reads the first rows of some text files, so that most mistakes show before anything is done.
+   * Matches some files' columns and reads their first rows of text, so that most mistakes show
+   * before anything is done.
    */
   void tryOut(List<InputFile> files, Schema schema) throws IOException {
     RowSchema rows = RowSchema.unkeyed(schema, PartitionSpec.unpartitioned());
+    Field row = Field.row(schema.columns(), PartitionSpec.unpartitioned());
+    FolderColumns.requireIn(row, files, this);
     for (InputFile file : sample(files)) {
+      Optional<ParquetSlice> slice = parquet(file.whole());
+      if (slice.isPresent()) {
+        slice.filter(one -> !one.isEmpty()).ifPresent(one -> new StandardFile(one, row));
+        continue;
+      }
       try {
-        if (parquet(file.whole()).isEmpty()) {
-          readText(
-              file.whole(),
-              new RowFeed(
-                  rows,
-                  TRIED_BYTES,
-                  _ -> {
-                    throw new CancellationException();
-                  }));
-        }
+        readText(
+            file.whole(),
+            new RowFeed(
+                rows,
+                TRIED_BYTES,
+                _ -> {
+                  throw new CancellationException();
+                }));
       } catch (CancellationException _) {
         // That many rows fit.
       }
     }
   }
 
-  List<String> columnNames(InputFile file) throws IOException {
-    return parquet(file.whole()).isEmpty()
-        ? new TextFile(inputs, file, options).columnNames()
-        : Widening.names(ParquetSchema.rowType(inputs, file));
-  }
-
   /** Whether {@link #infer} guesses any type. Parquet declares its own. */
   boolean guessesTypes(List<InputFile> files) throws IOException {
     for (InputFile file : sample(files)) {
-      if (parquet(file.whole()).isEmpty()) {
+      if (!columns(file).folders().isEmpty() || parquet(file.whole()).isEmpty()) {
         return true;
       }
     }

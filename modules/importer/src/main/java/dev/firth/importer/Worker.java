@@ -68,7 +68,7 @@ public final class Worker {
     }
     JobOptions options = JobOptions.of(status);
     List<Schema> schemas = InputSchemas.of(client, status, options);
-    Readers readers = new Readers(new Inputs(stores), options.read(), notes);
+    Readers readers = options.readers(new Inputs(stores), notes);
     new Scheduler(
             new Scheduler.Settings(partsAtOnce, STRAGGLER_PATIENCE, progress, notes),
             parts,

@@ -37,8 +37,7 @@ class CsvColumnsTest {
       String record = n + cells(random);
       file.add(random.nextInt(2_000) == 0 ? pick(random, "", " ,", record) : record + ",");
     }
-    ReadOptions options =
-        new ReadOptions(null, null, false, 0, nullText, null, null, false, null, false, false);
+    ReadOptions options = ReadOptions.NONE.with("null_text", nullText);
     Sample sample = new Sample(folder, file.toString().getBytes(UTF_8), options);
 
     assertThat(sample.rows(COLUMNS, 1 << 20)).isEqualTo(sample.piped(COLUMNS));

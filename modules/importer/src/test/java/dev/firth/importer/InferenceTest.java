@@ -34,7 +34,7 @@ class InferenceTest {
           ip,n/192.168.100.200,1 | ip string, n long
           ,a,b/0,x,1 | column_1 long, a string, b long
           ,a/0,x/1,y | column_1 long, a string
-          '# today/# by tool, v2/id,name/1,a' | id long, name string
+          '# today/# by tool, v2, 64-bit/id,name/1,a' | id long, name string
           '#,name/1,a' | `#` long, name string
           [id],[name]/1,a | `[id]` long, `[name]` string
           {"id": 9007199254740993, "e": {}} | id long, e map<string, string>
@@ -181,8 +181,7 @@ class InferenceTest {
 
   @Test
   void rowsUnderTheHeaderCanBeLeftOut() throws IOException {
-    ReadOptions skipTwo =
-        new ReadOptions(null, null, false, 2, null, null, null, false, null, false, false);
+    ReadOptions skipTwo = ReadOptions.NONE.with("skip_rows", 2);
     Sample sample = sample("at,load//s,kg/\"two/lines\",Avg/1,2.5", skipTwo);
 
     assertThat(sample.inferred()).isEqualTo("at long, load double");
@@ -199,8 +198,7 @@ class InferenceTest {
     assertThatThrownBy(() -> sample(content, ReadOptions.NONE).rows("item string, n long"))
         .hasMessageContaining("--keep-totals");
 
-    ReadOptions keep =
-        new ReadOptions(null, null, false, 0, null, null, null, true, null, false, false);
+    ReadOptions keep = ReadOptions.NONE.with("keep_totals", true);
     assertThat(sample(content, keep).rows("item string, n long"))
         .isEqualTo(sample("n,item/1,a/1,Total/", ReadOptions.NONE).rows("item string, n long"));
   }

@@ -39,37 +39,6 @@ class OddInputsTest {
 
   @TempDir Path folder;
 
-  @Test
-  void aFoldersColumnIsFoundInJsonWhoseTypesCannotBeInferred() throws IOException {
-    Path file = Files.createDirectory(folder.resolve("city=Oslo")).resolve("a.jsonl");
-    List<String> places = List.of(folder.toString());
-
-    Files.writeString(file, "{\"v\": 1} {\"v\": [true], \"city\": \"Oslo\"}");
-    FolderColumns.requireInFiles(places, inputs.find(places), readers);
-
-    Files.writeString(file, "{\"v\": 1} {\"v\": {\"city\": \"Oslo\"}}");
-    assertThatThrownBy(() -> FolderColumns.requireInFiles(places, inputs.find(places), readers))
-        .hasMessageContaining("only in a folder's name");
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"", "/a.csv"})
-  void aFoldersColumnIsFoundInWhatAShellsPatternNames(String below) throws IOException {
-    for (String city : List.of("Oslo", "Bern")) {
-      Path own = Files.createDirectories(folder.resolve("run=5/city=" + city));
-      Files.writeString(own.resolve("a.csv"), "v\n1\n");
-    }
-    List<String> one = List.of(folder + "/run=5/city=Oslo" + below);
-    List<String> both = List.of(one.getFirst(), folder + "/run=5/city=Bern" + below);
-
-    FolderColumns.requireInFiles(one, inputs.find(one), readers);
-    assertThatThrownBy(() -> FolderColumns.requireInFiles(both, inputs.find(both), readers))
-        .hasMessageContainingAll("Column 'city'", "--ignore-folder-columns");
-    ReadOptions ignoring =
-        new ReadOptions(null, null, false, 0, null, null, null, false, null, true, false);
-    FolderColumns.requireInFiles(both, inputs.find(both), new Readers(inputs, ignoring, _ -> {}));
-  }
-
   @ParameterizedTest
   @ValueSource(strings = {"a.csv.gz", "a.jsonl.gz", "a.parquet"})
   void aFileThatWasNeverFinishedIsRefused(String name) throws IOException {
@@ -88,8 +57,7 @@ class OddInputsTest {
   @ParameterizedTest
   @ValueSource(strings = {"a long, b string", "a long, b long"})
   void quotedEmptyCellsAreBlankIfTheyStandForNull(String columns) throws IOException {
-    ReadOptions emptyIsNull =
-        new ReadOptions(null, null, false, 0, "", null, null, false, null, false, false);
+    ReadOptions emptyIsNull = ReadOptions.NONE.with("null_text", "");
     assertThat(sample("a,b/1,2/\"\",\"\"/", emptyIsNull).rows(columns))
         .isEqualTo(sample("a,b/1,2/", ReadOptions.NONE).rows(columns));
   }
@@ -112,8 +80,7 @@ class OddInputsTest {
             new ByteArrayInputStream(all, 0, cut),
             new Stall(),
             new ByteArrayInputStream(all, cut, all.length - cut));
-    ReadOptions options =
-        new ReadOptions(null, null, false, skipped, null, null, null, false, null, false, false);
+    ReadOptions options = ReadOptions.NONE.with("skip_rows", skipped);
     RowFeed feed = feed();
 
     TextPipe.read(

@@ -15,7 +15,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Quotes may be plain text. In these files, / is a line end, > a tab and ' a double quote. */
 class QuotingTest {
@@ -73,12 +72,8 @@ class QuotingTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Any line could be a row of one column, so JoinedLines passes them all",
-      withExceptions = AssertionError.class)
   void theyAreFoundInASingleColumn() throws IOException {
-    ReadOptions tabs =
-        new ReadOptions(null, '\t', false, 0, null, null, null, false, null, false, false);
+    ReadOptions tabs = ReadOptions.NONE.with("delimiter", '\t');
     Sample sample = new Sample(folder, spell("note/'big/mid/disk 5'/").getBytes(UTF_8), tabs);
     assertThatThrownBy(() -> sample.rows("note string")).hasMessageContaining("--quoting none");
   }
@@ -117,8 +112,7 @@ class QuotingTest {
   }
 
   private byte[] commas(String rows) throws IOException {
-    ReadOptions commas =
-        new ReadOptions(null, ',', false, 0, null, null, null, false, null, false, false);
+    ReadOptions commas = ReadOptions.NONE.with("delimiter", ',');
     return new Sample(folder, spell("id,note,tag/" + rows).getBytes(UTF_8), commas).rows(COLUMNS);
   }
 
@@ -127,8 +121,7 @@ class QuotingTest {
   }
 
   private Sample skipping(int rows, String content, @Nullable Quoting quoting) throws IOException {
-    ReadOptions options =
-        new ReadOptions(null, null, false, rows, null, null, null, false, quoting, false, false);
+    ReadOptions options = ReadOptions.NONE.with("skip_rows", rows).with("quoting", quoting);
     return new Sample(folder, spell(content).getBytes(UTF_8), options);
   }
 
@@ -137,6 +130,6 @@ class QuotingTest {
   }
 
   private static ReadOptions options(@Nullable Quoting quoting) {
-    return new ReadOptions(null, null, false, 0, null, null, null, false, quoting, false, false);
+    return ReadOptions.NONE.with("quoting", quoting);
   }
 }

@@ -66,7 +66,6 @@ class TextFormsTest {
         form("JSON Lines", JSON),
         form("JSON with a mark and blank lines", "\uFEFF" + JSON.replace("\n", "\r\n\r\n")),
         form("JSON array", "[\n" + JSON.replace("}\n{", "},\n{") + "]"),
-        form("JSON in other case from the second row", JSON.replace("{\"km", "{\"KM")),
         argumentSet("JSON in gzip", gzip(JSON)));
   }
 
@@ -85,6 +84,7 @@ class TextFormsTest {
         form(
             "other case and order",
             "OK,City, KM ,day\nyes,Zürich,1234.5,2024-01-02\n,Oslo,-.25,2024/1/15"),
+        form("JSON in other case", JSON.replace("km", "KM")),
         form("dates with a midnight", CLEAN.replace("-02", "-02 00:00:00")),
         form(
             "quoted JSON values", JSON.replace("1234.5", "\"1234.5\"").replace("true", "\"True\"")),
@@ -123,7 +123,7 @@ class TextFormsTest {
         refusal("{\"km\": 1}\n{\"km\": 2\n{\"km\": 3}\n", "line 2: malformed JSON"),
         refusal("{\"km\": 1}\nkm\n", "line 2: malformed JSON"),
         refusal("{\"km\": 1}\n7\n", "line 2: a row must be a JSON object"),
-        refusal("{\"km\": 1, \"KM\": 2}\n", "given twice"),
+        refusal("{\"km\": 1, \"KM\": 2}\n", "--ignore-case"),
         argumentSet(
             "Latin-1",
             CLEAN.getBytes(ISO_8859_1),
@@ -152,18 +152,13 @@ class TextFormsTest {
   @Test
   void optionsSettleWhatTheFileLeavesOpen() throws IOException {
     ReadOptions options =
-        new ReadOptions(
-            "windows-1252",
-            '~',
-            true,
-            0,
-            "-",
-            DateOrder.MDY,
-            DecimalMark.COMMA,
-            false,
-            null,
-            false,
-            false);
+        ReadOptions.NONE
+            .with("encoding", "windows-1252")
+            .with("delimiter", '~')
+            .with("no_header", true)
+            .with("null_text", "-")
+            .with("date_order", DateOrder.MDY)
+            .with("decimal_mark", DecimalMark.COMMA);
     byte[] content = "Zürich~01/02/2024~1.234~1\n-~-~-~0\n".getBytes(ISO_8859_1);
 
     assertThat(new Sample(folder, content, options).rows(COLUMNS))
@@ -192,8 +187,7 @@ class TextFormsTest {
   @Test
   void lettersBeyondAsciiMayBeDelimitersAndNullTexts() throws IOException {
     for (char delimiter : ",§".toCharArray()) {
-      ReadOptions options =
-          new ReadOptions(null, delimiter, false, 0, "—", null, null, false, null, false, false);
+      ReadOptions options = ReadOptions.NONE.with("delimiter", delimiter).with("null_text", "—");
       String content = "city,km\n—,1\u00a0234.5\nKøge,—\n".replace(',', delimiter);
       assertThat(new Sample(folder, content.getBytes(UTF_8), options).rows(COLUMNS))
           .isEqualTo(text("{\"km\": 1234.5} {\"city\": \"Køge\"}").rows(COLUMNS));

@@ -15,8 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Totals are told from rows alike in files and pipes, within the sample and beyond it. */
 class TotalsTest {
   private static final String COLUMNS = "a string, b string, c string";
-  private static final ReadOptions KEEP =
-      new ReadOptions(null, null, false, 0, null, null, null, true, null, false, false);
+  private static final ReadOptions KEEP = ReadOptions.NONE.with("keep_totals", true);
 
   @TempDir Path folder;
 

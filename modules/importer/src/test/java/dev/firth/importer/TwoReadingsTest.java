@@ -19,11 +19,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A text that can be read in two ways is refused. In these files, / stands for a line end. */
 class TwoReadingsTest {
-  private static final ReadOptions SKIP_ONE =
-      new ReadOptions(null, null, false, 1, null, null, null, false, null, false, false);
-  private static final ReadOptions COMMA =
-      new ReadOptions(
-          null, null, false, 0, null, null, DecimalMark.COMMA, false, null, false, false);
+  private static final ReadOptions SKIP_ONE = ReadOptions.NONE.with("skip_rows", 1);
+  private static final ReadOptions COMMA = ReadOptions.NONE.with("decimal_mark", DecimalMark.COMMA);
 
   @TempDir Path folder;
 
@@ -150,8 +147,7 @@ class TwoReadingsTest {
   void aLineThatCouldBeTheHeaderIsNotSkipped() throws IOException {
     String routes = "route/north|dock/south|gate/";
     assertThatThrownBy(() -> sample(routes).inferred()).hasMessageContaining("the only column");
-    ReadOptions commas =
-        new ReadOptions(null, ',', false, 0, null, null, null, false, null, false, false);
+    ReadOptions commas = ReadOptions.NONE.with("delimiter", ',');
     assertThat(sample(routes, commas).inferred()).isEqualTo("route string");
 
     assertThatThrownBy(() -> sample("# robot,km/r1,far/r2,1.5/").inferred())

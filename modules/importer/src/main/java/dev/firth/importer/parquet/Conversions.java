@@ -5,6 +5,7 @@ import static org.apache.parquet.format.Type.INT32;
 import static org.apache.parquet.format.Type.INT64;
 import static org.apache.parquet.format.Type.INT96;
 
+import dev.firth.importer.text.ReadOptions;
 import dev.firth.imports.footer.Annotations;
 import dev.firth.imports.footer.OldCalendar;
 import dev.firth.imports.footer.ParquetTypes;
@@ -78,7 +79,8 @@ final class Conversions {
   }
 
   /** The conversion of a leaf into {@code stored}, which is the standard element of the type. */
-  static Conversion of(SchemaElement leaf, Type type, SchemaElement stored, boolean oldCalendar) {
+  static Conversion of(
+      SchemaElement leaf, Type type, SchemaElement stored, boolean oldCalendar, boolean cutsNanos) {
     LogicalType logical = Annotations.of(leaf);
     if (logical != null && logical.isSetUNKNOWN()) {
       return (_, _, _, _) -> {
@@ -92,20 +94,22 @@ final class Conversions {
           ints(oldCalendar ? from -> sameDay(from.getInteger()) : ColumnReader::getInteger);
       case LONG ->
           longs(
-              leaf.getType() == INT32
-                  ? from -> Integer.toUnsignedLong(from.getInteger())
-                  : ColumnReader::getLong);
+              switch (leaf.getType()) {
+                case INT32 -> from -> Integer.toUnsignedLong(from.getInteger());
+                case INT96 -> from -> int96Nanos(bytes(from));
+                default -> ColumnReader::getLong;
+              });
       case FLOAT ->
           logical == null
               ? (from, to, r, d) -> to.write(from.getFloat(), r, d)
               : (from, to, r, d) -> to.write(Float.float16ToFloat(bytes(from).getShort()), r, d);
       case DOUBLE -> (from, to, r, d) -> to.write(from.getDouble(), r, d);
       case TIME -> {
-        ToLongFunction<ColumnReader> micros = micros(leaf, logical);
+        ToLongFunction<ColumnReader> micros = micros(leaf, logical, cutsNanos);
         yield longs(from -> withinADay(micros.applyAsLong(from)));
       }
       case TIMESTAMP -> {
-        ToLongFunction<ColumnReader> micros = micros(leaf, logical);
+        ToLongFunction<ColumnReader> micros = micros(leaf, logical, cutsNanos);
         yield longs(oldCalendar ? from -> sameInstant(micros.applyAsLong(from)) : micros);
       }
       case DECIMAL -> decimals(leaf, logical, (Types.DecimalType) type, stored);
@@ -115,9 +119,9 @@ final class Conversions {
   }
 
   private static ToLongFunction<ColumnReader> micros(
-      SchemaElement leaf, @Nullable LogicalType logical) {
+      SchemaElement leaf, @Nullable LogicalType logical, boolean cutsNanos) {
     if (logical == null || leaf.getType() == INT96) {
-      return from -> int96(bytes(from));
+      return from -> int96(bytes(from), cutsNanos);
     }
     TimeUnit unit =
         logical.isSetTIME() ? logical.getTIME().getUnit() : logical.getTIMESTAMP().getUnit();
@@ -126,7 +130,7 @@ final class Conversions {
     return switch (unit.getSetField()) {
       case MILLIS -> from -> add(0, count.applyAsLong(from), THOUSAND);
       case MICROS -> count;
-      case NANOS -> from -> wholeMicros(count.applyAsLong(from));
+      case NANOS -> from -> wholeMicros(count.applyAsLong(from), cutsNanos);
       case null ->
           _ -> {
             throw new Inexact("its unit of time is one that Firth does not know");
@@ -134,16 +138,21 @@ final class Conversions {
     };
   }
 
-  private static long int96(ByteBuffer nanosThenDay) {
-    long micros = wholeMicros(nanosThenDay.getLong());
+  private static long int96(ByteBuffer nanosThenDay, boolean cut) {
+    long micros = wholeMicros(nanosThenDay.getLong(), cut);
     return add(micros, nanosThenDay.getInt() - EPOCH_JULIAN_DAY, MICROS_PER_DAY);
+  }
+
+  private static long int96Nanos(ByteBuffer nanosThenDay) {
+    long nanos = nanosThenDay.getLong();
+    return add(nanos, nanosThenDay.getInt() - EPOCH_JULIAN_DAY, MICROS_PER_DAY * THOUSAND);
   }
 
   private static long add(long micros, long count, long microsEach) {
     try {
       return Math.addExact(micros, Math.multiplyExact(count, microsEach));
     } catch (ArithmeticException _) {
-      throw new Inexact("the timestamp is too far from 1970 for 64 bits of microseconds");
+      throw new Inexact("the timestamp is too far from 1970 for 64 bits");
     }
   }
 
@@ -154,11 +163,13 @@ final class Conversions {
     return micros;
   }
 
-  private static long wholeMicros(long nanos) {
-    if (nanos % THOUSAND != 0) {
-      throw new Inexact("it has a fraction of a microsecond, which Iceberg's format 2 would lose");
+  private static long wholeMicros(long nanos, boolean cut) {
+    if (!cut && nanos % THOUSAND != 0) {
+      throw new Inexact(
+          "it has a fraction of a microsecond, which Iceberg's format 2 would lose. "
+              + ReadOptions.Nanos.ADVICE);
     }
-    return nanos / THOUSAND;
+    return Math.floorDiv(nanos, THOUSAND);
   }
 
   /** The day that has the year, month and day which the old calendar gave this one. */

@@ -59,6 +59,9 @@ final class LeafTypes {
     } else if (isBytes(leaf) && column.equals(bytes) && !isNumber(leaf)) {
       return column;
     }
+    if (column.typeId() == TypeID.LONG && isInNanos(leaf)) {
+      return column;
+    }
     Type nearest = isDecimal(leaf) && column.typeId() == TypeID.DECIMAL ? column : nearest(leaf);
     boolean alike =
         switch (nearest.typeId()) {
@@ -162,6 +165,16 @@ final class LeafTypes {
       return integer.isIsSigned() ? Types.LongType.get() : UNSIGNED_LONG;
     }
     return integer.getBitWidth() < Integer.SIZE ? Types.IntegerType.get() : Types.LongType.get();
+  }
+
+  /** Whether it is a timestamp in nanoseconds, whose count a long can keep. */
+  static boolean isInNanos(SchemaElement leaf) {
+    LogicalType logical = Annotations.of(leaf);
+    return logical == null
+        ? leaf.getType() == INT96
+        : leaf.getType() == INT64
+            && logical.isSetTIMESTAMP()
+            && logical.getTIMESTAMP().getUnit().isSetNANOS();
   }
 
   private static String remedy(SchemaElement leaf) {

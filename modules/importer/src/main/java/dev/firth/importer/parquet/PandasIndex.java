@@ -6,10 +6,12 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import dev.firth.imports.footer.Misfit;
+import dev.firth.imports.footer.StoredArrowSchema;
 import dev.firth.runtime.Json;
 import java.util.List;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.KeyValue;
+import org.apache.parquet.format.SchemaElement;
 
 /**
  * pandas keeps an index of evenly spaced integers as a range in the footer, and not as a column.
@@ -42,9 +44,18 @@ public record PandasIndex(String name, long start, long stop, long step) {
   public void requireNotOf(long rows) {
     if (rows > 0 && Math.ceilDiv(stop - start, step) == rows) {
       throw new Misfit(
-          "its pandas index '%s' is only a range in its footer, and would be lost. Save it with index=True, or with index=False to do without it",
-          name);
+          "its pandas index '%s' is only a range in its footer, and would be lost. Save it with index=True, or do without it: --skip-column %s",
+          name, name);
     }
+  }
+
+  /** Whether the column is a frame's only index, and has no name and whole numbers. */
+  static boolean numbersRows(SchemaElement column, FileMetaData footer) {
+    return column.getName().equals("__index_level_0__")
+        && column.getType() == org.apache.parquet.format.Type.INT64
+        && (!column.isSetLogicalType() || column.getLogicalType().isSetINTEGER())
+        && !StoredArrowSchema.units(footer).containsKey(column.getName())
+        && footer.getSchema().stream().noneMatch(e -> e.getName().equals("__index_level_1__"));
   }
 
   private static JsonNode parse(String json) {

@@ -3,6 +3,7 @@ package dev.firth.importer.parquet;
 import dev.firth.importer.input.InputFile;
 import dev.firth.importer.input.Inputs;
 import dev.firth.importer.schema.Widening;
+import dev.firth.importer.text.FileColumns;
 import dev.firth.imports.footer.Misfit;
 import java.io.IOException;
 import java.util.List;
@@ -13,9 +14,15 @@ import org.apache.iceberg.types.Types;
 public final class ParquetSchema {
   private ParquetSchema() {}
 
-  public static Type rowType(Inputs inputs, InputFile file) throws IOException {
+  public static Type rowType(Inputs inputs, InputFile file, FileColumns columns)
+      throws IOException {
     try {
-      return type(SchemaTree.of(ParquetSlice.readFooter(inputs, file).getSchema()));
+      return type(
+          SchemaTree.of(
+              Projection.without(
+                      ParquetSlice.readFooter(inputs, file, columns),
+                      column -> columns.skips(column.getName()))
+                  .getSchema()));
     } catch (Misfit e) {
       throw e.of(file.uri());
     }
@@ -23,7 +30,12 @@ public final class ParquetSchema {
 
   private static Type type(SchemaTree node) {
     return switch (node) {
-      case SchemaTree.Leaf leaf -> LeafTypes.nearest(leaf.element());
+      case SchemaTree.Leaf leaf -> {
+        Type nearest = LeafTypes.nearest(leaf.element());
+        yield LeafTypes.isInNanos(leaf.element()) && nearest instanceof Types.TimestampType time
+            ? Widening.nanos(time)
+            : nearest;
+      }
       case SchemaTree.Group group -> {
         List<SchemaTree> children = group.children();
         yield switch (group.kind()) {

@@ -5,9 +5,11 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import dev.firth.importer.input.InputFile;
 import dev.firth.importer.input.Inputs;
 import dev.firth.importer.input.Range;
+import dev.firth.importer.text.FileColumns;
 import dev.firth.imports.footer.Footers;
 import dev.firth.imports.footer.Misfit;
 import dev.firth.imports.footer.StoredArrowSchema;
+import dev.firth.rows.format.Field;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -30,15 +32,17 @@ public final class ParquetSlice {
 
   private final Inputs inputs;
   private final Range range;
+  private final FileColumns columns;
   private final FileMetaData footer;
   private final long start;
   private final long end;
   private final long rowsBefore;
 
-  public ParquetSlice(Inputs inputs, Range range) throws IOException {
+  public ParquetSlice(Inputs inputs, Range range, FileColumns columns) throws IOException {
+    this.columns = columns;
     this.inputs = inputs;
     this.range = range;
-    this.footer = readFooter(inputs, range.file());
+    this.footer = readFooter(inputs, range.file(), columns);
     List<RowGroup> groups = footer.getRow_groups().stream().filter(g -> holds(range, g)).toList();
     this.start = groups.stream().mapToLong(ParquetSlice::start).min().orElse(0);
     this.end = groups.stream().mapToLong(ParquetSlice::end).max().orElse(0);
@@ -59,13 +63,14 @@ public final class ParquetSlice {
             && Arrays.equals(tail(inputs, file, MAGIC.length), ENCRYPTED_MAGIC));
   }
 
-  static FileMetaData readFooter(Inputs inputs, InputFile file) throws IOException {
+  static FileMetaData readFooter(Inputs inputs, InputFile file, FileColumns columns)
+      throws IOException {
     try {
       byte[] tail = tail(inputs, file, Footers.FIRST_READ_BYTES);
       int needed = Footers.tailBytes(tail, file.size());
       FileMetaData footer =
           Footers.parse(needed > tail.length ? tail(inputs, file, needed) : tail, file.size());
-      PandasIndex.onlyIn(footer).forEach(index -> index.requireNotOf(footer.getNum_rows()));
+      rangeIndexes(footer, columns).forEach(index -> index.requireNotOf(footer.getNum_rows()));
       return footer;
     } catch (Misfit e) {
       throw e.of(file.uri());
@@ -73,7 +78,15 @@ public final class ParquetSlice {
   }
 
   public List<PandasIndex> rangeIndexes() {
-    return PandasIndex.onlyIn(footer);
+    return rangeIndexes(footer, columns);
+  }
+
+  private static List<PandasIndex> rangeIndexes(FileMetaData footer, FileColumns columns) {
+    return PandasIndex.onlyIn(footer).stream().filter(one -> !columns.skips(one.name())).toList();
+  }
+
+  FileColumns columns() {
+    return columns;
   }
 
   public long rows() {
@@ -91,7 +104,9 @@ public final class ParquetSlice {
 
   /** For each column that has them, the units that only Arrow's schema gives its numbers. */
   public Map<String, String> units() {
-    return StoredArrowSchema.units(footer);
+    Map<String, String> units = new TreeMap<>(StoredArrowSchema.units(footer));
+    units.keySet().removeIf(columns::skips);
+    return units;
   }
 
   /** The columns whose types it shows, which Arrow's type for nothing but nulls does not. */
@@ -119,9 +134,20 @@ public final class ParquetSlice {
     return end - start;
   }
 
-  /** The file's footer, with only these row groups. */
-  FileMetaData footer() {
-    return footer;
+  /** What the user should be told is left out of a table with these columns. */
+  public List<String> notes(Field row) {
+    return rowsBefore == 0 && footer.getSchema().stream().anyMatch(e -> isRowNumbers(e, row))
+        ? List.of(file().uri() + ": left out pandas' unnamed index, which numbers the rows")
+        : List.of();
+  }
+
+  /** The file's footer, with only these row groups, and without the columns that are left out. */
+  FileMetaData footerFor(Field row) {
+    return Projection.without(footer, e -> columns.skips(e.getName()) || isRowNumbers(e, row));
+  }
+
+  private boolean isRowNumbers(SchemaElement column, Field row) {
+    return PandasIndex.numbersRows(column, footer) && row.indexOf(column.getName()) < 0;
   }
 
   /** Reads the row groups into memory, for a new file to be made of them. */

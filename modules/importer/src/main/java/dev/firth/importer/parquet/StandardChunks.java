@@ -9,6 +9,7 @@ import dev.firth.imports.footer.ParquetTypes;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.Encoding;
@@ -82,7 +83,7 @@ final class StandardChunks {
       if (converted || !ordered || !given.isSetMin_value() || !given.isSetMax_value()) {
         dropBounds(to);
       }
-      dropMisleadingBounds(column, to);
+      dropMisleadingBounds(column.type(), to);
     }
     return to;
   }
@@ -91,9 +92,9 @@ final class StandardChunks {
    * Engines skip a row group by its bounds. Those of floats leave NaN out, and Iceberg's Java
    * reader takes those of UUIDs in another order than Parquet.
    */
-  void dropMisleadingBounds(Column column, ColumnMetaData chunk) {
+  void dropMisleadingBounds(Type type, ColumnMetaData chunk) {
     boolean misleading =
-        switch (column.type().typeId()) {
+        switch (type.typeId()) {
           case FLOAT, DOUBLE -> !BoundsOrder.coversNan(source);
           case UUID -> true;
           default -> false;
@@ -107,8 +108,8 @@ final class StandardChunks {
    * Iceberg's Java reader also skips a row group by its dictionary, in that same order, unless the
    * footer allows for values outside the dictionary.
    */
-  static void hideDictionaryOfUuids(Column column, ColumnMetaData chunk) {
-    if (column.type() instanceof Types.UUIDType) {
+  static void hideDictionaryOfUuids(Type type, ColumnMetaData chunk) {
+    if (type instanceof Types.UUIDType) {
       Set<Encoding> encodings = EnumSet.of(Encoding.PLAIN);
       encodings.addAll(chunk.getEncodings());
       chunk.setEncodings(List.copyOf(encodings)).unsetEncoding_stats();

@@ -2,7 +2,7 @@ package dev.firth.importer.parquet;
 
 import static org.apache.parquet.format.FieldRepetitionType.REPEATED;
 
-import dev.firth.importer.schema.ColumnNames;
+import dev.firth.importer.text.FileColumns;
 import dev.firth.imports.footer.Misfit;
 import dev.firth.rows.format.Field;
 import java.util.ArrayList;
@@ -45,9 +45,11 @@ final class StandardSchema {
 
   private final List<SchemaElement> elements = new ArrayList<>();
   private final List<Column> columns = new ArrayList<>();
+  private final FileColumns matcher;
 
   /** Throws {@link Misfit} for a column that no table of this schema could hold. */
-  StandardSchema(List<SchemaElement> file, Field row) {
+  StandardSchema(List<SchemaElement> file, Field row, FileColumns matcher) {
+    this.matcher = matcher;
     SchemaTree.Group root = SchemaTree.of(file);
     elements.add(new SchemaElement(root.name()).setNum_children(root.children().size()));
     struct(root, row, new Place(List.of(), 0, 0));
@@ -66,7 +68,7 @@ final class StandardSchema {
   private void struct(SchemaTree.Group group, @Nullable Field struct, Place place) {
     Set<String> names = new HashSet<>();
     for (SchemaTree child : group.children()) {
-      int at = struct == null ? -1 : ColumnNames.indexOf(struct, child.name());
+      int at = struct == null ? -1 : matcher.indexOf(struct, child.name());
       Field field = struct == null || at < 0 ? null : struct.children[at];
       String name = field == null ? child.name() : field.name;
       if (!names.add(name)) {

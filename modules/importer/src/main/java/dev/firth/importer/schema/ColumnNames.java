@@ -3,6 +3,7 @@ package dev.firth.importer.schema;
 import dev.firth.rows.format.Field;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.IntStream;
 
 /** Finds the column that a file means by a name. */
@@ -32,6 +33,11 @@ public final class ColumnNames {
     return exact >= 0
         ? exact
         : indexOf(Arrays.stream(struct.children).map(field -> field.name).toList(), name);
+  }
+
+  /** The same text for all names that match each other. */
+  static String fold(String name) {
+    return loose(name).toLowerCase(Locale.ROOT);
   }
 
   private static String loose(String name) {

@@ -6,8 +6,9 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.TreeMap;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.exceptions.ValidationException;
 import org.apache.iceberg.types.Type;
@@ -52,6 +53,26 @@ public final class Widening {
         : LARGE_LONG;
   }
 
+  /** Stands for times that are finer than a microsecond, until {@link #finish}. */
+  public static Type nanos(Types.TimestampType time) {
+    return time.shouldAdjustToUTC()
+        ? Types.TimestampNanoType.withZone()
+        : Types.TimestampNanoType.withoutZone();
+  }
+
+  private static boolean isNanos(Type type) {
+    return type.typeId() == TypeID.TIMESTAMP_NANO;
+  }
+
+  private static Type micros(Type type) {
+    if (!(type instanceof Types.TimestampNanoType time)) {
+      return type;
+    }
+    return time.shouldAdjustToUTC()
+        ? Types.TimestampType.withZone()
+        : Types.TimestampType.withoutZone();
+  }
+
   public static Type list(Type element) {
     return Types.ListType.ofOptional(0, element);
   }
@@ -70,6 +91,9 @@ public final class Widening {
       return a;
     } else if (a.equals(NOTHING)) {
       return b;
+    } else if (isNanos(a) || isNanos(b)) {
+      Type merged = merge(micros(a), micros(b), path, text);
+      return merged instanceof Types.TimestampType time ? nanos(time) : merged;
     } else if (a.isStructType() && b.isStructType()) {
       return mergeStructs(a.asStructType(), b.asStructType(), path, text);
     } else if (a.isListType() && b.isListType()) {
@@ -94,41 +118,62 @@ public final class Widening {
   }
 
   /** A schema with IDs, in which what was always null is a string. */
-  public static Schema finish(Type row) {
-    AtomicInteger lastId = new AtomicInteger();
+  public static Schema finish(Type row, boolean nanosAsLongs) {
     try {
-      return new Schema(number(row, lastId).asStructType().fields());
+      return new Schema(new Finishing(nanosAsLongs).type(row).asStructType().fields());
     } catch (ValidationException e) {
       throw new FirthException(
           ErrorCode.INVALID, "The inputs' names cannot be a table's columns. " + e.getMessage(), e);
     }
   }
 
-  private static Type number(Type type, AtomicInteger lastId) {
-    return switch (type) {
-      case Types.StructType struct when !struct.fields().isEmpty() ->
-          Types.StructType.of(
+  private static final class Finishing {
+    private final boolean nanosAsLongs;
+    private int lastId;
+
+    Finishing(boolean nanosAsLongs) {
+      this.nanosAsLongs = nanosAsLongs;
+    }
+
+    Type type(Type type) {
+      return switch (type) {
+        case Types.StructType struct when !struct.fields().isEmpty() -> {
+          requireDistinctInAnyCase(names(struct));
+          yield Types.StructType.of(
               struct.fields().stream()
-                  .map(
-                      f ->
-                          NestedField.optional(
-                              lastId.incrementAndGet(), f.name(), number(f.type(), lastId)))
+                  .map(f -> NestedField.optional(++lastId, f.name(), type(f.type())))
                   .toList());
-      case Types.StructType _ -> number(map(Types.StringType.get(), NOTHING), lastId);
-      case Types.ListType list ->
-          Types.ListType.ofOptional(lastId.incrementAndGet(), number(list.elementType(), lastId));
-      case Types.MapType map ->
-          Types.MapType.ofOptional(
-              lastId.incrementAndGet(),
-              lastId.incrementAndGet(),
-              number(map.keyType(), lastId),
-              number(map.valueType(), lastId));
-      case Types.DecimalType _ when isLargeLong(type) -> Types.LongType.get();
-      default -> type.equals(NOTHING) ? Types.StringType.get() : type;
-    };
+        }
+        case Types.StructType _ -> type(map(Types.StringType.get(), NOTHING));
+        case Types.ListType list -> Types.ListType.ofOptional(++lastId, type(list.elementType()));
+        case Types.MapType map ->
+            Types.MapType.ofOptional(
+                ++lastId, ++lastId, type(map.keyType()), type(map.valueType()));
+        case Types.DecimalType _ when isLargeLong(type) -> Types.LongType.get();
+        case Types.TimestampNanoType _ -> nanosAsLongs ? Types.LongType.get() : micros(type);
+        default -> type.equals(NOTHING) ? Types.StringType.get() : type;
+      };
+    }
   }
 
-  /** Names that differ only in case are one column, spelled as it was first seen. */
+  private static void requireDistinctInAnyCase(List<String> names) {
+    Map<String, String> seen = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    for (String name : names) {
+      String other = seen.put(name, name);
+      if (other != null && !other.equals(name)) {
+        throw new FirthException(
+            ErrorCode.INVALID,
+            ("The names '%s' and '%s' differ only in case, and Spark cannot read such a table."
+                    + " Rename one, leave it out with --skip-column, or give a --schema with both")
+                .formatted(other, name));
+      }
+    }
+  }
+
+  /**
+   * Names that differ only in case are one column, spelled as it was first seen. {@link
+   * NameSpellings} refuses such inputs when they are read, unless the user allows them.
+   */
   private static Type mergeStructs(
       Types.StructType a, Types.StructType b, String path, boolean text) {
     List<NestedField> fields = new ArrayList<>(a.fields());

@@ -10,6 +10,8 @@ final class BadLine extends RuntimeException {
   private static final long serialVersionUID = 1L;
   private static final String ENCODING_HINT = ". Name its --encoding, such as windows-1252";
 
+  static final String ZERO_BYTES = "it has zero bytes, such as a power cut leaves in a file";
+
   private final long line;
   private final BadValue problem;
 
@@ -36,6 +38,6 @@ final class BadLine extends RuntimeException {
     FirthException refusal = problem.in(file + ", line " + (linesBefore + line));
     return RowChecker.NOT_UTF8.equals(problem.getMessage())
         ? new FirthException(refusal.code(), refusal.getMessage() + ENCODING_HINT)
-        : refusal;
+        : FileColumns.advised(refusal);
   }
 }

@@ -4,17 +4,16 @@ import dev.firth.importer.schema.Widening;
 import dev.firth.importer.text.ReadOptions.DateOrder;
 import dev.firth.importer.text.ReadOptions.DecimalMark;
 import dev.firth.rows.format.Kind;
+import dev.firth.rows.text.TextValues;
 import java.math.BigInteger;
 import java.util.regex.Pattern;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
 
 /** The type that a piece of text suggests for its column. */
-final class CellTypes {
+public final class CellTypes {
   private static final Type STRING = Types.StringType.get();
   private static final Pattern TRUTH = Pattern.compile("true|false", Pattern.CASE_INSENSITIVE);
-  private static final Pattern NOT_FINITE =
-      Pattern.compile("nan|[-+]?inf(inity)?", Pattern.CASE_INSENSITIVE);
 
   /** Such as 192.168.001.020, but no round number of billions. */
   private static final String PADDED_ADDRESS =
@@ -45,7 +44,7 @@ final class CellTypes {
     boolean number =
         Numbers.read(text, DecimalMark.POINT) != null
             || Numbers.read(text, DecimalMark.COMMA) != null
-            || NOT_FINITE.matcher(text).matches();
+            || TextValues.isNotFinite(text);
     return number && !isCode(text) ? Types.DoubleType.get() : ofString(text);
   }
 
@@ -67,16 +66,18 @@ final class CellTypes {
   }
 
   /** For text that is no number. */
-  static Type ofString(String text) {
+  public static Type ofString(String text) {
     for (DateOrder order : DateOrder.values()) {
       Moment moment = Moment.read(text, order);
       if (moment != null) {
         if (moment.time() == null) {
           return Types.DateType.get();
         }
-        return moment.offset() == null
-            ? Types.TimestampType.withoutZone()
-            : Types.TimestampType.withZone();
+        Types.TimestampType type =
+            moment.offset() == null
+                ? Types.TimestampType.withoutZone()
+                : Types.TimestampType.withZone();
+        return Moment.hasNanos(moment.time()) ? Widening.nanos(type) : type;
       }
     }
     return STRING;

@@ -119,6 +119,20 @@ final class CsvBatch extends CsvHandler<CsvBatch> {
     return (places[2 * cell + 1] & 1) != 0;
   }
 
+  /** Looks at all the bytes that have been read, so also at some of later records. */
+  boolean hasZeroByte() {
+    long zeros = 0;
+    int at = 0;
+    for (; at + Long.BYTES <= text.size(); at += Long.BYTES) {
+      long word = text.getLong(at);
+      zeros |= (word - ONES) & ~word;
+    }
+    for (; at < text.size(); at++) {
+      zeros |= text.array()[at] == 0 ? -1 : 0;
+    }
+    return (zeros & (ONES << 7)) != 0;
+  }
+
   boolean hasInQuotes(char ascii) {
     for (int cell = 0; cell < firstCells[records]; cell++) {
       for (int at = 0; isQuoted(cell) && at < length(cell); at++) {

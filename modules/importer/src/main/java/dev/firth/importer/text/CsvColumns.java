@@ -12,6 +12,7 @@ import dev.firth.rows.format.Utf8;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class CsvColumns {
   private final RowFeed feed;
   private final @Nullable Field[] columns;
+  private final BitSet skipped;
   private final CsvRows rows;
   private final CsvBatch batch;
   private final byte @Nullable [] nullText;
@@ -30,10 +32,10 @@ final class CsvColumns {
   /** By position: the last short cell that meant null, such as NA, as its bytes and its length. */
   private final long[] nullWords;
 
-  CsvColumns(
-      RowFeed feed, @Nullable Field[] columns, CsvRows rows, CsvBatch batch, ReadOptions options) {
+  CsvColumns(RowFeed feed, CsvLayout layout, CsvRows rows, CsvBatch batch, ReadOptions options) {
     this.feed = feed;
-    this.columns = columns;
+    this.columns = layout.columns();
+    this.skipped = layout.skipped();
     this.rows = rows;
     this.batch = batch;
     this.nullText = options.nullText() == null ? null : options.nullText().getBytes(UTF_8);
@@ -70,9 +72,8 @@ final class CsvColumns {
 
   /** Whether every record has the header's number of cells, and is plainly a row. */
   private boolean isRegular() {
-    // Lines that are joined into one record of this width have delimiters within their quotes.
     JoinedLines joined = rows.joinedLines();
-    if (joined != null && batch.hasInQuotes(joined.delimiter())) {
+    if (batch.hasZeroByte() || (joined != null && mayJoinLines(joined))) {
       return false;
     }
     byte[] text = batch.text().array();
@@ -91,6 +92,13 @@ final class CsvColumns {
     return true;
   }
 
+  /** Joined lines of several cells have delimiters within their quotes. */
+  private boolean mayJoinLines(JoinedLines joined) {
+    return joined.width() == 1
+        ? batch.hasInQuotes('\n') || batch.hasInQuotes('\r')
+        : batch.hasInQuotes(joined.delimiter());
+  }
+
   private boolean mayBeHeader(int lastCell) {
     int length = batch.length(lastCell);
     return rows.header().mayEndWithCellOf(length)
@@ -104,7 +112,9 @@ final class CsvColumns {
     try {
       for (int position = 0; position < columns.length; position++) {
         Field field = columns[position];
-        if (!(field == null ? isEmpty(position) : encode(position, field))) {
+        if (!(field == null
+            ? skipped.get(position) || isEmpty(position)
+            : encode(position, field))) {
           return false;
         }
       }

@@ -23,38 +23,55 @@ import org.jspecify.annotations.Nullable;
 
 /** A CSV text: its syntax, its header, and what stands above that. */
 final class CsvDialect implements Dialect {
-  private static final int SAMPLE_RECORDS = 10_000;
   static final int PROBE_RECORDS = 20;
 
   private final TextHead head;
   private final ReadOptions options;
+  private final FileColumns file;
   private final CsvSyntax syntax;
   private final @Nullable CsvHeader header;
 
   /** How many cells the first row has, or 0 if there is none. */
   private final int width;
 
-  /** Where the header or the last row skipped under it starts, or 0 if there is no header. */
+  /** Where the header or the last row skipped starts, or 0 if there is neither. */
   private final long lastHeaderLine;
 
-  CsvDialect(TextHead head, ReadOptions options) {
+  CsvDialect(TextHead head, FileColumns file) {
     this.head = head;
-    this.options = options;
+    this.file = file;
+    this.options = file.options();
     this.syntax = CsvSyntax.detect(head, options);
     List<CsvRecord> records =
         syntax.records(head.sample(), head.whole()).limit(PROBE_RECORDS).toList();
-    this.header = options.noHeader() || records.isEmpty() ? null : CsvHeader.among(records);
+    if (options.noHeader() || records.isEmpty()) {
+      this.header = null;
+    } else if (options.skipLines() != null) {
+      this.header = new CsvHeader(List.of(), records.getFirst());
+    } else {
+      this.header = CsvHeader.among(records);
+    }
     this.lastHeaderLine =
-        header == null
+        records.isEmpty()
             ? 0
             : HeaderRows.lastLine(
-                header, syntax.allRecords(head.sample(), head.whole()), options.skipRows());
+                header == null ? head.skippedLines() : header.line(),
+                syntax.allRecords(head.sample(), head.whole()),
+                options.skipRows());
     this.width = sampledRows().findFirst().map(CsvRecord::getFieldCount).orElse(0);
     if (header != null && head.undecodableLine() <= header.line()) {
       throw new BadLine(head.undecodableLine(), BadLine.notIn(head.charset()));
     }
-    if (header != null && syntax.mayLackQuoting()) {
-      requireNoJoinedLinesAboveRows(new JoinedLines(syntax.delimiter(), header.width()));
+    records.stream()
+        .filter(record -> record.getStartingLineNumber() <= lastHeaderLine && hasZeroByte(record))
+        .findFirst()
+        .ifPresent(
+            record -> {
+              throw new BadLine(record.getStartingLineNumber(), BadLine.ZERO_BYTES);
+            });
+    if (syntax.mayLackQuoting()) {
+      requireNoJoinedLinesAboveRows(
+          new JoinedLines(syntax.delimiter(), header == null ? width : header.width()));
     }
   }
 
@@ -74,20 +91,23 @@ final class CsvDialect implements Dialect {
   private Stream<CsvRecord> sampledRows() {
     return syntax
         .records(head.sample(), head.whole())
-        .filter(record -> record.getStartingLineNumber() > lastHeaderLine)
-        .limit(SAMPLE_RECORDS);
+        .filter(record -> record.getStartingLineNumber() > lastHeaderLine);
   }
 
-  @Override
-  public List<String> columnNames() {
-    return header == null
-        ? IntStream.range(0, width).mapToObj(CsvHeader::numbered).toList()
-        : header.names();
+  private static boolean hasZeroByte(CsvRecord record) {
+    return record.getFields().stream().anyMatch(cell -> cell.indexOf(0) >= 0);
+  }
+
+  /** A row that is torn or damaged is refused when it is read, and says nothing about types. */
+  private List<CsvRecord> soundRows() {
+    int needed = header == null ? width : header.width();
+    return sampledRows().filter(row -> row.getFieldCount() >= needed && !hasZeroByte(row)).toList();
   }
 
   @Override
   public Type rowType() {
-    List<CsvRecord> rows = sampledRows().toList();
+    List<CsvRecord> rows = soundRows();
+    CsvInference sample = new CsvInference(rows, options, syntax.delimiter());
     if (header != null) {
       // A comma within a single column's cells would be in quotes, and the other delimiters not.
       if (options.delimiter() == null
@@ -95,26 +115,46 @@ final class CsvDialect implements Dialect {
           && header.couldBeOfOneColumn(rows)) {
         throw new BadLine(
             1,
-            "this could be a title, or the name of the only column. Give --delimiter '%s' for the first, or --delimiter , for the second"
-                .formatted(syntax.delimiter()));
+            "this could be a title, or the name of the only column. Give --skip-lines %d for the first, or --delimiter , for the second"
+                .formatted(header.line() - 1));
       }
-      header.requireFitToInferFrom(rows, column -> roughType(rows, column));
-      HeaderRows.requireNone(header.names(), rows, this::roughType, options.skipRows());
+      header.requireFitToInferFrom(rows, sample::roughType);
+      HeaderRows.requireNone(header.names(), rows, sample::roughType, options.skipRows());
     }
-    List<String> names = columnNames();
-    List<Type> rough = IntStream.range(0, names.size()).mapToObj(i -> roughType(rows, i)).toList();
-    Spelling spelling = spelling(rough);
+    List<String> given =
+        header == null
+            ? IntStream.range(0, width).mapToObj(CsvHeader::numbered).toList()
+            : header.names();
+    List<String> names =
+        IntStream.range(0, given.size())
+            .mapToObj(i -> given.get(i).isEmpty() ? CsvHeader.numbered(i) : given.get(i))
+            .toList();
+    List<Type> rough =
+        IntStream.range(0, names.size())
+            .mapToObj(i -> file.skips(names.get(i)) ? Widening.NOTHING : sample.roughType(i))
+            .toList();
+    Spelling spelling = spelling(rough, options.forInferredColumns());
+    if (mayHaveLists(spelling)) {
+      sample.requireNoLists(names, rough);
+    }
     List<Types.NestedField> fields = new ArrayList<>();
     for (int i = 0; i < names.size(); i++) {
       Type type = rough.get(i);
-      String name = names.get(i).isEmpty() ? CsvHeader.numbered(i) : names.get(i);
-      if (!names.get(i).isEmpty() || !type.equals(Widening.NOTHING)) {
+      String name = names.get(i);
+      if (!file.skips(name) && !(given.get(i).isEmpty() && type.equals(Widening.NOTHING))) {
         fields.add(
             Widening.field(
-                name, Spelling.isNumber(type) ? numberType(rows, i, name, spelling) : type));
+                name, Spelling.isNumber(type) ? sample.numberType(i, name, spelling) : type));
       }
     }
     return Types.StructType.of(fields);
+  }
+
+  /** Whether commas would be taken for decimal marks, though the user has not said so. */
+  private boolean mayHaveLists(Spelling spelling) {
+    return options.decimalMark() == null
+        && head.sample().indexOf(syntax.delimiter() == ',' ? '"' : ',') >= 0
+        && spelling.mark() == ReadOptions.DecimalMark.COMMA;
   }
 
   @Override
@@ -129,34 +169,40 @@ final class CsvDialect implements Dialect {
 
   @Override
   public void read(Body body, RowFeed feed) throws IOException {
-    Field[] columns = columns(feed.row());
+    CsvLayout layout = layout(feed.row());
     CellText text = CellText.of(head.charset(), syntax.delimiter());
     long headerLine = body.isFirst() ? lastHeaderLine : 0;
-    CsvRows cells = cells(feed.row(), columns, text);
+    CsvRows cells = cells(feed.row(), layout, text);
     // The parser of padded cells gives copies, whose places in the text are not known.
     if (feed.takesColumns()
         && cells.isFlat()
         && text instanceof CellText.Undecoded
         && !syntax.padded()) {
       CsvBatch batch = new CsvBatch(headerLine);
-      readColumns(body, batch, new CsvColumns(feed, columns, cells, batch, options));
+      readColumns(body, batch, new CsvColumns(feed, layout, cells, batch, options));
       return;
     }
     cells.skipThrough(headerLine);
     try (Reader content = text.reader(body.open())) {
       if (feed.mayRenew() || !body.canReopen()) {
         CsvReplay record = new CsvReplay();
-        naming(record::line, () -> readLive(content, record, cells, text, feed));
+        naming(record::line, () -> readLive(content, record, cells, layout, text, feed));
       } else {
         naming(cells::line, () -> readRows(content, cells, feed));
       }
     }
   }
 
-  private CsvRows cells(Field row, @Nullable Field[] columns, CellText text) {
+  private CsvRows cells(Field row, CsvLayout layout, CellText text) {
     List<Type> types =
-        Arrays.stream(columns).map(f -> f == null ? Widening.NOTHING : f.type).toList();
-    CsvRows cells = new CsvRows(row, columns, spelling(types), text, options, syntax);
+        Arrays.stream(layout.columns()).map(f -> f == null ? Widening.NOTHING : f.type).toList();
+    Spelling spelling = spelling(types, options);
+    if (options.inferred() && mayHaveLists(spelling)) {
+      List<String> names =
+          Arrays.stream(layout.columns()).map(f -> f == null ? "" : f.name).toList();
+      new CsvInference(soundRows(), options, syntax.delimiter()).requireNoLists(names, types);
+    }
+    CsvRows cells = new CsvRows(row, layout, spelling, text, options, syntax);
     if (header != null) {
       cells.refuseRepeatsOf(header.record().getFields());
     }
@@ -190,9 +236,13 @@ final class CsvDialect implements Dialect {
 
   /** A row that may be totals waits for the next one, since a pipe's end cannot be foreseen. */
   private void readLive(
-      Reader content, CsvReplay record, CsvRows first, CellText text, RowFeed feed)
+      Reader content,
+      CsvReplay record,
+      CsvRows first,
+      CsvLayout layout,
+      CellText text,
+      RowFeed feed)
       throws IOException {
-    List<String> names = Arrays.stream(feed.row().children).map(field -> field.name).toList();
     CsvRows cells = first;
     CsvReplay held = null;
     for (CsvReplay _ : syntax.reader().build(record, content)) {
@@ -200,12 +250,12 @@ final class CsvDialect implements Dialect {
         continue;
       }
       if (held != null) {
-        cells = add(held, held.into(cells), names, text, feed);
+        cells = add(held, held.into(cells), layout, text, feed);
         record.into(cells);
       }
       held = !options.keepTotals() && Totals.mayBe(record.cells()) ? record.copy() : null;
       if (held == null) {
-        cells = add(record, cells, names, text, feed);
+        cells = add(record, cells, layout, text, feed);
       }
     }
     if (held != null) {
@@ -217,8 +267,7 @@ final class CsvDialect implements Dialect {
    * Adds the record that the cells have been given. If it does not fit and the table has changed,
    * it is tried again. Returns the cells for the next one.
    */
-  private CsvRows add(
-      CsvReplay record, CsvRows given, List<String> names, CellText text, RowFeed feed)
+  private CsvRows add(CsvReplay record, CsvRows given, CsvLayout first, CellText text, RowFeed feed)
       throws IOException {
     CsvRows cells = given;
     do {
@@ -230,23 +279,10 @@ final class CsvDialect implements Dialect {
           throw new BadLine(record.line(), bad);
         }
         Field row = feed.row();
-        cells = cells(row, header == null ? named(names, row) : columns(row), text);
+        cells = cells(row, header == null ? first.byNameIn(row, file) : layout(row), text);
       }
     } while (record.into(cells).isRow());
     return cells;
-  }
-
-  /** Without a header, cells keep the names that their places had when the reading began. */
-  private static Field[] named(List<String> names, Field row) {
-    List<Field> columns = new ArrayList<>();
-    for (String name : names) {
-      int at = row.indexOf(name);
-      if (at < 0 || columns.contains(row.children[at])) {
-        throw BadValue.unknownColumn(row, name);
-      }
-      columns.add(row.children[at]);
-    }
-    return columns.toArray(Field[]::new);
   }
 
   private interface Reading {
@@ -297,14 +333,16 @@ final class CsvDialect implements Dialect {
     }
   }
 
-  private @Nullable Field[] columns(Field row) {
+  private CsvLayout layout(Field row) {
     if (header == null && !options.noHeader() && !head.whole()) {
       throw new BadLine(1, "there is no header within the first megabyte");
     }
-    return header == null ? row.children : header.columns(row);
+    return header == null
+        ? CsvLayout.byPosition(row, width, file)
+        : CsvLayout.of(row, header, file);
   }
 
-  private Spelling spelling(List<Type> types) {
+  private Spelling spelling(List<Type> types, ReadOptions given) {
     Spelling.Sample sample =
         wanted ->
             sampledRows()
@@ -313,37 +351,6 @@ final class CsvDialect implements Dialect {
                         IntStream.range(0, Math.min(types.size(), row.getFieldCount()))
                             .filter(i -> wanted.test(types.get(i)))
                             .mapToObj(row::getField));
-    return new Spelling(options, sample, syntax.delimiter());
-  }
-
-  private Type roughType(List<CsvRecord> rows, int column) {
-    Type type = Widening.NOTHING;
-    for (CsvRecord row : rows) {
-      if (!type.equals(Types.StringType.get()) && hasValue(row, column)) {
-        type = Widening.merge(type, CellTypes.of(row.getField(column)), "", true);
-      }
-    }
-    return type;
-  }
-
-  private Type numberType(List<CsvRecord> rows, int column, String name, Spelling spelling) {
-    Type type = Widening.NOTHING;
-    for (CsvRecord row : rows) {
-      if (hasValue(row, column)) {
-        try {
-          String number = spelling.standard(Types.DoubleType.get(), name, row.getField(column));
-          type = Widening.merge(type, CellTypes.ofNumber(number), name, true);
-        } catch (BadValue bad) {
-          throw new BadLine(row.getStartingLineNumber(), bad);
-        }
-      }
-    }
-    return type;
-  }
-
-  private boolean hasValue(CsvRecord row, int column) {
-    return column < row.getFieldCount()
-        && !Spelling.isNull(row.getField(column))
-        && !row.getField(column).equals(options.nullText());
+    return new Spelling(given, sample, syntax.delimiter());
   }
 }

@@ -8,6 +8,7 @@ import dev.firth.rows.format.Field;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 record CsvHeader(List<CsvRecord> titles, CsvRecord record) {
   static final String REPEATED =
       "this repeats the header. Import files that were joined as they were before";
+
+  private static final Pattern NUMBER = Pattern.compile("[-+]?\\d+(\\.\\d+)?([eE][-+]?\\d+)?");
+  private static final Pattern SPACES = Pattern.compile("\\s+");
 
   /** A title fills a cell or two. The header is the first record to fill most of what rows do. */
   static CsvHeader among(List<CsvRecord> first) {
@@ -29,7 +33,29 @@ record CsvHeader(List<CsvRecord> titles, CsvRecord record) {
                 i -> 2 * CsvSyntax.filled(first.get(i)) > usual || lacksOnlyItsFirstName(first, i))
             .findFirst()
             .orElse(0);
-    return new CsvHeader(first.subList(0, at), first.get(at));
+    CsvHeader header = new CsvHeader(first.subList(0, at), first.get(at));
+    for (CsvRecord title : header.titles) {
+      if (!isComment(title) && CsvSyntax.filled(title) > 1 && !header.isSentence(title)) {
+        throw header.doubt(title, "this could be a title, or a header or a row of fewer cells");
+      }
+    }
+    return header;
+  }
+
+  private static boolean isComment(CsvRecord line) {
+    return line.getField(0).startsWith("#");
+  }
+
+  /** A sentence has a space after each comma, and a header has them only if its rows do. */
+  private boolean isSentence(CsvRecord line) {
+    return isSpaced(line) && !isSpaced(record);
+  }
+
+  private BadLine doubt(CsvRecord line, String readings) {
+    return new BadLine(
+        line.getStartingLineNumber(),
+        "%s. Say how many lines are above the header: --skip-lines %d if it is line %d, or --skip-lines %d if it is this one"
+            .formatted(readings, line() - 1, line(), line.getStartingLineNumber() - 1));
   }
 
   /** What a column without a name is called. Cells are counted from 0. */
@@ -61,58 +87,85 @@ record CsvHeader(List<CsvRecord> titles, CsvRecord record) {
   }
 
   /** The table's column for each cell of a record; null for a cell that has none. */
-  @Nullable Field[] columns(Field row) {
+  @Nullable Field[] columns(Field row, FileColumns file) {
     List<String> names = names();
     Field[] columns = new Field[names.size()];
     for (int i = 0; i < columns.length; i++) {
       String name = names.get(i);
+      if (file.skips(name.isEmpty() ? numbered(i) : name)) {
+        continue;
+      }
       int at = name.isEmpty() ? row.indexOf(numbered(i)) : ColumnNames.indexOf(row, name);
       if (at < 0 && !name.isEmpty()) {
         throw new BadLine(line(), BadValue.unknownColumn(row, name));
       } else if (at >= 0 && Arrays.asList(columns).contains(row.children[at])) {
         throw twice(name.isEmpty() ? numbered(i) : name);
       }
-      columns[i] = at < 0 ? null : row.children[at];
+      columns[i] = at < 0 ? null : row.children[name.isEmpty() ? at : file.indexOf(row, name)];
     }
     return columns;
   }
 
   /** Taking a row for the header loses it, and taking a header for a row makes all columns text. */
   void requireFitToInferFrom(List<CsvRecord> rows, IntFunction<Type> typeBelow) {
-    List<String> names = names();
-    long odd = names.stream().filter(CsvHeader::looksLikeData).count();
-    boolean likeItsColumn =
-        IntStream.range(0, names.size()).anyMatch(i -> isValueOf(names.get(i), typeBelow.apply(i)));
-    if (odd > 0 && (2 * odd >= names.size() || !titles.isEmpty() || likeItsColumn)) {
+    List<String> names = record.getFields().stream().map(String::strip).toList();
+    for (CsvRecord title : titles) {
+      if (isComment(title)
+          && title.getFieldCount() == names.size()
+          && CsvSyntax.filled(title) >= CsvSyntax.filled(record)) {
+        throw doubt(title, "this could be a comment, or the header");
+      }
+    }
+    if (looksLikeRow(names, rows, typeBelow)) {
       throw new BadLine(
           line(),
           "this looks like data, not like column names. Give --no-header or a --schema, or make"
-              + " the first line a name for each cell");
+              + " the first line a name for each cell"
+              + (names.size() == 1 ? ". If spaces separate cells, also give --delimiter ' '" : ""));
     }
-    CsvRecord above = titles.isEmpty() ? null : titles.getLast();
-    if (above != null
-        && above.getFieldCount() == names.size()
-        && above.getField(0).isBlank()
-        && rows.stream().noneMatch(CsvHeader::hasData)) {
-      throw new BadLine(
-          above.getStartingLineNumber(),
-          "this could be a title, or a header with nameless columns. Remove a title, or give a --schema for the names under it. In a header, name every column");
-    }
-    if (above != null
-        && above.getField(0).startsWith("#")
-        && (!isSpaced(above) || isSpaced(record))
-        && names.size() > 1
-        && above.getFieldCount() == names.size()
-        && CsvSyntax.filled(above) >= CsvSyntax.filled(record)) {
-      throw new BadLine(
-          above.getStartingLineNumber(),
-          "this could be a comment, or the header. Remove a comment, or give a --schema for the names under it. From a header, remove the #");
+    // Only names above values of another type show that the line is no row.
+    if (!titles.isEmpty()
+        && IntStream.range(0, names.size()).mapToObj(typeBelow).noneMatch(HeaderRows::isTyped)) {
+      throw doubt(titles.getLast(), "this could be a title, or a header with nameless columns");
     }
     for (CsvRecord row : rows) {
       if (names.size() > 1 && row.getFields().equals(record.getFields())) {
         throw new BadLine(row.getStartingLineNumber(), REPEATED);
       }
     }
+  }
+
+  private boolean looksLikeRow(List<String> names, List<CsvRecord> rows, IntFunction<Type> below) {
+    // A single cell may be several, with spaces between them.
+    List<String> cells =
+        names.size() == 1 && rows.isEmpty()
+            ? SPACES.splitAsStream(names.getFirst()).toList()
+            : names;
+    long odd = cells.stream().filter(CsvHeader::looksLikeData).count();
+    return (odd > 0 && (2 * odd >= cells.size() || !titles.isEmpty()))
+        || IntStream.range(0, names.size())
+            .anyMatch(
+                i ->
+                    isValueOf(names.get(i), below.apply(i)) || isShapedLike(names.get(i), rows, i));
+  }
+
+  /** Whether a word with digits is, but for those, in every row too: robot-1 above robot-2. */
+  private static boolean isShapedLike(String name, List<CsvRecord> rows, int column) {
+    List<String> words = shapes(name);
+    return !rows.isEmpty()
+        && IntStream.range(0, words.size())
+            .filter(at -> words.get(at).contains("0"))
+            .anyMatch(
+                at ->
+                    rows.stream()
+                        .map(
+                            row -> shapes(column < row.getFieldCount() ? row.getField(column) : ""))
+                        .allMatch(
+                            below -> at < below.size() && below.get(at).equals(words.get(at))));
+  }
+
+  private static List<String> shapes(String cell) {
+    return SPACES.splitAsStream(NUMBER.matcher(cell.strip()).replaceAll("0")).toList();
   }
 
   /** Whether the first title could as well name the only column, and all else be its text. */
@@ -124,13 +177,14 @@ record CsvHeader(List<CsvRecord> titles, CsvRecord record) {
 
   /** Lines that start with #, if what follows them is plainly names and then values. */
   private static int comments(List<CsvRecord> first) {
-    int count = (int) first.stream().takeWhile(one -> one.getField(0).startsWith("#")).count();
+    int count = (int) first.stream().takeWhile(CsvHeader::isComment).count();
     return count > 0 && isNamesOverData(first, count) ? count : 0;
   }
 
-  /** A sentence has a space after each comma, and a header has them only if its rows do. */
   private static boolean isSpaced(CsvRecord line) {
-    return line.getFields().stream().skip(1).allMatch(cell -> cell.startsWith(" "));
+    return line.getFields().stream()
+        .skip(1)
+        .allMatch(cell -> cell.isEmpty() || cell.startsWith(" "));
   }
 
   /** As pandas writes a series with its index. */
@@ -164,6 +218,7 @@ record CsvHeader(List<CsvRecord> titles, CsvRecord record) {
   }
 
   private BadLine twice(String name) {
-    return new BadLine(line(), new BadValue(name, "it is named twice"));
+    return new BadLine(
+        line(), new BadValue(name, "it is named twice. If this line is a row, give --no-header"));
   }
 }

@@ -11,7 +11,9 @@ import dev.firth.rows.text.PlainValues;
 import dev.firth.rows.text.RowParser;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +25,11 @@ final class CsvRows extends CsvHandler<CsvRows> implements TextRows.Encoder<IOEx
   private final Field row;
   private final boolean inferred;
   private final @Nullable Field[] columns;
+  private final BitSet skipped;
+
+  /** For each of the table's columns, the value that a folder's name gives it, or null. */
+  private final @Nullable Bytes[] constants;
+
   private final Spelling spelling;
   private final CellText cellText;
   private final DigitDates dates;
@@ -64,6 +71,7 @@ final class CsvRows extends CsvHandler<CsvRows> implements TextRows.Encoder<IOEx
   private int strayCell;
   private boolean blank;
   private boolean hasQuotedCell;
+  private boolean hasZeroByte;
   private RepeatedHeader header = RepeatedHeader.NEVER;
   private boolean likeHeader;
   private boolean plain;
@@ -76,14 +84,17 @@ final class CsvRows extends CsvHandler<CsvRows> implements TextRows.Encoder<IOEx
 
   CsvRows(
       Field row,
-      @Nullable Field[] columns,
+      CsvLayout layout,
       Spelling spelling,
       CellText cellText,
       ReadOptions options,
       CsvSyntax syntax) {
     this.row = row;
     this.inferred = options.inferred();
-    this.columns = columns;
+    this.columns = layout.columns();
+    this.skipped = layout.skipped();
+    this.constants = new Bytes[row.children.length];
+    layout.constants().forEach((column, constant) -> constants[column] = constant.encoded());
     this.spelling = spelling;
     this.cellText = cellText;
     this.dates = new DigitDates(spelling::order);
@@ -93,10 +104,12 @@ final class CsvRows extends CsvHandler<CsvRows> implements TextRows.Encoder<IOEx
     this.cellOf = Arrays.stream(row.children).mapToInt(Arrays.asList(columns)::indexOf).toArray();
     this.columnOf = Arrays.stream(columns).mapToInt(Arrays.asList(row.children)::indexOf).toArray();
     int[] used = Arrays.stream(cellOf).filter(cell -> cell >= 0).toArray();
-    this.inTableOrder = Arrays.equals(used, Arrays.stream(used).sorted().toArray());
+    this.inTableOrder =
+        layout.constants().isEmpty() && Arrays.equals(used, Arrays.stream(used).sorted().toArray());
     this.lacksRequiredColumn =
-        IntStream.range(0, cellOf.length).anyMatch(i -> cellOf[i] < 0 && row.children[i].required);
-    this.width = Arrays.stream(used).max().orElse(-1) + 1;
+        IntStream.range(0, cellOf.length)
+            .anyMatch(i -> cellOf[i] < 0 && constants[i] == null && row.children[i].required);
+    this.width = Math.max(skipped.length(), Arrays.stream(used).max().orElse(-1) + 1);
     this.joinedLines = syntax.mayLackQuoting() ? new JoinedLines(syntax.delimiter(), width) : null;
     this.parser = new RowParser(row, values);
     parser.screenWith(Lossless.screen(inferred));
@@ -105,6 +118,7 @@ final class CsvRows extends CsvHandler<CsvRows> implements TextRows.Encoder<IOEx
     starts[0] = RowBytes.bitmapBytes(cellOf.length);
     allPresent.putZeros(starts[0]);
     Arrays.stream(used).forEach(cell -> allPresent.setBit(0, columnOf[cell]));
+    layout.constants().keySet().forEach(column -> allPresent.setBit(0, column));
   }
 
   private static boolean hasFractions(@Nullable Field field) {
@@ -151,6 +165,7 @@ final class CsvRows extends CsvHandler<CsvRows> implements TextRows.Encoder<IOEx
   /** Whether rows need nothing but their cells, each of which has a value of its own. */
   boolean isFlat() {
     return !lacksRequiredColumn
+        && Arrays.stream(constants).allMatch(Objects::isNull)
         && Arrays.stream(columns).allMatch(field -> field == null || field.children.length == 0);
   }
 
@@ -173,19 +188,28 @@ final class CsvRows extends CsvHandler<CsvRows> implements TextRows.Encoder<IOEx
   }
 
   boolean isRow() {
-    return line > headerLine && (!blank || (hasQuotedCell && cells >= width));
+    return line > headerLine && (!blank || hasZeroByte || (hasQuotedCell && cells >= width));
   }
 
   @Override
   public void encode(RowParser unused, Bytes out) {
-    if (joinedLines != null && joinedLines.couldBeRows(cells)) {
+    if (hasZeroByte) {
+      throw new BadValue(row, BadLine.ZERO_BYTES);
+    } else if (joinedLines != null && joinedLines.couldBeRows(cells)) {
       throw new BadValue(row, JoinedLines.REFUSAL);
     } else if (cells < width) {
       throw new BadValue(row, "it has %d cell(s), and %d are expected".formatted(cells, width));
     } else if (likeHeader) {
       throw new BadValue(row, CsvHeader.REPEATED);
     } else if (strayCell >= 0) {
-      throw new BadValue(row, "cell %d has a value, but no column name".formatted(strayCell + 1));
+      throw new BadValue(
+          row,
+          "cell %d has a value, but no column name%s"
+              .formatted(
+                  strayCell + 1,
+                  strayCell < columns.length
+                      ? ". To leave it out, give --skip-column " + CsvHeader.numbered(strayCell)
+                      : ""));
     } else if (problem != null) {
       throw problem;
     } else if (inTableOrder) {
@@ -193,9 +217,13 @@ final class CsvRows extends CsvHandler<CsvRows> implements TextRows.Encoder<IOEx
       return;
     }
     out.put(values, 0, starts[0]);
-    for (int cell : cellOf) {
+    for (int column = 0; column < cellOf.length; column++) {
+      int cell = cellOf[column];
+      Bytes constant = constants[column];
       if (cell >= 0) {
         out.put(values, starts[cell], starts[cell + 1] - starts[cell]);
+      } else if (constant != null) {
+        out.put(constant);
       }
     }
   }
@@ -213,6 +241,7 @@ final class CsvRows extends CsvHandler<CsvRows> implements TextRows.Encoder<IOEx
     strayCell = -1;
     blank = true;
     hasQuotedCell = false;
+    hasZeroByte = false;
     likeHeader = true;
     plain = !lacksRequiredColumn;
     problem = null;
@@ -245,10 +274,11 @@ final class CsvRows extends CsvHandler<CsvRows> implements TextRows.Encoder<IOEx
 
   private void addUnusual(
       int cell, @Nullable Field field, char[] text, int from, int to, boolean quoted) {
+    hasZeroByte |= hasZero(text, from, to);
     if ((blank || field == null)
         && (!isSpace(text, from, to) || (quoted && width == 1 && field != null))) {
       blank = false;
-      strayCell = field != null || strayCell >= 0 ? strayCell : cell;
+      strayCell = field != null || strayCell >= 0 || skipped.get(cell) ? strayCell : cell;
     }
     if (field == null) {
       return;
@@ -273,6 +303,7 @@ final class CsvRows extends CsvHandler<CsvRows> implements TextRows.Encoder<IOEx
   private void addValue(int cell, Field field, char[] text, int from, int to) {
     try {
       if (field.kind == Kind.STRING) {
+        hasZeroByte |= hasZero(text, from, to);
         plain &= cellText.write(field, text, from, to, values);
       } else if (!PlainValues.write(field, text, from, to - from, mark, values)) {
         addOtherForm(cell, field, text, from, to);
@@ -288,6 +319,7 @@ final class CsvRows extends CsvHandler<CsvRows> implements TextRows.Encoder<IOEx
   }
 
   private void addOtherForm(int cell, Field field, char[] text, int from, int to) {
+    hasZeroByte |= hasZero(text, from, to);
     if (!(Spelling.isDated(field.type) && dates.write(field, text, from, to, values))) {
       addRespelled(cell, field, cellText.string(field, text, from, to));
     }
@@ -323,6 +355,14 @@ final class CsvRows extends CsvHandler<CsvRows> implements TextRows.Encoder<IOEx
       values.truncate(before);
       return false;
     }
+  }
+
+  private static boolean hasZero(char[] text, int from, int to) {
+    int signs = 0;
+    for (int i = from; i < to; i++) {
+      signs |= text[i] - 1;
+    }
+    return signs < 0;
   }
 
   private static boolean isSpace(char[] text, int from, int to) {

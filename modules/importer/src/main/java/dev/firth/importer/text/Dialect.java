@@ -18,15 +18,12 @@ interface Dialect {
     boolean canReopen();
   }
 
-  static Dialect of(TextHead head, ReadOptions options) {
-    return head.isJson() ? new JsonDialect(head, options) : new CsvDialect(head, options);
+  static Dialect of(TextHead head, FileColumns file) {
+    return head.isJson() ? new JsonDialect(head, file) : new CsvDialect(head, file);
   }
 
   /** The struct that the head's rows suggest. */
   Type rowType() throws IOException;
-
-  /** The names of the columns that the head shows. */
-  List<String> columnNames() throws IOException;
 
   /** Whether line ends are likely to be ends of records. */
   boolean splitsAtLines();

@@ -22,15 +22,14 @@ final class HeaderRows {
    * Where the last of the rows that the user leaves out starts, or else the header. A row of empty
    * cells counts, as when no unit was filled in. An empty line may be such a row, or none.
    */
-  static long lastLine(CsvHeader header, Stream<CsvRecord> records, int skipped) {
+  static long lastLine(long headerLine, Stream<CsvRecord> records, int skipped) {
     Iterator<CsvRecord> below =
-        records.filter(record -> record.getStartingLineNumber() > header.line()).iterator();
-    CsvRecord last = header.record();
+        records.filter(record -> record.getStartingLineNumber() > headerLine).iterator();
+    CsvRecord last = null;
     boolean emptyLine = false;
     for (int left = skipped; left > 0; ) {
       if (!below.hasNext()) {
-        throw new BadLine(
-            header.line(), "the header is not followed by as many rows as --skip-rows leaves out");
+        throw new BadLine(Math.max(1, headerLine), "fewer rows follow than --skip-rows leaves out");
       }
       last = below.next();
       if (last.getFieldCount() == 1 && last.getField(0).isBlank()) {
@@ -39,7 +38,9 @@ final class HeaderRows {
         left--;
       }
     }
-    if (emptyLine && CsvHeader.hasData(last)) {
+    if (last == null) {
+      return headerLine;
+    } else if (emptyLine && CsvHeader.hasData(last)) {
       throw new BadLine(
           last.getStartingLineNumber(),
           "this looks like data, and --skip-rows would leave it out, as it does not count empty lines. Import this file with a smaller --skip-rows");
@@ -69,7 +70,7 @@ final class HeaderRows {
         throw new BadLine(
             rows.getFirst().getStartingLineNumber(),
             ("this looks like units or a second header, and its '%s' would make column '%s' text."
-                    + " Give --skip-rows %d to leave it out, or a --schema if it is data")
+                    + " Give --skip-rows %d to leave it out. If it is data, give --null-text or a --schema")
                 .formatted(
                     BadValue.shorten(rows.getFirst().getField(columns.getFirst())),
                     names.get(columns.getFirst()),
@@ -97,7 +98,7 @@ final class HeaderRows {
     return text.size() > typed ? text.getFirst() : -1;
   }
 
-  private static boolean isTyped(Type type) {
+  static boolean isTyped(Type type) {
     return !type.equals(Types.StringType.get()) && !type.equals(Widening.NOTHING);
   }
 }

@@ -33,6 +33,10 @@ final class JoinedLines {
     return delimiter;
   }
 
+  int width() {
+    return width;
+  }
+
   void beginRecord() {
     joined = false;
     shortLine = false;
@@ -54,11 +58,9 @@ final class JoinedLines {
     }
   }
 
-  /**
-   * For a record that has ended. With one column, any line could be a row, and so shows nothing.
-   */
+  /** For a record that has ended. */
   boolean couldBeRows(int cells) {
-    return joined && width > 1 && !shortLine && cellsThrough(cells - 1) >= width;
+    return joined && !shortLine && cellsThrough(cells - 1) >= width;
   }
 
   /** For a record that was read whole. Only a quoted cell can hold a line end or a delimiter. */

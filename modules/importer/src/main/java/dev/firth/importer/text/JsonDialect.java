@@ -9,7 +9,6 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.json.JsonReadFeature;
 import com.fasterxml.jackson.databind.util.TokenBuffer;
 import dev.firth.importer.input.RowFeed;
-import dev.firth.importer.schema.ColumnNames;
 import dev.firth.importer.schema.Widening;
 import dev.firth.rows.format.BadValue;
 import dev.firth.rows.format.Field;
@@ -41,11 +40,13 @@ final class JsonDialect implements Dialect {
   }
 
   private final TextHead head;
+  private final FileColumns file;
   private final ReadOptions options;
 
-  JsonDialect(TextHead head, ReadOptions options) {
+  JsonDialect(TextHead head, FileColumns file) {
     this.head = head;
-    this.options = options;
+    this.file = file;
+    this.options = file.options();
   }
 
   @Override
@@ -56,28 +57,10 @@ final class JsonDialect implements Dialect {
   }
 
   @Override
-  public List<String> columnNames() throws IOException {
-    List<String> names = new ArrayList<>();
-    eachSampled(
-        json -> {
-          List<String> inRow = new ArrayList<>();
-          for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
-            if (ColumnNames.indexOf(names, name) < 0) {
-              inRow.add(name);
-            }
-            json.nextToken();
-            json.skipChildren();
-          }
-          // A row that the sample cuts short does not get here, and may have more names.
-          names.addAll(inRow);
-        });
-    return names;
-  }
-
-  @Override
   public boolean splitsAtLines() {
     return head.sample()
         .lines()
+        .skip(head.skippedLines())
         .limit(1)
         .map(String::strip)
         .allMatch(l -> l.startsWith("{") && l.endsWith("}"));
@@ -93,7 +76,10 @@ final class JsonDialect implements Dialect {
     long before = feed.count();
     Spelling spelling = spelling(feed.row());
     // As it stands, the string "12.000" is twelve.
-    if (body.canReopen() && spelling.mark() == ReadOptions.DecimalMark.POINT) {
+    if (body.canReopen()
+        && file.folders().isEmpty()
+        && options.skipColumns().isEmpty()
+        && spelling.mark() == ReadOptions.DecimalMark.POINT) {
       try {
         eachRow(open(body), json -> feed.add((parser, _) -> parser.object(json)));
         return;
@@ -102,12 +88,14 @@ final class JsonDialect implements Dialect {
       }
     }
     JsonRespeller respeller = respeller(spelling);
+    JsonRespeller names = new JsonRespeller(file, (_, text) -> text);
     AtomicLong toSkip = new AtomicLong(feed.count() - before);
     eachRow(
         open(body),
         json -> {
           if (toSkip.getAndDecrement() > 0) {
-            json.skipChildren();
+            // The row has been added, but a later one must not spell its names in another way.
+            names.respell(feed.row(), json);
           } else {
             add(json, respeller, feed);
           }
@@ -144,6 +132,7 @@ final class JsonDialect implements Dialect {
     List<Map.Entry<Type, String>> seen = new ArrayList<>();
     JsonRespeller collector =
         new JsonRespeller(
+            file,
             (field, text) -> {
               seen.add(Map.entry(field.type, text));
               return text;
@@ -156,6 +145,7 @@ final class JsonDialect implements Dialect {
 
   private JsonRespeller respeller(Spelling spelling) {
     return new JsonRespeller(
+        file,
         (field, text) -> {
           String standard = spelling.standard(field.type, field.path, text);
           if (options.inferred()) {
@@ -211,13 +201,18 @@ final class JsonDialect implements Dialect {
     }
   }
 
-  private static Type typeOf(JsonParser json, String path) throws IOException {
+  private Type typeOf(JsonParser json, String path) throws IOException {
     return switch (json.currentToken()) {
       case START_OBJECT -> {
         List<Types.NestedField> fields = new ArrayList<>();
         for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
           json.nextToken();
-          fields.add(Widening.field(name, typeOf(json, path.isEmpty() ? name : path + "." + name)));
+          if (path.isEmpty() && file.skips(name)) {
+            json.skipChildren();
+          } else {
+            fields.add(
+                Widening.field(name, typeOf(json, path.isEmpty() ? name : path + "." + name)));
+          }
         }
         yield Types.StructType.of(fields);
       }

@@ -3,10 +3,15 @@ package dev.firth.importer.text;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.util.TokenBuffer;
-import dev.firth.importer.schema.ColumnNames;
 import dev.firth.rows.format.Field;
 import dev.firth.rows.format.Kind;
+import dev.firth.rows.text.TextValues;
 import java.io.IOException;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.regex.Pattern;
 import org.apache.iceberg.types.Type.TypeID;
@@ -20,7 +25,17 @@ final class JsonRespeller {
 
   private final BiFunction<Field, String, String> standard;
 
-  JsonRespeller(BiFunction<Field, String, String> standard) {
+  private final FileColumns file;
+
+  /** The folders' values, by which of their columns a row has itself. */
+  private final Map<BitSet, Collection<FileColumns.Constant>> constants = new HashMap<>();
+
+  private final List<FileColumns.Folder> folders;
+  private final BitSet fromFolders = new BitSet();
+
+  JsonRespeller(FileColumns file, BiFunction<Field, String, String> standard) {
+    this.file = file;
+    this.folders = file.folders();
     this.standard = standard;
   }
 
@@ -66,8 +81,18 @@ final class JsonRespeller {
 
   private void object(Field field, JsonParser in, TokenBuffer out) throws IOException {
     out.writeStartObject();
+    boolean isRow = field.id == Field.ROW_ID;
+    BitSet given = new BitSet();
     for (String name = in.nextFieldName(); name != null; name = in.nextFieldName()) {
-      int at = field.kind == Kind.MAP ? 1 : ColumnNames.indexOf(field, name);
+      if (isRow && file.skips(name)) {
+        in.nextToken();
+        in.skipChildren();
+        continue;
+      }
+      int at = field.kind == Kind.MAP ? 1 : file.indexOf(field, name);
+      if (isRow && at >= 0) {
+        given.set(at);
+      }
       out.writeFieldName(field.kind == Kind.MAP || at < 0 ? name : field.children[at].name);
       in.nextToken();
       if (at < 0) {
@@ -76,7 +101,30 @@ final class JsonRespeller {
         value(field.children[at], in, out);
       }
     }
+    if (isRow && !folders.isEmpty()) {
+      addConstants(field, given, out);
+    }
     out.writeEndObject();
+  }
+
+  /** A file's table does not change while it is read, and a pipe has no folders. */
+  private void addConstants(Field row, BitSet given, TokenBuffer out) throws IOException {
+    if (fromFolders.isEmpty()) {
+      folders.forEach(folder -> fromFolders.set(file.columnOf(row, folder)));
+    }
+    given.and(fromFolders);
+    for (FileColumns.Constant constant :
+        constants.computeIfAbsent(given, _ -> file.constants(row, given::get).values())) {
+      Field field = constant.field();
+      out.writeFieldName(field.name);
+      if (field.kind == Kind.BOOLEAN) {
+        out.writeBoolean(constant.encoded().array()[0] != 0);
+      } else if (Spelling.isNumber(field.type) && !TextValues.isNotFinite(constant.text())) {
+        out.writeNumber(constant.text());
+      } else {
+        out.writeString(constant.text());
+      }
+    }
   }
 
   private void string(Field field, String text, TokenBuffer out) throws IOException {

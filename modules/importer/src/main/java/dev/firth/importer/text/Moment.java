@@ -2,11 +2,12 @@ package dev.firth.importer.text;
 
 import dev.firth.importer.text.ReadOptions.DateOrder;
 import java.time.DateTimeException;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalTime;
 import java.time.Month;
 import java.time.ZoneOffset;
-import java.time.format.DateTimeFormatter;
+import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -53,14 +54,27 @@ record Moment(LocalDate date, @Nullable LocalTime time, @Nullable ZoneOffset off
     return null;
   }
 
-  /** A time of day in ISO 8601, or null if the text is none. */
-  static @Nullable String readTime(String text) {
+  /** Null if the text is no time of day. */
+  static @Nullable LocalTime readTime(String text) {
     Matcher found = TIME_ALONE.matcher(text);
     try {
-      return found.matches() ? DateTimeFormatter.ISO_LOCAL_TIME.format(time(found)) : null;
+      return found.matches() ? time(found) : null;
     } catch (DateTimeException _) {
       return null;
     }
+  }
+
+  /** Whether the time is finer than a microsecond. */
+  static boolean hasNanos(LocalTime time) {
+    return time.getNano() % 1000 != 0;
+  }
+
+  /** Throws {@link ArithmeticException} outside the years 1677 to 2262. */
+  long epochNanos() {
+    return ChronoUnit.NANOS.between(
+        Instant.EPOCH,
+        date.atTime(Objects.requireNonNullElse(time, LocalTime.MIDNIGHT))
+            .toInstant(Objects.requireNonNullElse(offset, ZoneOffset.UTC)));
   }
 
   /** ISO 8601, as a date alone if that loses nothing. Spreadsheets add a midnight to dates. */

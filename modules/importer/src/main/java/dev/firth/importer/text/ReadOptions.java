@@ -1,6 +1,12 @@
 package dev.firth.importer.text;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.firth.runtime.Json;
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,12 +15,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param encoding of files that have no byte-order mark; UTF-8 if null
  * @param noHeader whether CSV rows start at once, with the table's columns in order
- * @param skipRows how many rows under a CSV header are not data, such as a row of units
+ * @param skipRows how many CSV rows are not data, under the header if there is one
  * @param nullText a CSV cell that stands for null in every column, strings included
  * @param keepTotals whether a last CSV line that looks like totals is a row
  * @param quoting if null, as in CSV, unless a text could as well have none
- * @param ignoreFolderColumns whether to do without a column that only a folder's name has
+ * @param ignoreFolderColumns whether to do without the columns that folders' names give
  * @param inferred whether the columns came from a sample of the files, and not from the user
+ * @param skipLines how many lines stand above a text's header or its first row
+ * @param skipColumns the inputs' columns that are left out
+ * @param ignoreCase whether the inputs may spell one column's name in several ways
+ * @param nanos if null, a time that is finer than a microsecond is refused
  */
 public record ReadOptions(
     @Nullable String encoding,
@@ -27,23 +37,23 @@ public record ReadOptions(
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean keepTotals,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Quoting quoting,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean ignoreFolderColumns,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean inferred) {
-  public static final ReadOptions NONE =
-      new ReadOptions(null, null, false, 0, null, null, null, false, null, false, false);
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean inferred,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer skipLines,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<String> skipColumns,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean ignoreCase,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Nanos nanos) {
+  public static final ReadOptions NONE = Json.MAPPER.convertValue(Map.of(), ReadOptions.class);
+
+  /** A copy with one option changed, which is named as in a plan's JSON. */
+  public ReadOptions with(String option, @Nullable Object value) {
+    ObjectNode json = Json.MAPPER.valueToTree(this);
+    json.set(option, Json.MAPPER.valueToTree(value));
+    return Json.MAPPER.convertValue(json, ReadOptions.class);
+  }
 
   public ReadOptions forInferredColumns() {
-    return new ReadOptions(
-        encoding,
-        delimiter,
-        noHeader,
-        skipRows,
-        nullText,
-        dateOrder,
-        decimalMark,
-        keepTotals,
-        quoting,
-        ignoreFolderColumns,
-        true);
+    return with("inferred", true);
   }
 
   /** Whether quotes enclose cells, or are characters like any other. */
@@ -62,5 +72,17 @@ public record ReadOptions(
   public enum DecimalMark {
     POINT,
     COMMA
+  }
+
+  /** What becomes of times in nanoseconds, for which Iceberg's format 2 has no type. */
+  public enum Nanos {
+    /** They are cut to the microsecond at or before them. */
+    TRUNCATE,
+
+    /** Their columns are inferred as longs, which count nanoseconds since 1970. */
+    LONG;
+
+    public static final String ADVICE =
+        "Give --nanos truncate to cut it, or --nanos long to keep a new table's times as numbers";
   }
 }

@@ -9,6 +9,8 @@ import static java.util.Objects.requireNonNullElse;
 import dev.firth.importer.text.ReadOptions.DateOrder;
 import dev.firth.importer.text.ReadOptions.DecimalMark;
 import dev.firth.rows.format.BadValue;
+import java.time.LocalTime;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -42,13 +44,21 @@ final class Spelling {
   private final Supplier<Optional<DecimalMark>> settledMark;
   private final Supplier<Optional<DecimalMark>> mark;
 
-  /** Between commas, a quoted "1,2" may be a list, which says nothing about a bare 1.500. */
-  private final boolean doubtsCommas;
+  /** Whether the file's commas may be those of lists, which say nothing about a bare 1.500. */
+  private final Supplier<Boolean> doubtsCommas;
+
+  private final ReadOptions.@Nullable Nanos nanos;
 
   /** Semicolons between cells come with decimal commas. JSON has no delimiter. */
   Spelling(ReadOptions options, Sample sample, @Nullable Character delimiter) {
     boolean semicolons = Objects.equals(delimiter, ';');
-    doubtsCommas = Objects.equals(delimiter, ',') && options.decimalMark() == null;
+    nanos = options.nanos();
+    doubtsCommas =
+        once(
+            () ->
+                options.decimalMark() == null
+                    && (Objects.equals(delimiter, ',') || (options.inferred() && delimiter != null))
+                    && sample.values(Spelling::isNumber).noneMatch(DecimalCommas::isUnmistakable));
     order = once(() -> Optional.ofNullable(options.dateOrder()).or(() -> orderIn(sample)));
     settledMark = once(() -> Optional.ofNullable(options.decimalMark()).or(() -> markIn(sample)));
     mark = once(() -> settledMark.get().or(() -> assumedMark(sample, semicolons)));
@@ -116,12 +126,27 @@ final class Spelling {
   /** The standard form of a value. What cannot be read is left as it is, to be refused as it is. */
   String standard(Type type, String column, String cell) {
     String text = cell.strip();
+    if (nanos == ReadOptions.Nanos.LONG && type.typeId() == Type.TypeID.LONG) {
+      Moment moment = moment(column, text);
+      if (moment != null) {
+        return epochNanos(column, text, moment);
+      }
+    }
     if (isNumber(type)) {
       return number(column, text);
     }
     return switch (type.typeId()) {
-      case DATE, TIMESTAMP -> moment(column, text);
-      case TIME -> requireNonNullElse(Moment.readTime(text), text);
+      case DATE, TIMESTAMP -> {
+        Moment moment = moment(column, text);
+        if (moment == null || moment.time() == null) {
+          yield moment == null ? text : moment.iso();
+        }
+        yield new Moment(moment.date(), micros(column, text, moment.time()), moment.offset()).iso();
+      }
+      case TIME -> {
+        LocalTime time = Moment.readTime(text);
+        yield time == null ? text : micros(column, text, time).toString();
+      }
       case BOOLEAN ->
           switch (text.toLowerCase(Locale.ROOT)) {
             case "yes", "y", "t" -> "true";
@@ -140,7 +165,11 @@ final class Spelling {
         point != null && comma != null && text.contains(",")
             ? settledMark.get().orElse(null)
             : mark();
-    if (doubtsCommas && known == COMMA && point != null && comma != null && text.contains(".")) {
+    if (known == COMMA
+        && point != null
+        && comma != null
+        && text.contains(".")
+        && doubtsCommas.get()) {
       known = null;
     }
     String meant = choose(known, POINT, point, comma);
@@ -150,21 +179,37 @@ final class Spelling {
     return requireNonNullElse(meant, text);
   }
 
-  private String moment(String column, String text) {
-    String dayFirst = iso(Moment.read(text, DMY));
-    String monthFirst = iso(Moment.read(text, MDY));
+  private @Nullable Moment moment(String column, String text) {
+    Moment dayFirst = Moment.read(text, DMY);
+    Moment monthFirst = Moment.read(text, MDY);
     // Most dates start with their year, and need no look at the sample.
     DateOrder known = Objects.equals(dayFirst, monthFirst) ? null : order.get().orElse(null);
-    String meant = choose(known, DMY, dayFirst, monthFirst);
+    Moment meant = choose(known, DMY, dayFirst, monthFirst);
     if (meant == null && (dayFirst != null || monthFirst != null)) {
-      throw unclear(column, text, known, dayFirst, monthFirst, "--date-order dmy or mdy");
+      throw unclear(column, text, known, iso(dayFirst), iso(monthFirst), "--date-order dmy or mdy");
     }
-    return requireNonNullElse(meant, text);
+    return meant;
+  }
+
+  private LocalTime micros(String column, String text, LocalTime time) {
+    if (Moment.hasNanos(time) && nanos != ReadOptions.Nanos.TRUNCATE) {
+      throw new BadValue(
+          column, "'%s' is finer than a microsecond. %s".formatted(text, ReadOptions.Nanos.ADVICE));
+    }
+    return time.truncatedTo(ChronoUnit.MICROS);
+  }
+
+  private static String epochNanos(String column, String text, Moment moment) {
+    try {
+      return Long.toString(moment.epochNanos());
+    } catch (ArithmeticException _) {
+      throw new BadValue(column, "'" + text + "' is too far from 1970 for a long of nanoseconds");
+    }
   }
 
   /** The reading by the known convention or, without one, the only reading that there is. */
-  private static <C> @Nullable String choose(
-      @Nullable C known, C first, @Nullable String byFirst, @Nullable String bySecond) {
+  private static <C, V> @Nullable V choose(
+      @Nullable C known, C first, @Nullable V byFirst, @Nullable V bySecond) {
     if (known != null) {
       return known.equals(first) ? byFirst : bySecond;
     }

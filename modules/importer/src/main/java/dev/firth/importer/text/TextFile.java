@@ -15,7 +15,6 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
-import java.util.List;
 import java.util.function.Consumer;
 import java.util.zip.ZipException;
 import org.apache.iceberg.types.Type;
@@ -39,7 +38,8 @@ public final class TextFile {
   private final TextHead head;
   private final Dialect dialect;
 
-  public TextFile(Inputs inputs, InputFile file, ReadOptions options) throws IOException {
+  public TextFile(Inputs inputs, InputFile file, FileColumns columns) throws IOException {
+    ReadOptions options = columns.options();
     this.inputs = inputs;
     this.file = file;
     this.inferred = options.inferred();
@@ -48,7 +48,7 @@ public final class TextFile {
         InputStream content = content(stored)) {
       byte[] sample = sample(content);
       head = TextHead.of(file.uri(), sample, sample.length < TextHead.SAMPLE_BYTES, options);
-      dialect = Dialect.of(head, options);
+      dialect = Dialect.of(head, columns);
     } catch (BadLine bad) {
       throw bad.in(file.uri(), 0);
     } catch (ZipException | EOFException e) {
@@ -60,14 +60,6 @@ public final class TextFile {
   public Type rowType() throws IOException {
     try {
       return dialect.rowType();
-    } catch (BadLine bad) {
-      throw bad.in(file.uri(), 0);
-    }
-  }
-
-  public List<String> columnNames() throws IOException {
-    try {
-      return dialect.columnNames();
     } catch (BadLine bad) {
       throw bad.in(file.uri(), 0);
     }
@@ -193,8 +185,7 @@ public final class TextFile {
       stored.close();
       stored = inputs.open(range);
       content = new TailStream(content(stored));
-      content.skipNBytes(isFirst() ? head.markBytes() : 0);
-      return content;
+      return isFirst() ? head.open(content) : content;
     }
 
     @Override

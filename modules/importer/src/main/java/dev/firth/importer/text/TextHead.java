@@ -6,26 +6,36 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.Charset;
+import java.nio.charset.CodingErrorAction;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
  * The start of a text, from which everything about its form is judged.
  *
  * @param name what messages call the text
- * @param markBytes the length of its byte-order mark
+ * @param skippedBytes the length of its byte-order mark and of the lines that the user leaves out
+ * @param skippedLines how many those are. They are read as empty lines, so others keep their
+ *     numbers.
  * @param whole whether the sample is all of it. If not, the sample's last record may be cut short.
  * @param undecodableLine the sample's first line that is not in the charset, or a number beyond it
  */
 record TextHead(
     String name,
     Charset charset,
-    int markBytes,
+    int skippedBytes,
+    int skippedLines,
     String sample,
     boolean whole,
     long undecodableLine) {
@@ -33,6 +43,7 @@ record TextHead(
 
   private static final String NO_KNOWN_FORMAT = " is not Parquet, CSV or JSON. ";
   private static final String MARK = "\uFEFF";
+  private static final Pattern LINE = Pattern.compile("[^\r\n]*(\r\n?|\n|$)");
 
   private static final Pattern JSON_START =
       Pattern.compile("\\s*(\\{|\\[\\s*([\\]\\[{\"]|-?[\\d.]+\\s*,))");
@@ -60,21 +71,53 @@ record TextHead(
         markBytes = length;
       }
     }
-    String sample = new String(start, markBytes, start.length - markBytes, charset);
+    int lines = start.length == markBytes ? 0 : Objects.requireNonNullElse(options.skipLines(), 0);
+    ByteBuffer bytes = ByteBuffer.wrap(start, markBytes, start.length - markBytes);
+    skipLines(bytes, charset, lines, whole);
+    int skipped = bytes.position();
+    String sample = "\n".repeat(lines) + new String(start, skipped, bytes.remaining(), charset);
     if (sample.lines().limit(1).anyMatch(line -> line.contains("\0"))) {
       throw new FirthException(
           ErrorCode.INVALID,
           name + NO_KNOWN_FORMAT + "If it is text, name its --encoding, such as UTF-16LE");
     }
-    ByteBuffer bytes = ByteBuffer.wrap(start, markBytes, start.length - markBytes);
-    long undecodable = sample.contains("\uFFFD") ? undecodableLine(bytes, charset) : Long.MAX_VALUE;
-    return new TextHead(name, charset, markBytes, sample, whole, undecodable);
+    long undecodable =
+        sample.contains("\uFFFD") ? undecodableLine(bytes, charset, lines) : Long.MAX_VALUE;
+    return new TextHead(name, charset, skipped, lines, sample, whole, undecodable);
   }
 
-  private static long undecodableLine(ByteBuffer bytes, Charset charset) {
+  /** The text from the sample's start, given all of its bytes. */
+  InputStream open(InputStream content) throws IOException {
+    content.skipNBytes(skippedBytes);
+    if (skippedLines == 0) {
+      return content;
+    }
+    byte[] emptyLines = "\n".repeat(skippedLines).getBytes(charset);
+    return new SequenceInputStream(new ByteArrayInputStream(emptyLines), content);
+  }
+
+  /** Moves the buffer past so many lines, whatever is in them. */
+  private static void skipLines(ByteBuffer bytes, Charset charset, int lines, boolean whole) {
+    if (lines == 0) {
+      return;
+    }
+    Matcher line = LINE.matcher(charset.decode(bytes.duplicate()));
+    for (int left = lines; left > 0; left--) {
+      if (!line.find() || line.group().isEmpty() || (line.hitEnd() && !whole)) {
+        throw new BadLine(1, "the first megabyte has fewer lines than --skip-lines leaves out");
+      }
+    }
+    charset
+        .newDecoder()
+        .onMalformedInput(CodingErrorAction.REPLACE)
+        .onUnmappableCharacter(CodingErrorAction.REPLACE)
+        .decode(bytes, CharBuffer.allocate(line.end()), true);
+  }
+
+  private static long undecodableLine(ByteBuffer bytes, Charset charset, int linesBefore) {
     CharBuffer decoded = CharBuffer.allocate(bytes.remaining());
     return charset.newDecoder().decode(bytes, decoded, false).isError()
-        ? (decoded.flip() + "?").lines().count()
+        ? linesBefore + (decoded.flip() + "?").lines().count()
         : Long.MAX_VALUE;
   }
 

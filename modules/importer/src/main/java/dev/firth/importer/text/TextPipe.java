@@ -3,6 +3,7 @@ package dev.firth.importer.text;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.firth.importer.input.RowFeed;
+import dev.firth.importer.schema.NameSpellings;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.EOFException;
@@ -12,6 +13,7 @@ import java.io.PushbackInputStream;
 import java.io.SequenceInputStream;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.zip.ZipException;
@@ -41,7 +43,7 @@ public final class TextPipe {
       ByteArrayOutputStream sample = new ByteArrayOutputStream();
       Stop stop = readHead(name, options, content, sample);
       TextHead head = TextHead.of(name, sample.toByteArray(), stop != Stop.IN_LINE, options);
-      Dialect dialect = Dialect.of(head, options);
+      Dialect dialect = Dialect.of(head, new FileColumns(name, options, NameSpellings.learning()));
       dialect.notes().forEach(notes);
       if (stop == Stop.AT_END) {
         dialect.checkEnd(head.sample());
@@ -49,9 +51,8 @@ public final class TextPipe {
       InputStream again =
           new SequenceInputStream(
               new ByteArrayInputStream(sample.toByteArray()), flushingWhenDry(content, feed));
-      again.skipNBytes(head.markBytes());
       feed.screenWith(Lossless.screen(options.inferred()));
-      dialect.read(once(again), feed);
+      dialect.read(once(head.open(again)), feed);
     } catch (BadLine bad) {
       throw bad.in(name, 0);
     } catch (ZipException | EOFException e) {
@@ -75,6 +76,10 @@ public final class TextPipe {
       throws IOException {
     boolean whole = false;
     Long firstLineAtNs = null;
+    // Nothing can be judged until a line has come after those that are left out.
+    long awaitedLines =
+        Objects.requireNonNullElse(options.skipLines(), 0)
+            + (options.noHeader() ? options.skipRows() : 0);
     while (sample.size() < TextHead.SAMPLE_BYTES) {
       ByteBuffer block = content.next(LULL);
       if (block == null ? whole : !block.hasRemaining()) {
@@ -82,8 +87,12 @@ public final class TextPipe {
       } else if (block != null) {
         String text = ISO_8859_1.decode(block).toString();
         sample.writeBytes(text.getBytes(ISO_8859_1));
-        whole = text.endsWith("\n");
-        if (firstLineAtNs == null && RECORD_END.matcher(text).find()) {
+        awaitedLines -= text.chars().filter(c -> c == '\n').count();
+        whole = awaitedLines < 0 && text.endsWith("\n");
+        if (firstLineAtNs == null
+            && awaitedLines <= 0
+            && !(awaitedLines == 0 && text.endsWith("\n"))
+            && RECORD_END.matcher(text).find()) {
           firstLineAtNs = System.nanoTime();
         }
       }
@@ -99,7 +108,8 @@ public final class TextPipe {
   /** CSV's first few lines may all be titles, or its header may be cut short. */
   private static boolean isEnough(TextHead head, ReadOptions options) {
     return head.isJson()
-        || head.sample().lines().count() - options.skipRows() > CsvDialect.PROBE_RECORDS;
+        || head.sample().lines().count() - head.skippedLines() - options.skipRows()
+            > CsvDialect.PROBE_RECORDS;
   }
 
   private static InputStream flushingWhenDry(Arrivals content, RowFeed feed) {

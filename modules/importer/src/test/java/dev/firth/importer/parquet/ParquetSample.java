@@ -8,8 +8,11 @@ import dev.firth.importer.input.InputFile;
 import dev.firth.importer.input.Inputs;
 import dev.firth.importer.input.ObjectStores;
 import dev.firth.importer.input.RowFeed;
+import dev.firth.importer.schema.NameSpellings;
 import dev.firth.importer.schema.TypeText;
 import dev.firth.importer.schema.Widening;
+import dev.firth.importer.text.FileColumns;
+import dev.firth.importer.text.ReadOptions;
 import dev.firth.imports.footer.FileCheck;
 import dev.firth.imports.footer.Footers;
 import dev.firth.rows.RowSchema;
@@ -49,6 +52,7 @@ import org.apache.parquet.schema.MessageTypeParser;
 final class ParquetSample {
   private final Inputs inputs = new Inputs(new ObjectStores(_ -> new MemoryStore(() -> 0)));
   private final Path path;
+  private ReadOptions options = ReadOptions.NONE;
 
   ParquetSample(Path folder, String fields, Consumer<Group> fill) throws IOException {
     this(folder, fields, CompressionCodecName.UNCOMPRESSED, fill);
@@ -86,12 +90,21 @@ final class ParquetSample {
     return this;
   }
 
+  ParquetSample with(String option, Object value) {
+    options = options.with(option, value);
+    return this;
+  }
+
   Path path() {
     return path;
   }
 
   String inferred() throws IOException {
-    return TypeText.fields(Widening.finish(ParquetSchema.rowType(inputs, file())).asStruct());
+    return TypeText.fields(
+        Widening.finish(
+                ParquetSchema.rowType(inputs, file(), columns()),
+                options.nanos() == ReadOptions.Nanos.LONG)
+            .asStruct());
   }
 
   StandardFile into(String columns) throws IOException {
@@ -141,7 +154,11 @@ final class ParquetSample {
   }
 
   private ParquetSlice slice() throws IOException {
-    return new ParquetSlice(inputs, file().whole());
+    return new ParquetSlice(inputs, file().whole(), columns());
+  }
+
+  private FileColumns columns() {
+    return new FileColumns(path.toString(), options, NameSpellings.learning());
   }
 
   private InputFile file() throws IOException {

@@ -23,6 +23,10 @@ public final class TextValues {
   private static final Pattern INFINITE =
       Pattern.compile("[-+]?inf(inity)?", Pattern.CASE_INSENSITIVE);
 
+  /** C's printf gives a NaN its sign, and on Windows its kind. */
+  private static final Pattern NOT_A_NUMBER =
+      Pattern.compile("[-+]?nan(\\((ind|snan)\\))?", Pattern.CASE_INSENSITIVE);
+
   private TextValues() {}
 
   /** Throws {@link BadValue} unless the text spells a value of the field's type. */
@@ -49,8 +53,8 @@ public final class TextValues {
   }
 
   /** Whether the text is one of the words for a float that JSON has no number for. */
-  static boolean isNotFinite(String text) {
-    return text.equalsIgnoreCase("nan") || INFINITE.matcher(text).matches();
+  public static boolean isNotFinite(String text) {
+    return NOT_A_NUMBER.matcher(text).matches() || INFINITE.matcher(text).matches();
   }
 
   /**
@@ -79,7 +83,7 @@ public final class TextValues {
   private static void floating(Field field, String text, Bytes out) {
     if (text.length() <= NUMBER_CHARS && isDecimalNumber(text)) {
       finite(field, text, out);
-    } else if (text.equalsIgnoreCase("nan")) {
+    } else if (NOT_A_NUMBER.matcher(text).matches()) {
       putFloating(field, Double.NaN, out);
     } else if (isNotFinite(text)) {
       boolean negative = text.startsWith("-");

@@ -1,0 +1,163 @@
+package dev.firth.importer.text;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.firth.importer.schema.ColumnNames;
+import dev.firth.importer.schema.NameSpellings;
+import dev.firth.rows.format.BadValue;
+import dev.firth.rows.format.Bytes;
+import dev.firth.rows.format.Field;
+import dev.firth.rows.format.Kind;
+import dev.firth.rows.format.RowChecker;
+import dev.firth.rows.text.TextValues;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import java.net.URLDecoder;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How one input's columns become the table's: which are left out, which of the table's the others
+ * mean, and which values the names of its folders add. For one thread at a time.
+ */
+public final class FileColumns {
+  /** Spark and Hive move a partition column out of the files and into the folders' names. */
+  private static final Pattern COLUMN_FOLDER = Pattern.compile("/([^/=]+)=([^/]*)(?=/)");
+
+  private static final Pattern ESCAPES = Pattern.compile("(%\\p{XDigit}{2})+");
+  private static final String HIVE_NULL = "__HIVE_DEFAULT_PARTITION__";
+
+  private final String uri;
+  private final ReadOptions options;
+  private final NameSpellings spellings;
+  private final IdentityHashMap<Field, Map<String, Integer>> found = new IdentityHashMap<>();
+
+  /** A folder such as {@code depot=north}. */
+  public record Folder(String name, @Nullable String value) {}
+
+  /** A value that every row of a file has, also in the row format. */
+  public record Constant(Field field, String text, Bytes encoded) {}
+
+  public FileColumns(String uri, ReadOptions options, NameSpellings spellings) {
+    this.uri = uri;
+    this.options = options;
+    this.spellings = spellings;
+  }
+
+  public ReadOptions options() {
+    return options;
+  }
+
+  public boolean skips(String column) {
+    return options.skipColumns().contains(column);
+  }
+
+  /** The position of the struct's child that a name in the file means, or -1. */
+  public int indexOf(Field struct, String name) {
+    Map<String, Integer> known = found.computeIfAbsent(struct, _ -> new HashMap<>());
+    Integer at = known.get(name);
+    if (at == null) {
+      at = ColumnNames.indexOf(struct, name);
+      if (at < 0) {
+        return at;
+      } else if (!options.ignoreCase()) {
+        spellings.require(struct, at, name.strip(), uri);
+      }
+      known.put(name, at);
+    }
+    return at;
+  }
+
+  /** The folders above the file that name a column, outermost first. */
+  public List<Folder> folders() {
+    if (options.ignoreFolderColumns()) {
+      return List.of();
+    }
+    return COLUMN_FOLDER
+        .matcher(uri)
+        .results()
+        .map(
+            folder ->
+                new Folder(
+                    unescape(folder.group(1)),
+                    folder.group(2).equals(HIVE_NULL) ? null : unescape(folder.group(2))))
+        .filter(folder -> !skips(folder.name()))
+        .toList();
+  }
+
+  /** The position of a folder's column in the table. */
+  public int columnOf(Field row, Folder folder) {
+    int at = ColumnNames.indexOf(row, folder.name());
+    if (at < 0) {
+      throw refusal(folder, "the table has no such column");
+    }
+    return at;
+  }
+
+  /** The folders' values by their columns' positions, except for columns that the file has. */
+  public Map<Integer, Constant> constants(Field row, IntPredicate inFile) {
+    Map<Integer, Constant> constants = new TreeMap<>();
+    for (Folder folder : folders()) {
+      int at = columnOf(row, folder);
+      String text = folder.value();
+      Field field = row.children[at];
+      if (inFile.test(at) || text == null || (text.isEmpty() && field.kind != Kind.STRING)) {
+        continue;
+      }
+      Constant outer =
+          constants.put(at, new Constant(field, text, encode(row, field, folder, text)));
+      if (outer != null && !outer.text().equals(text)) {
+        throw refusal(folder, "two folders give it a value");
+      }
+    }
+    return constants;
+  }
+
+  /** Adds the way out to the refusal of a column that the table lacks. */
+  public static FirthException advised(FirthException refusal) {
+    String message = String.valueOf(refusal.getMessage());
+    return message.endsWith("no such column to write to")
+        ? new FirthException(refusal.code(), message + ". Add it, or give --skip-column")
+        : refusal;
+  }
+
+  private Bytes encode(Field row, Field field, Folder folder, String text) {
+    if (field.children.length > 0) {
+      throw refusal(folder, "a folder's name cannot fill a nested column");
+    }
+    Bytes encoded = new Bytes(Long.BYTES);
+    try {
+      TextValues.write(field, text, encoded);
+      new RowChecker(row, encoded.view()).value(field, 0);
+      if (options.inferred()) {
+        Lossless.check(field, text, text);
+      } else {
+        Lossless.checkChosen(field, text.toCharArray(), 0, text.length());
+      }
+      return encoded;
+    } catch (BadValue bad) {
+      throw refusal(folder, String.valueOf(bad.getMessage()));
+    }
+  }
+
+  private FirthException refusal(Folder folder, String problem) {
+    return new FirthException(
+        ErrorCode.INVALID,
+        "Column '%1$s' of %2$s is in a folder's name, and %3$s. To do without it, give --skip-column %1$s or --ignore-folder-columns"
+            .formatted(folder.name(), uri, problem));
+  }
+
+  /** A plus sign, and a percent sign that starts no escape, stand for themselves. */
+  private static String unescape(String text) {
+    return ESCAPES
+        .matcher(text)
+        .replaceAll(run -> Matcher.quoteReplacement(URLDecoder.decode(run.group(), UTF_8)));
+  }
+}
