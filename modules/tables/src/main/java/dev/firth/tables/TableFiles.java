@@ -1,11 +1,13 @@
 package dev.firth.tables;
 
+import dev.firth.tables.index.ManifestStats;
 import dev.firth.tables.manifest.Entries;
 import dev.firth.tables.manifest.Manifest;
 import dev.firth.tables.rules.UpkeepRules;
 import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collector;
@@ -23,6 +25,12 @@ public interface TableFiles {
    */
   <A, T> CompletableFuture<T> read(
       Version version, Manifest manifest, Collector<LiveFile, A, T> collector);
+
+  /**
+   * The statistics of those of some manifests that are large, by URI. Only a manifest that no node
+   * has read before is read for this.
+   */
+  CompletableFuture<Map<String, ManifestStats>> stats(Version version, List<Manifest> manifests);
 
   /**
    * Replaces files by others that hold the same rows or, when {@code added} is empty, drops them.

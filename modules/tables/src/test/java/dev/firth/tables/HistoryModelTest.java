@@ -2,6 +2,7 @@ package dev.firth.tables;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.firth.tables.rules.UpkeepRules;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -83,6 +84,15 @@ final class HistoryModelTest extends HistoryFixture {
     maxAgeMs = maxAgeS * 1_000L;
     String limit = TableProperties.MAX_SNAPSHOT_AGE_MS;
     run(seed, streams, true, FEW_RECENT[0], FEW_RECENT[1], limit, "" + maxAgeMs);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"9,true", "10,false"})
+  void theSameHoldsWhenRootsShareTheirManifests(long seed, boolean streams) {
+    maxAgeMs = 30_000;
+    String limit = TableProperties.MAX_SNAPSHOT_AGE_MS;
+    String large = UpkeepRules.LARGE_MANIFEST_FILES;
+    run(seed, streams, true, FEW_RECENT[0], FEW_RECENT[1], limit, "" + maxAgeMs, large, "1");
   }
 
   private void run(long seed, boolean streams, boolean tags, String... settings) {

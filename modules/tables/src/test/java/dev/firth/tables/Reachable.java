@@ -37,14 +37,17 @@ final class Reachable {
         .collect(Collectors.toCollection(TreeSet::new));
   }
 
-  /** PyIceberg misreads the status of an entry that inherits its snapshot. */
+  /** PyIceberg takes an entry that inherits its snapshot for live, whatever its status. */
   private static void checkEntriesNameTheirSnapshot(BaseTable table, ManifestFile manifest) {
     try (DataFileStream<org.apache.avro.generic.GenericRecord> entries =
         new DataFileStream<>(
             table.io().newInputFile(manifest.path()).newStream(), new GenericDatumReader<>())) {
       for (var entry : entries) {
-        assertThat(entry.get("snapshot_id")).isNotNull();
-        if (!entry.get("status").equals(0)) {
+        if (entry.get("snapshot_id") == null) {
+          assertThat(entry.get("status")).isEqualTo(1);
+          assertThat(entry.get("sequence_number")).isNotNull();
+          assertThat(manifest.path()).as("a copy for a root").contains("-of-");
+        } else if (!entry.get("status").equals(0)) {
           assertThat(entry.get("snapshot_id")).isEqualTo(manifest.snapshotId());
         }
       }
@@ -63,6 +66,7 @@ final class Reachable {
     Set<String> reached = keys(cluster);
     Set<String> stems = reached.stream().map(Sidecars::stem).collect(Collectors.toSet());
     Set<String> stored = new TreeSet<>(cluster.store.keys("tables/"));
+    stored.removeIf(key -> key.endsWith("/_manifest-index.json"));
     stored.removeIf(key -> stems.contains(Sidecars.stemOf(key)));
     assertThat(stored).isEqualTo(reached);
   }

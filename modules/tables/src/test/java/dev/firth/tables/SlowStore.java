@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -39,6 +40,9 @@ final class SlowStore implements Store {
 
   /** How far its clock is behind the nodes'. */
   long behindMs;
+
+  /** Is told the key of each read. */
+  Consumer<String> onRead = _ -> {};
 
   long puts;
   long gets;
@@ -122,6 +126,7 @@ final class SlowStore implements Store {
 
   private <T> CompletableFuture<T> read(String key, Supplier<CompletableFuture<T>> request) {
     gets++;
+    onRead.accept(key);
     return slowly(
         () -> unreadable.containsKey(key) ? failedFuture(unreadable.get(key)) : request.get());
   }

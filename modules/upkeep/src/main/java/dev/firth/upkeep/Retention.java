@@ -13,7 +13,6 @@ import dev.firth.tables.TableFiles.LiveFile;
 import dev.firth.tables.TableFiles.Version;
 import dev.firth.tables.manifest.Manifest;
 import dev.firth.tables.rules.UpkeepRules.MaxAge;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -21,11 +20,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
-import org.apache.iceberg.DataFile;
-import org.apache.iceberg.types.Conversions;
-import org.apache.iceberg.types.Types.NestedField;
 
 /** Drops one table's files whose rows are all older than its properties allow. */
 final class Retention {
@@ -37,7 +32,10 @@ final class Retention {
   private final Context context;
   private final StoreClock storeClock;
 
-  /** For each manifest that has been read, the earliest time that is a whole file's newest. */
+  /**
+   * For each manifest that has been read or is in the index, the earliest time that is a whole
+   * file's newest.
+   */
   private final Map<String, Long> earliestMs = new HashMap<>();
 
   private int columnId = -1;
@@ -56,6 +54,16 @@ final class Retention {
     earliestMs
         .keySet()
         .retainAll(version.manifests().stream().map(Manifest::uri).collect(Collectors.toSet()));
+    List<Manifest> unknown =
+        version.manifests().stream().filter(m -> !earliestMs.containsKey(m.uri())).toList();
+    return context
+        .files()
+        .stats(version, unknown)
+        .thenAccept(all -> all.forEach((uri, stats) -> earliestMs.put(uri, stats.oldestMs())))
+        .thenCompose(_ -> dropOld(version, age));
+  }
+
+  private CompletableFuture<Boolean> dropOld(Version version, MaxAge age) {
     if (suspects(version, context.loop().wallMs() - age.ms()).isEmpty()) {
       return completedFuture(false);
     }
@@ -66,7 +74,7 @@ final class Retention {
               List<Manifest> suspects = suspects(version, cutoffMs);
               Iterator<Manifest> some = suspects.stream().limit(MANIFESTS_PER_PASS).iterator();
               List<LiveFile> old = new ArrayList<>();
-              return find(version, some, age.column(), cutoffMs, old)
+              return find(version, some, age, cutoffMs, old)
                   .thenCompose(_ -> drop(version, old, age))
                   .thenApply(
                       dropped ->
@@ -90,7 +98,7 @@ final class Retention {
   private CompletableFuture<Void> find(
       Version version,
       Iterator<Manifest> manifests,
-      NestedField column,
+      MaxAge age,
       long cutoffMs,
       List<LiveFile> old) {
     if (!manifests.hasNext() || old.size() >= FILES_PER_PASS) {
@@ -103,32 +111,21 @@ final class Retention {
             version,
             manifest,
             teeing(
-                reducing(NEVER, (LiveFile live) -> newestMs(live.file(), column), Math::min),
+                reducing(NEVER, (LiveFile live) -> newestMs(live, age), Math::min),
                 filtering(
-                    (LiveFile live) -> newestMs(live.file(), column) < cutoffMs,
+                    (LiveFile live) -> newestMs(live, age) < cutoffMs,
                     mapping(LiveFile::withoutMetrics, toList())),
                 Map::entry))
         .thenCompose(
             found -> {
               earliestMs.put(manifest.uri(), found.getKey());
               old.addAll(found.getValue());
-              return find(version, manifests, column, cutoffMs, old);
+              return find(version, manifests, age, cutoffMs, old);
             });
   }
 
-  /** A row with a null there has no age, and keeps its file. */
-  private static long newestMs(DataFile file, NestedField column) {
-    Map<Integer, ByteBuffer> bounds = file.upperBounds();
-    Map<Integer, Long> nulls = file.nullValueCounts();
-    ByteBuffer bound = bounds == null ? null : bounds.get(column.fieldId());
-    if (bound == null || nulls == null || nulls.getOrDefault(column.fieldId(), 1L) > 0) {
-      return NEVER;
-    }
-    return switch (Conversions.<Object>fromByteBuffer(column.type(), bound)) {
-      case Integer day -> TimeUnit.DAYS.toMillis(day + 1L) - 1;
-      case Long micros -> Math.floorDiv(micros, 1000);
-      default -> NEVER;
-    };
+  private static long newestMs(LiveFile live, MaxAge age) {
+    return age.newestMs(live.file().upperBounds(), live.file().nullValueCounts());
   }
 
   /**

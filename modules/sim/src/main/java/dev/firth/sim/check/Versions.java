@@ -1,6 +1,7 @@
 package dev.firth.sim.check;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.firth.sim.world.SimStore;
 import dev.firth.sim.world.World;
@@ -69,7 +70,8 @@ final class Versions {
       for (GenericRecord manifest : records(manifestList, contents)) {
         if (manifest.get("added_snapshot_id").equals(snapshotId)) {
           for (GenericRecord entry : records(manifest.get("manifest_path").toString(), contents)) {
-            if (entry.get("status").equals(ADDED) && entry.get("snapshot_id").equals(snapshotId)) {
+            Object addedBy = requireNonNullElse(entry.get("snapshot_id"), snapshotId);
+            if (entry.get("status").equals(ADDED) && addedBy.equals(snapshotId)) {
               add(path(entry), contents);
             }
           }

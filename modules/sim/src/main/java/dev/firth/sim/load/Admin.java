@@ -10,9 +10,14 @@ import org.jspecify.annotations.Nullable;
 /** Creates, changes and drops tables through the catalog. */
 public final class Admin {
   private static final String NAMESPACE = "fleet";
+
+  /** So that small tables too are collected by their index, and have roots that share manifests. */
+  private static final String INDEXED = ", \"firth.large-manifest-files\": \"2\"";
+
   private static final String SHORTEST_RETENTION =
-      ", \"firth.recent-snapshots\": \"1\", \"history.expire.max-snapshot-age-ms\": \"1\"";
-  private static final String EARLY_THINNING = ", \"firth.recent-snapshots\": \"3\"";
+      INDEXED
+          + ", \"firth.recent-snapshots\": \"1\", \"history.expire.max-snapshot-age-ms\": \"1\"";
+  private static final String EARLY_THINNING = INDEXED + ", \"firth.recent-snapshots\": \"3\"";
 
   private final Api api;
   private final World world;

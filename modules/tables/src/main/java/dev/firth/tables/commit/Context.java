@@ -3,8 +3,10 @@ package dev.firth.tables.commit;
 import dev.firth.runtime.Loop;
 import dev.firth.store.Storage;
 import dev.firth.store.StoreClock;
+import dev.firth.tables.Definition;
 import dev.firth.tables.Owners;
 import dev.firth.tables.head.Heads;
+import dev.firth.tables.index.ManifestIndex;
 import dev.firth.wire.TableName;
 import java.util.function.Consumer;
 
@@ -27,5 +29,9 @@ public record Context(
   /** The URI that the store's keys are relative to. */
   public String root() {
     return storage.uri("");
+  }
+
+  public ManifestIndex index(Definition table) {
+    return new ManifestIndex(loop, storage, heads, table);
   }
 }

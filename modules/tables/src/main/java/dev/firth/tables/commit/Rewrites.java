@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.firth.runtime.Futures;
+import dev.firth.runtime.Gate;
 import dev.firth.runtime.Json;
 import dev.firth.tables.TableFiles;
 import dev.firth.tables.head.Head;
@@ -11,6 +12,8 @@ import dev.firth.tables.head.Heads;
 import dev.firth.tables.head.Keys;
 import dev.firth.tables.head.Released;
 import dev.firth.tables.head.Waves;
+import dev.firth.tables.index.ManifestIndex;
+import dev.firth.tables.index.ManifestStats;
 import dev.firth.tables.manifest.Entries;
 import dev.firth.tables.manifest.EntryFormat;
 import dev.firth.tables.manifest.Manifest;
@@ -19,6 +22,7 @@ import dev.firth.wire.FirthException;
 import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -68,6 +72,23 @@ public final class Rewrites implements TableFiles {
         .bytes(manifest.uri())
         .thenCompose(
             bytes -> context.loop().background(() -> collect(version, manifest, bytes, collector)));
+  }
+
+  @Override
+  public CompletableFuture<Map<String, ManifestStats>> stats(
+      Version version, List<Manifest> manifests) {
+    ManifestIndex index = context.index(version.table());
+    Map<String, ManifestStats> found = new HashMap<>();
+    Gate reading = new Gate(Waves.FILES);
+    CompletableFuture<Void> read =
+        Futures.each(
+            manifests.stream().filter(index::isLarge).toList(),
+            m -> reading.run(1, () -> index.get(m)).thenAccept(stats -> found.put(m.uri(), stats)));
+    // What was read is saved even if one manifest could not be.
+    return read.exceptionally(_ -> null)
+        .thenCompose(_ -> index.save(_ -> true))
+        .thenCompose(_ -> read)
+        .thenApply(_ -> found);
   }
 
   @Override

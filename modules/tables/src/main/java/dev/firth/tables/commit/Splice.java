@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Synthetic snapshots, written off the commit path, that take the place of a gap's.
@@ -17,9 +18,20 @@ import java.util.Set;
  * @param after the snapshot whose parent the last of those becomes
  * @param afterList a copy of that one's manifest list
  * @param deadline the highest counter of a head that may make the change
+ * @param lender an earlier root whose manifests the new one may list, or null
  */
 public record Splice(
-    List<Long> removed, List<Snap> added, long after, String afterList, long deadline) {
+    List<Long> removed,
+    List<Snap> added,
+    long after,
+    String afterList,
+    long deadline,
+    @Nullable Long lender) {
+
+  /** Once the lender has left the table, its manifests may be deleted, and must not come back. */
+  boolean canFollow(Metadata before) {
+    return lender == null || before.snapshotIds().contains(lender);
+  }
 
   /**
    * The metadata that follows, unless the gap has changed since this was prepared.

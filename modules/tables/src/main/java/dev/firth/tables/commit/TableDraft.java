@@ -284,7 +284,9 @@ final class TableDraft {
           "This takes rows from a version whose bounds, from an earlier release, may mislead. Commit the rollback or the new branch first, by itself");
     }
     for (Splice root : outside.roots()) {
-      after = root.apply(after, Set.of(), uploads.counter()).orElse(after);
+      if (root.canFollow(before)) {
+        after = root.apply(after, Set.of(), uploads.counter()).orElse(after);
+      }
     }
     if (!Gap.rootsLost(before, after).isEmpty()) {
       throw new FirthException(
@@ -338,7 +340,8 @@ final class TableDraft {
     Set<Long> kept = Expiry.kept(before, definition.properties(), nowMs).all();
     // Versions that were cut off go first, as nothing tells them apart once there is a root.
     Metadata reached = before.retain(new Ancestry(before).withAncestors(kept));
-    Optional<Metadata> after = splice.apply(reached, kept, uploads.counter());
+    Optional<Metadata> after =
+        splice.apply(reached, kept, uploads.counter()).filter(_ -> splice.canFollow(before));
     after.ifPresent(thinned -> replaceMetadata(before, thinned));
     return after.isPresent();
   }

@@ -1,19 +1,21 @@
 package dev.firth.tables.garbage;
 
 import dev.firth.runtime.Futures;
+import dev.firth.runtime.Gate;
 import dev.firth.runtime.Loop;
+import dev.firth.tables.Definition;
 import dev.firth.tables.commit.BoundsMender;
 import dev.firth.tables.commit.Change;
 import dev.firth.tables.commit.Commits;
 import dev.firth.tables.commit.Context;
 import dev.firth.tables.head.Head;
 import dev.firth.tables.head.Metadata;
-import dev.firth.tables.head.Waves;
 import dev.firth.tables.history.Thinner;
 import dev.firth.tables.rules.Expiry;
 import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -34,6 +36,8 @@ public final class Collector {
   private final long graceMs;
   private final long periodMs;
   private final Map<TableName, Swept> swept = new HashMap<>();
+  private final Set<TableName> underWay = new HashSet<>();
+  private final Gate turns = new Gate(TABLES_AT_ONCE);
   private Loop.Timer timer = () -> {};
   private boolean running;
 
@@ -80,14 +84,25 @@ public final class Collector {
                           .filter(name -> context.owners().tends(name.toString()))
                           .toList();
                   swept.keySet().retainAll(Set.copyOf(tended));
-                  return Waves.each(
-                      tended,
-                      TABLES_AT_ONCE,
-                      name -> Futures.orLog(tend(name), "Collecting the garbage of " + name));
+                  return awaitBriefly(Futures.each(tended, this::tendInTurn));
                 })
             .thenCompose(_ -> purger.run())
             .whenComplete((_, _) -> schedule(periodMs)),
         "Collecting garbage");
+  }
+
+  /** A table whose last pass is still under way is left to that one. */
+  private CompletableFuture<Void> tendInTurn(TableName name) {
+    if (!underWay.add(name)) {
+      return Futures.done();
+    }
+    return Futures.orLog(turns.run(1, () -> tend(name)), "Collecting the garbage of " + name)
+        .thenRun(() -> underWay.remove(name));
+  }
+
+  /** Work that takes longer than a period goes on, but holds up nothing else. */
+  private CompletableFuture<Void> awaitBriefly(CompletableFuture<Void> work) {
+    return Futures.within(context.loop(), periodMs, "Upkeep", work.copy()).exceptionally(_ -> null);
   }
 
   private CompletableFuture<Void> tend(TableName name) {
@@ -116,7 +131,7 @@ public final class Collector {
           Supplier<CompletableFuture<Void>> sweep =
               () ->
                   definition.collectsGarbage()
-                      ? sweep(name, head, table, metadata)
+                      ? sweep(definition, head, table, metadata)
                       : skip(name, head);
           Swept last = swept.get(name);
           if (last == null) {
@@ -138,8 +153,7 @@ public final class Collector {
 
   /** A busy table with a short history always has another gap, and must not hold up the pass. */
   private CompletableFuture<Void> thin(TableName name) {
-    return Futures.within(context.loop(), periodMs, "Thinning", thinner.thin(name).copy())
-        .exceptionally(_ -> null);
+    return awaitBriefly(thinner.thin(name));
   }
 
   /** Goes on with what the last pass over an idle table left. */
@@ -157,9 +171,14 @@ public final class Collector {
   }
 
   private CompletableFuture<Void> sweep(
-      TableName name, Head head, Head.Table table, Metadata metadata) {
-    return Reach.of(context, table.history(), metadata)
-        .thenCompose(reach -> new Sweep(context, table, head.counter(), reach, graceMs).run())
+      Definition definition, Head head, Head.Table table, Metadata metadata) {
+    TableName name = definition.ref().name();
+    return Reach.of(context, definition, table.history(), metadata)
+        .thenCompose(
+            reach ->
+                new Sweep(context, table, head.counter(), reach, graceMs)
+                    .run()
+                    .thenCompose(left -> reach.saveIndex().thenApply(_ -> left)))
         .thenAccept(left -> swept.put(name, new Swept(head.counter(), left)));
   }
 }

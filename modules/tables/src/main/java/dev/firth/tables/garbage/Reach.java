@@ -1,19 +1,22 @@
 package dev.firth.tables.garbage;
 
 import dev.firth.runtime.Futures;
+import dev.firth.runtime.Gate;
+import dev.firth.tables.Definition;
 import dev.firth.tables.commit.Context;
 import dev.firth.tables.head.Head;
 import dev.firth.tables.head.Metadata;
 import dev.firth.tables.head.Snap;
 import dev.firth.tables.head.Waves;
-import dev.firth.tables.manifest.EntryFormat;
+import dev.firth.tables.index.ManifestIndex;
 import dev.firth.tables.manifest.Manifest;
 import dev.firth.tables.manifest.ManifestList;
 import java.util.Collection;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -26,19 +29,22 @@ import java.util.stream.Stream;
  */
 final class Reach {
   private final Context context;
+  private final ManifestIndex index;
   private final Set<String> metadata = new HashSet<>();
   private final Set<String> statistics;
 
   /** Enough manifests to hold every live file of every version, the newest first. */
-  private final Set<String> holders = new LinkedHashSet<>();
+  private final Map<String, Manifest> holders = new LinkedHashMap<>();
 
-  private Reach(Context context, Metadata table) {
+  private Reach(Context context, Definition definition, Metadata table) {
+    this.index = context.index(definition);
     this.context = context;
     this.statistics = Set.copyOf(table.statistics());
   }
 
-  static CompletableFuture<Reach> of(Context context, Head.History history, Metadata table) {
-    Reach reach = new Reach(context, table);
+  static CompletableFuture<Reach> of(
+      Context context, Definition definition, Head.History history, Metadata table) {
+    Reach reach = new Reach(context, definition, table);
     reach.metadata.add(context.storage().uri(history.checkpoint()));
     reach.metadata.add(context.storage().uri(history.metadata()));
     table.previous().forEach(previous -> reach.metadata.add(previous.uri()));
@@ -60,20 +66,36 @@ final class Reach {
     return metadata.stream();
   }
 
-  /** Those of some files that are not reached. Manifests are read only until all are found. */
+  /**
+   * Those of some files that are not reached. A manifest is read only if the range of its files'
+   * names takes in one that has not been found yet.
+   */
   CompletableFuture<List<String>> unreached(Collection<String> files) {
-    Set<String> left = new TreeSet<>(files);
-    left.removeAll(statistics);
-    left.removeAll(metadata);
-    return Waves.each(
-            holders,
-            Waves.FILES,
-            manifest ->
-                left.isEmpty()
-                    ? Futures.done()
-                    : read(manifest, EntryFormat::liveUris)
-                        .thenAccept(live -> live.forEach(left::remove)))
+    NavigableSet<String> left = new TreeSet<>(files);
+    statistics.forEach(left::remove);
+    left.removeIf(metadata::contains);
+    Gate reading = new Gate(Waves.FILES);
+    return Futures.each(
+            holders.values(), manifest -> reading.run(1, () -> strikeOff(manifest, left)))
         .thenApply(_ -> List.copyOf(left));
+  }
+
+  /** Keeps what was learnt of the manifests for later passes. */
+  CompletableFuture<Void> saveIndex() {
+    return index.save(metadata::contains);
+  }
+
+  private CompletableFuture<Void> strikeOff(Manifest manifest, NavigableSet<String> left) {
+    if (left.isEmpty()) {
+      return Futures.done();
+    }
+    return index
+        .find(manifest)
+        .thenCompose(
+            stats ->
+                stats.isPresent() && !stats.get().mayHoldAny(left)
+                    ? Futures.done()
+                    : index.read(manifest, live -> live.forEach(left::remove)).thenAccept(_ -> {}));
   }
 
   /** What a retained child keeps need not be looked for in its parent. */
@@ -89,7 +111,7 @@ final class Reach {
               for (Manifest manifest : manifests) {
                 metadata.add(manifest.uri());
                 if (keptByChild == Snap.Keeps.UNKNOWN && manifest.liveFiles() > 0) {
-                  holders.add(manifest.uri());
+                  holders.putIfAbsent(manifest.uri(), manifest);
                 }
               }
             });

@@ -5,10 +5,13 @@ import static dev.firth.tables.manifest.EntryFormat.Status.DELETED;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.runtime.Futures;
+import dev.firth.runtime.Gate;
 import dev.firth.tables.Definition;
 import dev.firth.tables.commit.Context;
 import dev.firth.tables.commit.Splice;
+import dev.firth.tables.head.Ancestry;
 import dev.firth.tables.head.Keys;
+import dev.firth.tables.head.Metadata;
 import dev.firth.tables.head.Progress;
 import dev.firth.tables.head.Sidecars;
 import dev.firth.tables.head.Snap;
@@ -29,6 +32,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.iceberg.DataOperations;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes the synthetic snapshots that close one gap. Readers of appends find in them every file
@@ -50,17 +54,25 @@ final class Joiner {
     this.deadline = deadline;
   }
 
-  CompletableFuture<Splice> close(Gap gap) {
+  /** Closes a gap of this history. */
+  CompletableFuture<Splice> close(Gap gap, Metadata history) {
+    Snap earlierRoot = gap.before() == null ? earlierRoot(gap, history) : null;
     CompletableFuture<Stored> last =
         gap.before() == null
-            ? root(gap)
+            ? root(gap, earlierRoot)
             : read(gap.before())
                 .thenCompose(base -> joinAppends(base, gap.mixed()))
                 .thenCompose(base -> joinCompactions(base, gap.mixed()))
                 .thenCompose(base -> joinAppends(base, gap.lastAppends()));
     List<Long> removed = gap.snapshots().stream().map(Snap::id).toList();
+    Long lender = earlierRoot == null ? null : earlierRoot.id();
     return last.thenCompose(_ -> copyList(gap.after()))
-        .thenApply(list -> new Splice(removed, made, gap.after().id(), list, deadline));
+        .thenApply(list -> new Splice(removed, made, gap.after().id(), list, deadline, lender));
+  }
+
+  private static @Nullable Snap earlierRoot(Gap gap, Metadata history) {
+    return new Ancestry(history)
+        .before(gap.after(), Set.of()).stream().findFirst().filter(Snap::isRoot).orElse(null);
   }
 
   /** See {@link Snap#withList}. */
@@ -85,7 +97,7 @@ final class Joiner {
    * <p>Readers of appends apply no delete files. If it has any, an overwrite that changes nothing
    * follows it, so that a stream stops as it would have stopped at the statements that wrote them.
    */
-  private CompletableFuture<Stored> root(Gap gap) {
+  private CompletableFuture<Stored> root(Gap gap, @Nullable Snap earlierRoot) {
     Snap after = gap.after();
     NewSnapshot root = new NewSnapshot(context, table, deadline, after.sequence() - 1);
     NewSnapshot.Copy copy =
@@ -100,11 +112,21 @@ final class Joiner {
     if (after.appends() && !parentKnown) {
       summary.remove(Progress.OFFSETS);
     }
-    return read(after)
-        .thenCompose(
-            from -> {
+    return Futures.both(
+            read(after),
+            earlierRoot == null
+                ? completedFuture(List.<Manifest>of())
+                : read(earlierRoot).thenApply(Stored::manifests),
+            (from, earlier) -> {
+              RootManifests large = new RootManifests(context, table, deadline, earlier);
+              Predicate<Manifest> whole =
+                  m -> large.isLarge(m) && !(after.appends() && m.snapshotId() == after.id());
               from.manifests().stream().filter(Manifest::deletes).forEach(root::share);
-              return copyAll(from, m -> m.liveFiles() > 0, root, copy);
+              Gate copying = new Gate(Waves.FILES);
+              return Futures.map(data(from, whole), m -> copying.run(1, () -> large.appending(m)))
+                  .thenAccept(manifests -> manifests.forEach(root::append))
+                  .thenCompose(
+                      _ -> copyAll(from, m -> m.liveFiles() > 0 && !whole.test(m), root, copy));
             })
         .thenCompose(_ -> root.finish(null, like, summary))
         .thenApply(this::made)
@@ -245,9 +267,13 @@ final class Joiner {
   /** Copies from those of a snapshot's data manifests that are wanted, the oldest first. */
   private CompletableFuture<Void> copyAll(
       Stored from, Predicate<Manifest> wanted, NewSnapshot into, NewSnapshot.Copy copy) {
-    return eachFile(
-        from.manifests().reversed().stream().filter(m -> !m.deletes() && wanted.test(m)).toList(),
-        manifest -> file -> into.copy(manifest, file, copy));
+    return eachFile(data(from, wanted), manifest -> file -> into.copy(manifest, file, copy));
+  }
+
+  private static List<Manifest> data(Stored from, Predicate<Manifest> wanted) {
+    return from.manifests().reversed().stream()
+        .filter(m -> !m.deletes() && wanted.test(m))
+        .toList();
   }
 
   private CompletableFuture<Void> eachFile(

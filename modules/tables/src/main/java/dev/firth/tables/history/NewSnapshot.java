@@ -69,6 +69,11 @@ final class NewSnapshot {
     share(manifest.addedBy(id, manifest.sequence()));
   }
 
+  /** Appends the files of a manifest whose entries inherit their snapshot's ID. */
+  void append(Manifest manifest) {
+    written.add(manifest.addedBy(id, manifest.sequence()));
+  }
+
   /** Goes through the entries of a data manifest. The calls must not overlap. */
   CompletableFuture<Void> copy(Manifest source, byte[] file, Copy copy) {
     int specId = source.specId();

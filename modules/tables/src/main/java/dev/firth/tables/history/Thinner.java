@@ -10,6 +10,7 @@ import dev.firth.tables.head.Head;
 import dev.firth.tables.head.Keys;
 import dev.firth.tables.head.Metadata;
 import dev.firth.tables.head.Snap;
+import dev.firth.tables.manifest.Manifest;
 import dev.firth.tables.rules.Expiry;
 import dev.firth.tables.rules.Gap;
 import dev.firth.tables.rules.OutsideCommit;
@@ -29,6 +30,9 @@ import org.apache.iceberg.SnapshotSummary;
  */
 public final class Thinner {
   private static final String THINNING = "Thinning the history of ";
+
+  /** Beside its own files, a join copies the few manifests that its compactions wrote. */
+  private static final long JOIN_FILES = 8L * Manifest.FULL_FILES;
 
   private final Context context;
   private final Commits commits;
@@ -70,21 +74,21 @@ public final class Thinner {
     return Futures.both(
         context.heads().definition(name, table),
         context.heads().checkpoint(name, table),
-        (definition, checkpoint) ->
-            context
-                .loop()
-                .compute(
-                    () -> {
-                      Metadata before = checkpoint.append(table.history().tail());
-                      return Gap.rootsLost(
-                          before, commit.apply(name, root, before, table.progress(), nowMs));
-                    })
-                .thenCompose(gaps -> Futures.map(gaps, gap -> splice(head, definition, gap))));
+        (definition, checkpoint) -> {
+          Metadata before = checkpoint.append(table.history().tail());
+          return context
+              .loop()
+              .compute(
+                  () ->
+                      Gap.rootsLost(
+                          before, commit.apply(name, root, before, table.progress(), nowMs)))
+              .thenCompose(gaps -> Futures.map(gaps, gap -> splice(head, definition, before, gap)));
+        });
   }
 
-  private CompletableFuture<Splice> splice(Head head, Definition table, Gap gap) {
+  private CompletableFuture<Splice> splice(Head head, Definition table, Metadata history, Gap gap) {
     long deadline = head.counter() + Keys.leaseFor(files(gap));
-    return new Joiner(context, table, deadline).close(gap);
+    return new Joiner(context, table, deadline).close(gap, history);
   }
 
   /** Tries each gap once, so that one with a damaged manifest does not hold up the others. */
@@ -97,21 +101,23 @@ public final class Thinner {
     return Futures.both(
         context.heads().definition(name, table, context.heads().forReaders()),
         context.heads().checkpoint(name, table, context.heads().forReaders()),
-        (definition, checkpoint) ->
-            context
-                .loop()
-                .compute(() -> gaps(checkpoint.append(table.history().tail()), definition, nowMs))
-                .thenCompose(gaps -> closeFirst(head, definition, gaps, tried)));
+        (definition, checkpoint) -> {
+          Metadata history = checkpoint.append(table.history().tail());
+          return context
+              .loop()
+              .compute(() -> gaps(history, definition, nowMs))
+              .thenCompose(gaps -> closeFirst(head, definition, history, gaps, tried));
+        });
   }
 
   private CompletableFuture<Void> closeFirst(
-      Head head, Definition table, List<Gap> gaps, Set<List<Long>> tried) {
+      Head head, Definition table, Metadata history, List<Gap> gaps, Set<List<Long>> tried) {
     TableName name = table.ref().name();
     for (Gap gap : gaps) {
       Stream<Snap> snapshots = Stream.concat(gap.snapshots().stream(), Stream.of(gap.after()));
       if (tried.add(snapshots.map(Snap::id).toList())) {
         CompletableFuture<Head> closed =
-            splice(head, table, gap)
+            splice(head, table, history, gap)
                 .thenCompose(
                     splice -> commits.submit(name, new Change.Thin(table.ref().uuid(), splice)));
         return Futures.orLog(closed, THINNING + name)
@@ -127,9 +133,10 @@ public final class Thinner {
     return Gap.find(metadata, Expiry.kept(metadata, properties, nowMs), Expiry.recent(properties));
   }
 
-  /** About how many entries it takes to close a gap. */
+  /** About how many entries it takes to close a gap, at most. Only a root has all the files. */
   private static long files(Gap gap) {
-    return gap.after().summary().path(SnapshotSummary.TOTAL_DATA_FILES_PROP).asLong()
+    long total = gap.after().summary().path(SnapshotSummary.TOTAL_DATA_FILES_PROP).asLong();
+    return (gap.before() == null ? total : Math.min(total, JOIN_FILES))
         + gap.snapshots().stream()
             .mapToLong(snap -> snap.summary().path(SnapshotSummary.ADDED_FILES_PROP).asLong())
             .sum();

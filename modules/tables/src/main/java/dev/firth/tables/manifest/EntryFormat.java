@@ -35,6 +35,16 @@ public final class EntryFormat {
       NestedField.required(0, "status", Types.IntegerType.get());
   private static final Schema PATHS =
       new Schema(STATUS, NestedField.required(2, "data_file", StructType.of(DataFile.FILE_PATH)));
+  private static final NestedField SNAPSHOT_ID =
+      NestedField.optional(1, "snapshot_id", Types.LongType.get());
+  private static final Schema SIZES = briefs(DataFile.FILE_PATH, DataFile.FILE_SIZE);
+  private static final Schema BOUNDS =
+      briefs(
+          DataFile.FILE_PATH,
+          DataFile.FILE_SIZE,
+          DataFile.UPPER_BOUNDS,
+          DataFile.NULL_VALUE_COUNTS);
+
   private static final LoadingCache<StructType, RecordFormat> BY_PARTITION_TYPE =
       Caffeine.newBuilder().maximumSize(1000).executor(Runnable::run).build(EntryFormat::create);
 
@@ -45,6 +55,34 @@ public final class EntryFormat {
     EXISTING,
     ADDED,
     DELETED
+  }
+
+  /** The few fields of an entry that are quick to read. The maps are by column ID. */
+  public record Brief(
+      Status status,
+      boolean namesSnapshot,
+      String uri,
+      long bytes,
+      @Nullable Map<Integer, ByteBuffer> upperBounds,
+      @Nullable Map<Integer, Long> nullCounts) {}
+
+  /** Passes on all the entries of any manifest, of data or of deletes. */
+  @SuppressWarnings("unchecked") // The reader's schema fixes the types of the maps.
+  public static void readBriefs(byte[] file, boolean withBounds, Consumer<Brief> action) {
+    AvroFile.read(
+        file,
+        withBounds ? BOUNDS : SIZES,
+        r -> {
+          StructLike data = r.get(2, StructLike.class);
+          action.accept(
+              new Brief(
+                  STATUSES.get(r.get(0, Integer.class)),
+                  r.get(1, Long.class) != null,
+                  data.get(0, String.class),
+                  data.get(1, Long.class),
+                  withBounds ? data.get(2, Map.class) : null,
+                  withBounds ? data.get(3, Map.class) : null));
+        });
   }
 
   /** Passes on the live files of a data manifest. */
@@ -110,7 +148,7 @@ public final class EntryFormat {
   /** An entry around an encoded file. A new file has no sequence numbers, and inherits them. */
   static byte[] encode(
       int status,
-      long snapshotId,
+      @Nullable Long snapshotId,
       @Nullable Long sequence,
       @Nullable Long fileSequence,
       byte[] file) {
@@ -144,6 +182,11 @@ public final class EntryFormat {
             file.equalityFieldIds(),
             file.sortOrderId());
     return AvroFile.encode(out -> format.writer().write(record, out));
+  }
+
+  private static Schema briefs(NestedField... fields) {
+    return new Schema(
+        STATUS, SNAPSHOT_ID, NestedField.required(2, "data_file", StructType.of(fields)));
   }
 
   private static void writeOptional(Encoder out, @Nullable Long value) throws IOException {
@@ -206,7 +249,7 @@ public final class EntryFormat {
     return RecordFormat.of(
         new Schema(
             STATUS,
-            NestedField.optional(1, "snapshot_id", Types.LongType.get()),
+            SNAPSHOT_ID,
             NestedField.optional(3, "sequence_number", Types.LongType.get()),
             NestedField.optional(4, "file_sequence_number", Types.LongType.get()),
             NestedField.required(2, "data_file", file)),

@@ -13,12 +13,14 @@ import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.PartitionSpecParser;
 import org.apache.iceberg.SchemaParser;
 import org.apache.iceberg.types.Type.TypeID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Builds a manifest of data files in memory.
  *
- * <p>Every entry names its snapshot. Iceberg lets an entry inherit that, but PyIceberg 0.11 then
- * overwrites the entry's status, and reads deleted files as live.
+ * <p>Entries name their snapshots. Iceberg lets an entry inherit that, but PyIceberg 0.11 then
+ * overwrites the entry's status, and reads deleted files as live. So only {@link #addInheriting}
+ * leaves it out, for a file that is live anyway.
  */
 public final class ManifestBuilder {
   /** By identity, since equal specs may belong to different schemas. */
@@ -80,7 +82,16 @@ public final class ManifestBuilder {
 
   /** Adds a file that an expired snapshot added. It keeps its sequence numbers. */
   public void add(Entry entry) {
-    copy(EntryFormat.ADDED, snapshotId, entry);
+    add(entry, snapshotId);
+  }
+
+  /** As {@link #add(Entry)}, for whichever snapshot lists the manifest as its own. */
+  public void addInheriting(Entry entry) {
+    add(entry, null);
+  }
+
+  private void add(Entry entry, @Nullable Long snapshot) {
+    copy(EntryFormat.ADDED, snapshot, entry);
     added = added.plus(new Count(1, entry.file().recordCount()));
     minSequence = Math.min(minSequence, entry.sequence());
   }
@@ -120,7 +131,7 @@ public final class ManifestBuilder {
     return byUuid ? List.of() : ranges.bounds();
   }
 
-  private void copy(int status, long snapshot, Entry entry) {
+  private void copy(int status, @Nullable Long snapshot, Entry entry) {
     byte[] file = EntryFormat.encodeFile(format, entry.file());
     records.add(
         1, EntryFormat.encode(status, snapshot, entry.sequence(), entry.fileSequence(), file));

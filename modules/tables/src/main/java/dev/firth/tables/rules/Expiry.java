@@ -49,10 +49,7 @@ public final class Expiry {
   private static final List<Slots> SLOTS =
       List.of(new Slots(6 * HOUR_MS, 24 * HOUR_MS), new Slots(HOUR_MS, 2 * HOUR_MS));
 
-  /**
-   * The age limit moves on in steps of this part of itself. Each step writes a new root, which
-   * lists all of the table's files.
-   */
+  /** The age limit moves on in steps of this part of itself. Each step writes a new root. */
   private static final int STEPS_PER_MAX_AGE = 5;
 
   /**

@@ -1,13 +1,18 @@
 package dev.firth.tables.rules;
 
 import dev.firth.tables.Definition;
+import dev.firth.tables.manifest.Manifest;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
+import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types.NestedField;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a table's properties ask of compaction and retention.
@@ -20,6 +25,9 @@ public record UpkeepRules(boolean compacts, int compactAt, Optional<MaxAge> maxA
   public static final String RETENTION_COLUMN = "firth.retention.column";
   public static final String RETENTION_MS = "firth.retention.ms";
 
+  public static final String LARGE_MANIFEST_FILES = "firth.large-manifest-files";
+
+  private static final int USUAL_LARGE_MANIFEST_FILES = 1_024;
   private static final int USUAL_FILES = 48;
   private static final int MOST_FILES = 256;
 
@@ -27,6 +35,25 @@ public record UpkeepRules(boolean compacts, int compactAt, Optional<MaxAge> maxA
   public record MaxAge(NestedField column, long ms) {
     public Limit limit() {
       return new Limit(column.fieldId(), ms);
+    }
+
+    /**
+     * The time of a file's newest row, from its metrics. A row with a null has no age, so it makes
+     * this {@link Long#MAX_VALUE}, and keeps its file.
+     */
+    public long newestMs(
+        @Nullable Map<Integer, ByteBuffer> upperBounds, @Nullable Map<Integer, Long> nullCounts) {
+      ByteBuffer bound = upperBounds == null ? null : upperBounds.get(column.fieldId());
+      if (bound == null
+          || nullCounts == null
+          || nullCounts.getOrDefault(column.fieldId(), 1L) > 0) {
+        return Long.MAX_VALUE;
+      }
+      return switch (Conversions.<Object>fromByteBuffer(column.type(), bound)) {
+        case Integer day -> TimeUnit.DAYS.toMillis(day + 1L) - 1;
+        case Long micros -> Math.floorDiv(micros, 1000);
+        default -> Long.MAX_VALUE;
+      };
     }
   }
 
@@ -46,13 +73,21 @@ public record UpkeepRules(boolean compacts, int compactAt, Optional<MaxAge> maxA
     if (!enabled.equals("true") && !enabled.equals("false")) {
       throw invalid("The property " + COMPACTION + " must be true or false, not '" + enabled + "'");
     }
+    largeManifestFiles(properties);
     return new UpkeepRules(
         enabled.equals("true"),
         (int) Settings.number(properties, COMPACTION_FILES, USUAL_FILES, MOST_FILES),
         maxAge(properties, schema));
   }
 
-  private static Optional<MaxAge> maxAge(Map<String, String> properties, Schema schema) {
+  /** From how many files a manifest is indexed, and shared between roots. */
+  public static int largeManifestFiles(Map<String, String> properties) {
+    return (int)
+        Settings.number(
+            properties, LARGE_MANIFEST_FILES, USUAL_LARGE_MANIFEST_FILES, Manifest.FULL_FILES);
+  }
+
+  public static Optional<MaxAge> maxAge(Map<String, String> properties, Schema schema) {
     String name = properties.get(RETENTION_COLUMN);
     if ((name != null) != properties.containsKey(RETENTION_MS)) {
       throw invalid(RETENTION_COLUMN + " and " + RETENTION_MS + " must be set together");
