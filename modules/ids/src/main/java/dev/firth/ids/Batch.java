@@ -16,12 +16,18 @@ final class Batch {
   private static final int LOW = 1;
   private static final int NUMBER = 2;
   private static final int OFFSET = 3;
-  private static final int SCHEMA_AND_DIGEST = 4;
+  private static final int SCHEMA_AND_CRC = 4;
   private static final int EPOCH_AND_STUB = 5;
-  private static final int STRIDE = 6;
+  private static final int XXH64 = 6;
+  private static final int STRIDE = 7;
 
-  /** The bit of a stored count which says that entries are whole. Up to 0.2.0 they were shorter. */
-  private static final int WHOLE_ENTRIES = Integer.MIN_VALUE;
+  /** Bits of a stored count, which say what fields the entries have beyond those of 0.2.0. */
+  private static final int WITH_EPOCH = 1 << 31;
+
+  private static final int WITH_XXH64 = 1 << 30;
+
+  /** The bit of {@link #SCHEMA_AND_CRC} which says that the digest is in {@link #XXH64} instead. */
+  private static final long HAS_XXH64 = 1L << 63;
 
   private long[] entries;
 
@@ -46,7 +52,7 @@ final class Batch {
     ByteBuffer out =
         ByteBuffer.allocate(batches.stream().mapToInt(b -> 12 + 8 * STRIDE * b.size).sum());
     for (Batch batch : batches) {
-      out.putInt(batch.size | WHOLE_ENTRIES).putLong(batch.endOffset);
+      out.putInt(batch.size | WITH_EPOCH | WITH_XXH64).putLong(batch.endOffset);
       out.asLongBuffer().put(batch.entries, 0, batch.size * STRIDE);
       out.position(out.position() + 8 * STRIDE * batch.size);
     }
@@ -57,8 +63,8 @@ final class Batch {
     List<Batch> batches = new ArrayList<>();
     for (ByteBuffer in = ByteBuffer.wrap(bytes); in.hasRemaining(); ) {
       int marked = in.getInt();
-      int count = marked & ~WHOLE_ENTRIES;
-      int stored = count == marked ? EPOCH_AND_STUB : STRIDE;
+      int count = marked & ~(WITH_EPOCH | WITH_XXH64);
+      int stored = EPOCH_AND_STUB + Integer.bitCount(marked - count);
       Batch batch = new Batch(count);
       batch.buckets = buckets;
       batch.endOffset = in.getLong();
@@ -90,7 +96,12 @@ final class Batch {
     entries[at + LOW] = key.low();
     entries[at + NUMBER] = key.number();
     entries[at + OFFSET] = write.offset();
-    entries[at + SCHEMA_AND_DIGEST] = pair(write.schemaId(), write.digest());
+    if (write.kind() == Digest.Kind.XXH64) {
+      entries[at + SCHEMA_AND_CRC] = HAS_XXH64 | pair(write.schemaId(), 0);
+      entries[at + XXH64] = write.digest();
+    } else {
+      entries[at + SCHEMA_AND_CRC] = pair(write.schemaId(), (int) write.digest());
+    }
     entries[at + EPOCH_AND_STUB] = pair(write.epoch(), write.stub());
     endOffset = write.offset() + write.rowCount();
     link(size++);
@@ -108,19 +119,31 @@ final class Batch {
           && entries[at + LOW] == key.low()) {
         long offset = entries[at + OFFSET];
         long end = entry == size ? endOffset : entries[at + STRIDE + OFFSET];
-        long both = entries[at + SCHEMA_AND_DIGEST];
         long origin = entries[at + EPOCH_AND_STUB];
         return new Sighting.Recent(
             offset,
             (int) (end - offset),
-            (int) (both >> 32),
-            (int) both,
+            schemaId(at),
+            kind(at),
+            digest(at),
             (int) (origin >> 32),
             (int) origin,
             buckets);
       }
     }
     return null;
+  }
+
+  private int schemaId(int at) {
+    return (int) ((entries[at + SCHEMA_AND_CRC] & ~HAS_XXH64) >> 32);
+  }
+
+  private Digest.Kind kind(int at) {
+    return (entries[at + SCHEMA_AND_CRC] & HAS_XXH64) != 0 ? Digest.Kind.XXH64 : Digest.Kind.CRC32C;
+  }
+
+  private long digest(int at) {
+    return kind(at) == Digest.Kind.XXH64 ? entries[at + XXH64] : (int) entries[at + SCHEMA_AND_CRC];
   }
 
   void raise(Ceilings ceilings, long salt) {
@@ -151,24 +174,38 @@ final class Batch {
     };
   }
 
-  /** The keys of the digests, given the {@link #order}. */
-  Cursor digests(int[] order) {
+  /** The keys of the digests of one kind, given the {@link #order}. */
+  Cursor digests(int[] order, Digest.Kind kind) {
     return new Cursor() {
       private int passed;
+      private int piece;
 
       @Override
       boolean next() {
-        while (passed < order.length) {
-          int at = order[passed++];
-          if (Digest.fits(entries[at + SCHEMA_AND_DIGEST])) {
-            high = Digest.high(entries[at + HIGH]);
-            low = Digest.low(entries[at + NUMBER]);
-            first = Digest.number(entries[at + NUMBER], entries[at + SCHEMA_AND_DIGEST]);
-            last = first;
-            return true;
-          }
+        while (passed < order.length && !wanted()) {
+          passed++;
         }
-        return false;
+        if (passed == order.length) {
+          return false;
+        }
+        int at = order[passed];
+        high = DigestKeys.high(entries[at + HIGH]);
+        low = DigestKeys.low(kind, entries[at + NUMBER]);
+        first = DigestKeys.number(kind, entries[at + NUMBER], schemaId(at), digest(at), piece);
+        last = first;
+        if (++piece == DigestKeys.pieces(kind)) {
+          piece = 0;
+          passed++;
+        }
+        return true;
+      }
+
+      /** An ID that was added twice gives its keys once, or they would be out of order. */
+      private boolean wanted() {
+        int at = order[passed];
+        return kind(at) == kind
+            && DigestKeys.fits(schemaId(at))
+            && (passed == 0 || Batch.this.before(order[passed - 1], at));
       }
     };
   }
@@ -210,7 +247,7 @@ final class Batch {
     sort(into, from, start, middle);
     sort(into, from, middle, end);
     for (int out = start, left = start, right = middle; out < end; out++) {
-      boolean takeLeft = right == end || (left < middle && before(from[left], from[right]));
+      boolean takeLeft = right == end || (left < middle && !before(from[right], from[left]));
       into[out] = takeLeft ? from[left++] : from[right++];
     }
   }

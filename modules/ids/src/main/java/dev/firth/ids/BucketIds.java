@@ -19,7 +19,10 @@ public interface BucketIds {
   /** Stops the table if a lookup of this ID has failed on a pack that is damaged. */
   void lookupFailed(String id, Throwable error);
 
-  /** Adds an ID that {@link #find} has never seen. Calls come in offset order, with no gap. */
+  /**
+   * Adds an ID. Calls come in offset order, with no gap. A write may have no rows, and an ID that
+   * the bucket already has may be added again with the same digest.
+   */
   void add(String id, Sighting.Recent write);
 
   /** Gives the memory back. IDs added since the last checkpoint are dropped. */

@@ -38,15 +38,22 @@ final class DigestReader {
   }
 
   CompletableFuture<List<Digest>> find(IdSnapshot.Run name, IdKey id) {
-    IdKey first = Digest.first(id);
-    IdKey last = Digest.last(id);
     return shared(directories, name, bytes -> SortedRun.parse(name, bytes), SortedRun::heapBytes)
-        .thenCompose(
-            run ->
-                Futures.map(
-                    run.blocks().subList(Math.max(0, run.floor(first)), run.floor(last) + 1),
-                    block -> block(run, block).thenApply(data -> search(data, first, last))))
-        .thenApply(found -> found.stream().flatMap(List::stream).toList());
+        .thenCompose(run -> Futures.map(List.of(Digest.Kind.values()), kind -> find(run, kind, id)))
+        .thenApply(DigestReader::concat);
+  }
+
+  private CompletableFuture<List<Digest>> find(SortedRun run, Digest.Kind kind, IdKey id) {
+    IdKey first = DigestKeys.first(kind, id);
+    IdKey last = DigestKeys.last(kind, id);
+    return Futures.map(
+            run.blocks().subList(Math.max(0, run.floor(first)), run.floor(last) + 1),
+            block -> block(run, block).thenApply(data -> search(data, first, last)))
+        .thenApply(numbers -> DigestKeys.decode(kind, concat(numbers)));
+  }
+
+  private static <T> List<T> concat(List<List<T>> lists) {
+    return lists.stream().flatMap(List::stream).toList();
   }
 
   private CompletableFuture<byte[]> block(SortedRun run, Block block) {
@@ -56,14 +63,15 @@ final class DigestReader {
     return shared(blocks, range, bytes -> at.verify(key, bytes), bytes -> bytes.length);
   }
 
-  private static List<Digest> search(byte[] block, IdKey first, IdKey last) {
-    List<Digest> found = new ArrayList<>();
+  /** The numbers of the block's keys between two that differ only in their numbers. */
+  private static List<Long> search(byte[] block, IdKey first, IdKey last) {
+    List<Long> found = new ArrayList<>();
     for (Cursor at = BlockCursor.near(block, first);
         at.next() && new IdKey(at.high, at.low, at.first).compareTo(last) <= 0; ) {
       if (at.high == first.high() && at.low == first.low()) {
         long from = Math.max(at.first, first.number());
         for (long i = 0; i <= Math.min(at.last, last.number()) - from; i++) {
-          found.add(Digest.of(from + i));
+          found.add(from + i);
         }
       }
     }

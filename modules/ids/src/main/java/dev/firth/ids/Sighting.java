@@ -20,20 +20,32 @@ public sealed interface Sighting {
   /**
    * The bucket accepted it lately.
    *
-   * @param digest the CRC32C of its rows in that schema
+   * @param rowCount 0 for a claim, which stores the ID in a bucket that has none of the rows
+   * @param digest the hash of its rows in that schema
    * @param epoch the one in which it was logged
    * @param stub tells which sending of the write was logged, or is 0
    * @param buckets see {@link Digest#buckets}. Unless it is 0, the rest is of the wider bucket.
    */
   record Recent(
-      long offset, int rowCount, int schemaId, int digest, int epoch, int stub, int buckets)
+      long offset,
+      int rowCount,
+      int schemaId,
+      Digest.Kind kind,
+      long digest,
+      int epoch,
+      int stub,
+      int buckets)
       implements Sighting {
-    public Recent(long offset, int rowCount, int schemaId, int digest, int epoch, int stub) {
-      this(offset, rowCount, schemaId, digest, epoch, stub, 0);
+    public Recent(long offset, int rowCount, int schemaId, long xxh64, int epoch, int stub) {
+      this(offset, rowCount, schemaId, Digest.Kind.XXH64, xxh64, epoch, stub, 0);
     }
 
-    public Recent(long offset, int rowCount, int schemaId, int digest) {
-      this(offset, rowCount, schemaId, digest, 0, 0);
+    public Recent(long offset, int rowCount, int schemaId, long xxh64) {
+      this(offset, rowCount, schemaId, xxh64, 0, 0);
+    }
+
+    public Digest toDigest() {
+      return new Digest(schemaId, kind, digest, buckets);
     }
   }
 

@@ -189,7 +189,9 @@ public final class StoredWriteIds implements WriteIds, AutoCloseable {
       for (Batch batch : cut.batches()) {
         int[] order = batch.order();
         ids.add(batch.ids(order));
-        digests.add(batch.digests(order));
+        for (Digest.Kind kind : Digest.Kind.values()) {
+          digests.add(batch.digests(order, kind));
+        }
       }
       encoded.add(BlockEncoder.unite(ids, IdKey.FIRST, null, blockBytes));
       encodedDigests.add(BlockEncoder.unite(digests, IdKey.FIRST, null, blockBytes));

@@ -25,7 +25,10 @@ public interface WriteIds {
   /** A write read back from a log. */
   record Logged(String id, Sighting.Recent write) {}
 
-  /** A snapshot, and the writes that follow it in offset order. */
+  /**
+   * A snapshot, and the writes that follow it in offset order. Those without rows at the snapshot's
+   * end may be in it already.
+   */
   record Tail(TableRef table, int bucket, IdSnapshot snapshot, List<Logged> writes) {}
 
   /** Extends the snapshots of buckets that this node does not hold, in one put and no reads. */

@@ -4,7 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.firth.runtime.Crc;
 import dev.firth.runtime.Json;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -17,19 +20,19 @@ class DigestsTest {
     List<IdSnapshot> snapshots = List.of();
     for (int n = 0; n < 2_000; n++) {
       for (int robot = 0; robot < 100; robot++) {
-        rig.write(0, "robot-" + robot + ":" + n, crc(robot, n));
+        rig.write(0, "robot-" + robot + ":" + n, hash(robot, n));
       }
       snapshots = n % 10 == 9 ? rig.checkpoint() : snapshots;
     }
     List<IdSnapshot.Digests> runs = snapshots.getFirst().digests();
     assertThat(runs).hasSizeLessThan(16);
-    assertThat(runs.stream().mapToLong(IdSnapshot.Digests::bytes).sum()).isLessThan(9 * 200_000);
+    assertThat(runs.stream().mapToLong(IdSnapshot.Digests::bytes).sum()).isLessThan(14 * 200_000);
 
     rig.loop.advance(61_000);
     rig.takeOver(snapshots);
     rig.store.reads = 0;
     for (int n = 0; n < 2_000; n++) {
-      assertThat(rig.recall(0, "robot-7:" + n)).isEqualTo(old(crc(7, n)));
+      assertThat(rig.recall(0, "robot-7:" + n)).isEqualTo(old(hash(7, n)));
     }
     assertThat(rig.store.reads).isLessThan(40);
     assertThat(rig.ids.usedBytes()).isLessThan(50_000);
@@ -70,11 +73,69 @@ class DigestsTest {
     }
   }
 
-  private static int crc(int robot, int n) {
-    return (robot * 2_000 + n) * 0x9E3779B9;
+  @Test
+  void valuesThatEndInTheirOwnCrcHaveDifferentDigests() {
+    ByteBuffer one = frame("first reading");
+    ByteBuffer other = frame("other reading");
+    assertThat(Crc.of(one)).isEqualTo(Crc.of(other));
+    assertThat(new Digest(0, Digest.of(one)).matches(other)).isFalse();
   }
 
-  private static Sighting old(int crc) {
-    return new Sighting.Old(List.of(new Digest(0, crc)));
+  @Test
+  void everyKindOfBufferHasTheStandardHash() {
+    ByteBuffer heap = ByteBuffer.wrap("..abc".getBytes(UTF_8));
+    ByteBuffer direct = ByteBuffer.allocateDirect(5).put(heap.duplicate());
+    for (ByteBuffer rows : List.of(heap, heap.asReadOnlyBuffer(), direct)) {
+      assertThat(Digest.of(rows.position(2))).isEqualTo(0x44BC2CF5AD770999L);
+      assertThat(Digest.of(rows.slice())).isEqualTo(0x44BC2CF5AD770999L);
+    }
+  }
+
+  @Test
+  void digestsOfBothKindsSurviveJson() {
+    for (Digest.Kind kind : Digest.Kind.values()) {
+      var recent = new Sighting.Recent(1, 0, 2, kind, kind.of(frame("rows")), 3, -4, 8);
+      assertThat(Json.read(Json.write(recent), Sighting.Recent.class)).isEqualTo(recent);
+      assertThat(Json.read(Json.write(recent.toDigest()), Digest.class))
+          .isEqualTo(recent.toDigest());
+    }
+  }
+
+  @Test
+  void aCrcHasTheKeyThatEarlierReleasesGaveIt() {
+    assertThat(DigestKeys.low(Digest.Kind.CRC32C, 0x70009)).isEqualTo(7);
+    assertThat(DigestKeys.number(Digest.Kind.CRC32C, 0x70009, 3, -2, 0))
+        .isEqualTo(9L << 47 | 3L << 32 | 0xFFFFFFFEL);
+  }
+
+  @Test
+  void aClaimIsStoredThoughNoOffsetMovesAndMayBeAddedAgain() {
+    Rig rig = new Rig(1, 1, ROOMY);
+    Sighting.Recent claim = new Sighting.Recent(0, 0, 0, hash(1, 1));
+    for (int owner = 0; owner < 2; owner++) {
+      rig.buckets.getFirst().add("claim:1", claim);
+      rig.buckets.getFirst().add("claim:1", claim);
+      List<IdSnapshot> snapshots = rig.checkpoint();
+      assertThat(snapshots.getFirst().through()).isZero();
+      rig.takeOver(snapshots);
+      assertThat(rig.recall(0, "claim:1")).isEqualTo(claim);
+    }
+    rig.loop.advance(61_000);
+    rig.takeOver(rig.checkpoint());
+    assertThat(rig.recall(0, "claim:1")).isEqualTo(old(hash(1, 1)));
+  }
+
+  private static ByteBuffer frame(String reading) {
+    byte[] bytes = reading.getBytes(UTF_8);
+    ByteBuffer frame = ByteBuffer.allocate(bytes.length + 4).order(ByteOrder.LITTLE_ENDIAN);
+    return frame.put(bytes).putInt(Crc.of(ByteBuffer.wrap(bytes))).flip();
+  }
+
+  private static long hash(int robot, int n) {
+    return (robot * 2_000L + n) * 0x9E3779B97F4A7C15L;
+  }
+
+  private static Sighting old(long hash) {
+    return new Sighting.Old(List.of(new Digest(0, hash)));
   }
 }

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -84,7 +85,8 @@ class ModelTest {
         loop.await(pending.ready());
         assertThat(model.ids.find(id)).isNotInstanceOf(Sighting.Pending.class);
       }
-      if (model.ids.recall(id) instanceof Sighting.Pending pending) {
+      // One wait for the digest, and one before it if the ID's block has just been evicted.
+      for (int i = 0; i < 2 && model.ids.recall(id) instanceof Sighting.Pending pending; i++) {
         loop.await(pending.ready());
       }
       sighting = model.ids.recall(id);
@@ -94,14 +96,15 @@ class ModelTest {
     }
     Sighting.Recent known = model.accepted.get(id);
     if (known != null) {
-      Digest digest = new Digest(known.schemaId(), known.digest());
-      assertThat(sighting).as(id).isIn(known, new Sighting.Old(List.of(digest)));
+      assertThat(sighting).as(id).isIn(known, new Sighting.Old(List.of(known.toDigest())));
       return;
     }
     assertThat(sighting).as(id).isEqualTo(Sighting.NEVER);
+    Digest.Kind kind = pick(List.of(Digest.Kind.values()));
+    long digest = kind == Digest.Kind.CRC32C ? random.nextInt() : random.nextLong();
     var write =
         new Sighting.Recent(
-            model.offset, random.nextInt(1, 4), random.nextInt(3), random.nextInt());
+            model.offset, random.nextInt(4), random.nextInt(3), kind, digest, 0, 0, 0);
     model.ids.add(id, write);
     model.accepted.put(id, write);
     model.log.add(new WriteIds.Logged(id, write));
@@ -133,8 +136,11 @@ class ModelTest {
     for (Model model : models) {
       IdSnapshot from = pick(model.snapshots.reversed().stream().limit(4).toList());
       long end = random.nextLong(from.through(), model.offset + 1);
-      model.log.removeIf(logged -> logged.write().offset() >= end);
-      model.accepted.values().removeIf(write -> write.offset() >= end);
+      // Claims at the very end are kept, and replayed even if the snapshot has them.
+      Predicate<Sighting.Recent> lost =
+          write -> write.offset() > end || (write.offset() == end && write.rowCount() > 0);
+      model.log.removeIf(logged -> lost.test(logged.write()));
+      model.accepted.values().removeIf(lost);
       var tail = model.log.stream().filter(l -> l.write().offset() >= from.through()).toList();
       IdSnapshot extended =
           loop.await(node.extend(List.of(new WriteIds.Tail(Rig.TABLE, 0, from, tail)))).getFirst();

@@ -68,7 +68,7 @@ final class Rig {
     return write(bucket, id, 0);
   }
 
-  boolean write(int bucket, String id, int digest) {
+  boolean write(int bucket, String id, long digest) {
     boolean isNew = find(bucket, id) instanceof Sighting.Never;
     if (isNew) {
       buckets.get(bucket).add(id, new Sighting.Recent(offsets[bucket]++, 1, 0, digest));

@@ -40,7 +40,7 @@ class StoredWriteIdsTest {
 
   @Test
   void anHeirReadsOnlyTheNewestDetailsOfABusyMinute() {
-    int budget = 1 << 20;
+    int budget = 1_200_000;
     Rig rig = new Rig(1, 1, budget);
     List<IdSnapshot> snapshots = List.of();
     for (int n = 0; n < 50_000; n++) {

@@ -2,7 +2,7 @@ package dev.firth.cluster.ingest;
 
 import dev.firth.cluster.Context;
 import dev.firth.cluster.KnownTable;
-import dev.firth.cluster.log.Entry;
+import dev.firth.ids.Digest;
 import dev.firth.ids.Sighting;
 import dev.firth.rows.SoughtRows;
 import dev.firth.runtime.Futures;
@@ -20,7 +20,7 @@ final class BareIds {
   /** Long enough for the share that waits for an answer to come back for it. */
   private static final long KEEP_MS = 5_000;
 
-  private record Question(String id, int schemaId, int length, int digest) {}
+  private record Question(String id, int schemaId, int length, long digest) {}
 
   private final Context context;
   private final KnownTable known;
@@ -38,7 +38,7 @@ final class BareIds {
   CompletableFuture<Boolean> hasRowsOf(Share share) {
     Question question =
         new Question(
-            share.id(), share.schemaId(), share.rows().remaining(), Entry.digestOf(share.rows()));
+            share.id(), share.schemaId(), share.rows().remaining(), Digest.of(share.rows()));
     CompletableFuture<Boolean> answer = asked.get(question);
     if (answer == null) {
       answer = search(share.detached(), known.current());

@@ -35,7 +35,7 @@ public final class OwnedTable implements KnownTable.Owner {
   }
 
   /** A share in the log. */
-  record Logged(Share share, long offset, int digest, long cost, long slot) {}
+  record Logged(Share share, long offset, long digest, long cost, long slot) {}
 
   private final Context context;
   private final KnownTable known;

@@ -1,6 +1,5 @@
 package dev.firth.cluster.ingest;
 
-import dev.firth.cluster.log.Entry;
 import dev.firth.ids.Digest;
 import dev.firth.ids.Sighting;
 import dev.firth.rows.Retries;
@@ -26,8 +25,8 @@ import org.apache.iceberg.types.TypeUtil;
 /**
  * Tells a retry from other rows under the same ID. Equal rows in one schema have equal bytes,
  * whatever format they were sent in, so a retry is encoded in its first try's schema and compared
- * with that one's checksum. What cannot be compared is refused. {@link BareIds} judges where there
- * is no checksum. Each table has its own.
+ * with that one's digest. What cannot be compared is refused. {@link BareIds} judges where there is
+ * no digest. Each table has its own.
  */
 final class Repeats {
   /** What a comparison shows. An ID may have several digests, and then the earliest here holds. */
@@ -147,7 +146,7 @@ final class Repeats {
     if (encodings.anyMatch(
         encoded -> {
           widened[0] |= encoded.widened();
-          return encoded.rows().hasRemaining() && Entry.digestOf(encoded.rows()) == first.crc();
+          return encoded.rows().hasRemaining() && first.matches(encoded.rows());
         })) {
       return Verdict.RETRY;
     } else if (first.buckets() != 0 && share.wholeFrom() == 0) {
@@ -202,8 +201,7 @@ final class Repeats {
 
   private static List<Digest> digests(Sighting first) {
     return switch (first) {
-      case Sighting.Recent recent ->
-          List.of(new Digest(recent.schemaId(), recent.digest(), recent.buckets()));
+      case Sighting.Recent recent -> List.of(recent.toDigest());
       case Sighting.Old old -> old.digests();
       default -> throw new IllegalArgumentException("There is no first try in " + first);
     };

@@ -3,6 +3,7 @@ package dev.firth.cluster.log;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.rows.LoggedRows;
+import dev.firth.runtime.Crc;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Loop;
 import dev.firth.store.Blob;
@@ -202,7 +203,7 @@ public final class DeadLog {
     heardEnd = end;
   }
 
-  /** Reads a part's shares, and checks each against its digest. */
+  /** Reads a part's shares, and checks each against its checksum. */
   public CompletableFuture<List<LoggedRows>> rows(Part part) {
     return bytes(part)
         .thenCompose(bytes -> loop.compute(() -> shares(part, bytes)))
@@ -297,7 +298,7 @@ public final class DeadLog {
     List<LoggedRows> shares = new ArrayList<>();
     for (Entry entry : part.entries()) {
       shares.add(Section.take(entry, bytes));
-      if (Entry.digestOf(shares.getLast().bytes()) != entry.digest()) {
+      if (Crc.of(shares.getLast().bytes()) != entry.checksum()) {
         throw Segment.corrupt(
             Segment.key(incarnation, part.slot()),
             "the rows of %s, bucket %d, offset %d fail their checksum"

@@ -1,6 +1,7 @@
 package dev.firth.cluster.log;
 
-import dev.firth.runtime.Crc;
+import dev.firth.ids.Digest;
+import dev.firth.ids.Sighting;
 import dev.firth.wire.Limits;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -12,7 +13,8 @@ import java.util.function.Function;
  *
  * @param specId the partition spec that the rows were checked against, or {@link Basis#NO_SPEC}
  * @param length of the rows, in bytes
- * @param digest the CRC32C of the rows
+ * @param checksum the CRC32C of the rows
+ * @param digest see {@link Digest#of}, or {@link #NO_DIGEST}
  * @param stub see {@link dev.firth.wire.Place#stub}
  */
 public record Entry(
@@ -23,13 +25,17 @@ public record Entry(
     int schemaId,
     int specId,
     int length,
-    int digest,
+    int checksum,
+    long digest,
     int stub,
     String id) {
   /** The offset of a share in a segment that cannot be read. No head covers it. */
   public static final long UNKNOWN_OFFSET = Long.MAX_VALUE;
 
-  static final int MAX_BYTES = 36 + Limits.WRITE_ID_BYTES;
+  /** That of an entry in format 1 or 2, whose checksum serves as its digest. */
+  public static final long NO_DIGEST = 0;
+
+  static final int MAX_BYTES = 44 + Limits.WRITE_ID_BYTES;
 
   public long endOffset() {
     return offset + rowCount;
@@ -40,28 +46,32 @@ public record Entry(
     return 450 + 3 * id.length();
   }
 
-  /** The CRC32C of a buffer's remaining bytes. Its position does not move. */
-  public static int digestOf(ByteBuffer bytes) {
-    return Crc.of(bytes);
+  /** What its bucket remembers of the write. */
+  public Sighting.Recent sighting() {
+    return digest == NO_DIGEST
+        ? new Sighting.Recent(
+            offset, rowCount, schemaId, Digest.Kind.CRC32C, checksum, (int) epoch, stub, 0)
+        : new Sighting.Recent(offset, rowCount, schemaId, digest, (int) epoch, stub);
   }
 
   void writeTo(ByteBuffer out) {
     out.putShort((short) bucket).putInt(stub).putInt(Math.toIntExact(epoch)).putLong(offset);
     out.putInt(rowCount).putChar((char) (specId + 1)).putChar((char) schemaId);
-    out.putInt(length).putInt(digest);
+    out.putInt(length).putInt(checksum).putLong(digest);
     Segment.putText(out, id);
   }
 
-  static List<Entry> readAll(ByteBuffer encoded) {
-    return read(encoded, Segment::getText);
+  static List<Entry> readAll(ByteBuffer encoded, boolean withDigests) {
+    return read(encoded, withDigests, Segment::getText);
   }
 
   /** The IDs come out empty. */
   static List<Entry> readWithoutIds(ByteBuffer encoded) {
-    return read(encoded, Segment::skipText);
+    return read(encoded, true, Segment::skipText);
   }
 
-  private static List<Entry> read(ByteBuffer encoded, Function<ByteBuffer, String> id) {
+  private static List<Entry> read(
+      ByteBuffer encoded, boolean withDigests, Function<ByteBuffer, String> id) {
     ByteBuffer in = encoded.duplicate();
     List<Entry> entries = new ArrayList<>();
     while (in.hasRemaining()) {
@@ -81,6 +91,7 @@ public record Entry(
               specId,
               in.getInt(),
               in.getInt(),
+              withDigests ? in.getLong() : NO_DIGEST,
               stub,
               id.apply(in)));
     }

@@ -1,5 +1,6 @@
 package dev.firth.cluster.log;
 
+import dev.firth.ids.Digest;
 import dev.firth.rows.LoggedRows;
 import dev.firth.runtime.Crc;
 import dev.firth.runtime.SummedBody;
@@ -51,7 +52,7 @@ public final class Section {
     chunks.getLast().writeBytes(share.rows().duplicate());
     // The copy has waited for the rows and for the chunk at once, and has left the rows in the
     // cache.
-    int digest = Entry.digestOf(share.rows());
+    int checksum = Crc.of(share.rows());
     Entry entry =
         new Entry(
             share.bucket(),
@@ -61,14 +62,15 @@ public final class Section {
             share.schemaId(),
             share.basis().specId(),
             length,
-            digest,
+            checksum,
+            Digest.of(share.rows()),
             share.place().stub(),
             share.id());
     int start = entries.position();
     entry.writeTo(entries);
     buckets.set(entry.bucket());
     rowBytes += entry.length();
-    rowsCrc = Crc.join(rowsCrc, entry.digest(), entry.length());
+    rowsCrc = Crc.join(rowsCrc, entry.checksum(), entry.length());
     memoryBytes += entries.position() - start;
     return entry;
   }

@@ -34,10 +34,12 @@ public record Segment(boolean seal, List<Part> parts) {
   public static final int HEADER_BYTES = 24;
 
   private static final int MAGIC = 0x46544c47;
-  private static final short FORMAT = 1;
+  private static final short FORMAT = 3;
 
-  /** That of a segment with a tentative part. Each of its parts has room for a {@link Round}. */
+  /** From this format on, each part has room for a {@link Round}. */
   private static final short FORMAT_WITH_ROUNDS = 2;
+
+  private static final short FORMAT_WITH_DIGESTS = 3;
 
   private static final int ROUND_BYTES = 2 * Long.BYTES;
   private static final Round NO_ROUND = new Round(0, 0, 0);
@@ -84,21 +86,18 @@ public record Segment(boolean seal, List<Part> parts) {
     // Small sections go first and together, so that an heir reads them all in one request.
     List<Section> bySize =
         sections.stream().sorted(Comparator.comparingInt(Section::rowBytes)).toList();
-    boolean rounds = sections.stream().anyMatch(section -> section.round() != null);
-    int indexBytes = rounds ? ROUND_BYTES * sections.size() : 0;
+    int indexBytes = ROUND_BYTES * sections.size();
     for (Section section : bySize) {
       int nameBytes = section.table().name().toString().getBytes(StandardCharsets.UTF_8).length;
       indexBytes += PART_FIXED_BYTES + nameBytes + section.entries().remaining();
     }
-    ByteBuffer front = header(rounds ? FORMAT_WITH_ROUNDS : FORMAT, DATA, slot, indexBytes);
+    ByteBuffer front = header(FORMAT, DATA, slot, indexBytes);
     for (Section section : bySize) {
       UUID uuid = section.table().uuid();
       front.putLong(uuid.getMostSignificantBits()).putLong(uuid.getLeastSignificantBits());
       putText(front, section.table().name().toString());
-      if (rounds) {
-        Round round = requireNonNullElse(section.round(), NO_ROUND);
-        front.putLong(round.term()).putLong((long) round.parts() << NUMBER_BITS | round.number());
-      }
+      Round round = requireNonNullElse(section.round(), NO_ROUND);
+      front.putLong(round.term()).putLong((long) round.parts() << NUMBER_BITS | round.number());
       front.putLong(section.wallMs(wallMs)).putInt(section.rowBytes());
       front.putInt(section.entries().remaining()).put(section.entries());
     }
@@ -172,7 +171,7 @@ public record Segment(boolean seal, List<Part> parts) {
   private static Part readPart(ByteBuffer in, long slot, long position) {
     TableRef table =
         new TableRef(new UUID(in.getLong(), in.getLong()), TableName.parse(getText(in)));
-    Round round = in.getShort(4) == FORMAT ? NO_ROUND : readRound(in);
+    Round round = in.getShort(4) < FORMAT_WITH_ROUNDS ? NO_ROUND : readRound(in);
     long loggedWallMs = in.getLong();
     int rowBytes = in.getInt();
     int entryBytes = in.getInt();
@@ -186,7 +185,7 @@ public record Segment(boolean seal, List<Part> parts) {
         round.number() == 0 ? null : round,
         position,
         rowBytes,
-        Entry.readAll(entries));
+        Entry.readAll(entries, in.getShort(4) >= FORMAT_WITH_DIGESTS));
   }
 
   private static Round readRound(ByteBuffer in) {
@@ -200,7 +199,7 @@ public record Segment(boolean seal, List<Part> parts) {
     if (start.length < HEADER_BYTES || in.getInt(0) != MAGIC) {
       throw corrupt(key, "it does not start as a segment does");
     }
-    if (in.getShort(4) != FORMAT && in.getShort(4) != FORMAT_WITH_ROUNDS) {
+    if (in.getShort(4) < 1 || in.getShort(4) > FORMAT) {
       throw corrupt(key, "it has format " + in.getShort(4) + ", which this release cannot read");
     }
     return in;

@@ -109,7 +109,8 @@ final class SegmentTrailer {
           BitSet.valueOf(buckets).stream()
               .mapToObj(
                   bucket ->
-                      new Entry(bucket, 1, Entry.UNKNOWN_OFFSET, 0, 0, Basis.NO_SPEC, 0, 0, 0, ""))
+                      new Entry(
+                          bucket, 1, Entry.UNKNOWN_OFFSET, 0, 0, Basis.NO_SPEC, 0, 0, 0, 0, ""))
               .toList();
       parts.add(new Part(table, slot, 0, 0, null, 0, 0, unknown));
     }

@@ -10,7 +10,6 @@ import dev.firth.cluster.log.Entry;
 import dev.firth.cluster.log.Part;
 import dev.firth.cluster.placement.BucketLoad;
 import dev.firth.ids.IdSnapshot;
-import dev.firth.ids.Sighting;
 import dev.firth.ids.WriteIds;
 import dev.firth.tables.head.Evidence;
 import dev.firth.wire.TableRef;
@@ -130,11 +129,7 @@ public record TableRecovery(
             "Bucket %d of %s needs offset %d of epoch %d, but the log goes on with %s"
                 .formatted(read.bucket(), ref, next, epoch, e));
       }
-      writes.add(
-          new WriteIds.Logged(
-              e.id(),
-              new Sighting.Recent(
-                  e.offset(), e.rowCount(), e.schemaId(), e.digest(), (int) e.epoch(), e.stub())));
+      writes.add(new WriteIds.Logged(e.id(), e.sighting()));
       next = e.endOffset();
     }
     return new WriteIds.Tail(ref, read.bucket(), snapshot, writes);

@@ -6,7 +6,7 @@ import static org.apache.iceberg.types.Types.NestedField.required;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
-import dev.firth.cluster.log.Entry;
+import dev.firth.ids.Digest;
 import dev.firth.ids.Sighting;
 import dev.firth.rows.JsonRows;
 import dev.firth.rows.RowSchema;
@@ -57,7 +57,7 @@ class MapOrderTest {
 
   @Test
   void theChecksumOfRowsThatWereLoggedUnsortedStillMatches() {
-    Sighting first = new Sighting.Recent(0, 2, 0, Entry.digestOf(unsorted.rows()));
+    Sighting first = new Sighting.Recent(0, 2, 0, Digest.of(unsorted.rows()));
 
     assertThat(new Repeats().compare(LAYOUT, unsorted, sorted, first))
         .isEqualTo(Repeats.Verdict.RETRY);

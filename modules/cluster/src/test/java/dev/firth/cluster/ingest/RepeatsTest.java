@@ -5,12 +5,12 @@ import static org.apache.iceberg.types.Types.NestedField.optional;
 import static org.apache.iceberg.types.Types.NestedField.required;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.firth.cluster.log.Entry;
 import dev.firth.ids.Digest;
 import dev.firth.ids.Sighting;
 import dev.firth.rows.JsonRows;
 import dev.firth.rows.RowSchema;
 import dev.firth.rows.StreamLayout;
+import dev.firth.runtime.Crc;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.Place;
 import dev.firth.wire.Share;
@@ -57,6 +57,14 @@ class RepeatsTest {
   }
 
   @Test
+  void aCrcThatAnEarlierReleaseStoredStillTellsARetry() {
+    int crc = Crc.of(split(rows(3, 7), 0, 1).getFirst().rows());
+    Sighting first = new Sighting.Old(List.of(new Digest(0, Digest.Kind.CRC32C, crc, 0)));
+    assertThat(isRetry(split(rows(3, 7), 1, 1).getFirst(), first)).isTrue();
+    assertThat(isRetry(split(rows(3, 8), 1, 1).getFirst(), first)).isFalse();
+  }
+
+  @Test
   void anIdWithoutADigestProvesNoDuplicate() {
     assertThat(isRetry(split(rows(1, 1), 0, 1).getFirst(), new Sighting.Old(List.of()))).isFalse();
   }
@@ -94,7 +102,8 @@ class RepeatsTest {
   @Test
   void aSilentSendersOtherRowsAreRefusedUnderAnInheritedIdWithACodeThatItKnows() {
     Share first = split(rows(1, 7), 0, 3).getFirst();
-    Sighting inherited = new Sighting.Old(List.of(new Digest(0, Entry.digestOf(first.rows()), 3)));
+    Sighting inherited =
+        new Sighting.Old(List.of(new Digest(0, Digest.Kind.XXH64, Digest.of(first.rows()), 3)));
 
     assertThat(isRetry(split(rows(1, 7), 1, 6).getFirst(), inherited)).isTrue();
     var verdict = new Repeats().compare(layout(6), split(rows(1, 8), 1, 6).getFirst(), inherited);
@@ -129,7 +138,7 @@ class RepeatsTest {
   }
 
   private static Sighting stored(Share first) {
-    return new Sighting.Old(List.of(new Digest(first.schemaId(), Entry.digestOf(first.rows()))));
+    return new Sighting.Old(List.of(new Digest(first.schemaId(), Digest.of(first.rows()))));
   }
 
   private static boolean isRetry(Share share, Sighting first) {

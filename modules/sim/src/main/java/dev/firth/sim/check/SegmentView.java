@@ -35,7 +35,7 @@ public final class SegmentView {
     while (in.hasRemaining()) {
       UUID table = new UUID(in.getLong(), in.getLong());
       text(in);
-      boolean hasRound = whole.getShort(4) == 2;
+      boolean hasRound = whole.getShort(4) >= 2;
       long term = hasRound ? in.getLong() : 0;
       // The top 16 bits count the round's parts.
       long round = hasRound ? in.getLong() << Short.SIZE >>> Short.SIZE : 0;
@@ -47,7 +47,7 @@ public final class SegmentView {
         long epoch = in.getInt();
         long offset = in.getLong();
         int rowCount = in.getInt();
-        skip(in, 3 * Integer.BYTES);
+        skip(in, 3 * Integer.BYTES + (whole.getShort(4) >= 3 ? Long.BYTES : 0));
         shares.add(new Share(table, bucket, epoch, offset, rowCount, text(in), term, round));
       }
     }
