@@ -7,12 +7,12 @@ import dev.firth.rows.format.Field;
 import dev.firth.rows.format.Prefetch;
 import dev.firth.rows.format.RowBytes;
 import dev.firth.rows.parquet.FinishedFile;
+import dev.firth.rows.parquet.GroupSize;
 import dev.firth.rows.parquet.ParquetFile;
 import io.netty.buffer.ByteBufAllocator;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -20,8 +20,9 @@ import org.apache.iceberg.Metrics;
 
 /**
  * Turns checked rows into one Parquet file for each Iceberg partition, in the layout's current
- * schema, with its rows ordered by bucket and then offset. The files can be made a few at a time,
- * by any number of threads at once.
+ * schema, with its rows ordered by key and then offset, in row groups that a query for one key can
+ * skip. Rows that were never logged keep their order, in one row group. The files can be made a few
+ * at a time, by any number of threads at once.
  */
 public final class ParquetEncoder {
   /** The offset of imported rows, whose {@code _bucket} and {@code _offset} are null. */
@@ -44,6 +45,7 @@ public final class ParquetEncoder {
   private final int offsetColumn;
   private final Set<Integer> filteredFields;
   private final int metricsColumns;
+  private final boolean flush;
 
   /** The constructor compiles every share's schema, so that later threads only read this. */
   private final Map<Integer, Field> sources = new HashMap<>();
@@ -64,7 +66,7 @@ public final class ParquetEncoder {
       finder.partitioner(share).forEachRun(share, indexer);
       indexer.share++;
     }
-    boolean flush = !shares.isEmpty() && shares.getFirst().offset() != UNLOGGED;
+    this.flush = !shares.isEmpty() && shares.getFirst().offset() != UNLOGGED;
     this.metricsColumns =
         Math.min(FinishedFile.METRICS_COLUMNS, METRICS_PER_FLUSH / (flush ? files() : 1));
   }
@@ -154,21 +156,54 @@ public final class ParquetEncoder {
 
   private EncodedFile write(
       Partition partition, Group group, PartitionFinder finder, ByteBufAllocator allocator) {
-    Prefetch prefetch = new Prefetch();
     try (ParquetFile file = new ParquetFile(target, bucketColumn, offsetColumn, group.rowCount())) {
-      List<Run> batch = new ArrayList<>(FETCHED_RUNS);
-      for (Iterator<Run> runs = group.iterator(); runs.hasNext(); ) {
-        batch.add(runs.next());
-        if (batch.size() == FETCHED_RUNS || !runs.hasNext()) {
-          fetch(batch, prefetch);
-          batch.forEach(run -> add(run, file, finder));
-          batch.clear();
-        }
+      if (flush) {
+        addSorted(group, file, finder);
+      } else {
+        group.forEach(run -> add(run, file, finder));
       }
       FinishedFile finished = file.finish();
       Metrics metrics = finished.metrics(metricsColumns, filteredFields);
       return new EncodedFile(finished.copy(allocator), layout.spec(), partition, metrics);
     }
+  }
+
+  private void addSorted(Group group, ParquetFile file, PartitionFinder finder) {
+    KeyRuns section = new KeyRuns(layout.keyFieldId());
+    Prefetch prefetch = new Prefetch();
+    for (Run whole : group) {
+      LoggedRows share = shares.get(whole.share());
+      ByteBuffer rows = RowBytes.littleEndian(share.bytes());
+      fetch(whole, prefetch);
+      Run left = section.add(whole, finder.source(share), rows);
+      while (left.rowCount() > 0) {
+        addSection(section, file, finder);
+        section = new KeyRuns(layout.keyFieldId());
+        left = section.add(left, finder.source(share), rows);
+      }
+    }
+    addSection(section, file, finder);
+  }
+
+  private void addSection(KeyRuns section, ParquetFile file, PartitionFinder finder) {
+    GroupSize size = GroupSize.ofFlush(section.bytes(), target.leaves);
+    List<KeyRuns.Keyed> runs = section.sorted();
+    Prefetch prefetch = new Prefetch();
+    long groupBytes = 0;
+    for (int i = 0; i < runs.size(); i++) {
+      for (int j = i; i % FETCHED_RUNS == 0 && j < Math.min(i + FETCHED_RUNS, runs.size()); j++) {
+        fetch(runs.get(j).run(), prefetch);
+      }
+      KeyRuns.Keyed next = runs.get(i);
+      if (size.mayEnd(groupBytes)
+          && (size.mustEnd(groupBytes) || !section.sameKey(runs.get(i - 1), next))) {
+        file.endGroup();
+        groupBytes = 0;
+      }
+      add(next.run(), file, finder);
+      groupBytes += next.bytes();
+    }
+    file.endGroup();
   }
 
   private void add(Run run, ParquetFile file, PartitionFinder finder) {
@@ -182,12 +217,10 @@ public final class ParquetEncoder {
   }
 
   /** The rows were logged a second ago, and in another order. */
-  private void fetch(List<Run> runs, Prefetch prefetch) {
-    for (Run run : runs) {
-      LoggedRows share = shares.get(run.share());
-      int rowBytes = share.meanRowBytes();
-      int length = rowBytes > ParquetFile.SHORT_ROW_BYTES ? 1 : rowBytes * run.rowCount();
-      prefetch.range(share.bytes(), run.start(), Math.min(length, FETCHED_RUN_BYTES));
-    }
+  private void fetch(Run run, Prefetch prefetch) {
+    LoggedRows share = shares.get(run.share());
+    int rowBytes = share.meanRowBytes();
+    int length = rowBytes > ParquetFile.SHORT_ROW_BYTES ? 1 : rowBytes * run.rowCount();
+    prefetch.range(share.bytes(), run.start(), Math.min(length, FETCHED_RUN_BYTES));
   }
 }

@@ -1,7 +1,6 @@
 package dev.firth.rows;
 
 import dev.firth.rows.format.Field;
-import dev.firth.rows.parquet.FinishedFile;
 import dev.firth.rows.parquet.Merge;
 import dev.firth.rows.parquet.StoredFile;
 import io.netty.buffer.ByteBufAllocator;
@@ -10,28 +9,48 @@ import java.util.List;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.StructLike;
 
-/** Merges flushed files into one. Any number of threads may do so at once. */
+/**
+ * Merges files that nodes wrote into one with the same rows, ordered by key and then offset. The
+ * files must all be in one of the layout's schemas, which the result keeps, and in one partition of
+ * the layout's spec. A damaged file may cause any runtime exception.
+ */
 public final class ParquetMerger {
   private ParquetMerger() {}
 
-  /**
-   * One file with the same rows, ordered by key and then offset. The files must all be in one of
-   * the layout's schemas, which the result keeps, and in the given partition of the layout's spec.
-   * A damaged file may cause any runtime exception.
-   */
-  public static EncodedFile merge(
-      StreamLayout layout,
-      StructLike partition,
-      List<StoredFile> files,
-      ByteBufAllocator allocator) {
+  /** Begins a merge, which the caller supplies with the files' bytes, and closes. */
+  public static Merge begin(
+      StreamLayout layout, List<StoredFile> files, ByteBufAllocator allocator) {
     Field row = rowOf(layout, files.getFirst());
     if (!files.stream().allMatch(files.getFirst()::hasSchemaOf)) {
       throw new IllegalArgumentException("The files differ in schema");
     }
     String key = row.children[row.indexOf(layout.keyFieldId())].name;
-    FinishedFile merged =
-        Merge.of(row, files, row.leavesBefore(key), row.leavesBefore(StreamLayout.OFFSET_COLUMN));
-    return EncodedFile.of(merged, layout, partition, allocator);
+    return new Merge(
+        row,
+        files,
+        row.leavesBefore(key),
+        row.leavesBefore(StreamLayout.OFFSET_COLUMN),
+        EncodedFile.filteredFields(layout),
+        allocator);
+  }
+
+  /** The file of a merge that has reached its end. */
+  public static EncodedFile finish(Merge merge, StreamLayout layout, StructLike partition) {
+    return new EncodedFile(merge.finish(), layout.spec(), partition, merge.metrics());
+  }
+
+  /** A whole merge, of files that have been read whole. */
+  public static EncodedFile merge(
+      StreamLayout layout,
+      StructLike partition,
+      List<StoredFile> files,
+      ByteBufAllocator allocator) {
+    try (Merge merge = begin(layout, files, allocator)) {
+      if (!merge.advance()) {
+        throw new IllegalArgumentException("Not all of the files have been read whole");
+      }
+      return finish(merge, layout, partition);
+    }
   }
 
   static Field rowOf(StreamLayout layout, StoredFile file) {

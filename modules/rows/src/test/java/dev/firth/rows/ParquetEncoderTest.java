@@ -137,8 +137,7 @@ class ParquetEncoderTest {
     EncodedFile merged =
         ParquetMerger.merge(later, none, List.of(files.get(3), first, files.get(1)), HEAP);
 
-    List<Record> expected = new ArrayList<>(log.expected());
-    expected.sort(keyOrder(table.schema.findType(RandomTable.KEY_ID)));
+    List<Record> expected = log.expected();
     assertSameRows(Reference.read(table.schema, merged), expected);
     for (NestedField column : table.schema.columns()) {
       if (column.type().isPrimitiveType()) {
@@ -393,7 +392,10 @@ class ParquetEncoderTest {
     }
 
     List<Record> expected() {
-      return buckets.stream().flatMap(List::stream).toList();
+      return buckets.stream()
+          .flatMap(List::stream)
+          .sorted(keyOrder(layout.schema().findType(RandomTable.KEY_ID)))
+          .toList();
     }
   }
 }

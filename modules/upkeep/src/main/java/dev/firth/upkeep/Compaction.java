@@ -7,6 +7,7 @@ import dev.firth.tables.TableFiles.LiveFile;
 import dev.firth.tables.TableFiles.NewFile;
 import dev.firth.tables.TableFiles.Version;
 import dev.firth.tables.manifest.Manifest;
+import dev.firth.tables.rules.UpkeepRules;
 import dev.firth.upkeep.Tiers.Merge;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,6 +38,9 @@ final class Compaction {
   private long liveFiles;
   private long waiting;
 
+  /** About how many more files like the newest would have filled a large one. */
+  private long filesToLarge;
+
   /** About how many small files the whole table had then. */
   private long smallFiles;
 
@@ -60,8 +64,10 @@ final class Compaction {
    *
    * @param changedMs when this version was first seen
    */
-  CompletableFuture<Long> step(Version version, long changedMs, int compactAt) {
-    long lacking = due(compactAt) - waiting - (liveFiles(version) - liveFiles);
+  CompletableFuture<Long> step(Version version, long changedMs, UpkeepRules rules) {
+    int compactAt = rules.compactAt();
+    survey.lookFor(rules.smallBytes());
+    long lacking = lacking(compactAt) - (liveFiles(version) - liveFiles);
     long startMs = context.loop().nowMs();
     long settleMs = context.pace().settleMs();
     // Once a survey has found every partition settled, only a new version can give it more to do.
@@ -76,20 +82,27 @@ final class Compaction {
             () ->
                 survey
                     .next(version)
-                    .thenCompose(slice -> plan(version, slice, compactAt))
+                    .thenCompose(slice -> plan(version, slice, rules))
                     .thenCompose(merges -> compact(version, merges, startMs)))
-        .thenApply(_ -> unsurveyed > 0 ? 0 : due(compactAt) - waiting);
+        .thenApply(_ -> unsurveyed > 0 ? 0 : lacking(compactAt));
+  }
+
+  private long lacking(int compactAt) {
+    return Math.min(due(compactAt) - waiting, filesToLarge);
   }
 
   private long due(int compactAt) {
     return Math.max(compactAt, smallFiles / WORTHWHILE_ONE_IN);
   }
 
-  private CompletableFuture<List<Merge>> plan(Version version, Slice slice, int compactAt) {
+  private CompletableFuture<List<Merge>> plan(Version version, Slice slice, UpkeepRules rules) {
     long settledBeforeMs = context.loop().wallMs() - context.pace().settleMs();
     Tiers tiers =
         new Tiers(
-            version.table().schema().idToName().size(), settledBeforeMs, context.loop().scale());
+            version.table().schema().idToName().size(),
+            rules.smallBytes(),
+            settledBeforeMs,
+            context.loop().scale());
     List<SmallFile> files = survey.mergeable(version, slice);
     return context
         .loop()
@@ -103,9 +116,10 @@ final class Compaction {
               liveFiles = liveFiles(version);
               smallFiles = Math.min(liveFiles, (long) (files.size() / slice.share()));
               throttle.surveyed(chosen);
-              boolean enough = chosen >= due(compactAt);
+              boolean enough = chosen >= due(rules.compactAt());
+              filesToLarge = tiers.filesToLarge(files);
               waiting = enough ? 0 : chosen;
-              return oneCommit(enough ? merges : merges.stream().filter(Merge::settled).toList());
+              return oneCommit(enough ? merges : merges.stream().filter(Merge::due).toList());
             });
   }
 

@@ -1,12 +1,14 @@
 package dev.firth.upkeep;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import dev.firth.rows.EncodedFile;
 import dev.firth.rows.ParquetMerger;
 import dev.firth.rows.StreamLayout;
+import dev.firth.rows.parquet.Merge;
 import dev.firth.rows.parquet.StoredFile;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Gate;
-import dev.firth.store.Blob;
 import dev.firth.tables.DataKey;
 import dev.firth.tables.Definition;
 import dev.firth.tables.TableFiles.NewFile;
@@ -28,17 +30,16 @@ final class Merger {
   private static final Logger LOG = LoggerFactory.getLogger(Merger.class);
 
   /** Rows that compress well reach this, once decoded, long before their file is large. */
-  private static final long FULL_PLAIN_BYTES = 40 << 20;
+  private static final long FULL_PLAIN_BYTES = 512 << 20;
 
-  private static final long MEMORY_BYTES = 3 * Tiers.MERGE_BYTES;
+  /** A merge holds a decoded row group of each input, and takes no more inputs beyond this. */
+  private static final long DECODED_BYTES = 48 << 20;
 
-  /** At 125 ms each, these read 2,000 tiny files a second, about what half a core can merge. */
-  private static final int READS_AT_ONCE = 256;
-
-  /** A read counts once more for each so many bytes, which leaves the link to the writes. */
-  private static final int READ_BYTES = 32 << 10;
-
-  private static final int MOST_PER_READ = 8;
+  /**
+   * Merged files wait for their upload in direct memory, of which a node has as much as of heap.
+   * They may take this much of it, so a node of under 2 GB makes smaller ones.
+   */
+  private static final long MEMORY_BYTES = Runtime.getRuntime().maxMemory() / 6;
 
   /** A file that holds the rows of others. */
   record Merged(List<SmallFile> inputs, NewFile output) {}
@@ -61,15 +62,46 @@ final class Merger {
 
   private record Input(SmallFile file, StoredFile stored) {}
 
+  /** Inputs that become one file. */
+  private static final class Batch {
+    final List<Input> inputs = new ArrayList<>();
+    long storedBytes;
+    long plainBytes;
+    long decodedBytes;
+
+    boolean takes(Input input) {
+      return inputs.isEmpty()
+          || (!isFull()
+              && decodedBytes < DECODED_BYTES
+              && input.stored.hasSchemaOf(inputs.getFirst().stored));
+    }
+
+    void add(Input input) {
+      inputs.add(input);
+      storedBytes += input.file.bytes();
+      plainBytes += input.stored.plainBytes();
+      decodedBytes += input.stored.groupBytes();
+    }
+
+    /** Whether its file should never be merged again, however few bytes it has. */
+    boolean isFull() {
+      return storedBytes >= MEMORY_BYTES
+          || plainBytes >= FULL_PLAIN_BYTES
+          || (inputs.size() == 1 && decodedBytes >= DECODED_BYTES);
+    }
+  }
+
   private final Context context;
   private final ByteBufAllocator allocator;
   private final Gate memory = new Gate(MEMORY_BYTES);
   private final Gate surveyed = new Gate(2 * Slice.FILES);
-  private final Gate reads = new Gate(READS_AT_ONCE);
+  private final Gate decoding = new Gate(MEMORY_BYTES);
+  private final MergeReads reads;
 
   Merger(Context context, ByteBufAllocator allocator) {
     this.context = context;
     this.allocator = allocator;
+    this.reads = new MergeReads(context);
   }
 
   /** Runs a round that holds so many files' entries. A small one waits for no other. */
@@ -88,8 +120,8 @@ final class Merger {
     return memory.run(
         merge.weight(),
         () ->
-            Futures.map(merge.files(), this::read)
-                .thenCompose(blobs -> context.loop().background(() -> open(merge.files(), blobs)))
+            Futures.map(merge.files(), reads::tail)
+                .thenCompose(tails -> context.loop().background(() -> open(merge.files(), tails)))
                 .thenCompose(
                     inputs -> {
                       Set<String> opened =
@@ -99,23 +131,21 @@ final class Merger {
                       merge.files().stream()
                           .filter(file -> !opened.contains(file.uri()))
                           .forEach(job.unreadable::add);
-                      return Futures.each(batches(inputs), batch -> write(job, batch));
+                      Gate inTurn = new Gate(1);
+                      return Futures.each(
+                          batches(inputs), batch -> inTurn.run(1, () -> write(job, batch)));
                     }));
   }
 
-  private CompletableFuture<Optional<Blob>> read(SmallFile file) {
-    String key = context.storage().key(file.uri()).orElseThrow();
-    long weight = Math.min(MOST_PER_READ, 1 + file.bytes() / READ_BYTES);
-    return reads.run(weight, () -> context.storage().getRange(key, 0, (int) file.bytes()));
-  }
-
-  private static List<Input> open(List<SmallFile> files, List<Optional<Blob>> blobs) {
+  private static List<Input> open(List<SmallFile> files, List<byte[]> tails) {
     List<Input> inputs = new ArrayList<>();
     for (int i = 0; i < files.size(); i++) {
       SmallFile file = files.get(i);
       try {
-        Blob blob = blobs.get(i).orElseThrow(() -> new IllegalArgumentException("It is missing"));
-        StoredFile stored = new StoredFile(blob.bytes());
+        if (tails.get(i).length == 0) {
+          throw new IllegalArgumentException("It is missing, or not as long as its manifest says");
+        }
+        StoredFile stored = new StoredFile(tails.get(i), file.bytes());
         if (stored.rows() != file.live().file().recordCount()) {
           throw new IllegalArgumentException("Its rows are not as many as its manifest says");
         }
@@ -128,56 +158,98 @@ final class Merger {
   }
 
   /** A file alone in its schema stays as it is, unless it should be marked as full. */
-  private static List<List<Input>> batches(List<Input> inputs) {
-    List<List<Input>> batches = new ArrayList<>();
-    List<Input> left = inputs;
-    while (!left.isEmpty()) {
-      List<Input> batch = new ArrayList<>();
-      List<Input> others = new ArrayList<>();
-      long plainBytes = 0;
-      for (Input input : left) {
-        boolean fits =
-            plainBytes < FULL_PLAIN_BYTES && input.stored.hasSchemaOf(left.getFirst().stored);
-        (fits ? batch : others).add(input);
-        plainBytes += fits ? input.stored.plainBytes() : 0;
-      }
-      if (batch.size() > 1 || isFull(batch)) {
+  private static List<Batch> batches(List<Input> inputs) {
+    List<Batch> batches = new ArrayList<>();
+    for (Input input : inputs) {
+      Batch batch = batches.stream().filter(b -> b.takes(input)).findFirst().orElseGet(Batch::new);
+      if (batch.inputs.isEmpty()) {
         batches.add(batch);
       }
-      left = others;
+      batch.add(input);
     }
+    batches.removeIf(batch -> batch.inputs.size() == 1 && !batch.isFull());
     return batches;
   }
 
-  private static boolean isFull(List<Input> batch) {
-    return batch.stream().mapToLong(input -> input.stored.plainBytes()).sum() >= FULL_PLAIN_BYTES;
-  }
-
-  private CompletableFuture<Void> write(Job job, List<Input> batch) {
-    List<SmallFile> inputs = batch.stream().map(Input::file).toList();
-    return context
-        .loop()
-        .background(() -> merge(job.table, batch))
+  private CompletableFuture<Void> write(Job job, Batch batch) {
+    List<SmallFile> inputs = batch.inputs.stream().map(Input::file).toList();
+    long heapBytes = batch.decodedBytes + Math.min(batch.storedBytes, Merge.AHEAD_BYTES);
+    return decoding
+        .run(heapBytes, () -> merge(job.table, batch.inputs))
         .thenCompose(
             merged -> {
               if (merged.isEmpty()) {
                 job.unreadable.addAll(inputs);
                 return Futures.done();
               }
-              return upload(job, merged.get(), isFull(batch))
+              return upload(job, merged.get(), batch.isFull())
                   .thenAccept(output -> job.merged.add(new Merged(inputs, output)));
             });
   }
 
-  private Optional<EncodedFile> merge(Definition table, List<Input> batch) {
-    DataFile first = batch.getFirst().file.live().file();
+  /** Answers with nothing if an input is damaged, and fails if the store does. */
+  private CompletableFuture<Optional<EncodedFile>> merge(Definition table, List<Input> inputs) {
+    DataFile first = inputs.getFirst().file.live().file();
     StreamLayout layout = StreamRules.layout(table).in(table.spec(first.specId()));
-    try {
-      List<StoredFile> files = batch.stream().map(Input::stored).toList();
-      return Optional.of(ParquetMerger.merge(layout, first.partition(), files, allocator));
-    } catch (RuntimeException damaged) {
-      LOG.warn("Cannot compact {} and {} more files", first.location(), batch.size() - 1, damaged);
-      return Optional.empty();
+    List<StoredFile> files = inputs.stream().map(Input::stored).toList();
+    return decode(() -> ParquetMerger.begin(layout, files, allocator))
+        .thenCompose(
+            merge ->
+                runToEnd(merge, inputs)
+                    .thenCompose(
+                        _ -> decode(() -> ParquetMerger.finish(merge, layout, first.partition())))
+                    .whenComplete((_, _) -> merge.close()))
+        .thenApply(Optional::of)
+        .exceptionallyCompose(
+            error -> {
+              if (!(Futures.cause(error) instanceof UnreadableException damaged)) {
+                return CompletableFuture.failedFuture(error);
+              }
+              LOG.warn(
+                  "Cannot compact {} and {} more files",
+                  first.location(),
+                  inputs.size() - 1,
+                  damaged.getCause());
+              return completedFuture(Optional.empty());
+            });
+  }
+
+  private CompletableFuture<Void> runToEnd(Merge merge, List<Input> inputs) {
+    List<Merge.Read> wanted = merge.wanted();
+    return Futures.map(
+            wanted,
+            read -> reads.range(inputs.get(read.input()).file, read.position(), read.length()))
+        .thenCompose(
+            ranges ->
+                decode(
+                    () -> {
+                      for (int i = 0; i < wanted.size(); i++) {
+                        merge.supply(wanted.get(i), ranges.get(i));
+                      }
+                      return merge.advance();
+                    }))
+        .thenCompose(ended -> ended ? Futures.done() : runToEnd(merge, inputs));
+  }
+
+  /** Runs a step of a merge off the loop. Whatever it throws is put down to its inputs. */
+  private <T> CompletableFuture<T> decode(Supplier<T> step) {
+    return context
+        .loop()
+        .background(
+            () -> {
+              try {
+                return step.get();
+              } catch (RuntimeException damaged) {
+                throw new UnreadableException(damaged);
+              }
+            });
+  }
+
+  private static final class UnreadableException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    UnreadableException(RuntimeException cause) {
+      super(cause);
     }
   }
 

@@ -31,9 +31,18 @@ final class Survey {
   private final Map<String, List<SmallFile>> byManifest = new HashMap<>();
   private final Set<String> unmergeable = new HashSet<>();
   private int start;
+  private long smallBytes;
 
   Survey(Context context) {
     this.context = context;
+  }
+
+  /** Sets the size below which a file is small. */
+  void lookFor(long bytes) {
+    if (bytes != smallBytes) {
+      smallBytes = bytes;
+      byManifest.clear();
+    }
   }
 
   /** The most files that a survey of this version will find. */
@@ -112,7 +121,7 @@ final class Survey {
   }
 
   private void addIfSmall(String prefix, LiveFile live, Slice slice) {
-    if (live.file().fileSizeInBytes() < Tiers.LARGE_BYTES / context.loop().scale()) {
+    if (live.file().fileSizeInBytes() < smallBytes / context.loop().scale()) {
       DataKey.parse(prefix, live.file().location())
           .filter(key -> !key.full())
           .ifPresent(key -> slice.add(SmallFile.of(live, key.wallMs())));

@@ -97,7 +97,7 @@ final class TendedTable {
 
   private CompletableFuture<Long> compact(Version version, UpkeepRules rules) {
     if (rules.compacts() && !leftovers.full()) {
-      return compaction.step(version, changedMs, rules.compactAt()).thenApply(this::untilArrivalOf);
+      return compaction.step(version, changedMs, rules).thenApply(this::untilArrivalOf);
     }
     throttle.surveyed(0);
     return completedFuture(context.pace().idleVisitMs());

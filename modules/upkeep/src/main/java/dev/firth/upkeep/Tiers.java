@@ -8,15 +8,12 @@ import java.util.Map;
 
 /**
  * Chooses which small files to merge. A file joins a merge only if that leaves it in a large file,
- * or in one {@value #GROWTH} times its size, or if its partition has settled. So a byte is
- * rewritten once in all but the quietest tables.
+ * or in a small one {@value #GROWTH} times its size, or if its partition has settled. So a byte of
+ * a busy table is rewritten once, and one of a quieter table twice or a few times.
  */
 final class Tiers {
-  /** A file of this size is never rewritten. */
-  static final long LARGE_BYTES = 4 << 20;
-
-  /** A merge stops taking files at this weight. */
-  static final long MERGE_BYTES = 16 << 20;
+  /** A merge stops taking files at this size. */
+  static final long LARGE_BYTES = 128 << 20;
 
   static final int GROWTH = 8;
 
@@ -24,17 +21,28 @@ final class Tiers {
   private static final int COLUMN_BYTES = 600;
 
   private static final int MERGE_FILES = 256;
+  private static final long MERGE_FOOTER_BYTES = 16 << 20;
 
-  /** Files of one partition that should become one. */
-  record Merge(List<SmallFile> files, long weight, boolean settled) {}
+  /**
+   * Files of one partition that should become one.
+   *
+   * @param weight about what they take in memory
+   * @param due whether waiting would not make the merge any larger
+   */
+  record Merge(List<SmallFile> files, long weight, boolean due) {}
 
   private final int scale;
   private final long fileOverhead;
+  private final long mostFiles;
+  private final long smallBytes;
   private final long settledBeforeMs;
 
-  Tiers(int columns, long settledBeforeMs, int scale) {
+  /** A file of {@code smallBytes} or more will never be merged again. */
+  Tiers(int columns, long smallBytes, long settledBeforeMs, int scale) {
     this.scale = scale;
     this.fileOverhead = (long) columns * COLUMN_BYTES;
+    this.mostFiles = Math.clamp(MERGE_FOOTER_BYTES / fileOverhead, GROWTH, MERGE_FILES);
+    this.smallBytes = smallBytes;
     this.settledBeforeMs = settledBeforeMs;
   }
 
@@ -49,41 +57,62 @@ final class Tiers {
     return merges;
   }
 
+  /**
+   * How many more files, if they are like the newest, make a large one. Looking any sooner at a
+   * table of large flushes would find nothing due, and any later would leave more of them waiting.
+   */
+  long filesToLarge(List<SmallFile> files) {
+    return files.stream()
+        .max(Comparator.comparing(SmallFile::uri))
+        .map(newest -> Math.ceilDiv(LARGE_BYTES, Math.max(1, bytes(newest))))
+        .orElse(Long.MAX_VALUE);
+  }
+
   private void choose(List<SmallFile> oldestFirst, List<Merge> merges) {
     boolean settled = oldestFirst.getLast().wallMs() < settledBeforeMs;
     List<SmallFile> rest = new ArrayList<>();
-    long weight = 0;
+    long bytes = 0;
     for (SmallFile file : oldestFirst) {
       rest.add(file);
-      weight += weight(file);
-      if (weight >= MERGE_BYTES || rest.size() == MERGE_FILES) {
-        merges.add(new Merge(rest, weight, settled));
+      bytes += bytes(file);
+      if (bytes >= LARGE_BYTES || rest.size() == mostFiles) {
+        boolean due = settled || bytes >= LARGE_BYTES / 2;
+        List<SmallFile> lowest = due || bytes < smallBytes ? rest : lowestTiers(rest);
+        merges.add(merge(lowest.isEmpty() ? rest : lowest, due));
         rest = new ArrayList<>();
-        weight = 0;
+        bytes = 0;
       }
     }
     // A settled partition is probably closed for good, but a table without any goes on growing.
-    int worthSettling = oldestFirst.getFirst().live().file().partition().size() > 0 ? 2 : GROWTH;
+    boolean partitioned = oldestFirst.getFirst().live().file().partition().size() > 0;
+    int worthSettling = partitioned || bytes >= smallBytes ? 2 : GROWTH;
     List<SmallFile> chosen = settled && rest.size() >= worthSettling ? rest : lowestTiers(rest);
     if (!chosen.isEmpty()) {
-      merges.add(new Merge(chosen, chosen.stream().mapToLong(this::weight).sum(), settled));
+      merges.add(merge(chosen, settled));
     }
   }
 
-  /** As many of the smallest files as make up {@value #GROWTH} times the largest of them. */
-  private static List<SmallFile> lowestTiers(List<SmallFile> files) {
+  /**
+   * As many of the smallest files as make up {@value #GROWTH} times the largest of them, and a file
+   * that is still small. One that is not would never become large.
+   */
+  private List<SmallFile> lowestTiers(List<SmallFile> files) {
     List<SmallFile> bySize =
         files.stream().sorted(Comparator.comparingLong(SmallFile::bytes)).toList();
     int count = 0;
     long total = 0;
     for (int i = 0; i < bySize.size(); i++) {
-      total += bySize.get(i).bytes();
-      count = total >= GROWTH * bySize.get(i).bytes() ? i + 1 : count;
+      total += bytes(bySize.get(i));
+      count = total >= GROWTH * bytes(bySize.get(i)) && total < smallBytes ? i + 1 : count;
     }
     return bySize.subList(0, count);
   }
 
-  private long weight(SmallFile file) {
-    return file.bytes() * scale + fileOverhead;
+  private Merge merge(List<SmallFile> files, boolean due) {
+    return new Merge(files, files.stream().mapToLong(f -> bytes(f) + fileOverhead).sum(), due);
+  }
+
+  private long bytes(SmallFile file) {
+    return file.bytes() * scale;
   }
 }

@@ -54,7 +54,8 @@ class CompactionTest {
 
   @Test
   void aBusierTableIsRewrittenOnceAndAFileBornLargeNever() {
-    Engine engine = new Engine(node);
+    Engine engine =
+        new Engine(node, "firth.compaction.small-bytes", "4194304", "firth.compaction.files", "24");
     DataFile large = node.firstFile(flush(5_000_000));
     flushes(200, 150_000);
 
@@ -66,14 +67,14 @@ class CompactionTest {
   @Test
   void rowsThatCompressToNothingAreNotMergedWithoutEnd() {
     Engine engine = new Engine(node, "firth.compaction.files", "8");
-    for (int i = 0; i < 60; i++) {
+    for (int i = 0; i < 100; i++) {
       node.write(
-          SELF, "{'robot': 1, 'n': %d, 'note': '%s'}".formatted(written++, "z".repeat(2 << 20)));
+          SELF, "{'robot': 1, 'n': %d, 'note': '%s'}".formatted(written++, "z".repeat(7 << 20)));
       node.loop.advance(FLUSH_MS);
     }
     node.loop.advance(HOUR_MS);
 
-    assertThat(engine.files()).hasSizeLessThan(12).allMatch(file -> file.recordCount() <= 40);
+    assertThat(engine.files()).hasSizeLessThan(12).allMatch(file -> file.recordCount() <= 90);
     assertThat(engine.files()).anyMatch(file -> file.location().endsWith(".full.parquet"));
   }
 

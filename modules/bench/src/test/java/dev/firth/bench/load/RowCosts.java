@@ -55,7 +55,7 @@ class RowCosts {
     Set<String> seen = new HashSet<>();
     for (TableModel table : new Scenario(WorkloadFile.read(workload), "costs", 0).tables()) {
       if (seen.add(table.group().name())) {
-        for (int flushBytes : new int[] {2_000, 150_000, 8_000_000}) {
+        for (int flushBytes : new int[] {2_000, 150_000, 2_000_000, 8_000_000, 32_000_000}) {
           measure(table, flushBytes);
         }
       }

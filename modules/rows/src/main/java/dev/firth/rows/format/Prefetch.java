@@ -21,8 +21,4 @@ public final class Prefetch {
       sum += bytes.get(at);
     }
   }
-
-  public void at(Bytes bytes, int index) {
-    sum += bytes.array()[index];
-  }
 }

@@ -35,7 +35,7 @@ final class Bounds {
   }
 
   /** The first eight bytes of a value, as a long that orders as they do. A decimal is signed. */
-  static long head(Bytes values, int at, int length, boolean signed) {
+  private static long head(Bytes values, int at, int length, boolean signed) {
     return Long.reverseBytes(values.getPrefix(at, length)) ^ (signed ? 0 : Long.MIN_VALUE);
   }
 

@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One column of one row group. It chooses each page's encoding, and whether to compress it. */
 final class Chunk {
-  /** After a page of binary values has not shrunk, this many go by before the next is sampled. */
-  private static final int UNSAMPLED_PAGES = 3;
+  /** After a page of long values has not shrunk, so many bytes go by before the next sample. */
+  private static final int UNSAMPLED_BYTES = 3 << 20;
 
   /** A chunk with this many pages is likely to repay a trial of the faster compressor. */
   private static final int FIRST_TRIAL = 5;
@@ -29,7 +29,7 @@ final class Chunk {
    */
   record Written(
       Leaf leaf,
-      Parts bytes,
+      int bytes,
       int dictionaryBytes,
       long rawBytes,
       long plainBytes,
@@ -37,18 +37,21 @@ final class Chunk {
       boolean hasPlainPages,
       long levels,
       long nulls,
-      Bounds bounds) {}
+      Bounds bounds,
+      PageIndex index) {}
 
   private final Leaf leaf;
   private final Workspace workspace;
   private final Bounds bounds;
+  private final boolean boundsPages;
+  private final PageIndex index = new PageIndex();
   private final List<Page> pages = new ArrayList<>();
   private @Nullable Dictionary dictionary;
   private boolean plain;
   private long levels;
   private long present;
   private long plainBytes;
-  private int pagesUntilSample;
+  private long bytesUntilSample;
 
   /** Whether the last page of long values shrank, which makes a sample of the next needless. */
   private boolean shrinking;
@@ -56,12 +59,22 @@ final class Chunk {
   private int pagesUntilTrial = Integer.MAX_VALUE;
   private boolean nearby;
 
-  Chunk(Leaf leaf, Workspace workspace) {
+  /** With {@code boundsPages}, each page's bounds are kept for a column index. */
+  Chunk(Leaf leaf, Workspace workspace, boolean boundsPages) {
+    this.boundsPages = boundsPages;
     this.leaf = leaf;
     this.workspace = workspace;
     this.bounds = new Bounds(leaf);
     // Iceberg's Java reader skips row groups by their dictionaries, and misorders UUIDs there too.
     this.plain = leaf.physical() == Physical.BOOLEAN || leaf.isUuid();
+  }
+
+  /** The column's chunk in the next row group, which knows whether its long values shrink. */
+  Chunk next() {
+    Chunk next = new Chunk(leaf, workspace, boundsPages);
+    next.bytesUntilSample = bytesUntilSample;
+    next.shrinking = shrinking;
+    return next;
   }
 
   /** Lets a long chunk be a little larger, if that makes compressing it faster. */
@@ -88,6 +101,7 @@ final class Chunk {
       bounds.add(column.values, column.longValue);
       pages.add(plainPage(column, count, page));
     }
+    index(column, count, values);
     levels += count;
     present += values;
     plainBytes += column.plainBytes();
@@ -106,7 +120,8 @@ final class Chunk {
     return dictionary.lookupBytes();
   }
 
-  Written finish() {
+  /** Appends the chunk to its file. */
+  Written finish(Parts file) {
     if (dictionary != null && dictionary.size() > 0) {
       prependDictionary(dictionary);
     }
@@ -116,17 +131,22 @@ final class Chunk {
       zstd |= page.isCompressed();
       hasPlainPages |= page.role() == Role.VALUES;
     }
-    Parts bytes = new Parts();
+    int start = file.size();
     int dictionaryBytes = 0;
     long rawBytes = 0;
     for (Page page : pages) {
-      rawBytes += page.writeTo(bytes, zstd);
-      dictionaryBytes = page.role() == Role.DICTIONARY ? bytes.size() : dictionaryBytes;
+      int before = file.size();
+      rawBytes += page.writeTo(file, zstd);
+      if (page.role() == Role.DICTIONARY) {
+        dictionaryBytes = file.size() - before;
+      } else {
+        index.addExtent(before - start, file.size() - before);
+      }
     }
     long nulls = levels - present;
     return new Written(
         leaf,
-        bytes,
+        file.size() - start,
         dictionaryBytes,
         rawBytes,
         plainBytes,
@@ -134,7 +154,22 @@ final class Chunk {
         hasPlainPages,
         levels,
         nulls,
-        bounds);
+        bounds,
+        index);
+  }
+
+  private void index(Column column, int count, int values) {
+    Bounds ofPage = null;
+    if (boundsPages) {
+      ofPage = new Bounds(leaf);
+      ofPage.add(column.values, column.longValue);
+    }
+    int rows = count;
+    if (leaf.maxRep() > 0) {
+      // Every level but a row's first repeats, and so counts as at least 1.
+      rows -= Levels.countHighest(column.reps, 0, count, 1);
+    }
+    index.addRows(rows, count - values, values == 0, ofPage);
   }
 
   /** Once this has failed, the rest of the chunk is plain. */
@@ -217,9 +252,11 @@ final class Chunk {
       from = valuesAt + tail.at();
     }
     raw.add(between.slice(from, copied.length - from));
-    if (!shrinking && pagesUntilSample-- == 0) {
+    if (!shrinking && bytesUntilSample <= 0) {
       shrinking = oftenRepeat(tails) || workspace.sampleShrinks(raw);
-      pagesUntilSample = UNSAMPLED_PAGES;
+      bytesUntilSample = UNSAMPLED_BYTES;
+    } else if (!shrinking) {
+      bytesUntilSample -= raw.size();
     }
     Parts body = shrinking ? workspace.compress(raw) : raw;
     shrinking = body.size() < raw.size();

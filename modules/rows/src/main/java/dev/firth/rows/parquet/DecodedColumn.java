@@ -3,20 +3,17 @@ package dev.firth.rows.parquet;
 import dev.firth.rows.format.Bytes;
 import dev.firth.rows.format.RowBytes;
 import dev.firth.rows.parquet.Leaf.Physical;
+import dev.firth.rows.parquet.StoredFile.StoredChunk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.List;
-import org.apache.parquet.format.ColumnMetaData;
-import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.Util;
 
 /**
- * One column of several files, end to end, as a byte for each level and plain values. It reads only
- * the encodings that {@link Chunk} writes.
+ * One column of a row group, as a byte for each level and plain values. It reads only the encodings
+ * that {@link Chunk} writes.
  */
 final class DecodedColumn {
   /** Well above what a merge should need. A file that claims more is refused, not believed. */
@@ -29,39 +26,83 @@ final class DecodedColumn {
   final Bytes defs;
   final Bytes reps;
 
-  private final Workspace workspace;
-  private final Bytes dictionary = new Bytes(0);
-  private int[] entryStarts = {};
+  /** How many levels, and how many bytes of values, have been moved out. */
+  private int movedLevels;
 
-  /** The index is the column's place among the files' leaves. */
-  DecodedColumn(Leaf leaf, int index, List<StoredFile> files, Workspace workspace) {
-    List<ColumnMetaData> chunks = new ArrayList<>();
-    List<byte[]> holders = new ArrayList<>();
-    long levels = 0;
-    long valueBytes = 0;
-    for (StoredFile file : files) {
-      for (var group : file.footer.getRow_groups()) {
-        ColumnMetaData chunk = group.getColumns().get(index).getMeta_data();
-        chunks.add(chunk);
-        holders.add(file.bytes);
-        levels += chunk.getNum_values();
-        long present = chunk.getNum_values() - chunk.getStatistics().getNull_count();
-        valueBytes +=
-            leaf.width() > 0 ? present * leaf.width() : chunk.getTotal_uncompressed_size();
-      }
-    }
+  private int movedBytes;
+
+  private DecodedColumn(Leaf leaf, long levels, long valueBytes) {
     this.leaf = leaf;
-    this.workspace = workspace;
     this.values = new Bytes(within(valueBytes, MAX_BYTES), MAX_BYTES);
     this.defs = new Bytes(within(levels, MAX_LEVELS), (int) levels);
     this.reps = new Bytes(leaf.maxRep() > 0 ? (int) levels : 0, (int) levels);
-    for (int i = 0; i < chunks.size(); i++) {
-      readChunk(holders.get(i), chunks.get(i));
-    }
-    if (defs.size() != levels) {
+  }
+
+  /** The bytes hold the chunk, and begin at the given position in its file. */
+  static DecodedColumn of(
+      Leaf leaf, StoredChunk chunk, byte[] bytes, long position, Workspace workspace) {
+    long present = chunk.levels() - chunk.nulls();
+    DecodedColumn column =
+        new DecodedColumn(
+            leaf, chunk.levels(), leaf.width() > 0 ? present * leaf.width() : chunk.rawBytes());
+    column.readChunk(chunk, bytes, position, workspace);
+    if (column.defs.size() != chunk.levels()) {
       throw new IllegalArgumentException(
           "The pages of " + leaf.path() + " do not match the footer");
     }
+    return column;
+  }
+
+  /** Moves the next rows to the end of a column, and returns their size. Long values stay here. */
+  int moveRows(int rows, Column into) {
+    int level = movedLevels;
+    int from = movedBytes;
+    skipRows(rows);
+    into.defs.put(defs, level, movedLevels - level);
+    if (leaf.maxRep() > 0) {
+      into.reps.put(reps, level, movedLevels - level);
+    }
+    if (leaf.width() > 0 || movedBytes - from < Column.LONG_VALUE) {
+      into.values.put(values, from, movedBytes - from);
+    } else {
+      ByteBuffer view = values.view();
+      for (int at = from; at < movedBytes; at = endOfValue(at)) {
+        into.binary(view, at + Integer.BYTES, values.getInt(at));
+      }
+    }
+    return movedLevels - level + movedBytes - from;
+  }
+
+  void requireAllMoved() {
+    if (movedLevels != defs.size() || movedBytes != values.size()) {
+      throw new IllegalArgumentException("Column " + leaf.path() + " does not fit the rows");
+    }
+  }
+
+  /**
+   * The same rows with their runs in another order. This column is used up.
+   *
+   * @param firstRows where each run starts, and lastly the number of rows
+   */
+  DecodedColumn reordered(int[] firstRows, int[] order) {
+    int[] levelStarts = new int[firstRows.length];
+    int[] valueStarts = new int[firstRows.length];
+    for (int run = 1; run < firstRows.length; run++) {
+      skipRows(firstRows[run] - firstRows[run - 1]);
+      levelStarts[run] = movedLevels;
+      valueStarts[run] = movedBytes;
+    }
+    requireAllMoved();
+    DecodedColumn copy = new DecodedColumn(leaf, defs.size(), values.size());
+    for (int run : order) {
+      int levels = levelStarts[run + 1] - levelStarts[run];
+      copy.defs.put(defs, levelStarts[run], levels);
+      if (leaf.maxRep() > 0) {
+        copy.reps.put(reps, levelStarts[run], levels);
+      }
+      copy.values.put(values, valueStarts[run], valueStarts[run + 1] - valueStarts[run]);
+    }
+    return copy;
   }
 
   /** The end of the value that starts at the given index. */
@@ -69,45 +110,72 @@ final class DecodedColumn {
     return at + (leaf.width() > 0 ? leaf.width() : Integer.BYTES + values.getInt(at));
   }
 
-  private void readChunk(byte[] file, ColumnMetaData chunk) {
-    long start =
-        chunk.isSetDictionary_page_offset()
-            ? chunk.getDictionary_page_offset()
-            : chunk.getData_page_offset();
-    int end = Math.toIntExact(start + chunk.getTotal_compressed_size());
-    int at = (int) start;
+  private void skipRows(int rows) {
+    int end = movedLevels + rows;
+    if (leaf.maxRep() > 0) {
+      end = movedLevels;
+      for (int row = 0; row < rows; row++) {
+        do {
+          end++;
+        } while (end < reps.size() && reps.array()[end] != 0);
+      }
+    }
+    int present = Levels.countHighest(defs, movedLevels, end, leaf.maxDef());
+    movedLevels = end;
+    movedBytes += present * leaf.width();
+    for (int i = 0; i < present && leaf.width() == 0; i++) {
+      movedBytes = endOfValue(movedBytes);
+    }
+  }
+
+  private void readChunk(StoredChunk chunk, byte[] file, long position, Workspace workspace) {
+    int end = Math.toIntExact(chunk.end() - position);
+    int at = Math.toIntExact(chunk.start() - position);
+    Bytes dictionary = new Bytes(0);
+    int[] entryStarts = {};
     while (at < end) {
       ArrayInput in = new ArrayInput(file, at, end - at);
       PageHeader header = header(in);
       at = end - in.available();
       int stored = within(header.getCompressed_page_size(), end - at);
       ByteBuffer page =
-          chunk.getCodec() == CompressionCodec.ZSTD
+          chunk.zstd()
               ? workspace.decompress(
                   file, at, stored, within(header.getUncompressed_page_size(), MAX_BYTES))
               : RowBytes.littleEndian(ByteBuffer.wrap(file, at, stored));
       if (header.isSetDictionary_page_header()) {
-        readDictionary(page, header.getDictionary_page_header().getNum_values());
+        dictionary.put(page, page.position(), page.remaining());
+        entryStarts = entryStarts(dictionary, header.getDictionary_page_header().getNum_values());
       } else {
         var data = header.getData_page_header();
-        readPage(page, data.getNum_values(), data.getEncoding() != Encoding.PLAIN);
+        int present = readLevels(page, data.getNum_values());
+        if (data.getEncoding() == Encoding.PLAIN) {
+          readPlain(page, present);
+        } else {
+          int[] indexes = workspace.ints(present + Hybrid.GROUP);
+          Hybrid.read(page, page.get(), present, indexes);
+          for (int i = 0; i < present; i++) {
+            int from = entryStarts[indexes[i]];
+            values.put(dictionary, from, entryStarts[indexes[i] + 1] - from);
+          }
+        }
       }
       at += stored;
     }
   }
 
-  private void readDictionary(ByteBuffer page, int entries) {
-    dictionary.truncate(0);
-    dictionary.put(page, page.position(), page.remaining());
-    entryStarts = new int[within(entries, dictionary.size()) + 1];
+  private int[] entryStarts(Bytes dictionary, int entries) {
+    int[] entryStarts = new int[within(entries, dictionary.size()) + 1];
     for (int i = 0; i < entries; i++) {
       int at = entryStarts[i];
       entryStarts[i + 1] =
           at + (leaf.width() > 0 ? leaf.width() : Integer.BYTES + dictionary.getInt(at));
     }
+    return entryStarts;
   }
 
-  private void readPage(ByteBuffer page, int levels, boolean indexed) {
+  /** Returns how many values follow. */
+  private int readLevels(ByteBuffer page, int levels) {
     if (leaf.maxRep() > 0) {
       Levels.read(page, leaf.maxRep(), levels, reps);
     }
@@ -116,15 +184,11 @@ final class DecodedColumn {
     } else {
       defs.putZeros(levels);
     }
-    int present = Levels.countHighest(defs, defs.size() - levels, defs.size(), leaf.maxDef());
-    if (indexed) {
-      int[] indexes = workspace.ints(present + Hybrid.GROUP);
-      Hybrid.read(page, page.get(), present, indexes);
-      for (int i = 0; i < present; i++) {
-        int from = entryStarts[indexes[i]];
-        values.put(dictionary, from, entryStarts[indexes[i] + 1] - from);
-      }
-    } else if (leaf.physical() == Physical.BOOLEAN) {
+    return Levels.countHighest(defs, defs.size() - levels, defs.size(), leaf.maxDef());
+  }
+
+  private void readPlain(ByteBuffer page, int present) {
+    if (leaf.physical() == Physical.BOOLEAN) {
       for (int i = 0; i < present; i++) {
         values.putByte((page.get(page.position() + i / 8) >> (i % 8)) & 1);
       }

@@ -74,7 +74,7 @@ final class FileMetrics {
     long nullCount = 0;
     for (RowGroup group : groups) {
       Chunk.Written chunk = group.chunks().get(column);
-      size += chunk.bytes().size();
+      size += chunk.bytes();
       nullCount += chunk.nulls();
       bounds.add(chunk.bounds());
     }

@@ -14,8 +14,11 @@ public final class FinishedFile {
 
   private final Field row;
   private final List<RowGroup> groups;
+  private final Parts bytes;
 
-  FinishedFile(Field row, List<RowGroup> groups) {
+  /** The bytes are the opening magic and the groups. */
+  FinishedFile(Field row, List<RowGroup> groups, Parts bytes) {
+    this.bytes = bytes;
     this.row = row;
     this.groups = groups;
   }
@@ -27,13 +30,9 @@ public final class FinishedFile {
 
   /** The file's bytes, for the caller to release. */
   public ByteBuf copy(ByteBufAllocator allocator) {
-    Parts file = Parts.of(Footer.magic());
-    for (RowGroup group : groups) {
-      for (Chunk.Written chunk : group.chunks()) {
-        file.add(chunk.bytes());
-      }
-    }
-    file.add(Parts.of(Footer.write(row, groups)));
+    Parts file = new Parts();
+    file.add(bytes);
+    file.add(Parts.of(Footer.write(row, groups, false)));
     return file.toByteBuf(allocator);
   }
 }

@@ -6,17 +6,52 @@ import dev.firth.rows.format.Bytes;
 import dev.firth.rows.format.Field;
 import dev.firth.rows.format.Kind;
 import dev.firth.rows.parquet.Leaf.Physical;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import org.apache.iceberg.types.Types;
+import org.jspecify.annotations.Nullable;
 
 /** Writes a file's metadata. The numbers are the field IDs and enum values of parquet.thrift. */
 final class Footer {
   /** The key of how much memory the file's columns take once decoded. */
   static final String PLAIN_BYTES = "firth.plain-bytes";
 
+  /** The same for its largest row group. Releases up to 0.3.0 did not write it. */
+  static final String GROUP_BYTES = "firth.group-bytes";
+
   private static final int ZSTD = 6;
 
   static final int EXACT_BOUND_BYTES = 64;
+
+  /** The bounds that are published for a chunk or a page. Long ones are cut short. */
+  static final class Limits {
+    final byte[] lower;
+    final byte[] upper;
+    final boolean exact;
+
+    Limits(byte[] lower, byte[] upper, boolean exact) {
+      this.lower = lower;
+      this.upper = upper;
+      this.exact = exact;
+    }
+
+    /** Readers disagree on where NaN sorts, so values among which is one have no bounds. */
+    static @Nullable Limits of(Leaf leaf, Bounds bounds) {
+      if (!bounds.publishable() || bounds.nans() > 0 || leaf.width() > EXACT_BOUND_BYTES) {
+        return null;
+      }
+      byte[] least = bounds.least();
+      byte[] greatest = bounds.greatest();
+      if (Math.max(least.length, greatest.length) <= EXACT_BOUND_BYTES) {
+        return new Limits(least, greatest, true);
+      }
+      byte[] upper = FileMetrics.shortUpperBound(leaf.field(), greatest);
+      return upper == null
+          ? null
+          : new Limits(FileMetrics.shortLowerBound(leaf.field(), least), upper, false);
+    }
+  }
 
   private Footer() {}
 
@@ -25,8 +60,11 @@ final class Footer {
   }
 
   /** Everything that follows the row groups, which lie back to back after the opening magic. */
-  static byte[] write(Field row, List<RowGroup> rowGroups) {
+  static byte[] write(Field row, List<RowGroup> rowGroups, boolean pageIndex) {
     Bytes out = new Bytes(128 * row.leaves * rowGroups.size());
+    Iterator<PageIndex.Place> indexes =
+        (pageIndex ? writePageIndex(rowGroups, out) : List.<PageIndex.Place>of()).iterator();
+    int footerStart = out.size();
     Thrift thrift = new Thrift(out);
     thrift.i32(1, 1).list(2, Thrift.STRUCT, elements(row));
     thrift.structItem().text(4, row.name).i32(5, row.children.length).end();
@@ -36,20 +74,45 @@ final class Footer {
     thrift.i64(3, RowGroup.rows(rowGroups)).list(4, Thrift.STRUCT, rowGroups.size());
     long start = magic().length;
     long plainBytes = 0;
+    long groupBytes = 0;
     for (RowGroup group : rowGroups) {
-      start = rowGroup(group, start, thrift);
+      start = rowGroup(group, start, indexes, thrift);
+      groupBytes = Math.max(groupBytes, group.plainBytes());
       plainBytes += group.plainBytes();
     }
-    thrift.list(5, Thrift.STRUCT, 1).structItem();
+    thrift.list(5, Thrift.STRUCT, 2).structItem();
     thrift.text(1, PLAIN_BYTES).text(2, Long.toString(plainBytes)).end();
+    thrift.structItem().text(1, GROUP_BYTES).text(2, Long.toString(groupBytes)).end();
     thrift.text(6, ParquetFile.CREATED_BY).list(7, Thrift.STRUCT, row.leaves);
     for (int i = 0; i < row.leaves; i++) {
       thrift.structItem().struct(1).end().end(); // bounds follow the order of the column's type
     }
     thrift.end();
-    out.putInt(out.size());
+    out.putInt(out.size() - footerStart);
     out.put(magic());
     return out.toArray();
+  }
+
+  /** All the column indexes come first, and then all the offset indexes, as readers expect. */
+  private static List<PageIndex.Place> writePageIndex(List<RowGroup> rowGroups, Bytes out) {
+    List<Chunk.Written> chunks = rowGroups.stream().flatMap(g -> g.chunks().stream()).toList();
+    long base = magic().length + chunks.stream().mapToLong(Chunk.Written::bytes).sum();
+    int[] starts = new int[chunks.size() + 1];
+    for (int i = 0; i < chunks.size(); i++) {
+      chunks.get(i).index().writeColumnIndex(chunks.get(i).leaf(), out);
+      starts[i + 1] = out.size();
+    }
+    List<PageIndex.Place> places = new ArrayList<>();
+    long chunkStart = magic().length;
+    for (int i = 0; i < chunks.size(); i++) {
+      int at = out.size();
+      chunks.get(i).index().writeOffsetIndex(chunkStart, out);
+      chunkStart += chunks.get(i).bytes();
+      places.add(
+          new PageIndex.Place(
+              base + starts[i], starts[i + 1] - starts[i], base + at, out.size() - at));
+    }
+    return places;
   }
 
   private static int elements(Field field) {
@@ -115,14 +178,19 @@ final class Footer {
   }
 
   /** Returns where the next row group starts. */
-  private static long rowGroup(RowGroup group, long start, Thrift thrift) {
+  private static long rowGroup(
+      RowGroup group, long start, Iterator<PageIndex.Place> indexes, Thrift thrift) {
     thrift.structItem().list(1, Thrift.STRUCT, group.chunks().size());
     long rawBytes = 0;
     long end = start;
     for (Chunk.Written chunk : group.chunks()) {
       chunk(chunk, end, thrift);
+      if (indexes.hasNext()) {
+        index(indexes.next(), thrift);
+      }
+      thrift.end();
       rawBytes += chunk.rawBytes();
-      end += chunk.bytes().size();
+      end += chunk.bytes();
     }
     thrift.i64(2, rawBytes).i64(3, group.rows()).i64(5, start).i64(6, end - start).end();
     return end;
@@ -144,33 +212,26 @@ final class Footer {
       thrift.item(name);
     }
     thrift.i32(4, chunk.zstd() ? ZSTD : 0).i64(5, chunk.levels());
-    thrift.i64(6, chunk.rawBytes()).i64(7, chunk.bytes().size());
+    thrift.i64(6, chunk.rawBytes()).i64(7, chunk.bytes());
     thrift.i64(9, start + chunk.dictionaryBytes());
     if (indexed) {
       thrift.i64(11, start);
     }
     thrift.struct(12).i64(3, chunk.nulls());
-    bounds(chunk, thrift);
+    if (Limits.of(leaf, chunk.bounds()) instanceof Limits limits) {
+      thrift.binary(5, limits.upper).binary(6, limits.lower);
+      thrift.bool(7, limits.exact).bool(8, limits.exact);
+    }
     if (leaf.physical() == Physical.FLOAT || leaf.physical() == Physical.DOUBLE) {
       thrift.i64(9, chunk.bounds().nans());
     }
-    thrift.end().end().end();
+    thrift.end().end();
   }
 
-  /** Readers disagree on where NaN sorts, so a chunk that holds one has no bounds. */
-  private static void bounds(Chunk.Written chunk, Thrift thrift) {
-    Bounds bounds = chunk.bounds();
-    if (!bounds.publishable() || bounds.nans() > 0 || chunk.leaf().width() > EXACT_BOUND_BYTES) {
-      return;
-    }
-    Field field = chunk.leaf().field();
-    byte[] least = bounds.least();
-    byte[] greatest = bounds.greatest();
-    boolean exact = Math.max(least.length, greatest.length) <= EXACT_BOUND_BYTES;
-    byte[] upper = exact ? greatest : FileMetrics.shortUpperBound(field, greatest);
-    if (upper != null) {
-      thrift.binary(5, upper).binary(6, exact ? least : FileMetrics.shortLowerBound(field, least));
-      thrift.bool(7, exact).bool(8, exact);
+  private static void index(PageIndex.Place place, Thrift thrift) {
+    thrift.i64(4, place.offsetIndex()).i32(5, place.offsetIndexBytes());
+    if (place.columnIndexBytes() > 0) {
+      thrift.i64(6, place.columnIndex()).i32(7, place.columnIndexBytes());
     }
   }
 }

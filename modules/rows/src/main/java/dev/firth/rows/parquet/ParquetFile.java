@@ -8,7 +8,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Writes rows as one row group. */
+/** Writes rows, in row groups that end where the caller says. */
 public final class ParquetFile implements AutoCloseable {
   /** The version changes when Firth's own reader could no longer read what is written. */
   public static final String CREATED_BY = "firth version 1";
@@ -40,7 +40,10 @@ public final class ParquetFile implements AutoCloseable {
   private final IdentityHashMap<Field, Shredder> shredders = new IdentityHashMap<>(2);
   private @Nullable Field currentSource;
   private @Nullable Shredder current;
+  private final List<RowGroup> groups = new ArrayList<>();
+  private final Parts bytes = Parts.of(Footer.magic());
   private int rows;
+  private int groupFirstRow;
   private long sinceStride;
 
   /** The rows' buffers must not change until the file has been copied. */
@@ -74,7 +77,7 @@ public final class ParquetFile implements AutoCloseable {
     int firstRows = Math.min(expectedRows, FIRST_LEVELS / columns.length);
     for (int i = 0; i < columns.length; i++) {
       columns[i] = new Column(leaves.get(i), firstRows, longValue);
-      chunks[i] = new Chunk(leaves.get(i), workspace);
+      chunks[i] = new Chunk(leaves.get(i), workspace, false);
     }
   }
 
@@ -118,14 +121,25 @@ public final class ParquetFile implements AutoCloseable {
     cutPages(false);
   }
 
-  /** The file must have a row. */
-  public FinishedFile finish() {
+  /** Ends the row group, if it has a row. */
+  public void endGroup() {
+    if (rows == groupFirstRow) {
+      return;
+    }
     cutPages(true);
     List<Chunk.Written> written = new ArrayList<>(chunks.length);
-    for (Chunk chunk : chunks) {
-      written.add(chunk.finish());
+    for (int i = 0; i < chunks.length; i++) {
+      written.add(chunks[i].finish(bytes));
+      chunks[i] = chunks[i].next();
     }
-    return new FinishedFile(row, List.of(new RowGroup(rows, written)));
+    groups.add(new RowGroup(rows - groupFirstRow, written));
+    groupFirstRow = rows;
+  }
+
+  /** The file must have a row. */
+  public FinishedFile finish() {
+    endGroup();
+    return new FinishedFile(row, groups, bytes);
   }
 
   @Override

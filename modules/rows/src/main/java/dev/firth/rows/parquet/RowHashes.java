@@ -1,5 +1,7 @@
 package dev.firth.rows.parquet;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.firth.rows.format.Field;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -17,19 +19,25 @@ public final class RowHashes {
     long[] sums = new long[Math.toIntExact(file.rows())];
     List<Leaf> leaves = Leaf.of(row);
     try (Workspace workspace = Workspace.borrow()) {
-      for (int i = 0; i < leaves.size(); i++) {
-        if (!leftOut.contains(leaves.get(i).path().getFirst())) {
-          add(new DecodedColumn(leaves.get(i), i, List.of(file), workspace), sums);
+      byte[] bytes = requireNonNull(file.bytes, "the whole file");
+      int firstRow = 0;
+      for (StoredFile.StoredGroup group : file.groups) {
+        for (int i = 0; i < leaves.size(); i++) {
+          Leaf leaf = leaves.get(i);
+          if (!leftOut.contains(leaf.path().getFirst())) {
+            add(DecodedColumn.of(leaf, group.chunks().get(i), bytes, 0, workspace), firstRow, sums);
+          }
         }
+        firstRow += group.rows();
       }
     }
     return sums;
   }
 
-  private static void add(DecodedColumn column, long[] sums) {
+  private static void add(DecodedColumn column, int firstRow, long[] sums) {
     Leaf leaf = column.leaf;
     ByteBuffer values = column.values.view();
-    int row = -1;
+    int row = firstRow - 1;
     int place = 0;
     int at = 0;
     for (int level = 0; level < column.defs.size(); level++) {

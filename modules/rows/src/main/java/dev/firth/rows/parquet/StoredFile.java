@@ -4,55 +4,135 @@ import dev.firth.rows.format.Field;
 import dev.firth.rows.format.RowBytes;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.OptionalLong;
+import org.apache.parquet.format.ColumnChunk;
+import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Util;
+import org.jspecify.annotations.Nullable;
 
-/** A Parquet file that Firth wrote, read back whole. */
+/** A Parquet file that Firth wrote: what its footer says, and its bytes if it was read whole. */
 public final class StoredFile {
   private static final int TRAILER_BYTES = 8;
 
-  final byte[] bytes;
-  final FileMetaData footer;
+  /** What a decoded column takes in memory besides its levels and values. */
+  private static final int COLUMN_BYTES = 300;
+
+  /** One column of a row group. {@code rawBytes} is its size before compression. */
+  record StoredChunk(long start, long end, long levels, long nulls, long rawBytes, boolean zstd) {}
+
+  /** A row group. Its chunks lie back to back. */
+  record StoredGroup(int rows, List<StoredChunk> chunks) {
+    long start() {
+      return chunks.getFirst().start;
+    }
+
+    long end() {
+      return chunks.getLast().end;
+    }
+  }
+
+  final List<StoredGroup> groups = new ArrayList<>();
+  final byte @Nullable [] bytes;
+
+  private final List<SchemaElement> schema;
+  private final long plainBytes;
+  private final long groupBytes;
 
   /** Throws {@link IllegalArgumentException} for a file of any other writer or version. */
   public StoredFile(byte[] bytes) {
-    this.bytes = bytes;
-    this.footer = footer(bytes);
+    this(bytes, bytes.length);
+  }
+
+  /** The same from a file's last bytes, which must be at least {@link #footerBytes}. */
+  public StoredFile(byte[] tail, long fileBytes) {
+    FileMetaData footer = footer(tail);
     if (!ParquetFile.CREATED_BY.equals(footer.getCreated_by())) {
       throw new IllegalArgumentException("The file was written by " + footer.getCreated_by());
     }
+    this.bytes = tail.length == fileBytes ? tail : null;
+    this.schema = footer.getSchema();
+    long end = Footer.magic().length;
+    for (var group : footer.getRow_groups()) {
+      List<StoredChunk> chunks = new ArrayList<>(group.getColumnsSize());
+      for (ColumnChunk column : group.getColumns()) {
+        chunks.add(chunk(column.getMeta_data(), end, fileBytes));
+        end = chunks.getLast().end;
+      }
+      groups.add(new StoredGroup(Math.toIntExact(group.getNum_rows()), chunks));
+    }
+    this.plainBytes = number(footer, Footer.PLAIN_BYTES).orElse(0);
+    this.groupBytes = number(footer, Footer.GROUP_BYTES).orElse(plainBytes);
+  }
+
+  /** How many of a file's last bytes hold its footer, given at least its last eight. */
+  public static long footerBytes(byte[] tail) {
+    int end = tail.length - TRAILER_BYTES;
+    int length = end < 0 ? -1 : RowBytes.littleEndian(ByteBuffer.wrap(tail)).getInt(end);
+    return Integer.toUnsignedLong(length) + TRAILER_BYTES;
   }
 
   /** Whether this is a file of such rows. */
   public boolean holds(Field row) {
-    return footer.getSchema().equals(footer(Footer.write(row, List.of())).getSchema());
+    return schema.equals(footer(Footer.write(row, List.of(), false)).getSchema());
   }
 
   public boolean hasSchemaOf(StoredFile other) {
-    return footer.getSchema().equals(other.footer.getSchema());
+    return schema.equals(other.schema);
   }
 
   public long rows() {
-    return footer.getNum_rows();
+    return groups.stream().mapToLong(StoredGroup::rows).sum();
   }
 
   /** How much memory its columns take once decoded. */
   public long plainBytes() {
-    return footer.getKey_value_metadata().stream()
-        .filter(entry -> entry.getKey().equals(Footer.PLAIN_BYTES))
-        .mapToLong(entry -> Long.parseLong(entry.getValue()))
-        .sum();
+    return plainBytes;
   }
 
-  private static FileMetaData footer(byte[] file) {
-    int end = file.length - TRAILER_BYTES;
-    int length = end < 0 ? -1 : RowBytes.littleEndian(ByteBuffer.wrap(file)).getInt(end);
-    if (length < 0 || length > end) {
+  /** The most memory that one of its row groups takes once decoded. */
+  public long groupBytes() {
+    return groupBytes + (long) schema.size() * COLUMN_BYTES;
+  }
+
+  private static StoredChunk chunk(ColumnMetaData chunk, long start, long fileBytes) {
+    long stated =
+        chunk.isSetDictionary_page_offset()
+            ? chunk.getDictionary_page_offset()
+            : chunk.getData_page_offset();
+    long size = chunk.getTotal_compressed_size();
+    if (stated != start || size < 0 || size > fileBytes - start) {
+      throw new IllegalArgumentException("The footer misplaces " + chunk.getPath_in_schema());
+    }
+    return new StoredChunk(
+        start,
+        start + size,
+        chunk.getNum_values(),
+        chunk.getStatistics().getNull_count(),
+        chunk.getTotal_uncompressed_size(),
+        chunk.getCodec() == CompressionCodec.ZSTD);
+  }
+
+  private static OptionalLong number(FileMetaData footer, String key) {
+    return footer.getKey_value_metadata().stream()
+        .filter(entry -> Objects.equals(entry.getKey(), key))
+        .mapToLong(entry -> Long.parseLong(entry.getValue()))
+        .findFirst();
+  }
+
+  private static FileMetaData footer(byte[] tail) {
+    long length = footerBytes(tail);
+    if (length > tail.length) {
       throw new IllegalArgumentException("The file has no Parquet footer");
     }
     try {
-      return Util.readFileMetaData(new ArrayInput(file, end - length, length));
+      return Util.readFileMetaData(
+          new ArrayInput(tail, tail.length - (int) length, (int) length - TRAILER_BYTES));
     } catch (IOException malformed) {
       throw new IllegalArgumentException("The file's footer is malformed", malformed);
     }

@@ -66,7 +66,12 @@ final class Thrift {
     return item(value.getBytes(UTF_8));
   }
 
-  private Thrift item(byte[] value) {
+  Thrift item(boolean value) {
+    out.putByte(value ? TRUE : FALSE);
+    return this;
+  }
+
+  Thrift item(byte[] value) {
     out.putVarint(value.length);
     out.put(value);
     return this;

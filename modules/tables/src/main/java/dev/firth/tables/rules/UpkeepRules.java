@@ -18,10 +18,13 @@ import org.jspecify.annotations.Nullable;
  * What a table's properties ask of compaction and retention.
  *
  * @param compactAt how many files that are worth merging make a compaction
+ * @param smallBytes the size from which a file is never rewritten
  */
-public record UpkeepRules(boolean compacts, int compactAt, Optional<MaxAge> maxAge) {
+public record UpkeepRules(
+    boolean compacts, int compactAt, long smallBytes, Optional<MaxAge> maxAge) {
   public static final String COMPACTION = "firth.compaction.enabled";
   public static final String COMPACTION_FILES = "firth.compaction.files";
+  public static final String COMPACTION_SMALL_BYTES = "firth.compaction.small-bytes";
   public static final String RETENTION_COLUMN = "firth.retention.column";
   public static final String RETENTION_MS = "firth.retention.ms";
 
@@ -30,6 +33,15 @@ public record UpkeepRules(boolean compacts, int compactAt, Optional<MaxAge> maxA
   private static final int USUAL_LARGE_MANIFEST_FILES = 1_024;
   private static final int USUAL_FILES = 48;
   private static final int MOST_FILES = 256;
+
+  /**
+   * A flush of this size already costs a query for one key under 3% of its bytes. A higher limit
+   * gives fewer files, but has the busiest tables written twice: see
+   * journal/decisions/file-layout.md.
+   */
+  private static final long USUAL_SMALL_BYTES = 16 << 20;
+
+  private static final long MOST_SMALL_BYTES = 64 << 20;
 
   /** Rows may go once their value in a date or timestamp column is this old. */
   public record MaxAge(NestedField column, long ms) {
@@ -77,6 +89,7 @@ public record UpkeepRules(boolean compacts, int compactAt, Optional<MaxAge> maxA
     return new UpkeepRules(
         enabled.equals("true"),
         (int) Settings.number(properties, COMPACTION_FILES, USUAL_FILES, MOST_FILES),
+        Settings.number(properties, COMPACTION_SMALL_BYTES, USUAL_SMALL_BYTES, MOST_SMALL_BYTES),
         maxAge(properties, schema));
   }
 

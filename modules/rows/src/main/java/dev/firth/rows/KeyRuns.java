@@ -1,0 +1,111 @@
+package dev.firth.rows;
+
+import dev.firth.rows.PartitionIndex.Run;
+import dev.firth.rows.format.Field;
+import dev.firth.rows.format.RowBytes;
+import dev.firth.rows.format.SortKeys;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Logged rows as runs that each have one key. Most writes are one run, so few need sorting. */
+final class KeyRuns {
+  /** So many take about 15 MB. A file with more is sorted in several sections. */
+  private static final int MOST_RUNS = 1 << 18;
+
+  /** Row groups end between runs, so a run stays short. */
+  private static final int RUN_BYTES = 32 << 10;
+
+  /** A run, its length, and the number of its key. */
+  record Keyed(int share, int start, int firstRow, int rowCount, int bytes, int key) {
+    Run run() {
+      return new Run(share, start, firstRow, rowCount);
+    }
+  }
+
+  private final int keyFieldId;
+  private final SortKeys keys = new SortKeys();
+  private final List<Keyed> runs = new ArrayList<>();
+  private long bytes;
+
+  KeyRuns(int keyFieldId) {
+    this.keyFieldId = keyFieldId;
+  }
+
+  boolean isFull() {
+    return runs.size() >= MOST_RUNS;
+  }
+
+  long bytes() {
+    return bytes;
+  }
+
+  /** Takes rows of the given schema until it is full. Returns those that are left, if any. */
+  Run add(Run run, Field source, ByteBuffer rows) {
+    int key = source.indexOf(keyFieldId);
+    int end = run.firstRow() + run.rowCount();
+    int row = run.firstRow();
+    int at = run.start();
+    while (row < end && !isFull()) {
+      int start = at;
+      int firstRow = row;
+      int keyAt = RowBytes.find(source, rows, at, key);
+      int keyBytes = RowBytes.skip(source.children[key], rows, keyAt) - keyAt;
+      addKey(source.children[key], rows, keyAt);
+      do {
+        at = RowBytes.skip(source, rows, at);
+      } while (++row < end
+          && at - start < RUN_BYTES
+          && sameBytes(rows, keyAt, RowBytes.find(source, rows, at, key), keyBytes));
+      runs.add(new Keyed(run.share(), start, firstRow, row - firstRow, at - start, runs.size()));
+      bytes += at - start;
+    }
+    return new Run(run.share(), at, row, end - row);
+  }
+
+  /** In order of key, and for one key in the order in which they were added. */
+  List<Keyed> sorted() {
+    List<Keyed> sorted = new ArrayList<>(runs.size());
+    for (int number : keys.sorted()) {
+      sorted.add(runs.get(number));
+    }
+    return sorted;
+  }
+
+  boolean sameKey(Keyed a, Keyed b) {
+    return keys.equal(a.key, b.key);
+  }
+
+  private void addKey(Field key, ByteBuffer rows, int at) {
+    switch (key.kind) {
+      case INT -> keys.addInteger(rows.getInt(at));
+      case LONG -> keys.addInteger(rows.getLong(at));
+      case DECIMAL -> keys.addInt128(rows.getLong(at + Long.BYTES), rows.getLong(at));
+      case FIXED -> keys.addBytes(rows, at, key.width);
+      case STRING, BINARY -> {
+        int length = RowBytes.count(rows, at);
+        keys.addBytes(rows, at + RowBytes.countBytes(length), length);
+      }
+      default -> throw new IllegalArgumentException(key.path + " cannot be a bucket key");
+    }
+  }
+
+  /** The second value may be shorter than the first, and end with the buffer. */
+  private static boolean sameBytes(ByteBuffer rows, int first, int second, int length) {
+    if (length > rows.limit() - second) {
+      return false;
+    }
+    int i = 0;
+    for (; i + Long.BYTES <= length; i += Long.BYTES) {
+      if (rows.getLong(first + i) != rows.getLong(second + i)) {
+        return false;
+      }
+    }
+    for (; i < length; i++) {
+      if (rows.get(first + i) != rows.get(second + i)) {
+        return false;
+      }
+    }
+    return true;
+  }
+}

@@ -1,0 +1,60 @@
+package dev.firth.rows.parquet;
+
+import dev.firth.rows.parquet.StoredFile.StoredGroup;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+
+/** One file of a merge: the row groups that have been fetched and wait to be decoded. */
+final class MergeInput {
+  /** A row group, and some bytes of its file that hold it and begin at {@code position}. */
+  record Fetched(StoredGroup group, byte[] bytes, long position) {}
+
+  private final int number;
+  private final List<StoredGroup> groups;
+  private final Queue<Fetched> fetched = new ArrayDeque<>();
+  private int firstUnfetched;
+
+  MergeInput(int number, StoredFile file) {
+    this.number = number;
+    this.groups = file.groups;
+    if (file.bytes != null) {
+      supply(0, file.bytes);
+    }
+  }
+
+  /** The groups to fetch so as to have about so many bytes in hand, once half of those are used. */
+  Optional<Merge.Read> wanted(long aheadBytes) {
+    if (firstUnfetched == groups.size()) {
+      return Optional.empty();
+    }
+    long start = groups.get(firstUnfetched).start();
+    long inHand = fetched.isEmpty() ? 0 : start - fetched.element().group.start();
+    if (inHand > aheadBytes / 2) {
+      return Optional.empty();
+    }
+    int last = firstUnfetched;
+    while (last + 1 < groups.size() && groups.get(last + 1).end() - start <= aheadBytes - inHand) {
+      last++;
+    }
+    return Optional.of(
+        new Merge.Read(number, start, Math.toIntExact(groups.get(last).end() - start)));
+  }
+
+  void supply(long position, byte[] bytes) {
+    while (firstUnfetched < groups.size()
+        && groups.get(firstUnfetched).end() <= position + bytes.length) {
+      fetched.add(new Fetched(groups.get(firstUnfetched++), bytes, position));
+    }
+  }
+
+  boolean hasEnded() {
+    return fetched.isEmpty() && firstUnfetched == groups.size();
+  }
+
+  /** The next row group, if it has been fetched. */
+  Optional<Fetched> take() {
+    return Optional.ofNullable(fetched.poll());
+  }
+}

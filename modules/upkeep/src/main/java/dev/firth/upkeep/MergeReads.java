@@ -1,0 +1,61 @@
+package dev.firth.upkeep;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.firth.rows.parquet.StoredFile;
+import dev.firth.runtime.Gate;
+import dev.firth.store.Blob;
+import java.util.concurrent.CompletableFuture;
+
+/** Reads parts of the files that a node merges, a bounded number at a time. */
+final class MergeReads {
+  /** A smaller file is read whole, in one request. It is also more than most footers take. */
+  private static final int TAIL_BYTES = 128 << 10;
+
+  private static final int MOST_FOOTER_BYTES = 16 << 20;
+
+  /** At 125 ms each, these read 2,000 tiny files a second, about what half a core can merge. */
+  private static final int READS_AT_ONCE = 256;
+
+  /** A read counts once more for each so many bytes, which leaves the link to the writes. */
+  private static final int READ_BYTES = 32 << 10;
+
+  private static final int MOST_PER_READ = 8;
+
+  private final Context context;
+  private final Gate reads = new Gate(READS_AT_ONCE);
+
+  MergeReads(Context context) {
+    this.context = context;
+  }
+
+  /** The file's last bytes, with all of its footer unless it is damaged. */
+  CompletableFuture<byte[]> tail(SmallFile file) {
+    return last(file, Math.min(file.bytes(), TAIL_BYTES))
+        .thenCompose(
+            tail -> {
+              long footer = StoredFile.footerBytes(tail);
+              return footer > tail.length && footer <= Math.min(file.bytes(), MOST_FOOTER_BYTES)
+                  ? last(file, footer)
+                  : completedFuture(tail);
+            });
+  }
+
+  /** A file that is missing gives no bytes. */
+  CompletableFuture<byte[]> range(SmallFile file, long position, int length) {
+    String key = context.storage().key(file.uri()).orElseThrow();
+    long weight = Math.min(MOST_PER_READ, 1 + length / READ_BYTES);
+    return reads
+        .run(weight, () -> context.storage().getRange(key, position, length))
+        .thenApply(
+            found ->
+                found
+                    .filter(blob -> blob.objectSize() == file.bytes())
+                    .map(Blob::bytes)
+                    .orElse(new byte[0]));
+  }
+
+  private CompletableFuture<byte[]> last(SmallFile file, long length) {
+    return range(file, file.bytes() - length, (int) length);
+  }
+}
