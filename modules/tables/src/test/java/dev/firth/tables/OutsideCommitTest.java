@@ -343,6 +343,11 @@ final class OutsideCommitTest {
         "bucket key", () -> outside.updateProperties().set("firth.bucket-key", "note").commit());
     refused("bucket key", () -> outside.updateProperties().remove("firth.bucket-key").commit());
     refused("bucket key", () -> outside.updateSchema().deleteColumn("robot").commit());
+    refused("sort order", () -> outside.replaceSortOrder().asc("_offset").commit());
+    String key = outside.properties().get("firth.bucket-key");
+    refused("sort order", () -> outside.replaceSortOrder().desc(key).commit());
+    outside.replaceSortOrder().asc(key).asc("_offset").commit();
+    outside.replaceSortOrder().commit();
     refused("'_offset'", () -> outside.updateSchema().deleteColumn("_offset").commit());
     refused(
         "'note' required",

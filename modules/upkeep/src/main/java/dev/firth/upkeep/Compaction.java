@@ -103,7 +103,10 @@ final class Compaction {
             rules.smallBytes(),
             settledBeforeMs,
             context.loop().scale());
-    List<SmallFile> files = survey.mergeable(version, slice);
+    List<SmallFile> files =
+        survey.mergeable(version, slice).stream()
+            .filter(file -> !Tiers.wouldOutlive(file, rules, context.loop().wallMs()))
+            .toList();
     return context
         .loop()
         .background(() -> tiers.choose(files))

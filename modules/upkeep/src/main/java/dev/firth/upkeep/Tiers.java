@@ -1,5 +1,6 @@
 package dev.firth.upkeep;
 
+import dev.firth.tables.rules.UpkeepRules;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -20,6 +21,7 @@ final class Tiers {
   /** What a column's footer entry takes in memory once parsed, which can outweigh its rows. */
   private static final int COLUMN_BYTES = 600;
 
+  private static final long TOLERABLE_BYTES = 4 << 20;
   private static final int MERGE_FILES = 256;
   private static final long MERGE_FOOTER_BYTES = 16 << 20;
 
@@ -44,6 +46,15 @@ final class Tiers {
     this.mostFiles = Math.clamp(MERGE_FOOTER_BYTES / fileOverhead, GROWTH, MERGE_FILES);
     this.smallBytes = smallBytes;
     this.settledBeforeMs = settledBeforeMs;
+  }
+
+  /**
+   * Retention drops whole files, so merging old rows with new ones keeps them for longer. A file
+   * that is cheap enough to query as it is stays so, once an eighth of its rows' time has passed.
+   */
+  static boolean wouldOutlive(SmallFile file, UpkeepRules rules, long wallMs) {
+    return file.bytes() >= TOLERABLE_BYTES
+        && rules.maxAge().filter(age -> wallMs - file.wallMs() > age.ms() / 8).isPresent();
   }
 
   List<Merge> choose(List<SmallFile> files) {

@@ -9,6 +9,7 @@ import io.netty.buffer.Unpooled;
 import java.util.Base64;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.expressions.Expressions;
@@ -62,6 +63,40 @@ class CompactionTest {
     assertThat(node.count("compacted_bytes")).isBetween(20_000_000L, 200 * 155_000L);
     assertThat(engine.files()).map(DataFile::location).contains(large.location());
     assertThat(engine.numbers()).isEqualTo(upTo(written));
+  }
+
+  @Test
+  void aBusyTablesFlushesAreRewrittenOnceIntoLargeFiles() {
+    Engine engine = new Engine(node);
+    for (int i = 0; i < 40; i++) {
+      node.write(
+          SELF,
+          IntStream.range(0, 40).mapToObj(_ -> row(110_000)).collect(Collectors.joining("\n")));
+      node.loop.advance(FLUSH_MS);
+    }
+    node.loop.advance(30_000);
+
+    assertThat(engine.files()).hasSizeLessThan(20);
+    assertThat(node.count("compacted_bytes")).isBetween(Tiers.LARGE_BYTES * 99 / 100, 140_000_000L);
+    assertThat(engine.numbers()).isEqualTo(upTo(written));
+  }
+
+  @Test
+  void rowsAreNotMergedWithMuchNewerOnesThatRetentionWouldKeepLonger() {
+    Engine engine = new Engine(node);
+    engine.table().updateSchema().addColumn("day", Types.DateType.get()).commit();
+    engine
+        .table()
+        .updateProperties()
+        .set("firth.retention.column", "day")
+        .set("firth.retention.ms", Long.toString(8 * HOUR_MS))
+        .commit();
+    String old = node.firstFile(flush(5_000_000)).location();
+    node.loop.advance(2 * HOUR_MS);
+    flushes(4, 5_000_000);
+    node.loop.advance(HOUR_MS);
+
+    assertThat(engine.files()).hasSize(2).map(DataFile::location).contains(old);
   }
 
   @Test
@@ -182,14 +217,16 @@ class CompactionTest {
   }
 
   private Flush flush(int noiseBytes) {
+    Flush flush = node.write(SELF, row(noiseBytes));
+    node.loop.advance(FLUSH_MS);
+    return flush;
+  }
+
+  private String row(int noiseBytes) {
     byte[] noise = new byte[noiseBytes];
     random.nextBytes(noise);
     String note = Base64.getEncoder().encodeToString(noise);
-    Flush flush =
-        node.write(
-            SELF, "{'robot': %d, 'n': %d, 'note': '%s'}".formatted(written % 20, written++, note));
-    node.loop.advance(FLUSH_MS);
-    return flush;
+    return "{'robot': %d, 'n': %d, 'note': '%s'}".formatted(written % 20, written++, note);
   }
 
   private static List<Integer> upTo(int end) {

@@ -107,9 +107,10 @@ public final class RowBytes {
 
   private static int skipFields(Field struct, ByteBuffer rows, int bitmap, int fields) {
     int next = bitmap + bitmapBytes(struct.children.length);
-    for (int i = 0; i < fields; i++) {
-      if (bit(rows, bitmap, i)) {
-        Field child = struct.children[i];
+    for (int first = 0; first < fields; first += 8) {
+      int present = rows.get(bitmap + (first >>> 3)) & ((1 << Math.min(8, fields - first)) - 1);
+      for (; present != 0; present &= present - 1) {
+        Field child = struct.children[first + Integer.numberOfTrailingZeros(present)];
         next = child.width > 0 ? next + child.width : skip(child, rows, next);
       }
     }

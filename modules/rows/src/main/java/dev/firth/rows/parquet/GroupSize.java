@@ -11,20 +11,23 @@ public record GroupSize(long bytes) {
   private static final long LEAST_BYTES = 128 << 10;
   private static final long LEAST_BYTES_PER_COLUMN = 4 << 10;
 
-  /**
-   * A flush is on the write path, and has 16 groups, or up to 64 if it is large enough to stay as
-   * it is.
-   */
+  /** From this size on, compaction leaves a flush as it is, unless the table asks for more. */
+  public static final long LASTING_FLUSH_BYTES = 16 << 20;
+
+  private static final long MOST_BYTES = 4 << 20;
+
+  /** A flush is on the write path, so one that will soon be merged gets fewer groups. */
   public static GroupSize ofFlush(long fileBytes, int columns) {
-    return of(Math.clamp(256 << 10, fileBytes / 64, fileBytes / 16), columns);
+    return of(fileBytes, fileBytes < LASTING_FLUSH_BYTES ? 16 : 64, columns);
   }
 
   static GroupSize ofMerge(long fileBytes, int columns) {
-    return of(Math.min(fileBytes / 64, 4 << 20), columns);
+    return of(fileBytes, Math.max(64, fileBytes / MOST_BYTES), columns);
   }
 
-  private static GroupSize of(long bytes, int columns) {
-    return new GroupSize(Math.max(bytes, Math.max(LEAST_BYTES, columns * LEAST_BYTES_PER_COLUMN)));
+  private static GroupSize of(long fileBytes, long mostGroups, int columns) {
+    long least = Math.max(LEAST_BYTES, columns * LEAST_BYTES_PER_COLUMN);
+    return new GroupSize(1 + fileBytes / Math.clamp(fileBytes / least, 1, mostGroups));
   }
 
   /** Whether a group of this size may end. Ask {@link #mustEnd} too, if its last key goes on. */

@@ -23,6 +23,8 @@ import java.util.TreeMap;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.SortDirection;
+import org.apache.iceberg.SortField;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.types.Type;
@@ -107,6 +109,7 @@ public final class StreamRules {
             .build();
     TableRules.checkSpec(started.spec());
     checkRows(name, started);
+    checkSortOrder(name, started);
     return started;
   }
 
@@ -143,6 +146,10 @@ public final class StreamRules {
     TableMetadata evolved =
         withRevision(before, after).setProperties(Map.of(KEY_PROPERTY, keyNow)).build();
     checkRows(name, evolved);
+    // A table that an earlier release let have another order can still be changed.
+    if (!before.sortOrder().sameOrder(evolved.sortOrder())) {
+      checkSortOrder(name, evolved);
+    }
     return evolved;
   }
 
@@ -194,6 +201,24 @@ public final class StreamRules {
 
   private static void checkRows(TableName name, TableMetadata table) {
     var _ = RowSchema.of(layout(Definition.of(name, table)), table.currentSchemaId());
+  }
+
+  /** Nodes write rows in order of key and then offset, which honours any start of that order. */
+  private static void checkSortOrder(TableName name, TableMetadata table) {
+    int keyId = layout(Definition.of(name, table)).keyFieldId();
+    List<Integer> written = List.of(keyId, table.schema().findField(OFFSET_COLUMN).fieldId());
+    List<SortField> fields = table.sortOrder().fields();
+    for (int i = 0; i < fields.size(); i++) {
+      SortField field = fields.get(i);
+      if (i == written.size()
+          || field.sourceId() != written.get(i)
+          || !field.transform().isIdentity()
+          || field.direction() != SortDirection.ASC) {
+        throw refused(
+            "have this sort order. Its files are sorted by its bucket key '%s' and then by %s, both ascending: give that order, the key alone, or none"
+                .formatted(table.schema().findColumnName(keyId), OFFSET_COLUMN));
+      }
+    }
   }
 
   private static void checkColumns(TableMetadata before, Schema schema) {

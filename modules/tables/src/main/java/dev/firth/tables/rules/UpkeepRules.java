@@ -1,5 +1,6 @@
 package dev.firth.tables.rules;
 
+import dev.firth.rows.parquet.GroupSize;
 import dev.firth.tables.Definition;
 import dev.firth.tables.manifest.Manifest;
 import dev.firth.wire.ErrorCode;
@@ -39,7 +40,7 @@ public record UpkeepRules(
    * gives fewer files, but has the busiest tables written twice: see
    * journal/decisions/file-layout.md.
    */
-  private static final long USUAL_SMALL_BYTES = 16 << 20;
+  private static final long USUAL_SMALL_BYTES = GroupSize.LASTING_FLUSH_BYTES;
 
   private static final long MOST_SMALL_BYTES = 64 << 20;
 
