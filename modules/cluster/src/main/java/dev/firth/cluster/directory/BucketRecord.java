@@ -1,18 +1,21 @@
 package dev.firth.cluster.directory;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.firth.cluster.Member;
 import dev.firth.cluster.Records;
+import dev.firth.cluster.log.Tail;
 import dev.firth.ids.IdSnapshot;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Who owns a bucket, and everything that the owner starts from. A record is replaced only when the
- * head covers all the bucket's rows and {@code ids} holds all its write IDs, by the owner itself or
- * by a node that has sealed the owner's log. It is never deleted.
+ * Who owns a bucket, and everything that the owner starts from. A record is replaced by the owner
+ * itself, or by a node that has sealed the owner's log. The new one names all the bucket's write
+ * IDs, and every row that the head lacks. It is never deleted.
  *
  * @param epoch rises with every swap
  * @param owner null when the last owner left with nobody to hand over to
@@ -20,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param ids whose {@code through} is the offset that this epoch starts at
  * @param buckets the N by which its keys are chosen, or 0 if it has never been split. The bucket
  *     gets no owner until the table's head has that many.
+ * @param tails the rows below this epoch's start that the head may lack, in order
  */
 public record BucketRecord(
     int format,
@@ -28,11 +32,29 @@ public record BucketRecord(
     @Nullable Member owner,
     boolean closed,
     IdSnapshot ids,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) int buckets) {
-
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) int buckets,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Tail> tails) {
   public BucketRecord {
+    tails = requireNonNullElse(tails, List.of());
     Records.checkFormat(format);
     requireNonNull(ids);
+  }
+
+  /** A record whose earlier rows are all committed. */
+  public BucketRecord(
+      int format,
+      long epoch,
+      String nonce,
+      @Nullable Member owner,
+      boolean closed,
+      IdSnapshot ids,
+      int buckets) {
+    this(format, epoch, nonce, owner, closed, ids, buckets, List.of());
+  }
+
+  /** The offset that the head had reached when this was written. */
+  public long committedBelow() {
+    return tails.isEmpty() ? ids.through() : tails.getFirst().from();
   }
 
   /** Whether both give a bucket to the same owner, to start from the same place. */
@@ -40,6 +62,7 @@ public record BucketRecord(
     return Objects.equals(owner, other.owner)
         && closed == other.closed
         && ids.equals(other.ids)
+        && tails.equals(other.tails)
         && buckets == other.buckets;
   }
 

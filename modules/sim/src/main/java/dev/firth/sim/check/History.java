@@ -33,6 +33,9 @@ final class History {
   /** The node that has acknowledged writes in each epoch. */
   final Map<Long, String> answerers = new HashMap<>();
 
+  /** The incarnation that the record has named in each epoch. */
+  final Map<Long, String> writers = new HashMap<>();
+
   String owner = "";
 
   History(UUID table, int bucket) {

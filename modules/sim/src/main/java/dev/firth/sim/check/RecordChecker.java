@@ -6,12 +6,14 @@ import static java.util.Objects.requireNonNullElse;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.firth.cluster.checkpoint.Holdings;
 import dev.firth.cluster.directory.BucketRecord;
+import dev.firth.cluster.log.Tail;
 import dev.firth.cluster.membership.NodeRecord;
 import dev.firth.ids.IdSnapshot;
 import dev.firth.runtime.Json;
 import dev.firth.sim.world.Request;
 import dev.firth.sim.world.SimStore;
 import dev.firth.sim.world.World;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -36,6 +38,9 @@ final class RecordChecker {
 
   /** Those that its present owner has published since. */
   private final Map<History, IdSnapshot> checkpointed = new LinkedHashMap<>();
+
+  /** For each incarnation, the offsets up to which records have named rows in its log. */
+  private final Map<String, Map<History, Long>> tails = new HashMap<>();
 
   private final Map<History, Long> plantedEpochs = new LinkedHashMap<>();
 
@@ -118,8 +123,7 @@ final class RecordChecker {
     } else if (next.closed() && !ledger.dropped(table)) {
       world.fail("P2 not lost", history + " was closed, though its table lives");
     } else if (!ledger.dropped(table)
-        && (next.ids().through() != history.rows.size()
-            || history.committed != history.rows.size())) {
+        && (next.ids().through() != history.rows.size() || !namesAllUncommitted(next, history))) {
       world.fail(
           "handoff is whole",
           "%s has %d rows and %d committed, and changed hands as %s"
@@ -129,12 +133,45 @@ final class RecordChecker {
       world.mark(
           old.state() == NodeRecord.State.LIVE ? "a planned move" : "a bucket is taken over");
     }
+    for (Tail tail : next.tails()) {
+      tails.computeIfAbsent(tail.writer().id(), _ -> new LinkedHashMap<>()).put(history, tail.to());
+    }
+    if (history.committed < history.rows.size() && !next.closed()) {
+      world.mark(
+          next.tails().size() > 1
+              ? "a tail is inherited twice"
+              : "a bucket changes hands with a tail");
+    }
     history.epoch = next.epoch();
     history.splitUnder = splits ? next.buckets() : history.splitUnder;
     history.owner = next.owner() == null ? "" : next.owner().id();
+    history.writers.put(history.epoch, history.owner);
     checkpointed.remove(history);
     recorded.put(history, next.ids());
     requirePresent(history, next.ids());
+  }
+
+  /**
+   * The tails must run without a gap from a committed offset to the bucket's end, each in the log
+   * that holds its rows. A record that splits its bucket may have none.
+   */
+  private boolean namesAllUncommitted(BucketRecord next, History history) {
+    long offset = next.committedBelow();
+    if (offset > history.committed
+        || (next.buckets() != history.splitUnder && !next.tails().isEmpty())) {
+      return false;
+    }
+    for (Tail tail : next.tails()) {
+      if (tail.from() != offset
+          || tail.to() <= offset
+          || tail.to() > history.rows.size()
+          || history.rows.subList((int) offset, (int) tail.to()).stream()
+              .anyMatch(write -> !tail.writer().id().equals(history.writers.get(write.epoch)))) {
+        return false;
+      }
+      offset = tail.to();
+    }
+    return offset == history.rows.size();
   }
 
   void idsDeleted() {
@@ -144,6 +181,15 @@ final class RecordChecker {
   }
 
   private void retired(String id) {
+    tails
+        .getOrDefault(id, Map.of())
+        .forEach(
+            (history, to) -> {
+              if (history.committed < to && !ledger.dropped(history.table)) {
+                world.fail(
+                    "handoff is whole", id + " was retired with uncommitted rows of " + history);
+              }
+            });
     for (History history : recorded.keySet()) {
       IdSnapshot ids = recorded.get(history);
       if (history.owner.equals(id)) {

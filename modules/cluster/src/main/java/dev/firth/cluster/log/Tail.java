@@ -1,0 +1,21 @@
+package dev.firth.cluster.log;
+
+import dev.firth.cluster.Member;
+import java.util.List;
+
+/**
+ * A bucket's last rows in the sealed log of an earlier owner, which the head lacked when the bucket
+ * changed hands. They are the log's entries that count, from one offset up to another. The log
+ * stays on the store until the head covers them.
+ *
+ * @param oldestMs the time of day at which the first was logged. It only tells when they are late.
+ */
+public record Tail(Member writer, long from, long to, long oldestMs) {
+  /** What is left of these tails once the head has reached an offset. */
+  public static List<Tail> beyond(List<Tail> tails, long committed) {
+    return tails.stream()
+        .filter(tail -> tail.to > committed)
+        .map(tail -> new Tail(tail.writer, Math.max(tail.from, committed), tail.to, tail.oldestMs))
+        .toList();
+  }
+}
