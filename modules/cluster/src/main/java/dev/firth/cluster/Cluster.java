@@ -3,6 +3,8 @@ package dev.firth.cluster;
 import static java.util.Objects.requireNonNull;
 
 import dev.firth.cluster.flush.Backlog;
+import dev.firth.cluster.flush.InheritedRows;
+import dev.firth.cluster.flush.TableFlusher;
 import dev.firth.cluster.membership.ClusterIdentity;
 import dev.firth.cluster.membership.Health;
 import dev.firth.cluster.membership.Heartbeat;
@@ -428,12 +430,28 @@ public final class Cluster implements Writes, Owners {
     } else if (world.storage().damage().stopping(request.table().name())
         instanceof DamagedException found) {
       callback.accept(new Answer.Refusal(found.code(), found.getMessage()));
+    } else if (damagedTail(request.table()) instanceof DamagedException found) {
+      callback.accept(new Answer.Refusal(found.code(), found.getMessage()));
     } else if (current.ingest.backlog().unwritable().contains(request.table())) {
       FirthException why = current.ingest.backlog().unwritable().refusal(request.table());
       callback.accept(new Answer.Refusal(why.code(), why.getMessage()));
     } else {
       current.router.submit(request, mayForward, callback);
     }
+  }
+
+  /** Damage that keeps the rows which this node has inherited from being committed. */
+  private @Nullable DamagedException damagedTail(TableRef table) {
+    InheritedRows rows = current.ingest.flusher(table).map(TableFlusher::inherited).orElse(null);
+    return rows == null || rows.isEmpty()
+        ? null
+        : world
+            .storage()
+            .damage()
+            .holdingUp(
+                table.name(),
+                key -> rows.writers().anyMatch(writer -> Closer.leftBy(writer.id(), key)))
+            .orElse(null);
   }
 
   private Incarnation serving() {

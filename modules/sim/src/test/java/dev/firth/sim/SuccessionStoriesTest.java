@@ -10,7 +10,6 @@ import dev.firth.sim.load.Robot;
 import dev.firth.sim.load.Stream;
 import dev.firth.sim.world.Host;
 import dev.firth.sim.world.Request;
-import dev.firth.tables.Ticks;
 import dev.firth.tables.head.Keys;
 import java.util.ArrayList;
 import java.util.List;
@@ -100,28 +99,6 @@ class SuccessionStoriesTest {
   void aSoleOwnerThatWakesAndLosesItsSwapLeavesTheRoleToItsHeir(long seed) {
     Story story = new Story(seed, 1);
     assertThat(putsAfterPauseAt(story, Step.HEAD)).noneMatch(k -> k.startsWith(Keys.HEADS));
-    story.end();
-  }
-
-  @Stories
-  void theOtherOwnersFlushForARescueWhileItIsStillBeingWritten(long seed) {
-    Story story = new Story(seed, 16);
-    Robot robot = new Robot(story.rig.clients(), "robot", Story.TABLE, 10);
-    story.world.run(6_000);
-    Host dead = story.owner(0);
-    String rescued = story.incarnation(0);
-    long wallMs = dead.loop().wallMs();
-    story.world.run(Ticks.from(story.table.ref(), wallMs) - wallMs + 500);
-    story.faults.crash(dead, FOREVER);
-    story.faults.hold(r -> Step.of(r) == Step.DATA && r.key().contains(rescued), 1_250);
-
-    List<Request> puts = new ArrayList<>();
-    Runnable stop = record(story, request -> Step.of(request) == Step.DATA, puts);
-    story.world.run(1_250);
-    stop.run();
-
-    assertThat(puts).as("before the next tick").anyMatch(put -> !put.key().contains(rescued));
-    robot.stop();
     story.end();
   }
 

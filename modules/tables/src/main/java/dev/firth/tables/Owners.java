@@ -144,7 +144,9 @@ public interface Owners {
    *
    * @param flushing whether some of those are on offer, and not yet committed
    */
-  record Ends(List<End> ends, long throughMs, boolean flushing) {}
+  record Ends(List<End> ends, long throughMs, boolean flushing) {
+    public static final Ends NONE = new Ends(List.of(), 0, false);
+  }
 
   /** One bucket's offset. */
   record End(int bucket, long offset) {}

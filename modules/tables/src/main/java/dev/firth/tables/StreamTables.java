@@ -54,9 +54,13 @@ public interface StreamTables {
   /** As {@link #commit}, but without waiting for the next tick, as writers are waiting. */
   CompletableFuture<Optional<StreamTable>> commitUrgently(TableRef table, List<Flush> flushes);
 
-  /** As {@link #commitUrgently}, for the last rows of an incarnation whose log is sealed. */
+  /**
+   * As {@link #commitUrgently}, for the last rows of an incarnation whose log is sealed.
+   *
+   * @param ends where its buckets end with them, and a time before which those had no next owner
+   */
   CompletableFuture<Optional<StreamTable>> rescue(
-      TableRef table, List<Flush> flushes, String incarnation);
+      TableRef table, List<Flush> flushes, String incarnation, Owners.Ends ends);
 
   /**
    * Gives a table that is being doubled this many buckets. Every old bucket must be closed, and
@@ -75,12 +79,6 @@ public interface StreamTables {
 
   /** Fetches what {@link #rescue} would need, because it is likely to be called soon. */
   CompletableFuture<Void> warm(TableRef table);
-
-  /**
-   * Gives notice of a {@link #rescue} of rows up to a time of day. The table's other owners then
-   * flush for the cut that it needs while it is still being written.
-   */
-  void expectRescue(TableRef table, long throughMs, String incarnation);
 
   /**
    * Keeps nodes of earlier releases from changing any table that there is. This reads every head.

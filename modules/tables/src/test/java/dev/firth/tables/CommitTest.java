@@ -69,7 +69,8 @@ final class CommitTest {
             .node(1)
             .tables
             .streams()
-            .rescue(table.ref(), List.of(cluster.flush(table, 0, 1, 2)), "node-0"));
+            .rescue(
+                table.ref(), List.of(cluster.flush(table, 0, 1, 2)), "node-0", Owners.Ends.NONE));
 
     assertThat(cluster.commit(0, table, cluster.flush(table, 0, 2, 3))).containsExactly(3L);
   }
@@ -85,7 +86,9 @@ final class CommitTest {
     long gets = cluster.store.gets;
     long startMs = cluster.loop.nowMs();
 
-    cluster.loop.await(heir.rescue(table.ref(), List.of(cluster.flush(table, 0, 3, 4)), "node-0"));
+    cluster.loop.await(
+        heir.rescue(
+            table.ref(), List.of(cluster.flush(table, 0, 3, 4)), "node-0", Owners.Ends.NONE));
 
     assertThat(cluster.store.puts - puts).isEqualTo(3);
     assertThat(cluster.store.gets - gets).as("the mark, which follows the swap").isOne();

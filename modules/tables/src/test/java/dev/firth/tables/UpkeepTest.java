@@ -148,7 +148,10 @@ final class UpkeepTest {
     cluster.trickle(table, 1);
     Flush flush = cluster.flush(table, 1, 0, 1);
     cluster.store.refuse = key -> key.startsWith("catalog/");
-    assertThatThrownBy(() -> cluster.loop.await(late.rescue(table.ref(), List.of(flush), "node-0")))
+    assertThatThrownBy(
+            () ->
+                cluster.loop.await(
+                    late.rescue(table.ref(), List.of(flush), "node-0", Owners.Ends.NONE)))
         .isInstanceOf(FirthException.class);
     cluster.store.refuse = _ -> false;
     // Versions go on only without a bucket that seems idle.

@@ -18,9 +18,10 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Starts to own a bucket, if its record and its table's head agree on where it goes on. A bucket
- * changes hands only with all its rows committed, so they differ only when one has gone back. Rows
- * that were taken then would repeat committed offsets or leave a gap, and reach no version.
+ * Starts to own a bucket, if its record and its table's head agree on where it goes on. The head
+ * must lie within the record's tails, or at its start if it has none. Otherwise one of the two has
+ * gone back. Rows that were taken then would repeat committed offsets or leave a gap, and reach no
+ * version.
  */
 final class Adoption {
   private final Context context;
@@ -83,6 +84,7 @@ final class Adoption {
               if (!adopted
                   && ingest.accepting(read.table(), read.bucket()) instanceof OwnedBucket bucket) {
                 bucket.confirmBy(() -> requireStillOwned(bucket, read));
+                bucket.table().flusher().inherited().add(read.bucket(), record.tails());
               }
             });
   }
@@ -117,7 +119,7 @@ final class Adoption {
                     "has gone back: bucket %d is at offset %d by the head and at %d by its record"
                         .formatted(read.bucket(), committed, start));
               }
-              return committed == start
+              return committed >= read.record().committedBelow()
                   ? Futures.done()
                   : context
                       .streams()

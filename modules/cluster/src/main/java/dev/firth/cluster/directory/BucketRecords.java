@@ -4,6 +4,7 @@ import dev.firth.cluster.Context;
 import dev.firth.cluster.Member;
 import dev.firth.cluster.Records;
 import dev.firth.cluster.ingest.OwnedBucket;
+import dev.firth.cluster.log.Tail;
 import dev.firth.ids.IdSnapshot;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
@@ -14,6 +15,7 @@ import dev.firth.store.Stored;
 import dev.firth.tables.head.Evidence;
 import dev.firth.wire.TableRef;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -28,11 +30,12 @@ public final class BucketRecords {
    */
   public record Read(TableRef table, int bucket, BucketRecord record, @Nullable String etag) {
     /**
-     * A bucket changes hands only with all its rows committed. It is split only once the head shows
-     * the doubling, and closed only once the head shows the drop.
+     * The head has all the rows that the record does not name. A bucket is split only once the head
+     * shows the doubling, and closed only once the head shows the drop.
      */
     Evidence evidence() {
-      return new Evidence(table, bucket, record.ids().through(), record.buckets(), record.closed());
+      return new Evidence(
+          table, bucket, record.committedBelow(), record.buckets(), record.closed());
     }
   }
 
@@ -107,13 +110,18 @@ public final class BucketRecords {
         : read(read.table(), read.bucket());
   }
 
-  public CompletableFuture<Read> handOver(Read from, @Nullable Member to, IdSnapshot ids) {
-    return swap(from, to, false, ids, from.record().buckets());
+  public CompletableFuture<Read> handOver(
+      Read from, @Nullable Member to, IdSnapshot ids, List<Tail> tails) {
+    return swap(from, to, false, ids, from.record().buckets(), tails);
   }
 
   /** Closes a bucket, leaving the record of its lower half in a table of so many buckets. */
   public CompletableFuture<Read> split(Read from, IdSnapshot ids, int buckets) {
-    return swap(from, null, false, ids.forHalves(buckets / 2), buckets);
+    if (!from.record().tails().isEmpty()) {
+      throw new IllegalStateException(
+          "A bucket is split only with all its rows committed: " + from);
+    }
+    return swap(from, null, false, ids.forHalves(buckets / 2), buckets, List.of());
   }
 
   /** Gives the upper half the same record, unless it has one. */
@@ -125,11 +133,11 @@ public final class BucketRecords {
 
   /** Puts a copy of the lower half's record in the place of what the upper half has. */
   public CompletableFuture<Read> replaceUpperHalf(Read lower, Read upper) {
-    return swap(upper, null, false, lower.record().ids(), lower.record().buckets());
+    return swap(upper, null, false, lower.record().ids(), lower.record().buckets(), List.of());
   }
 
   public CompletableFuture<Read> close(Read from) {
-    return swap(from, null, true, IdSnapshot.EMPTY, 0);
+    return swap(from, null, true, IdSnapshot.EMPTY, 0, List.of());
   }
 
   /** Takes a bucket from a retired owner, which never wrote to it. */
@@ -143,7 +151,8 @@ public final class BucketRecords {
             null,
             false,
             old.ids(),
-            old.buckets());
+            old.buckets(),
+            old.tails());
     // One that is behind its mark has moved on since, or is named when its bucket is wanted.
     return context
         .storage()
@@ -163,16 +172,28 @@ public final class BucketRecords {
   public static Read of(OwnedBucket bucket) {
     BucketRecord record =
         new BucketRecord(
-            Records.FORMAT, bucket.epoch(), "", null, false, IdSnapshot.EMPTY, bucket.splitUnder());
+            Records.FORMAT,
+            bucket.epoch(),
+            "",
+            null,
+            false,
+            IdSnapshot.EMPTY,
+            bucket.splitUnder(),
+            bucket.table().flusher().inherited().of(bucket.number()));
     return new Read(bucket.table().known().ref(), bucket.number(), record, bucket.recordEtag());
   }
 
   private CompletableFuture<Read> swap(
-      Read from, @Nullable Member owner, boolean closed, IdSnapshot ids, int buckets) {
+      Read from,
+      @Nullable Member owner,
+      boolean closed,
+      IdSnapshot ids,
+      int buckets,
+      List<Tail> tails) {
     long epoch = from.record().epoch() + 1;
     BucketRecord next =
         new BucketRecord(
-            Records.FORMAT, epoch, context.loop().nonce(), owner, closed, ids, buckets);
+            Records.FORMAT, epoch, context.loop().nonce(), owner, closed, ids, buckets, tails);
     return context
         .storage()
         .swap(key(from.table(), from.bucket()), from.etag(), Json.write(next))
@@ -191,7 +212,7 @@ public final class BucketRecords {
         .thenCompose(
             now ->
                 now.record().epoch() < epoch
-                    ? swap(now, owner, closed, ids, buckets)
+                    ? swap(now, owner, closed, ids, buckets, tails)
                     : CompletableFuture.completedFuture(now));
   }
 

@@ -80,6 +80,7 @@ public final class Directory {
     this.news =
         new OwnerNews(
             context,
+            ingest,
             health,
             read -> tables.find(read.table()).thenCompose(table -> adopt(table, read)));
   }
@@ -300,7 +301,7 @@ public final class Directory {
     }
     Member chosen = place(read, table.buckets());
     return records
-        .handOver(read, chosen, read.record().ids())
+        .handOver(read, chosen, read.record().ids(), read.record().tails())
         .thenCompose(
             next -> {
               boolean won = next.record().ownedBy(chosen);

@@ -6,9 +6,11 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.firth.cluster.Context;
 import dev.firth.cluster.Member;
 import dev.firth.cluster.directory.BucketRecords.Read;
+import dev.firth.cluster.ingest.Ingest;
 import dev.firth.cluster.membership.Health;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
+import dev.firth.tables.StreamTable;
 import dev.firth.wire.TableRef;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -17,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * Word of buckets' new owners, which saves other nodes from reading their records. It says only
@@ -25,6 +28,7 @@ import java.util.function.Function;
  */
 public final class OwnerNews {
   private static final String NEWS = "new-owners";
+  private static final String COMMITTED = "tails-committed";
   private static final long CALL_TIMEOUT_MS = 2_000;
 
   /** In a larger cluster only the new owners are told, and each node has few routes that wait. */
@@ -44,12 +48,21 @@ public final class OwnerNews {
   /** {@code yours} are the whole records of the buckets that went to the hearer. */
   record Bulletin(List<Change> changes, List<Read> yours) {}
 
+  /** The offsets of a head that covers a sealed log's rows. */
+  record Committed(TableRef table, List<Long> offsets) {}
+
   private final Context context;
+  private final Ingest ingest;
   private final Health health;
   private final Function<Read, CompletableFuture<Void>> adopt;
   private final List<Consumer<Change>> listeners = new ArrayList<>();
 
-  OwnerNews(Context context, Health health, Function<Read, CompletableFuture<Void>> adopt) {
+  OwnerNews(
+      Context context,
+      Ingest ingest,
+      Health health,
+      Function<Read, CompletableFuture<Void>> adopt) {
+    this.ingest = ingest;
     this.context = context;
     this.health = health;
     this.adopt = adopt;
@@ -59,6 +72,14 @@ public final class OwnerNews {
             NEWS,
             request -> {
               hear(Json.read(request, Bulletin.class));
+              return completedFuture(new byte[0]);
+            });
+    context
+        .peers()
+        .serve(
+            COMMITTED,
+            request -> {
+              hear(Json.read(request, Committed.class));
               return completedFuture(new byte[0]);
             });
   }
@@ -84,6 +105,30 @@ public final class OwnerNews {
       List<Read> theirs = owned.stream().filter(read -> read.record().ownedBy(hearer)).toList();
       tell(hearer, new Bulletin(changes, theirs));
     }
+  }
+
+  /** Tells the owners that these records name of a head that covers a sealed log's rows. */
+  public void announceCommitted(StreamTable head, List<Read> reads) {
+    Committed news = new Committed(head.ref(), head.committed());
+    reads.stream()
+        .filter(read -> !read.record().tails().isEmpty())
+        .flatMap(read -> Stream.ofNullable(read.record().owner()))
+        .distinct()
+        .forEach(
+            owner -> {
+              if (context.isSelf(owner)) {
+                hear(news);
+              } else {
+                var _ =
+                    context.peers().call(owner.url(), COMMITTED, Json.write(news), CALL_TIMEOUT_MS);
+              }
+            });
+  }
+
+  private void hear(Committed news) {
+    ingest
+        .flusher(news.table())
+        .ifPresent(flusher -> flusher.inherited().committed(news.offsets()));
   }
 
   private void tell(Member hearer, Bulletin bulletin) {

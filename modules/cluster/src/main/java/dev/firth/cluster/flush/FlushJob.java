@@ -28,6 +28,7 @@ final class FlushJob {
   long encodedMs;
   long uploadedMs;
   boolean due;
+  boolean proven;
   boolean urgent;
   boolean offered;
   boolean covered;

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,13 +26,16 @@ final class FlushOffers {
   private final Context context;
   private final KnownTable table;
   private final Backlog backlog;
+  private final Consumer<List<Long>> seen;
 
   /** For each bucket that this node speaks for, the offset at which its offered rows end. */
   private final Map<Integer, Long> ends = new TreeMap<>();
 
   private boolean closed;
 
-  FlushOffers(Context context, KnownTable table, Backlog backlog) {
+  /** {@code seen} is given the offsets of each head that an offer is answered with. */
+  FlushOffers(Context context, KnownTable table, Backlog backlog, Consumer<List<Long>> seen) {
+    this.seen = seen;
     this.context = context;
     this.table = table;
     this.backlog = backlog;
@@ -97,6 +101,7 @@ final class FlushOffers {
             return;
           }
           List<Long> offsets = head.get().committed();
+          seen.accept(offsets);
           if (flushes.stream().allMatch(flush -> flush.isBelow(offsets))) {
             committed.complete(null);
           } else if (flushes.stream().anyMatch(flush -> flush.isSplitBy(offsets))) {

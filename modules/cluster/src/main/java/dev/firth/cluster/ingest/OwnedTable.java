@@ -138,7 +138,7 @@ public final class OwnedTable implements KnownTable.Owner {
   public void remove(OwnedBucket bucket) {
     if (buckets[bucket.number()] == bucket) {
       bucket.stopAccepting();
-      flusher.release(bucket.number());
+      flusher.forget(bucket.number());
       bucket.ids().close();
       buckets[bucket.number()] = null;
     }

@@ -13,7 +13,6 @@ import dev.firth.cluster.membership.NodeRecord;
 import dev.firth.cluster.membership.Progress;
 import dev.firth.runtime.Futures;
 import dev.firth.store.DamagedException;
-import dev.firth.tables.head.Evidence;
 import dev.firth.wire.TableRef;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -139,21 +138,9 @@ final class ReadAhead {
   /** The rescue that was begun of a table, or a new one. */
   CompletableFuture<Rescue.Begun> takeRescue(TableRecovery table) {
     CompletableFuture<Rescue.Begun> early = begun.remove(table.ref());
-    return (early != null ? early : beginRescue(table.ref(), table.parts()))
-        .thenCompose(rescue -> requireCovered(table, rescue).thenApply(_ -> rescue));
-  }
-
-  /** A head that ends before the log begins has gone back, or was read before the log was. */
-  private CompletableFuture<Void> requireCovered(TableRecovery table, Rescue.Begun rescue) {
-    List<Evidence> unmet =
-        rescue.head().stream()
-            .flatMap(
-                head ->
-                    table.evidence().stream().filter(e -> head.committed(e.bucket()) < e.offset()))
-            .toList();
-    return unmet.isEmpty() || incomplete.containsKey(table.ref())
-        ? Futures.done()
-        : context.streams().require(table.ref().name(), unmet);
+    return early != null && !incomplete.containsKey(table.ref())
+        ? early
+        : beginRescue(table.ref(), table.parts());
   }
 
   /**

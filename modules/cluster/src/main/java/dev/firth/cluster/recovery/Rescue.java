@@ -10,12 +10,13 @@ import dev.firth.cluster.flush.SharedFlushes;
 import dev.firth.cluster.log.DeadLog;
 import dev.firth.cluster.log.Part;
 import dev.firth.cluster.log.Round;
-import dev.firth.cluster.placement.Placement;
+import dev.firth.cluster.membership.Timing;
 import dev.firth.rows.LoggedRows;
 import dev.firth.rows.StreamLayout;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Gate;
 import dev.firth.tables.Flush;
+import dev.firth.tables.Owners;
 import dev.firth.tables.StreamTable;
 import dev.firth.wire.Basis;
 import dev.firth.wire.TableRef;
@@ -41,7 +42,15 @@ final class Rescue {
    * @param head nothing if the table has been dropped
    * @param flushes the rows that the head lacks, of the table's parts up to {@code lastSlot}
    */
-  record Begun(Optional<StreamTable> head, long lastSlot, List<Flush> flushes) {}
+  record Begun(Optional<StreamTable> head, long lastSlot, CompletableFuture<List<Flush>> flushes) {}
+
+  /**
+   * What the buckets' records add to a sealed log's rows.
+   *
+   * @param ends of the buckets that had not changed hands when their records were read
+   * @param earlier the offsets up to which other sealed logs hold rows that come before these
+   */
+  record Records(Owners.Ends ends, List<Owners.End> earlier) {}
 
   private final Context context;
   private final FlushWriter writer;
@@ -71,32 +80,32 @@ final class Rescue {
     this.memory = new Gate(context.bufferBytes() / 3);
   }
 
-  /** Writes files but changes no table, so the log need not be sealed yet. */
+  /**
+   * Answers once the head has been read. It writes files but changes no table, so the log need not
+   * be sealed yet.
+   */
   CompletableFuture<Begun> begin(DeadLog log, TableRef table, List<Part> parts) {
-    return running.during(
-        context
-            .streams()
-            .load(table)
-            .thenCompose(
-                head -> {
-                  head.ifPresent(found -> giveNotice(found, log, parts));
-                  return begin(log, head, parts);
-                }));
-  }
-
-  /** A spread table's other owners must flush too before its rescue can be committed. */
-  private void giveNotice(StreamTable head, DeadLog log, List<Part> parts) {
-    if (Placement.spreads(head.layout().buckets()) && !pieces(head, parts).isEmpty()) {
-      context
-          .streams()
-          .expectRescue(head.ref(), parts.getLast().throughWallMs(), log.incarnation());
-    }
+    return running.during(context.streams().load(table)).thenApply(head -> begin(log, head, parts));
   }
 
   /** Answers with a head that covers the parts, or with nothing if the table has been dropped. */
   CompletableFuture<Optional<StreamTable>> finish(
-      DeadLog log, List<Part> parts, CompletableFuture<Begun> begun) {
-    return running.during(begun.thenCompose(start -> commit(log, parts, start)));
+      DeadLog log, List<Part> parts, Begun begun, Records records) {
+    if (begun.head().isEmpty()) {
+      return completedFuture(begun.head());
+    }
+    StreamTable head = begun.head().get();
+    List<Part> later = parts.stream().filter(part -> part.slot() > begun.lastSlot()).toList();
+    return layoutFor(head, later)
+        .thenCompose(layout -> flushes(head.with(layout), log, later))
+        .thenCombine(
+            begun.flushes(), (more, first) -> Stream.concat(first.stream(), more.stream()).toList())
+        .thenCompose(
+            flushes ->
+                flushes.isEmpty()
+                    ? completedFuture(begun.head())
+                    : offer(head, log, flushes, records)
+                        .thenCompose(next -> finish(log, parts, begin(log, next, parts), records)));
   }
 
   /** Fails if a rescue of the table would fail whatever its log holds. */
@@ -143,33 +152,12 @@ final class Rescue {
     }
   }
 
-  private CompletableFuture<Begun> begin(
-      DeadLog log, Optional<StreamTable> found, List<Part> parts) {
+  private Begun begin(DeadLog log, Optional<StreamTable> found, List<Part> parts) {
     found.ifPresent(head -> noteOldest(head, log, parts));
-    return found
-        .map(head -> flushes(head, log, parts))
-        .orElseGet(() -> completedFuture(List.of()))
-        .thenApply(
-            flushes -> new Begun(found, parts.isEmpty() ? -1 : parts.getLast().slot(), flushes));
-  }
-
-  private CompletableFuture<Optional<StreamTable>> commit(
-      DeadLog log, List<Part> parts, Begun begun) {
-    if (begun.head().isEmpty()) {
-      return completedFuture(begun.head());
-    }
-    StreamTable head = begun.head().get();
-    List<Part> later = parts.stream().filter(part -> part.slot() > begun.lastSlot()).toList();
-    return layoutFor(head, later)
-        .thenCompose(layout -> flushes(head.with(layout), log, later))
-        .thenApply(more -> Stream.concat(begun.flushes().stream(), more.stream()).toList())
-        .thenCompose(
-            flushes ->
-                flushes.isEmpty()
-                    ? completedFuture(begun.head())
-                    : offer(head, log, flushes)
-                        .thenCompose(next -> begin(log, next, parts))
-                        .thenCompose(again -> commit(log, parts, again)));
+    return new Begun(
+        found,
+        parts.isEmpty() ? -1 : parts.getLast().slot(),
+        found.map(head -> flushes(head, log, parts)).orElseGet(() -> completedFuture(List.of())));
   }
 
   /** Rows that were logged after the head was read may be for a later revision of the table. */
@@ -188,44 +176,53 @@ final class Rescue {
             .thenApply(now -> now.orElseThrow(() -> KnownTables.gone(head.ref())).layout());
   }
 
+  /** Offers the flushes until the head holds them, or has taken some of their rows from others. */
   private CompletableFuture<Optional<StreamTable>> offer(
-      StreamTable head, DeadLog log, List<Flush> flushes) {
-    return context
-        .streams()
-        .rescue(head.ref(), flushes, log.incarnation())
-        .thenApply(
+      StreamTable head, DeadLog log, List<Flush> flushes, Records records) {
+    boolean followsOthers =
+        records.earlier().stream().anyMatch(end -> head.committed(end.bucket()) < end.offset());
+    CompletableFuture<Optional<StreamTable>> answer =
+        context.streams().rescue(head.ref(), flushes, log.incarnation(), records.ends());
+    return (followsOthers ? answer : running.during(answer))
+        .thenCompose(
             next -> {
-              if (next.isPresent() && next.get().committed().equals(head.committed())) {
+              List<Long> offsets = next.map(StreamTable::committed).orElse(null);
+              if (offsets == null
+                  || flushes.stream().allMatch(flush -> flush.isBelow(offsets))
+                  || flushes.stream().anyMatch(flush -> flush.isSplitBy(offsets))) {
+                return completedFuture(next);
+              } else if (!followsOthers && offsets.equals(head.committed())) {
                 throw new IllegalStateException(
                     "The log's rows of " + head.ref() + " do not continue " + head.committed());
               }
-              return next;
+              CompletableFuture<Void> later = new CompletableFuture<>();
+              context.life().after(Timing.ROUND_MS, () -> later.complete(null));
+              return later.thenCompose(_ -> offer(next.orElseThrow(), log, flushes, records));
             });
   }
 
   private CompletableFuture<List<Flush>> flushes(StreamTable head, DeadLog log, List<Part> parts) {
     List<List<Part>> pieces = pieces(head, parts);
-    return Futures.map(
-        pieces,
-        piece ->
-            (piece.equals(pieces.getFirst())
-                    ? flush(head, log, piece)
-                    : share(head, log, piece)
-                        .thenApply(
-                            flush -> {
-                              advanced.accept(log.incarnation(), head.ref());
-                              return flush;
-                            }))
-                .thenApply(flush -> flush.tiedBy(ties(piece))));
+    return running.during(
+        Futures.map(
+            pieces,
+            piece ->
+                (piece.equals(pieces.getFirst())
+                        ? flush(head, log, piece)
+                        : share(head, log, piece)
+                            .thenApply(
+                                flush -> {
+                                  advanced.accept(log.incarnation(), head.ref());
+                                  return flush;
+                                }))
+                    .thenApply(flush -> flush.tiedBy(ties(piece)))));
   }
 
   private static List<Flush.Tie> ties(List<Part> piece) {
     return piece.stream().flatMap(part -> Stream.ofNullable(part.round())).map(Round::tie).toList();
   }
 
-  /**
-   * A hot table's writers wait for its rescue, so other nodes write its further pieces meanwhile.
-   */
+  /** A hot table's rows are getting old, so other nodes write its further pieces meanwhile. */
   private CompletableFuture<Flush> share(StreamTable head, DeadLog log, List<Part> piece) {
     if (piece.stream()
         .flatMap(part -> part.entries().stream())

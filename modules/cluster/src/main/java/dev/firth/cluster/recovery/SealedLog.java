@@ -1,5 +1,6 @@
 package dev.firth.cluster.recovery;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.toSet;
 
 import dev.firth.cluster.Context;
@@ -9,11 +10,14 @@ import dev.firth.cluster.NodeStatus;
 import dev.firth.cluster.directory.BucketRecords;
 import dev.firth.cluster.directory.BucketRecords.Read;
 import dev.firth.cluster.directory.Directory;
+import dev.firth.cluster.log.Tail;
 import dev.firth.cluster.membership.Timing;
 import dev.firth.cluster.placement.BucketLoad;
 import dev.firth.ids.IdSnapshot;
 import dev.firth.runtime.Futures;
+import dev.firth.tables.Owners;
 import dev.firth.tables.StreamTable;
+import dev.firth.tables.head.Evidence;
 import dev.firth.wire.TableRef;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -24,13 +28,14 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Recovers the tables of a sealed log, each by itself, so that one that fails holds up no other. It
- * commits the table's rows, stores its write IDs, and hands its buckets on. The {@link CoHeirs}
- * share the tables out, and each later goes over those that it has not heard are done.
+ * stores the table's write IDs and hands its buckets on, and meanwhile commits its rows. The {@link
+ * CoHeirs} share the tables out, and each later goes over those that it has not heard are done.
  */
 final class SealedLog {
   private static final Logger LOG = LoggerFactory.getLogger(SealedLog.class);
@@ -58,6 +63,7 @@ final class SealedLog {
   private ReadAhead source;
   private ReadAhead.Contents contents;
   private long rereadMs = Long.MIN_VALUE;
+  private int handingOn;
   private int handedOn;
 
   SealedLog(
@@ -148,7 +154,8 @@ final class SealedLog {
         again -> {
           source = fresh;
           contents = again;
-          // A long log's table is left out of a reading once all its buckets have been handed on.
+          // A long log's table is left out of a reading once all its buckets have been handed on
+          // and their rows committed.
           Set<TableRef> left = again.tables().stream().map(TableRecovery::ref).collect(toSet());
           phases.replaceAll(
               (table, phase) ->
@@ -178,7 +185,7 @@ final class SealedLog {
         Futures.done().thenCompose(_ -> recover(table)),
         _ -> {
           untold.add(table.ref());
-          ended(table, Phase.DONE);
+          phases.put(table.ref(), Phase.DONE);
         },
         error -> {
           if (!context.life().over()
@@ -191,64 +198,139 @@ final class SealedLog {
                 "" + error);
           }
           others.failedHere(table.ref());
-          ended(table, Phase.FAILED);
+          phases.put(table.ref(), Phase.FAILED);
         });
   }
 
   private CompletableFuture<Void> recover(TableRecovery table) {
     BucketRecords records = tools.directory().records();
-    CompletableFuture<Optional<StreamTable>> rescued = rescue(table);
-    return Futures.map(
+    long readMs = context.loop().wallMs();
+    return Futures.both(
+        source.takeRescue(table),
+        Futures.map(
             table.entries().keySet(),
-            bucket -> records.readMarked(table.ref(), bucket, table.lastEpoch(bucket)))
-        .thenCompose(
-            all -> {
-              List<Read> left = all.stream().filter(r -> r.record().ownedBy(dead)).toList();
-              // These may fail if the table is dropped, as its owner then stops keeping its IDs.
-              CompletableFuture<List<IdSnapshot>> extended =
-                  Futures.done()
-                      .thenCompose(_ -> tools.ids().extend(left.stream().map(table::ids).toList()));
-              return rescued.thenCompose(
-                  head ->
-                      head.isEmpty()
-                          ? Futures.each(left, records::close)
-                          : Futures.both(
-                              extended, successors, (ids, _) -> handOn(left, ids, head.get())));
-            });
+            bucket -> records.readMarked(table.ref(), bucket, table.lastEpoch(bucket))),
+        (begun, reads) ->
+            begun.head().isEmpty()
+                ? close(reads)
+                : requireCovered(table, begun.head().get(), reads)
+                    .thenCompose(
+                        renew -> renew ? recover(table) : recover(table, begun, reads, readMs)));
   }
 
-  private CompletableFuture<Optional<StreamTable>> rescue(TableRecovery table) {
-    return tools.rescue().finish(source.log(), table.parts(), source.takeRescue(table));
+  /**
+   * A head that ends before the log begins has gone back, or was read before the log was. Answers
+   * whether it must be read again.
+   */
+  private CompletableFuture<Boolean> requireCovered(
+      TableRecovery table, StreamTable head, List<Read> reads) {
+    List<Evidence> unmet =
+        reads.stream()
+            .flatMap(read -> table.evidence(read).stream())
+            .filter(evidence -> head.committed(evidence.bucket()) < evidence.offset())
+            .toList();
+    return unmet.isEmpty()
+        ? completedFuture(false)
+        : context.streams().require(table.ref().name(), unmet).thenApply(_ -> true);
   }
 
-  private CompletableFuture<Void> handOn(List<Read> left, List<IdSnapshot> ids, StreamTable head) {
+  /** The records were read after the seal, and no earlier than {@code readMs}. */
+  private CompletableFuture<Void> recover(
+      TableRecovery table, Rescue.Begun begun, List<Read> reads, long readMs) {
+    List<Read> left = stillOwned(reads);
+
+    Rescue.Records records =
+        new Rescue.Records(
+            new Owners.Ends(
+                left.stream().map(read -> new Owners.End(read.bucket(), table.end(read))).toList(),
+                readMs,
+                false),
+            reads.stream().flatMap(this::earlierTails).toList());
+    CompletableFuture<Optional<StreamTable>> rescued =
+        tools.rescue().finish(source.log(), table.parts(), begun, records);
+    CompletableFuture<List<Read>> handed = handOn(table, left, begun.head().orElseThrow(), rescued);
+    return rescued.thenCompose(
+        head ->
+            head.isEmpty()
+                // The write IDs of a dropped table may be gone, so the handover may have
+                // failed.
+                ? handed.handle((_, _) -> reads).thenCompose(this::close)
+                : handed.thenAccept(
+                    swapped ->
+                        committed(
+                            head.get(), Stream.concat(reads.stream(), swapped.stream()).toList())));
+  }
+
+  private List<Read> stillOwned(List<Read> reads) {
+    return reads.stream().filter(r -> r.record().ownedBy(dead)).toList();
+  }
+
+  private CompletableFuture<Void> close(List<Read> reads) {
+    return Futures.each(stillOwned(reads), tools.directory().records()::close);
+  }
+
+  /** The ends of the tails that come before this log's rows of a bucket. */
+  private Stream<Owners.End> earlierTails(Read read) {
+    return read.record().tails().stream()
+        .takeWhile(tail -> !tail.writer().equals(dead))
+        .map(tail -> new Owners.End(read.bucket(), tail.to()));
+  }
+
+  /** The log may be erased after this, so no record may still need it. */
+  private void committed(StreamTable head, List<Read> reads) {
+    for (Read read : reads) {
+      for (Tail tail : Tail.beyond(read.record().tails(), head.committed(read.bucket()))) {
+        if (tail.writer().equals(dead)) {
+          throw new IllegalStateException(
+              "Bucket %d of %s is committed to %d, short of %d"
+                  .formatted(read.bucket(), read.table(), tail.from(), tail.to()));
+        }
+      }
+    }
+    tools.directory().news().announceCommitted(head, reads);
+  }
+
+  /**
+   * It does not wait for the rescue. But if that has already failed, as on a corrupt segment, no
+   * later row could become visible, and the buckets stay where they are.
+   */
+  private CompletableFuture<List<Read>> handOn(
+      TableRecovery table, List<Read> left, StreamTable head, CompletableFuture<?> rescued) {
+    if (left.isEmpty()) {
+      return completedFuture(List.of());
+    }
+    handingOn++;
     List<Integer> indexes = IntStream.range(0, left.size()).boxed().toList();
-    return Futures.map(indexes, i -> handOn(left.get(i), ids.get(i), head))
-        .thenAccept(
+    return Futures.both(
+            Futures.done()
+                .thenCompose(_ -> tools.ids().extend(left.stream().map(table::ids).toList())),
+            successors,
+            (ids, _) ->
+                Futures.map(
+                    rescued.isCompletedExceptionally() ? List.<Integer>of() : indexes,
+                    i -> handOn(table, left.get(i), ids.get(i), head)))
+        .thenApply(
             swapped -> {
               handedOn += swapped.size();
               tools.directory().news().announce(swapped);
-            });
+              return swapped;
+            })
+        .whenComplete((_, _) -> handoverEnded());
   }
 
-  private CompletableFuture<Read> handOn(Read read, IdSnapshot ids, StreamTable head) {
+  private CompletableFuture<Read> handOn(
+      TableRecovery table, Read read, IdSnapshot ids, StreamTable head) {
     Directory directory = tools.directory();
-    long committed = head.committed(read.bucket());
-    if (committed < ids.through()) {
-      throw new IllegalStateException(
-          "Bucket %d of %s is committed to %d, short of %d"
-              .formatted(read.bucket(), read.table(), committed, ids.through()));
-    }
     Member next =
         Optional.ofNullable(successors.join().get(new BucketLoad.Key(read.table(), read.bucket())))
             .filter(tools.health()::seemsWell)
             .orElseGet(() -> directory.place(read, head.layout().buckets()));
-    return directory.records().handOver(read, next, ids);
+    List<Tail> tails = table.tails(read, head.committed(read.bucket()), ids.through());
+    return directory.records().handOver(read, next, ids, tails);
   }
 
-  private void ended(TableRecovery table, Phase phase) {
-    phases.put(table.ref(), phase);
-    if (handedOn == 0 || phases.containsValue(Phase.RUNNING)) {
+  private void handoverEnded() {
+    if (--handingOn > 0 || handedOn == 0) {
       return;
     }
     long tookMs = context.loop().nowMs() - startMs;

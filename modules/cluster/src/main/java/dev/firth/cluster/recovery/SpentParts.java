@@ -26,8 +26,7 @@ import java.util.function.Predicate;
  * Tells which parts of a long log a takeover can forget: those whose write IDs are stored and whose
  * rows are committed.
  *
- * <p>Only the first of these is needed for safety, since no bucket is handed on until the head
- * covers all its stored IDs. So a table whose head cannot be read takes no memory either. Its
+ * <p>A table whose head cannot be read takes no memory for the parts whose IDs are stored. Its
  * recovery fails, and the log is read again when the head is back.
  */
 final class SpentParts {
@@ -75,7 +74,7 @@ final class SpentParts {
     if (bucket.isEmpty()) {
       return inTime(records.read(key.table(), key.number()))
           .thenApply(
-              read -> read.record().closed() ? Long.MAX_VALUE : read.record().ids().through())
+              read -> read.record().closed() ? Long.MAX_VALUE : read.record().committedBelow())
           .exceptionally(_ -> 0L);
     }
     long stored = bucket.get().ids().through();

@@ -5,9 +5,11 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.firth.cluster.FlowLimits;
 import dev.firth.cluster.checkpoint.Holdings;
+import dev.firth.cluster.directory.BucketRecord;
 import dev.firth.cluster.directory.BucketRecords;
 import dev.firth.cluster.log.Entry;
 import dev.firth.cluster.log.Part;
+import dev.firth.cluster.log.Tail;
 import dev.firth.cluster.placement.BucketLoad;
 import dev.firth.ids.IdSnapshot;
 import dev.firth.ids.WriteIds;
@@ -17,6 +19,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -87,37 +90,71 @@ public record TableRecovery(
         .orElseThrow();
   }
 
-  /** What the head must cover, as the owner lets go of a row only once that is committed. */
-  List<Evidence> evidence() {
-    List<Evidence> all = new ArrayList<>();
-    entries.forEach(
-        (bucket, logged) -> {
-          if (logged.isEmpty()) {
-            held.stream()
-                .filter(b -> b.bucket() == bucket)
-                .forEach(b -> all.add(new Evidence(ref, bucket, b.ids().through())));
-          } else if (logged.getFirst().offset() != Entry.UNKNOWN_OFFSET) {
-            all.add(new Evidence(ref, bucket, logged.getFirst().offset()));
-          }
-        });
-    return all;
+  /**
+   * What the head must cover of a bucket. An owner lets go of a row only once that is committed, so
+   * the head has all that comes before the log, but for the tails that the record names.
+   */
+  Optional<Evidence> evidence(BucketRecords.Read read) {
+    int bucket = read.bucket();
+    BucketRecord record = read.record();
+    return LongStream.concat(
+            requireNonNull(entries.get(bucket)).stream().mapToLong(Entry::offset),
+            held.stream().filter(b -> b.bucket() == bucket).mapToLong(b -> b.ids().through()))
+        .limit(1)
+        .filter(offset -> offset != Entry.UNKNOWN_OFFSET)
+        .map(
+            offset ->
+                offset <= record.ids().through()
+                    ? Math.min(offset, record.committedBelow())
+                    : offset)
+        .mapToObj(offset -> new Evidence(ref, bucket, offset))
+        .findAny();
   }
 
-  int anyBucket() {
-    return parts.isEmpty()
-        ? held.getFirst().bucket()
-        : parts.getLast().entries().getLast().bucket();
+  /**
+   * The tails for the record that replaces one of the dead owner's.
+   *
+   * @param end the offset after the bucket's last row in the log
+   */
+  List<Tail> tails(BucketRecords.Read read, long committed, long end) {
+    List<Tail> tails = new ArrayList<>(Tail.beyond(read.record().tails(), committed));
+    long from = Math.max(committed, read.record().ids().through());
+    if (from < end) {
+      Part first =
+          parts.stream()
+              .filter(
+                  part ->
+                      part.entries().stream()
+                          .anyMatch(e -> e.bucket() == read.bucket() && e.offset() >= from))
+              .findFirst()
+              .orElseThrow(
+                  () ->
+                      new IllegalStateException(
+                          "The log lacks offset %d of %s".formatted(from, read)));
+      tails.add(new Tail(requireNonNull(read.record().owner()), from, end, first.loggedWallMs()));
+    }
+    return tails;
+  }
+
+  /** The offset after the last row of a bucket whose record still names the log's writer. */
+  long end(BucketRecords.Read read) {
+    List<Entry> logged = requireNonNull(entries.get(read.bucket()));
+    return Math.max(snapshot(read).through(), logged.isEmpty() ? 0 : logged.getLast().endOffset());
+  }
+
+  private IdSnapshot snapshot(BucketRecords.Read read) {
+    return held.stream()
+        .filter(
+            bucket -> bucket.bucket() == read.bucket() && bucket.epoch() == read.record().epoch())
+        .map(Holdings.Bucket::ids)
+        .findAny()
+        .orElse(read.record().ids());
   }
 
   /** The write IDs of a bucket whose record still names the dead owner. */
   WriteIds.Tail ids(BucketRecords.Read read) {
     long epoch = read.record().epoch();
-    IdSnapshot snapshot =
-        held.stream()
-            .filter(bucket -> bucket.bucket() == read.bucket() && bucket.epoch() == epoch)
-            .map(Holdings.Bucket::ids)
-            .findAny()
-            .orElse(read.record().ids());
+    IdSnapshot snapshot = snapshot(read);
     List<WriteIds.Logged> writes = new ArrayList<>();
     long next = snapshot.through();
     for (Entry e : requireNonNull(entries.get(read.bucket()))) {

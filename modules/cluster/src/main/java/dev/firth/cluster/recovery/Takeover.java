@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
  * <pre>
  * Suspected -> Frozen     its record is frozen, by any heir or by itself
  * Frozen    -> Sealed     its log is sealed, and its indexes are read
- * Sealed    -> Retired    every table's rows are committed and its buckets handed on
+ * Sealed    -> Retired    every table's buckets are handed on, and its rows committed
  * </pre>
  *
  * Anyone can repeat any step, so a step that fails is simply tried again, and no heir has to hear

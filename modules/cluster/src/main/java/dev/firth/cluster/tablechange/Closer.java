@@ -13,6 +13,7 @@ import dev.firth.cluster.directory.Directory;
 import dev.firth.cluster.ingest.Ingest;
 import dev.firth.cluster.log.DeadLog;
 import dev.firth.cluster.log.Segment;
+import dev.firth.cluster.log.Tail;
 import dev.firth.cluster.membership.Health;
 import dev.firth.cluster.membership.NodeRecord;
 import dev.firth.cluster.membership.Timing;
@@ -99,7 +100,11 @@ public final class Closer {
             reads -> {
               List<Member> holders =
                   reads.stream()
-                      .flatMap(read -> Stream.ofNullable(read.record().owner()))
+                      .flatMap(
+                          read ->
+                              Stream.concat(
+                                  Stream.ofNullable(read.record().owner()),
+                                  read.record().tails().stream().map(Tail::writer)))
                       .distinct()
                       .toList();
               Inquiry inquiry =

@@ -147,7 +147,7 @@ public final class Doubler {
       return Futures.done();
     } else if (record.buckets() == close.buckets()) {
       return records.addUpperHalf(read).thenCompose(upper -> requireCopy(read, upper));
-    } else if (record.owner() == null) {
+    } else if (record.owner() == null && record.tails().isEmpty()) {
       return directory
           .verify(table, read)
           .thenCompose(_ -> records.split(read, record.ids(), close.buckets()))

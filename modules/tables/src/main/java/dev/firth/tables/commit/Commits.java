@@ -7,15 +7,12 @@ import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
 import dev.firth.runtime.Loop;
 import dev.firth.runtime.Peers;
-import dev.firth.tables.Owners;
 import dev.firth.tables.Peer;
 import dev.firth.tables.head.Head;
 import dev.firth.wire.TableName;
-import dev.firth.wire.TableRef;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -27,10 +24,8 @@ public final class Commits {
   public static final long WATCH_EVERY_MS = 15_000;
 
   private static final String WATCH = "tables.watch";
-  private static final String NOTICE = "tables.rescue-notice";
-  private static final long IDLE_MS = 120_000;
 
-  private record Notice(TableRef table, long throughMs) {}
+  private static final long IDLE_MS = 120_000;
 
   private final Context context;
   private final Loop loop;
@@ -56,12 +51,7 @@ public final class Commits {
               .ends(asked.table(), asked.buckets(), asked.cutMs())
               .thenApply(Json::write);
         });
-    peers.serve(
-        NOTICE,
-        request -> {
-          prepare(Json.read(request, Notice.class));
-          return completedFuture(new byte[0]);
-        });
+
     peers.serve(
         WATCH,
         request -> {
@@ -111,28 +101,6 @@ public final class Commits {
     }
   }
 
-  /** Tells the node that will commit a rescue. A notice that is lost only costs some time. */
-  void expectRescue(TableRef table, long throughMs, String dead) {
-    Peer named = role(table.name()).head().committer();
-    String id = Offer.idOf(named);
-    CompletableFuture<Peer> next =
-        named == null
-                || id.equals(dead)
-                || context.owners().condition(id) == Owners.Condition.UNWELL
-            ? candidates.successor(table.name(), Set.of(id))
-            : completedFuture(named);
-    Notice notice = new Notice(table, throughMs);
-    var _ =
-        next.thenAccept(
-            peer -> {
-              if (peer.equals(context.owners().self())) {
-                prepare(notice);
-              } else {
-                var _ = peers.call(peer.url(), NOTICE, Json.write(notice), Timing.CALL_MS);
-              }
-            });
-  }
-
   /** The committer that the last head read names, or else the first candidate. */
   public Optional<Peer> committer(TableName name) {
     return Optional.ofNullable(context.heads().cached(name).head().committer())
@@ -141,10 +109,6 @@ public final class Commits {
 
   public void forgetIdle() {
     roles.values().removeIf(role -> role.idleFor(IDLE_MS));
-  }
-
-  private void prepare(Notice notice) {
-    role(notice.table().name()).prepareCut(notice.table(), notice.throughMs());
   }
 
   private Role role(TableName name) {

@@ -10,7 +10,6 @@ import dev.firth.tables.head.Head;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.TableName;
-import dev.firth.wire.TableRef;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -102,12 +101,6 @@ final class Committer {
   CompletableFuture<Outcome> takeOver(String last, Offer offer) {
     replacing = last;
     return submit(offer);
-  }
-
-  /** See {@link FlushGathering#prepareCut}. */
-  void prepareCut(TableRef table, int buckets, long throughMs) {
-    usedMs = loop.nowMs();
-    flushes.prepareCut(table, buckets, throughMs);
   }
 
   void handTo(Peer next) {

@@ -121,8 +121,8 @@ public final class Streams implements StreamTables {
 
   @Override
   public CompletableFuture<Optional<StreamTable>> rescue(
-      TableRef table, List<Flush> flushes, String incarnation) {
-    return offer(table, flushes, true, incarnation);
+      TableRef table, List<Flush> flushes, String incarnation, Owners.Ends ends) {
+    return offer(table, flushes, true, new Change.Sealed(incarnation, ends));
   }
 
   @Override
@@ -140,11 +140,6 @@ public final class Streams implements StreamTables {
   @Override
   public CompletableFuture<Long> pauseAfter(TableRef table, int files) {
     return pauses.ask(new CompactionPauses.Flushed(table.name(), files));
-  }
-
-  @Override
-  public void expectRescue(TableRef table, long throughMs, String incarnation) {
-    commits.expectRescue(table, throughMs, incarnation);
   }
 
   @Override
@@ -176,7 +171,7 @@ public final class Streams implements StreamTables {
   }
 
   private CompletableFuture<Optional<StreamTable>> offer(
-      TableRef table, List<Flush> flushes, boolean urgent, @Nullable String sealed) {
+      TableRef table, List<Flush> flushes, boolean urgent, Change.@Nullable Sealed sealed) {
     return Futures.done()
         .thenRun(() -> heads.requireSound(table.name()))
         .thenCompose(_ -> definition(table))
@@ -228,7 +223,7 @@ public final class Streams implements StreamTables {
     }
   }
 
-  private Change change(List<Flush> flushes, Definition table, @Nullable String sealed) {
+  private Change change(List<Flush> flushes, Definition table, Change.@Nullable Sealed sealed) {
     // An unknown spec fails here, where it cannot fail the other owners' flushes too.
     flushes.forEach(flush -> flush.files().forEach(entries -> table.spec(entries.specId())));
     return new Change.Flushes(table.ref().uuid(), flushes, owners.self(), sealed);

@@ -1,0 +1,151 @@
+package dev.firth.sim;
+
+import static dev.firth.sim.Story.FOREVER;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.firth.cluster.membership.NodeRecord;
+import dev.firth.runtime.Json;
+import dev.firth.sim.check.Write;
+import dev.firth.sim.faults.Step;
+import dev.firth.sim.load.Admin;
+import dev.firth.sim.world.Host;
+import dev.firth.sim.world.Request;
+import dev.firth.store.Store;
+import dev.firth.tables.Ticks;
+import io.netty.buffer.Unpooled;
+
+/** A bucket changes hands before its dead owner's last rows are committed. */
+class TailStoriesTest {
+  @Stories
+  void theNewOwnerTakesWritesWhileTheRescueIsStillBeingWritten(long seed) {
+    Story story = new Story(seed, 1);
+    Write last = dieWithASlowRescue(story, 5_000);
+
+    Write next = story.write(story.stream(0));
+
+    assertThat(last.visible()).isFalse();
+    story.until(next::visible);
+    story.end();
+  }
+
+  @Stories
+  void theNewOwnerStopsOnceTheRowsThatItInheritedAreLate(long seed) {
+    Story story = new Story(seed, 1);
+    dieWithASlowRescue(story, 12_000);
+    story.world.run(7_000);
+
+    Write next = story.send(story.stream(0));
+    story.world.run(4_000);
+
+    assertThat(next.acknowledged()).isFalse();
+    story.until(next::visible);
+    story.end();
+  }
+
+  @Stories
+  void aTailSurvivesTheDeathOfItsNewOwner(long seed) {
+    Story story = new Story(seed, 1);
+    story.until(story.rig.start("node-3")::started);
+    dieWithASlowRescue(story, 6_000);
+    Write next = story.write(story.stream(0));
+
+    story.faults.crash(story.owner(0), FOREVER);
+
+    story.untilMarked("a tail is inherited twice");
+    story.until(next::visible);
+    story.end();
+  }
+
+  @Stories
+  void aDrainPassesATailOn(long seed) {
+    Story story = new Story(seed, 1);
+    Write last = dieWithASlowRescue(story, 6_000);
+    story.untilMarked("a bucket changes hands with a tail");
+    story.world.run(1_000);
+
+    story.faults.drain(story.owner(0), FOREVER);
+
+    story.untilMarked("a bucket changes hands with a tail");
+    story.until(last::visible);
+    story.end();
+  }
+
+  @Stories
+  void aDoublingWaitsForATail(long seed) {
+    Story story = new Story(seed, 1);
+    Write last = dieWithASlowRescue(story, 6_000);
+    story.untilMarked("a bucket changes hands with a tail");
+
+    new Admin(story.rig.clients()).doubleBuckets(Story.TABLE);
+
+    story.untilMarked("a bucket is split");
+    assertThat(last.visible()).isTrue();
+    story.end();
+  }
+
+  /**
+   * With a fast store, a bucket can take writes elsewhere before its last owner has missed enough
+   * heartbeats to doubt itself. That owner's next flush must not make a version without them.
+   */
+  @Stories
+  void anOwnerThatIsFrozenUnawaresMakesNoFalseCut(long seed) {
+    for (long beforeTickMs = 900; beforeTickMs <= 1_400; beforeTickMs += 100) {
+      Story story = new Story(seed, 1);
+      story.rig.store().setLatency(2, 4);
+      story.write(story.stream(0));
+      Host old = story.owner(0);
+      String id = story.incarnation(0);
+      long wallMs = old.loop().wallMs();
+      story.world.run(Ticks.from(story.table.ref(), wallMs) - wallMs + 100);
+      story.write(story.stream(0));
+      story.world.run(Ticks.TICK_MS - 100 - beforeTickMs);
+
+      story.faults.hold(r -> r.from() == old && Step.of(r) == Step.HEARTBEAT, 3_000);
+      story.faults.hold(r -> r.from() != old && isDataOf(id, r), 3_000);
+      story.world.run(10);
+      freeze(story, id);
+      story.untilMarked("a bucket changes hands with a tail");
+      story.write(story.stream(0).via(story.owner(0).name()));
+      story.world.run(3_000);
+      story.end();
+    }
+  }
+
+  private static void freeze(Story story, String incarnation) {
+    String key = NodeRecord.key(incarnation);
+    NodeRecord live = Json.read(story.rig.store().peek(key), NodeRecord.class);
+    NodeRecord frozen =
+        new NodeRecord(
+            live.format(),
+            live.counter() + 1,
+            "frozen",
+            live.member(),
+            NodeRecord.State.FROZEN,
+            live.progress());
+    Store store = story.rig.store().outsider();
+    story.until(
+        store
+                .get(key)
+                .thenCompose(
+                    found ->
+                        store.putIf(
+                            key,
+                            found.orElseThrow().etag(),
+                            Unpooled.wrappedBuffer(Json.write(frozen))))
+            ::isDone);
+  }
+
+  /** Answers with the owner's last write, which no node can put in a file for so long. */
+  private static Write dieWithASlowRescue(Story story, long ms) {
+    story.until(story.write(story.stream(0))::visible);
+    String dead = story.incarnation(0);
+    story.faults.hold(request -> isDataOf(dead, request), ms);
+    Write last = story.write(story.stream(0));
+    story.faults.crash(story.owner(0), FOREVER);
+    return last;
+  }
+
+  private static boolean isDataOf(String incarnation, Request request) {
+    return Step.of(request) == Step.DATA && request.key().contains(incarnation);
+  }
+}
