@@ -35,7 +35,7 @@ public final class OwnedTable implements KnownTable.Owner {
   }
 
   /** A share in the log. */
-  record Logged(Share share, long offset, int digest, long cost, long slot) {}
+  record Logged(Share share, long offset, long digest, long cost, long slot) {}
 
   private final Context context;
   private final KnownTable known;
@@ -138,7 +138,7 @@ public final class OwnedTable implements KnownTable.Owner {
   public void remove(OwnedBucket bucket) {
     if (buckets[bucket.number()] == bucket) {
       bucket.stopAccepting();
-      flusher.release(bucket.number());
+      flusher.forget(bucket.number());
       bucket.ids().close();
       buckets[bucket.number()] = null;
     }

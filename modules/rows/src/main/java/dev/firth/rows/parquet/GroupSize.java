@@ -1,0 +1,41 @@
+package dev.firth.rows.parquet;
+
+/**
+ * Where the row groups of a file that is sorted by key end. A query for one key reads one group of
+ * each file, so more groups save it bytes, and each costs the writer some CPU and footer for every
+ * column. The figures behind the limits are in journal/decisions/file-layout.md.
+ *
+ * @param bytes of rows, before compression
+ */
+public record GroupSize(long bytes) {
+  private static final long LEAST_BYTES = 128 << 10;
+  private static final long LEAST_BYTES_PER_COLUMN = 4 << 10;
+
+  /** From this size on, compaction leaves a flush as it is, unless the table asks for more. */
+  public static final long LASTING_FLUSH_BYTES = 16 << 20;
+
+  private static final long MOST_BYTES = 4 << 20;
+
+  /** A flush is on the write path, so one that will soon be merged gets fewer groups. */
+  public static GroupSize ofFlush(long fileBytes, int columns) {
+    return of(fileBytes, fileBytes < LASTING_FLUSH_BYTES ? 16 : 64, columns);
+  }
+
+  static GroupSize ofMerge(long fileBytes, int columns) {
+    return of(fileBytes, Math.max(64, fileBytes / MOST_BYTES), columns);
+  }
+
+  private static GroupSize of(long fileBytes, long mostGroups, int columns) {
+    long least = Math.max(LEAST_BYTES, columns * LEAST_BYTES_PER_COLUMN);
+    return new GroupSize(1 + fileBytes / Math.clamp(fileBytes / least, 1, mostGroups));
+  }
+
+  /** Whether a group of this size may end. Ask {@link #mustEnd} too, if its last key goes on. */
+  public boolean mayEnd(long groupBytes) {
+    return groupBytes >= bytes;
+  }
+
+  public boolean mustEnd(long groupBytes) {
+    return groupBytes >= 2 * bytes;
+  }
+}
