@@ -1,0 +1,188 @@
+package dev.firth.cluster.bundle;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.firth.cluster.Context;
+import dev.firth.cluster.Member;
+import dev.firth.cluster.Records;
+import dev.firth.cluster.bundle.Messages.Reply;
+import dev.firth.cluster.bundle.Messages.Request;
+import dev.firth.cluster.bundle.Messages.Status;
+import dev.firth.cluster.bundle.Messages.Verb;
+import dev.firth.cluster.checkpoint.Holdings;
+import dev.firth.cluster.log.DeadLog;
+import dev.firth.cluster.log.Note;
+import dev.firth.cluster.log.Part;
+import dev.firth.cluster.membership.Decisions;
+import dev.firth.cluster.membership.NodeRecord;
+import dev.firth.cluster.membership.Progress;
+import dev.firth.cluster.membership.Roster;
+import dev.firth.cluster.membership.Timing;
+import dev.firth.runtime.Futures;
+import dev.firth.runtime.Json;
+import dev.firth.store.DamagedException;
+import dev.firth.store.Stored;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import dev.firth.wire.Timeouts;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/**
+ * An heir's try at the {@link Verdict} on a sealed coordinator. A bundle that the frozen record
+ * leaves open counts if the coordinator's log has its beginning, every owner's log has its part,
+ * and the bundle before it counts. That holds for all that the coordinator can have committed,
+ * since each owner is first kept from logging more: by a call if it lives, and else by a seal.
+ */
+final class Inquest {
+  private final Context context;
+  private final OwnerLinks links;
+  private final Roster roster;
+  private final String coordinator;
+  private final Decisions recorded;
+  private final List<Part> ownParts;
+  private final long untilMs;
+
+  Inquest(
+      Context context,
+      OwnerLinks links,
+      Roster roster,
+      String coordinator,
+      Decisions recorded,
+      List<Part> ownParts) {
+    this.context = context;
+    this.links = links;
+    this.roster = roster;
+    this.coordinator = coordinator;
+    this.recorded = recorded;
+    this.ownParts = ownParts;
+    this.untilMs = context.loop().nowMs() + Timeouts.HOLD_MS;
+  }
+
+  /** Answers with the verdict that is on the store, which may be another heir's. */
+  CompletableFuture<Verdict> hold() {
+    List<Note.Begin> open =
+        ownParts.stream()
+            .flatMap(part -> Stream.ofNullable(part.begin()))
+            .filter(begin -> recorded.commits(begin.bundle()) == null)
+            .sorted(Comparator.comparingLong(Note.Begin::bundle))
+            .toList();
+    Map<String, List<Long>> logged = new HashMap<>();
+    String key = Verdict.key(coordinator);
+    return Futures.each(
+            open.stream().flatMap(begin -> begin.owners().stream()).distinct().toList(),
+            owner -> loggedBy(owner).thenAccept(bundles -> logged.put(owner, bundles)))
+        .thenCompose(_ -> context.storage().swap(key, null, Json.write(judge(open, logged))))
+        .thenApply(swap -> Stored.require(key, swap.current(), Verdict.class).value());
+  }
+
+  private Verdict judge(List<Note.Begin> open, Map<String, List<Long>> logged) {
+    List<Long> committed = new ArrayList<>();
+    Verdict verdict = new Verdict(Records.FORMAT, recorded, committed);
+    for (Note.Begin begin : open) {
+      if ((begin.after() == 0 || verdict.commits(begin.after()))
+          && begin.owners().stream()
+              .allMatch(owner -> logged.getOrDefault(owner, List.of()).contains(begin.bundle()))) {
+        committed.add(begin.bundle());
+      }
+    }
+    return verdict;
+  }
+
+  private CompletableFuture<List<Long>> loggedBy(String owner) {
+    if (owner.equals(coordinator)) {
+      return completedFuture(bundlesIn(ownParts));
+    }
+    CompletableFuture<List<Long>> logged = new CompletableFuture<>();
+    roster.member(owner).ifPresent(member -> ask(member, logged));
+    watch(owner, logged, roster.member(owner).isPresent());
+    return logged;
+  }
+
+  /** An owner that does not answer may be dead too, so its record is read meanwhile. */
+  private void watch(String owner, CompletableFuture<List<Long>> logged, boolean asking) {
+    if (logged.isDone()) {
+      return;
+    } else if (context.loop().nowMs() > untilMs) {
+      logged.completeExceptionally(
+          new FirthException(ErrorCode.UNAVAILABLE, owner + " does not say what it has logged"));
+      return;
+    }
+    Futures.on(
+        NodeRecord.read(context.storage(), owner),
+        found -> {
+          NodeRecord record = found.value();
+          if (record.state() == NodeRecord.State.LIVE) {
+            if (!asking) {
+              ask(record.member(), logged);
+            }
+            context.life().after(Timing.ROUND_MS / 2, () -> watch(owner, logged, true));
+          } else if (record.state() == NodeRecord.State.FROZEN) {
+            Futures.pipe(sealedParts(owner, record.progress()).thenApply(this::bundlesIn), logged);
+          } else {
+            // Had it logged an open part, it could not have been retired before the verdict.
+            logged.complete(List.of());
+          }
+        },
+        logged::completeExceptionally);
+  }
+
+  private void ask(Member owner, CompletableFuture<List<Long>> logged) {
+    if (logged.isDone()) {
+      return;
+    }
+    Request fence = new Request(Verb.FENCE, coordinator, List.of());
+    Futures.on(
+        links.await(owner, links.call(owner, fence), fence, () -> !logged.isDone()),
+        reply -> {
+          if (reply.status() == Status.YES) {
+            Futures.pipe(Futures.done().thenApply(_ -> checked(reply)), logged);
+          } else {
+            context.life().after(Timing.ROUND_MS, () -> ask(owner, logged));
+          }
+        },
+        _ -> context.life().after(Timing.ROUND_MS, () -> ask(owner, logged)));
+  }
+
+  /** An owner that has seen a later record may have trimmed parts that would now seem missing. */
+  private List<Long> checked(Reply reply) {
+    if (reply.recordedBelow() > recorded.below() && reply.recordedBelow() != Long.MAX_VALUE) {
+      DamagedException damage =
+          DamagedException.wentBack(
+              NodeRecord.key(coordinator), reply.recordedBelow(), recorded.below());
+      context.storage().damage().report(null, damage);
+      throw damage;
+    }
+    return reply.logged();
+  }
+
+  private CompletableFuture<List<Part>> sealedParts(String owner, Progress progress) {
+    DeadLog log = new DeadLog(context.loop(), context.storage(), owner);
+    return Futures.both(
+        log.seal(progress.replayStart(), progress.position()),
+        Holdings.read(context.storage(), progress.holdings())
+            .thenCompose(
+                holdings ->
+                    Futures.map(
+                        holdings.keptBelow(progress.replayStart()).entrySet(),
+                        slot -> log.kept(slot.getKey(), slot.getValue()))),
+        (sealed, kept) ->
+            completedFuture(
+                Stream.concat(kept.stream().flatMap(List::stream), sealed.parts().stream())
+                    .toList()));
+  }
+
+  private List<Long> bundlesIn(List<Part> parts) {
+    return parts.stream()
+        .flatMap(part -> Optional.ofNullable(part.tentative()).stream())
+        .filter(tentative -> tentative.coordinator().equals(coordinator))
+        .map(Note.Tentative::bundle)
+        .toList();
+  }
+}

@@ -1,0 +1,81 @@
+package dev.firth.cluster.bundle;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.firth.cluster.FlowLimits;
+import dev.firth.cluster.Member;
+import dev.firth.cluster.ingest.Promise;
+import dev.firth.cluster.ingest.Proposal;
+import dev.firth.rows.BucketRows;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The writes that may go into one bundle, by owner, and what each owner has answered. */
+final class Proposals {
+  /** One owner's side. */
+  static final class ToOwner {
+    final Member owner;
+    final List<Proposal.Write> writes = new ArrayList<>();
+    int pieces;
+    long bytes;
+
+    /** Null if the owner has not answered. */
+    @Nullable Promise promise;
+
+    private @Nullable PendingWrite last;
+
+    private ToOwner(Member owner) {
+      this.owner = owner;
+    }
+
+    long cost() {
+      return bytes + (long) pieces * FlowLimits.SHARE_COST;
+    }
+  }
+
+  /** A write's place in one owner's proposal. */
+  record Place(ToOwner side, int index) {}
+
+  record Proposed(PendingWrite write, List<Place> places) {}
+
+  final List<Proposed> writes = new ArrayList<>();
+  long cost;
+  long bytes;
+  private final Map<String, ToOwner> sides = new LinkedHashMap<>();
+
+  /** Adds a write that has been split, and whose owners have been found. */
+  void add(PendingWrite write) {
+    SplitWrite split = requireNonNull(write.split);
+    Member home = null;
+    for (int i = 0; i < split.pieces().size(); i++) {
+      home = split.pieces().get(i).bucket() == split.home() ? write.owners.get(i) : home;
+    }
+    List<Place> places = new ArrayList<>();
+    for (int i = 0; i < split.pieces().size(); i++) {
+      BucketRows piece = split.pieces().get(i);
+      Member owner = write.owners.get(i);
+      ToOwner side = sides.computeIfAbsent(owner.id(), _ -> new ToOwner(owner));
+      if (side.last != write) {
+        side.last = write;
+        places.add(new Place(side, side.writes.size()));
+        int itsHome = owner.equals(home) ? split.home() : Proposal.HOME_ELSEWHERE;
+        side.writes.add(
+            new Proposal.Write(write.id(), write.sent.basis(), new ArrayList<>(), itsHome));
+      }
+      side.writes.getLast().buckets().add(piece.bucket());
+      side.pieces++;
+      side.bytes += piece.bytes().remaining();
+    }
+    writes.add(new Proposed(write, places));
+    cost += split.cost();
+    bytes += split.whole().remaining();
+  }
+
+  Collection<ToOwner> sides() {
+    return sides.values();
+  }
+}

@@ -1,0 +1,116 @@
+package dev.firth.cluster.ingest;
+
+import dev.firth.ids.Sighting;
+import dev.firth.runtime.Futures;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An owner's look at one {@link Proposal}. It waits for nothing: what must first be read or decided
+ * is set in motion, and the write is reported as unknown. So no other write waits for it, and no
+ * coordinator waits for another while it holds a claim.
+ */
+final class ProposalReview {
+  private final OwnedTable table;
+  private final Proposal proposal;
+  private final Set<Integer> moved = new TreeSet<>();
+  private final List<CompletableFuture<?>> awaited = new ArrayList<>(0);
+  private boolean doubled;
+
+  ProposalReview(OwnedTable table, Proposal proposal) {
+    this.table = table;
+    this.proposal = proposal;
+  }
+
+  /** Starts all that the writes need, and completes when that has ended in any way. */
+  CompletableFuture<Void> warm() {
+    proposal.writes().forEach(this::find);
+    return Futures.each(awaited, wait -> wait.handle((_, _) -> null));
+  }
+
+  /** Reserves the part, with the IDs that are at home here, if any write may be logged. */
+  Promise promise(LocalPart part) {
+    boolean full = !table.admission().admits(table, proposal.granted(), proposal.cost());
+    List<Promise.Finding> findings = new ArrayList<>(proposal.writes().size());
+    boolean reserved = false;
+    for (Proposal.Write write : proposal.writes()) {
+      Promise.Finding finding = find(write);
+      findings.add(finding);
+      if (!full && finding.mayBeLogged()) {
+        reserved = true;
+        if (write.home() != Proposal.HOME_ELSEWHERE
+            && table.bucket(write.home()) instanceof OwnedBucket home) {
+          home.holdId(write.id());
+          part.claims.add(new LocalPart.Claim(home, write.id()));
+        }
+      }
+    }
+    if (reserved) {
+      table.reservations.add(part, proposal.patienceMs());
+    }
+    return new Promise(
+        reserved ? part.token : 0,
+        part.stampMs - 1,
+        full,
+        doubled,
+        List.copyOf(moved),
+        null,
+        findings);
+  }
+
+  private Promise.Finding find(Proposal.Write write) {
+    if (table.isBehind(write.basis())) {
+      awaited.add(table.reload());
+      return Promise.Finding.UNKNOWN;
+    }
+    boolean known = true;
+    List<Promise.Seen> seen = new ArrayList<>(0);
+    for (int number : write.buckets()) {
+      known &= look(number, write.id(), seen);
+    }
+    boolean current = table.takes(write.basis());
+    if (known && !seen.isEmpty()) {
+      known = isOver(table.durability(write.id()));
+    } else if (known && current) {
+      known = isOver(table.announcement(write.basis()));
+    }
+    return known
+        ? new Promise.Finding(current ? Promise.State.READY : Promise.State.OUTDATED, seen)
+        : Promise.Finding.UNKNOWN;
+  }
+
+  /** Adds what a bucket remembers of an ID, and tells whether that is known now. */
+  private boolean look(int number, String id, List<Promise.Seen> seen) {
+    OwnedBucket bucket = table.bucket(number);
+    if (bucket == null || !bucket.accepting()) {
+      moved.add(number);
+      return false;
+    } else if (bucket.buckets() != proposal.buckets()) {
+      doubled = true;
+      return false;
+    } else if (!isOver(bucket.beforeLookUp(id))) {
+      return false;
+    }
+    Sighting sighting = bucket.ids().recall(id);
+    if (sighting instanceof Sighting.Pending pending) {
+      Futures.on(pending.ready(), _ -> {}, error -> bucket.ids().lookupFailed(id, error));
+      awaited.add(pending.ready());
+      return false;
+    } else if (!(sighting instanceof Sighting.Never)) {
+      seen.add(bucket.describe(sighting));
+    }
+    return true;
+  }
+
+  private boolean isOver(@Nullable CompletableFuture<?> wait) {
+    if (wait == null || wait.state() == CompletableFuture.State.SUCCESS) {
+      return true;
+    }
+    awaited.add(wait);
+    return false;
+  }
+}
