@@ -2,6 +2,7 @@ package dev.firth.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.firth.cluster.bundle.Bundles;
 import dev.firth.cluster.flush.Backlog;
 import dev.firth.cluster.flush.InheritedRows;
 import dev.firth.cluster.flush.TableFlusher;
@@ -13,7 +14,6 @@ import dev.firth.cluster.membership.OwnAddress;
 import dev.firth.cluster.membership.RejoinBackoff;
 import dev.firth.cluster.membership.StallMeter;
 import dev.firth.cluster.membership.Upgrade;
-import dev.firth.cluster.rounds.Rounds;
 import dev.firth.cluster.tablechange.Closer;
 import dev.firth.cluster.tablechange.Doubler;
 import dev.firth.cluster.tablechange.Revisions;
@@ -119,7 +119,7 @@ public final class Cluster implements Writes, Owners {
         .witnessedBy(() -> lastHeartbeat.requireOnStore(current.context.self(), current.beats()));
     serveLetters(Closer.STOP, request -> current.closer.stopAsked(request));
     serveLetters(Doubler.CLOSE, request -> current.doubler.closeAsked(request));
-    serveLetters(Rounds.OPERATION, request -> current.rounds.askedByLetter(request));
+    serveLetters(Bundles.OPERATION, request -> current.bundles.asked(request));
     serveLetters(Revisions.LEARN, request -> current.revisions.learnAsked(request));
   }
 

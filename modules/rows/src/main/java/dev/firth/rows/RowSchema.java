@@ -78,6 +78,10 @@ public final class RowSchema {
     return keyIndex != NO_KEY;
   }
 
+  public int buckets() {
+    return buckets;
+  }
+
   public int specId() {
     return spec.specId();
   }
@@ -280,7 +284,7 @@ public final class RowSchema {
     return at;
   }
 
-  private int bucketOf(ByteBuffer rows, int rowAt) {
+  int bucketOf(ByteBuffer rows, int rowAt) {
     return bucketOfKeyAt(rows, keyAt(rows, rowAt));
   }
 

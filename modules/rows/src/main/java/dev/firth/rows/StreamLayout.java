@@ -3,6 +3,7 @@ package dev.firth.rows;
 import static java.util.Objects.requireNonNull;
 
 import dev.firth.wire.Basis;
+import dev.firth.wire.Home;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -90,6 +91,15 @@ public record StreamLayout(
       }
     }
     return bytes;
+  }
+
+  /** How the bucket key is spelled in a write ID. */
+  public Home.KeyText keyText() {
+    return switch (schema().findType(keyFieldId).typeId()) {
+      case INTEGER, LONG -> Home.KeyText.INTEGER;
+      case UUID -> Home.KeyText.UUID;
+      default -> Home.KeyText.STRING;
+    };
   }
 
   /** The current schema. */

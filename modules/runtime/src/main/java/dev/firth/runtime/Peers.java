@@ -20,6 +20,12 @@ public interface Peers {
    */
   CompletableFuture<byte[]> call(String url, String operation, byte[] request, long timeoutMs);
 
+  /** As {@link #call}, on a connection apart, so that no other call queues behind its rows. */
+  default CompletableFuture<byte[]> callWithRows(
+      String url, String operation, byte[] request, long timeoutMs) {
+    return call(url, operation, request, timeoutMs);
+  }
+
   /** Registers the handler of an operation, replacing any other. It runs on the loop. */
   void serve(String operation, Function<byte[], CompletableFuture<byte[]>> handler);
 

@@ -14,18 +14,16 @@ import java.util.stream.Stream;
  * @param oldestAckMs the time of the first share
  * @param throughMs no share in the flush is later than this, and no later share of these buckets is
  *     earlier
- * @param ties one for each round of which it holds a part
+ * @param tie the sum of a number for each part of a bundle that it holds. A bundle's numbers are
+ *     random and add up to zero, so flushes whose sum is zero hold no bundle in part.
  */
 public record Flush(
-    List<Range> ranges, List<Entries> files, long oldestAckMs, long throughMs, List<Tie> ties) {
+    List<Range> ranges, List<Entries> files, long oldestAckMs, long throughMs, long tie) {
   private static final long UNDATED = -1;
 
-  /** A round whose shares lie in so many flushes. A version takes all of those or none. */
-  public record Tie(long term, long round, int parts) {}
-
-  /** A flush that holds no part of a round. */
+  /** A flush that holds no part of a bundle. */
   public Flush(List<Range> ranges, List<Entries> files, long oldestAckMs, long throughMs) {
-    this(ranges, files, oldestAckMs, throughMs, List.of());
+    this(ranges, files, oldestAckMs, throughMs, 0);
   }
 
   /** The offsets {@code from} up to, but not including, {@code to}. */
@@ -42,11 +40,11 @@ public record Flush(
 
   /** The same, with nothing known of its shares' times but that none is later than this one. */
   public Flush undated(long latestMs) {
-    return new Flush(ranges, files, UNDATED, latestMs, ties);
+    return new Flush(ranges, files, UNDATED, latestMs, tie);
   }
 
-  public Flush tiedBy(List<Tie> rounds) {
-    return new Flush(ranges, files, oldestAckMs, throughMs, rounds);
+  public Flush tiedBy(long sum) {
+    return new Flush(ranges, files, oldestAckMs, throughMs, sum);
   }
 
   /** Whether its times also tell of the shares that are not in it. */

@@ -172,13 +172,22 @@ final class Inquest {
                     Futures.map(
                         holdings.keptBelow(progress.replayStart()).entrySet(),
                         slot -> log.kept(slot.getKey(), slot.getValue()))),
-        (sealed, kept) ->
+        (whole, kept) ->
             completedFuture(
-                Stream.concat(kept.stream().flatMap(List::stream), sealed.parts().stream())
+                Stream.concat(kept.stream().flatMap(List::stream), whole.parts().stream())
                     .toList()));
   }
 
   private List<Long> bundlesIn(List<Part> parts) {
+    for (Part part : parts) {
+      if (part.isUnreadable()
+          && ownParts.stream()
+              .anyMatch(own -> own.begin() != null && own.table().equals(part.table()))) {
+        throw new FirthException(
+            ErrorCode.UNAVAILABLE,
+            "A damaged segment may hold a part of a bundle of " + part.table());
+      }
+    }
     return parts.stream()
         .flatMap(part -> Optional.ofNullable(part.tentative()).stream())
         .filter(tentative -> tentative.coordinator().equals(coordinator))

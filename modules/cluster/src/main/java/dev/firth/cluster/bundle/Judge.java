@@ -121,7 +121,8 @@ final class Judge {
       PendingWrite write, List<BucketRows> pieces, Map<Integer, Promise.Seen> seen) {
     int stub = write.sent.place().stub();
     boolean lostAnswer =
-        pieces.stream().allMatch(p -> Repeats.wasSentAs(requireNonNull(seen.get(p.bucket())), stub));
+        pieces.stream()
+            .allMatch(p -> Repeats.wasSentAs(requireNonNull(seen.get(p.bucket())), stub));
     return pieces.stream()
         .map(
             piece ->

@@ -20,8 +20,7 @@ final class Splitter {
   private final BiConsumer<PendingWrite, @Nullable Throwable> ended;
 
   /** {@code ended} hears of each write that was split off the loop, or could not be. */
-  Splitter(
-      Context context, OwnedTable table, BiConsumer<PendingWrite, @Nullable Throwable> ended) {
+  Splitter(Context context, OwnedTable table, BiConsumer<PendingWrite, @Nullable Throwable> ended) {
     this.context = context;
     this.table = table;
     this.ended = ended;

@@ -12,7 +12,9 @@ import dev.firth.wire.FirthException;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** What the store says of one coordinator's bundles: its record, and once it is dead its verdict. */
+/**
+ * What the store says of one coordinator's bundles: its record, and once it is dead its verdict.
+ */
 public record StoredOutcomes(Decisions recorded, @Nullable Verdict verdict) {
   /** Whether a bundle is committed, or null if that is not decided yet. */
   public @Nullable Boolean commits(long bundle) {
@@ -51,8 +53,7 @@ public record StoredOutcomes(Decisions recorded, @Nullable Verdict verdict) {
               NodeRecord record = found.value();
               Decisions recorded = record.progress().decisions();
               // A node that retires by itself has decided everything, and has no verdict.
-              boolean drained =
-                  record.state() == NodeRecord.State.RETIRED && recorded.below() > 0;
+              boolean drained = record.state() == NodeRecord.State.RETIRED && recorded.below() > 0;
               return record.state() == NodeRecord.State.LIVE || drained
                   ? completedFuture(new StoredOutcomes(recorded, null))
                   : withVerdict(storage, record);

@@ -11,6 +11,7 @@ import dev.firth.cluster.flush.TableFlusher;
 import dev.firth.cluster.ingest.Ingest;
 import dev.firth.cluster.ingest.OwnedBucket;
 import dev.firth.cluster.ingest.OwnedTable;
+import dev.firth.cluster.membership.Decisions;
 import dev.firth.cluster.membership.Heartbeat;
 import dev.firth.cluster.membership.Progress;
 import dev.firth.ids.IdSnapshot;
@@ -64,7 +65,7 @@ public final class Checkpointer {
   }
 
   /** What the node's record may say now. */
-  public Progress progress() {
+  public Progress progress(Decisions decisions) {
     return new Progress(
         ingest.log().position(),
         replayStart(),
@@ -73,7 +74,8 @@ public final class Checkpointer {
         ingest.usage(),
         ingest.draining(),
         Map.of(),
-        null);
+        null,
+        decisions);
   }
 
   /** Tells the backlog what is stored, and checkpoints early to spare writes a refusal. */
@@ -99,20 +101,18 @@ public final class Checkpointer {
   /**
    * A table goes on keeping slots until it needs none that the replay start may have passed.
    *
-   * @param votes those that were overdue when the IDs were taken. If one has ended since, its slot
-   *     is still the only place that has its IDs.
+   * @param overdue see {@link Ingest#overdueSlots}, as of when the IDs were taken. If an entry has
+   *     been confirmed since, its slot is still the only place that has its ID.
    */
-  private Map<TableRef, List<Long>> toKeep(Map<TableRef, Long> votes) {
+  private Map<TableRef, List<Long>> toKeep(Map<TableRef, List<Long>> overdue) {
     Map<TableRef, List<Long>> slots = new LinkedHashMap<>();
     for (OwnedTable table : ingest.tables()) {
       TableFlusher flusher = table.flusher();
       TableRef ref = table.known().ref();
       if (flusher.oldestInvisibleMs() > FlowLimits.LATE_MS
-          || votes.containsKey(ref)
+          || overdue.containsKey(ref)
           || (kept().containsKey(ref) && flusher.firstNeededSlot() < idsSafeBelowSlot)) {
-        Stream<Long> needed =
-            Stream.concat(flusher.neededSlots().stream(), Stream.ofNullable(votes.get(ref)));
-        slots.put(ref, needed.distinct().sorted().toList());
+        slots.put(ref, table.neededSlots(overdue.getOrDefault(ref, List.of())));
       }
     }
     return slots;
@@ -128,8 +128,8 @@ public final class Checkpointer {
 
   private CompletableFuture<Void> checkpoint() {
     List<OwnedBucket> buckets = ingest.buckets();
-    Map<TableRef, Long> votes = ingest.overdueVotes();
-    long slot = ingest.firstUnsettledSlot(votes);
+    Map<TableRef, List<Long>> overdue = ingest.overdueSlots(idsSafeBelowSlot);
+    long slot = ingest.firstUnsettledSlot(overdue.keySet());
     // The swap that hands a bucket on may name packs that have been merged away since.
     boolean moving = !buckets.stream().allMatch(OwnedBucket::accepting);
     long settledPacks = moving ? 0 : ingest.ids().settledPacks();
@@ -137,7 +137,7 @@ public final class Checkpointer {
     if (slot == idsSafeBelowSlot
         && buckets.equals(checkpointed)
         && settledPacks <= packsSettled
-        && toKeep(votes).equals(kept())) {
+        && toKeep(overdue).equals(kept())) {
       return Futures.done();
     }
     String key = Holdings.key(context.self().id(), slot, context.loop().nonce());
@@ -145,13 +145,14 @@ public final class Checkpointer {
         .thenCompose(
             ids -> {
               // Every section below the slot is durable by now, and so has reached its flusher.
-              Map<TableRef, List<Long>> kept = toKeep(votes);
-              kept.keySet()
-                  .retainAll(buckets.stream().map(b -> b.table().known().ref()).collect(toSet()));
+              Map<TableRef, List<Long>> kept = toKeep(overdue);
+              Set<TableRef> owned =
+                  buckets.stream().map(b -> b.table().known().ref()).collect(toSet());
+              kept.keySet().removeIf(ref -> !owned.contains(ref) && !overdue.containsKey(ref));
               aboutToKeep = kept;
               return context
                   .loop()
-                  .compute(encoder(buckets, ids, kept, settledPacks))
+                  .compute(encoder(ingest, buckets, ids, kept, settledPacks))
                   .thenCompose(bytes -> context.storage().put(key, bytes))
                   .thenApply(_ -> new Published(key, kept));
             })
@@ -177,6 +178,7 @@ public final class Checkpointer {
   }
 
   private static Callable<byte[]> encoder(
+      Ingest ingest,
       List<OwnedBucket> buckets,
       List<IdSnapshot> ids,
       Map<TableRef, List<Long>> kept,
@@ -188,6 +190,8 @@ public final class Checkpointer {
           .computeIfAbsent(bucket.table().known(), _ -> new ArrayList<>())
           .add(new Holdings.Bucket(bucket.number(), bucket.epoch(), ids.get(i)));
     }
+    kept.keySet()
+        .forEach(ref -> byTable.putIfAbsent(ingest.table(ref).orElseThrow().known(), List.of()));
     List<Holdings.Table> tables =
         byTable.entrySet().stream()
             .map(

@@ -104,6 +104,11 @@ public final class FileAccount {
     return cost;
   }
 
+  /** Whether the node could take on files of this cost at once. */
+  public boolean fits(long cost) {
+    return cost == 0 || node.hasRoomFor(cost);
+  }
+
   /** Notes the log segment that took a share of this cost. */
   public void logged(long slot, long cost) {
     if (cost > 0) {

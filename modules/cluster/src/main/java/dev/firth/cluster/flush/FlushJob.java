@@ -1,5 +1,6 @@
 package dev.firth.cluster.flush;
 
+import dev.firth.cluster.log.PartRef;
 import dev.firth.cluster.log.Section;
 import dev.firth.tables.Flush;
 import java.util.ArrayList;
@@ -10,8 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** The rows of one flush, from the first that joins it until a head covers them. */
 final class FlushJob {
   final List<Section> sections = new ArrayList<>();
-  final List<Long> slots = new ArrayList<>();
-  final List<Flush.Tie> ties = new ArrayList<>();
+  final List<PartRef> parts = new ArrayList<>();
   final CompletableFuture<Void> committed = new CompletableFuture<>();
 
   /** Completes when the table is found stuck. The node then no longer counts on the job's end. */
@@ -22,6 +22,7 @@ final class FlushJob {
   final long oldestAckWallMs;
   long newestAckWallMs;
   long throughMs;
+  long tie;
   long bytes;
   long cost;
   long cutMs;

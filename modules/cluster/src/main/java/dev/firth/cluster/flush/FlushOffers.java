@@ -78,7 +78,7 @@ final class FlushOffers {
         flush.files(),
         flush.oldestAckMs(),
         flush.throughMs(),
-        flush.ties());
+        flush.tie());
   }
 
   private void send(List<Flush> flushes, boolean urgent, CompletableFuture<Void> committed) {

@@ -93,7 +93,7 @@ final class JobUploads {
         new SharedFlushes.Request(
             table.ref(),
             context.self().id(),
-            job.slots,
+            job.parts,
             job.bytes,
             job.oldestAckWallMs,
             job.throughMs);

@@ -7,6 +7,7 @@ import dev.firth.cluster.Counters;
 import dev.firth.cluster.KnownTables;
 import dev.firth.cluster.Member;
 import dev.firth.cluster.log.DeadLog;
+import dev.firth.cluster.log.PartRef;
 import dev.firth.cluster.log.Section;
 import dev.firth.cluster.membership.Health;
 import dev.firth.runtime.Futures;
@@ -37,11 +38,11 @@ public final class SharedFlushes {
   /** With less than this in each segment, a table's reads would cost more than they save. */
   private static final int HOT_SECTION_BYTES = 512 << 10;
 
-  /** A table's sections in these slots of a log, and what {@link Flush} says of their times. */
+  /** Some of a table's parts of a log, and what {@link Flush} says of their times. */
   public record Request(
       TableRef table,
       String incarnation,
-      List<Long> slots,
+      List<PartRef> parts,
       long bytes,
       long oldestAckMs,
       long throughMs) {}
@@ -86,13 +87,14 @@ public final class SharedFlushes {
   CompletableFuture<Optional<Flush>> delegate(
       List<Section> sections, long oldestAckMs, long throughMs) {
     long bytes = sections.stream().mapToLong(Section::memoryBytes).sum();
-    boolean hot = bytes * context.loop().scale() > (long) sections.size() * HOT_SECTION_BYTES;
+    long segments = sections.stream().mapToLong(Section::slot).distinct().count();
+    boolean hot = bytes * context.loop().scale() > segments * HOT_SECTION_BYTES;
     if (!shortOfRoom || !hot) {
       return CompletableFuture.completedFuture(Optional.empty());
     }
-    List<Long> slots = sections.stream().map(Section::slot).toList();
+    List<PartRef> parts = sections.stream().map(Section::ref).toList();
     TableRef table = sections.getFirst().table();
-    return delegate(new Request(table, context.self().id(), slots, bytes, oldestAckMs, throughMs));
+    return delegate(new Request(table, context.self().id(), parts, bytes, oldestAckMs, throughMs));
   }
 
   /** Has a helper write a flush, if one will. */
@@ -180,7 +182,7 @@ public final class SharedFlushes {
     FlushWriter writer = new FlushWriter(context);
     return Futures.both(
         context.streams().load(request.table()),
-        Futures.map(request.slots(), slot -> log.rows(request.table(), slot)),
+        log.rows(request.table(), request.parts()),
         (found, parts) -> {
           StreamTable table = found.orElseThrow(() -> KnownTables.gone(request.table()));
           return writer

@@ -5,12 +5,10 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.cluster.Context;
 import dev.firth.cluster.Member;
-import dev.firth.cluster.log.Round;
 import dev.firth.cluster.membership.Health;
 import dev.firth.cluster.membership.Timing;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
-import dev.firth.store.Marks;
 import dev.firth.store.StuckPuts;
 import dev.firth.tables.DataKey;
 import dev.firth.tables.head.Keys;
@@ -28,9 +26,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The tables of which the store takes no files, or no records of rounds, from any node, as under a
- * wrong policy or a throttled prefix. Such a table takes no writes, nothing waits for it, and its
- * puts say nothing about this node's health.
+ * The tables of which the store takes no files from any node, as under a wrong policy or a
+ * throttled prefix. Such a table takes no writes, nothing waits for it, and its puts say nothing
+ * about this node's health.
  *
  * <p>When a table's put is overdue or has failed, this node puts a small file beside it. If that
  * fails too, it asks a witness to do the same.
@@ -40,8 +38,7 @@ public final class UnwritableTables {
   private static final String TRIAL = "trial-put";
 
   /** A table has a prefix in each of these, which is named by its UUID. */
-  private static final List<String> AREAS =
-      List.of("tables/", Round.PREFIX, Marks.PREFIX + Round.PREFIX);
+  private static final List<String> AREAS = List.of("tables/");
 
   /** A put that is merely unlucky has been repeated or hedged by then. */
   private static final long OVERDUE_MS = 2 * Timing.ROUND_MS;

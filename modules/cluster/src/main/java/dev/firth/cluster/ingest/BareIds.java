@@ -3,7 +3,6 @@ package dev.firth.cluster.ingest;
 import dev.firth.cluster.Context;
 import dev.firth.cluster.KnownTable;
 import dev.firth.ids.Digest;
-import dev.firth.ids.Sighting;
 import dev.firth.rows.SoughtRows;
 import dev.firth.runtime.Futures;
 import dev.firth.tables.StreamTable;
@@ -29,10 +28,6 @@ final class BareIds {
   BareIds(Context context, KnownTable known) {
     this.context = context;
     this.known = known;
-  }
-
-  static boolean isBare(Sighting first) {
-    return first instanceof Sighting.Old old && old.digests().isEmpty();
   }
 
   CompletableFuture<Boolean> hasRowsOf(Share share) {

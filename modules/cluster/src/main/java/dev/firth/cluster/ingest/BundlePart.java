@@ -10,7 +10,8 @@ import java.util.List;
  * @param token from the owner's {@link Promise}
  * @param stampMs the bundle's time of day, which decides the version that it enters
  * @param tie see {@link dev.firth.tables.Flush#tie}
- * @param tentative false if the coordinator itself owns all of it, so that it counts as it is logged
+ * @param tentative false if the coordinator itself owns all of it, so that it counts as it is
+ *     logged
  */
 public record BundlePart(
     long token, long stampMs, long tie, boolean tentative, List<Write> writes) {

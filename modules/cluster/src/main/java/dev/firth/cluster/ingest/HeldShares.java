@@ -11,8 +11,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A bucket's shares that cannot be judged yet, as when an ID is being looked up or a vote is under
- * way. Their retries and successors wait behind them.
+ * A bucket's shares that cannot be judged yet, as when an ID is being looked up or is undecided.
+ * Their retries and successors wait behind them.
  */
 final class HeldShares {
   private static final int MAX_HELD = 10_000;

@@ -15,17 +15,18 @@ import dev.firth.ids.WriteIds;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Gate;
 import dev.firth.wire.TableRef;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The buckets that this incarnation owns, and the log and flushes that they share. */
@@ -46,7 +47,8 @@ public final class Ingest {
 
   private final Map<TableRef, OwnedTable> tables = new LinkedHashMap<>();
   private final Set<TableRef> dropped = new HashSet<>();
-  private Consumer<OwnedTable> gathered = _ -> {};
+  private final Participant participant;
+  private final Function<OwnedTable, Coordination> coordinators;
   private OwnedTable.Announced announced = (_, _) -> Futures.done();
   private long lastSampleMs;
   private long load;
@@ -54,12 +56,18 @@ public final class Ingest {
   private double busy;
   private boolean draining;
 
-  public Ingest(Context context, WriteIds ids, BooleanSupplier heartbeatsLand) {
+  public Ingest(
+      Context context,
+      WriteIds ids,
+      BooleanSupplier heartbeatsLand,
+      Function<OwnedTable, Coordination> coordinators) {
     this.context = context;
     this.ids = ids;
     this.log = new LogWriter(context, heartbeatsLand, this::durable);
     this.admission = new Admission(context, log);
     this.taken = new Tickets(context);
+    this.participant = new Participant(context, log);
+    this.coordinators = coordinators;
     this.lastSampleMs = context.loop().nowMs();
     context.life().every(SAMPLE_MS, this::sample);
     context.life().every(Writes.SEGMENT_MS, admission::review);
@@ -116,18 +124,12 @@ public final class Ingest {
                                 log,
                                 admission,
                                 new MapOrder(sorts),
-                                gathered,
+                                taken,
+                                coordinators,
                                 announced));
                 table.add(
                     new OwnedBucket(
-                        table,
-                        number,
-                        epoch,
-                        splitUnder,
-                        recordEtag,
-                        opened,
-                        taken,
-                        snapshot.through()));
+                        table, number, epoch, splitUnder, recordEtag, opened, snapshot.through()));
               } else {
                 opened.close();
               }
@@ -167,9 +169,8 @@ public final class Ingest {
     return draining;
   }
 
-  /** Sets who is told when a table's gathered shares have changed, before any is adopted. */
-  public void onGathered(Consumer<OwnedTable> listener) {
-    gathered = listener;
+  public Participant participant() {
+    return participant;
   }
 
   /** Sets what new rows of a changed table wait for, before any table is adopted. */
@@ -178,32 +179,47 @@ public final class Ingest {
   }
 
   /**
-   * The write IDs of all that counts in the log below this slot are in the buckets' memory, but for
-   * those of {@link #overdueVotes}.
-   *
-   * @param overdue that method's answer
+   * Below this slot, the write IDs of all that counts are in the buckets' memory, and no bundle's
+   * outcome depends on the log. That does not hold for the tables of {@link #overdueSlots}.
    */
-  public long firstUnsettledSlot(Map<TableRef, Long> overdue) {
-    return tables.values().stream()
-        .filter(table -> !overdue.containsKey(table.known().ref()))
-        .map(OwnedTable::vote)
-        .filter(Objects::nonNull)
-        .mapToLong(Vote::slot)
+  public long firstUnsettledSlot(Set<TableRef> overdue) {
+    return unsettled()
+        .filter(pin -> !overdue.contains(pin.table().known().ref()))
+        .mapToLong(Participant.Pin::slot)
         .reduce(log.openSlot(), Math::min);
   }
 
-  /** The slot of each table's vote whose outcome may be long in coming. */
-  public Map<TableRef, Long> overdueVotes() {
-    Map<TableRef, Long> slots = new LinkedHashMap<>();
-    tables.forEach(
-        (ref, table) -> {
-          if (table.vote() instanceof Vote vote
-              && vote.slot() != Long.MAX_VALUE
-              && table.flusher().roundIsOverdue()) {
-            slots.put(ref, vote.slot());
-          }
-        });
+  /**
+   * The slots that bundles need of each table whose outcomes may be long in coming, or that needs
+   * any below a slot which the rest of the log has passed.
+   */
+  public Map<TableRef, List<Long>> overdueSlots(long passed) {
+    long overdueMs = context.loop().nowMs() - TableFlusher.BUNDLE_OVERDUE_MS;
+    Map<TableRef, List<Long>> slots = new LinkedHashMap<>();
+    unsettled()
+        .filter(pin -> pin.sinceMs() < overdueMs || pin.slot() < passed)
+        .forEach(pin -> slots.putIfAbsent(pin.table().known().ref(), new ArrayList<>()));
+    unsettled()
+        .forEach(
+            pin -> {
+              if (slots.get(pin.table().known().ref()) instanceof List<Long> own) {
+                own.add(pin.slot());
+              }
+            });
     return slots;
+  }
+
+  private Stream<Participant.Pin> unsettled() {
+    long nowMs = context.loop().nowMs();
+    return Stream.concat(
+        participant.pins().stream(),
+        tables.values().stream()
+            .flatMap(
+                table ->
+                    table
+                        .settlement
+                        .unsettledSlots()
+                        .map(slot -> new Participant.Pin(table, slot, nowMs))));
   }
 
   public Optional<OwnedTable> table(TableRef ref) {
@@ -266,9 +282,7 @@ public final class Ingest {
   }
 
   private void durable(Section section) {
-    if (section.round() == null) {
-      requireNonNull(tables.get(section.table())).flusher().add(section);
-    }
+    requireNonNull(tables.get(section.table())).settlement.advance();
   }
 
   private void sample() {

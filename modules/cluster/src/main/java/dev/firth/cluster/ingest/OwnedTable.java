@@ -1,24 +1,34 @@
 package dev.firth.cluster.ingest;
 
 import dev.firth.cluster.Context;
-import dev.firth.cluster.Counters;
 import dev.firth.cluster.FlowLimits;
 import dev.firth.cluster.KnownTable;
 import dev.firth.cluster.flush.Backlog;
 import dev.firth.cluster.flush.FileAccount;
 import dev.firth.cluster.flush.TableFlusher;
 import dev.firth.cluster.log.LogWriter;
-import dev.firth.cluster.log.Round;
+import dev.firth.cluster.log.Section;
 import dev.firth.rows.NestedValues;
+import dev.firth.rows.RowSchema;
 import dev.firth.runtime.Futures;
+import dev.firth.store.DamagedException;
+import dev.firth.wire.Answer;
 import dev.firth.wire.Basis;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import dev.firth.wire.Home;
 import dev.firth.wire.Share;
 import dev.firth.wire.TableRef;
+import dev.firth.wire.Timeouts;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A table of which this incarnation owns, or has owned, some buckets. */
@@ -34,8 +44,18 @@ public final class OwnedTable implements KnownTable.Owner {
     CompletableFuture<Void> await(TableRef table, int revision);
   }
 
-  /** A share in the log. */
-  record Logged(Share share, long offset, long digest, long cost, long slot) {}
+  /** An entry in the log. It has no section if the incarnation has ended instead. */
+  record Logged(
+      String id,
+      int rowCount,
+      int length,
+      int schemaId,
+      int stub,
+      long digest,
+      long slot,
+      @Nullable Section section) {}
+
+  private record SchemaKey(int buckets, int schemaId) {}
 
   private final Context context;
   private final KnownTable known;
@@ -49,15 +69,24 @@ public final class OwnedTable implements KnownTable.Owner {
   private long[] spentEpochs;
 
   final Grants grants;
-  final BareIds bareIds;
-  final Repeats repeats = new Repeats();
+  final Settlement settlement;
+  final Reservations reservations;
+  private final BareIds bareIds;
+  private final Repeats repeats = new Repeats();
+  private final Tickets tickets;
+  private final Coordination coordination;
+  private Home.@Nullable KeyText keyText;
+  private final Map<SchemaKey, RowSchema> schemas = new HashMap<>(2);
+
+  /** For IDs that were found a moment ago, what completes once their entries are durable. */
+  private final Map<String, CompletableFuture<Void>> found = new HashMap<>(0);
+
   final MapOrder maps;
 
   private final Announced announced;
   private int announcedRevision;
   private CompletableFuture<Void> reloading = Futures.done();
-  private final Gathering gathering;
-  private @Nullable Vote vote;
+
   private boolean closed;
   private final CompletableFuture<Void> whenClosed = new CompletableFuture<>();
 
@@ -67,11 +96,12 @@ public final class OwnedTable implements KnownTable.Owner {
       LogWriter log,
       Admission admission,
       MapOrder maps,
-      Consumer<OwnedTable> gathered,
+      Tickets tickets,
+      Function<OwnedTable, Coordination> coordinators,
       Announced announced) {
     this.announced = announced;
     this.maps = maps;
-    this.gathering = new Gathering(this, context, gathered);
+    this.tickets = tickets;
     this.context = context;
     this.known = known;
     this.log = log;
@@ -81,14 +111,18 @@ public final class OwnedTable implements KnownTable.Owner {
     this.grants = new Grants(flusher.account());
     this.buckets = new OwnedBucket[known.buckets()];
     this.spentEpochs = new long[known.buckets()];
+
+    this.settlement = new Settlement(this);
+    this.reservations = new Reservations(this);
+    this.coordination = coordinators.apply(this);
     known.ownedBy(this);
   }
 
   @Override
   public boolean needsSchemas() {
     return account().holdsShares()
-        || !gathering.isEmpty()
-        || isVoting()
+        || !coordination.isEmpty()
+        || !reservations.isEmpty()
         || flusher.firstNeededSlot() != Long.MAX_VALUE;
   }
 
@@ -98,7 +132,7 @@ public final class OwnedTable implements KnownTable.Owner {
     maps.forgetSchemas();
     repeats.forgetSchemas();
     account().files.forgetSchemas();
-    buckets().forEach(OwnedBucket::forgetSchemas);
+    schemas.clear();
   }
 
   public KnownTable known() {
@@ -156,10 +190,8 @@ public final class OwnedTable implements KnownTable.Owner {
     closed = true;
     buckets().forEach(this::remove);
     flusher.close();
-    if (vote instanceof Vote open) {
-      // Through the loop, as the answers may come back to whoever is closing the table.
-      context.loop().execute(open::abort);
-    }
+    reservations.close();
+    settlement.close();
     whenClosed.complete(null);
   }
 
@@ -169,15 +201,12 @@ public final class OwnedTable implements KnownTable.Owner {
   }
 
   /** Whether the head must be read before the share can be judged. */
-  boolean isBehind(Share share) {
-    return !known.hasSchemas()
-        || share.basis().revision() > known.revision()
-        || known.ageMs() > TRUSTED_MS;
+  boolean isBehind(Basis basis) {
+    return !known.hasSchemas() || basis.revision() > known.revision() || known.ageMs() > TRUSTED_MS;
   }
 
   /** Whether a share with a new ID may be logged. */
-  boolean takes(Share share) {
-    Basis basis = share.basis();
+  boolean takes(Basis basis) {
     return switch (basis.claim()) {
       case NEW -> !basis.checked() || basis.revision() == known.revision();
       case REPEAT -> false;
@@ -189,9 +218,9 @@ public final class OwnedTable implements KnownTable.Owner {
    * What a share that it {@link #takes} must wait for, if anything. An acknowledgement shows the
    * revision as a load does, and this node may have found that by itself, before other owners.
    */
-  @Nullable CompletableFuture<Void> announcement(Share share) {
-    int revision = share.basis().revision();
-    if (revision <= announcedRevision || share.basis().claim() != Basis.Claim.NEW) {
+  @Nullable CompletableFuture<Void> announcement(Basis basis) {
+    int revision = basis.revision();
+    if (revision <= announcedRevision || basis.claim() != Basis.Claim.NEW) {
       return null;
     }
     CompletableFuture<Void> told =
@@ -201,67 +230,174 @@ public final class OwnedTable implements KnownTable.Owner {
     return told.isDone() ? null : told;
   }
 
-  /** Puts a share in the log. It counts once it has been {@linkplain #owe owed}. */
-  Logged append(Share share, long epoch, long offset) {
+  /** Puts a share in the log, and counts it as a debt. See {@link LogWriter#append}. */
+  Logged append(Share share, long epoch, long offset, long digest) {
+    int length = share.rows().remaining();
+    LogWriter.Appended appended = null;
     try {
       long cells =
-          (long) share.rowCount() * known.columns()
-              + nested.count(known.current().layout(), share.schemaId(), share.rows());
-      long cost =
-          Math.max(share.rows().remaining(), cells / FlowLimits.CELLS_PER_BYTE)
-              + FlowLimits.SHARE_COST;
-      LogWriter.Appended appended = log.append(known.ref(), share, epoch, offset, cost);
+          length == 0
+              ? 0
+              : (long) share.rowCount() * known.columns()
+                  + nested.count(known.current().layout(), share.schemaId(), share.rows());
+      long cost = Math.max(length, cells / FlowLimits.CELLS_PER_BYTE) + FlowLimits.SHARE_COST;
+      appended = log.append(known.ref(), share, epoch, offset, digest, cost);
       account().hold(appended.memoryBytes());
-      return new Logged(share, offset, appended.digest(), cost, log.openSlot());
+      account().owe(cost);
     } catch (RuntimeException | Error e) {
       // The log, the IDs and the offset may no longer agree. The store still does.
       context.life().end("a write could not be logged: " + e);
-      return new Logged(share, offset, 0, 0, log.openSlot());
     }
+    return new Logged(
+        share.id(),
+        share.rowCount(),
+        length,
+        share.schemaId(),
+        share.place().stub(),
+        appended == null ? 0 : appended.digest(),
+        log.openSlot(),
+        appended == null ? null : appended.section());
   }
 
-  void owe(Logged logged, long filesCost) {
-    account().owe(logged.cost());
-    account().files.logged(logged.slot(), filesCost);
-    context.counters().add(Counters.Name.WRITES, 1);
-    context.counters().add(Counters.Name.WRITE_BYTES, logged.share().rows().remaining());
+  /** Completes once every entry that is logged or promised now has been confirmed or dropped. */
+  public CompletableFuture<Void> settled() {
+    return settlement.settled();
   }
 
-  public Gathering gathering() {
-    return gathering;
+  /** The slots that an heir would need for the uncommitted rows, and for these slots too. */
+  public List<Long> neededSlots(List<Long> others) {
+    NavigableSet<Long> slots = new TreeSet<>(others);
+    slots.addAll(flusher.neededSlots());
+    if (!slots.isEmpty()) {
+      slots.addAll(settlement.abortSlotsFrom(slots.first()));
+    }
+    return List.copyOf(slots);
   }
 
-  /** The vote that is under way, if any. Until it is over, nothing else of the table is logged. */
-  public @Nullable Vote vote() {
-    return vote;
+  /** Completes once the entry by which an ID has just been found is durable. */
+  CompletableFuture<Void> durability(String id) {
+    CompletableFuture<Void> durable = found.get(id);
+    if (durable == null) {
+      durable = log.durable();
+      found.put(id, durable);
+      var _ =
+          durable.whenComplete(
+              (_, _) -> context.life().after(Timeouts.HOLD_MS, () -> found.remove(id)));
+    }
+    return durable;
   }
 
-  boolean isVoting() {
-    return vote != null;
+  /** A schema that splits rows among so many buckets. */
+  public RowSchema schemaUnder(int count, int schemaId) {
+    return schemas.computeIfAbsent(
+        new SchemaKey(count, schemaId),
+        _ -> RowSchema.of(known.current().layout().withBuckets(count), schemaId));
   }
 
-  public CompletableFuture<Void> afterVote() {
-    return vote == null ? Futures.done() : vote.over();
+  public int homeOf(String id, int count) {
+    if (keyText == null) {
+      keyText = known.current().layout().keyText();
+    }
+    return Home.of(id, keyText, count);
   }
 
-  /** Begins to vote for a round, unless its shares have changed since they were reported. */
-  public @Nullable Vote beginVote(Round round, List<Gathering.Verdict> writes) {
-    vote = gathering.take(writes).map(shares -> new Vote(this, round, shares)).orElse(null);
-    return vote;
+  /** See {@link BareIds}. */
+  public CompletableFuture<Boolean> hasRowsOf(Share share) {
+    return bareIds.hasRowsOf(share);
   }
 
-  void voted() {
-    vote = null;
+  /** Why the table takes no writes on this node, if it does not. */
+  Answer.@Nullable Refusal refusal() {
+    if (context.storage().damage().stopping(known.ref().name()) instanceof DamagedException why) {
+      return new Answer.Refusal(why.code(), why.getMessage());
+    } else if (admission.backlog().unwritable().contains(known.ref())) {
+      FirthException why = admission.backlog().unwritable().refusal(known.ref());
+      return new Answer.Refusal(why.code(), why.getMessage());
+    }
+    return known.hasRoom() ? null : overloaded(KnownTable.NO_ROOM);
   }
 
-  Backlog.Account account() {
+  public Answer.Refusal overloaded(String reason) {
+    context.overload().note(reason);
+    return new Answer.Refusal(ErrorCode.OVERLOADED, known + " takes no writes for now: " + reason);
+  }
+
+  public Answer.Refusal outdated() {
+    return new Answer.Refusal(
+        ErrorCode.STALE_REVISION,
+        "%s has changed, and now has revision %d. Send the write again under its ID."
+            .formatted(known, known.revision()));
+  }
+
+  public Answer.Refusal doubled(int count) {
+    return new Answer.Refusal(
+        ErrorCode.STALE_BUCKETS,
+        "%s now has %d buckets. Open the table again, and send the write again under its ID."
+            .formatted(known, count));
+  }
+
+  public Answer.Refusal outOfOrder(Share share) {
+    return new Answer.Refusal(
+        ErrorCode.OUT_OF_ORDER,
+        "Bucket %d of %s has not accepted '%s', which '%s' follows. Send that again first."
+            .formatted(share.bucket(), known, share.place().after(), share.id()));
+  }
+
+  /** The answer to a write whose rows lie in these places, with this node's advice. */
+  public Answer.Ack acknowledge(Share share, List<Answer.Ack> parts) {
+    OwnedBucket bucket = bucket(share.bucket());
+    boolean crowded = coordination.isBackedUp() || (bucket != null && bucket.isCrowded());
+    int lingerMs = admission.backlog().lingerMs();
+    Answer.Ack first = parts.getFirst();
+    String url = context.self().url();
+    if (!share.spread()) {
+      String owner = first.owner().equals(Answer.Ack.UNNAMED_OWNER) ? url : first.owner();
+      return new Answer.Ack(
+          first.bucket(),
+          first.epoch(),
+          first.offset(),
+          first.rows(),
+          first.duplicate(),
+          owner,
+          crowded,
+          false,
+          lingerMs);
+    }
+    boolean duplicate = parts.stream().allMatch(Answer.Ack::duplicate);
+    return new Answer.Ack(
+        share.bucket(),
+        bucket == null ? 0 : bucket.epoch(),
+        Answer.Ack.NO_OFFSET,
+        share.rowCount(),
+        duplicate,
+        bucket == null ? Answer.Ack.FORMER_OWNER : url,
+        crowded,
+        false,
+        lingerMs,
+        parts);
+  }
+
+  public Repeats repeats() {
+    return repeats;
+  }
+
+  /** Those of the writes that this node has taken in order. */
+  public Tickets tickets() {
+    return tickets;
+  }
+
+  Coordination coordination() {
+    return coordination;
+  }
+
+  public Backlog.Account account() {
     return flusher.account();
   }
 
   /**
    * The read may have begun before this call, so the caller must look again at what it waited for.
    */
-  CompletableFuture<Void> reload() {
+  public CompletableFuture<Void> reload() {
     if (reloading.isDone()) {
       reloading = context.streams().load(known.ref()).thenAccept(known::learn);
     }
@@ -276,7 +412,7 @@ public final class OwnedTable implements KnownTable.Owner {
     return admission;
   }
 
-  LogWriter log() {
+  public LogWriter log() {
     return log;
   }
 }

@@ -6,7 +6,6 @@ import dev.firth.rows.Retries;
 import dev.firth.rows.RowSchema;
 import dev.firth.rows.Spellings;
 import dev.firth.rows.StreamLayout;
-import dev.firth.tables.StreamTable;
 import dev.firth.wire.Answer;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.Share;
@@ -16,7 +15,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.Set;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.types.Type;
@@ -28,16 +26,11 @@ import org.apache.iceberg.types.TypeUtil;
  * with that one's digest. What cannot be compared is refused. {@link BareIds} judges where there is
  * no digest. Each table has its own.
  */
-final class Repeats {
+public final class Repeats {
   /** What a comparison shows. An ID may have several digests, and then the earliest here holds. */
-  enum Verdict {
+  public enum Verdict {
     RETRY,
-    /**
-     * A doubling has parted the share from other rows of its write, and its sender can join them.
-     */
-    PARTED,
-    /** The rows differ, but may be only part of a share, and the sender does not say. */
-    PERHAPS_PARTED,
+
     /** The rows differ, but perhaps only by what an older schema could not hold. */
     OLDER_SCHEMA,
     OTHER_ROWS,
@@ -57,39 +50,18 @@ final class Repeats {
   }
 
   /** Whether the first try may be in a schema that is newer than this layout. */
-  static boolean needsNewer(StreamLayout layout, Sighting first) {
-    if (first instanceof Sighting.Never) {
-      return false;
-    }
-    int newest = Collections.max(layout.schemas().keySet());
-    return digests(first).stream().anyMatch(digest -> digest.schemaId() > newest);
-  }
-
-  /**
-   * Whether the share's rows all fell in one bucket when the first try, now inherited, was made. An
-   * ID without a digest is of release 0.1.0, which had no doublings.
-   */
-  static boolean fitsEarlierBucket(StreamTable table, Share share, Sighting first) {
-    if (first instanceof Sighting.Never) {
-      return false;
-    }
-    IntStream counts =
-        BareIds.isBare(first)
-            ? IntStream.of(table.firstBuckets())
-            : digests(first).stream().mapToInt(Digest::buckets).filter(n -> n != 0);
-    return counts.anyMatch(
-        n ->
-            RowSchema.of(table.layout().withBuckets(n), share.schemaId())
-                .allIn(share.rows(), share.rowCount(), share.bucket() % n));
+  public static boolean needsNewer(StreamLayout layout, List<Digest> first) {
+    return first.stream()
+        .anyMatch(digest -> digest.schemaId() > Collections.max(layout.schemas().keySet()));
   }
 
   /**
    * Tries the share with its maps sorted, as they are logged now, and as it came, as they once
    * were. It then tries both with the NaNs that other senders would have given.
    */
-  Verdict compare(StreamLayout layout, Share share, Share sorted, Sighting first) {
+  public Verdict compare(StreamLayout layout, Share share, Share sorted, List<Digest> first) {
     Verdict verdict = compare(layout, sorted, first);
-    if (verdict == Verdict.RETRY || verdict == Verdict.PARTED) {
+    if (verdict == Verdict.RETRY) {
       return verdict;
     }
     boolean retry =
@@ -117,22 +89,15 @@ final class Repeats {
     return type.typeId() == Type.TypeID.FLOAT || type.typeId() == Type.TypeID.DOUBLE;
   }
 
-  Verdict compare(StreamLayout layout, Share share, Sighting first) {
-    if (first instanceof Sighting.Recent recent
-        && recent.buckets() == 0
-        && recent.rowCount() != share.rowCount()) {
-      return Verdict.OTHER_ROWS;
-    }
-    return digests(first).stream()
+  Verdict compare(StreamLayout layout, Share share, List<Digest> first) {
+    return first.stream()
         .map(digest -> compare(layout, share, digest))
         .min(Comparator.naturalOrder())
         .orElse(Verdict.NOT_FOUND);
   }
 
   private Verdict compare(StreamLayout layout, Share share, Digest first) {
-    if (first.buckets() != 0 && share.wholeFrom() > first.buckets()) {
-      return Verdict.PARTED;
-    }
+
     Stream<Retries.Encoded> encodings = Stream.of(new Retries.Encoded(share.rows(), false));
     if (share.schemaId() != first.schemaId()) {
       if (!layout.schemas().keySet().containsAll(Set.of(share.schemaId(), first.schemaId()))) {
@@ -149,8 +114,6 @@ final class Repeats {
           return encoded.rows().hasRemaining() && first.matches(encoded.rows());
         })) {
       return Verdict.RETRY;
-    } else if (first.buckets() != 0 && share.wholeFrom() == 0) {
-      return Verdict.PERHAPS_PARTED;
     }
     return widened[0] ? Verdict.OLDER_SCHEMA : Verdict.OTHER_ROWS;
   }
@@ -166,20 +129,9 @@ final class Repeats {
   }
 
   /** The refusal for any verdict but a retry. None of them changes the table. */
-  static Answer.Refusal refusal(Verdict verdict, String id, Object bucket) {
+  public static Answer.Refusal refusal(Verdict verdict, String id, Object bucket) {
     String used = "The ID '%s' was used in %s".formatted(id, bucket);
-    String parted =
-        used + " before its buckets were doubled, and these rows may be part of that write. ";
     return switch (verdict) {
-      case PARTED ->
-          new Answer.Refusal(
-              ErrorCode.SHARE_PARTED,
-              parted + "To have them compared, send the write's rows unsplit under the same ID.");
-      // Such a sender knows only the codes of release 0.1.0, and would retry any other for ever.
-      case PERHAPS_PARTED ->
-          new Answer.Refusal(
-              ErrorCode.CONFLICT,
-              parted + "To have them compared, upgrade the client and send it under the same ID.");
       case OLDER_SCHEMA ->
           new Answer.Refusal(
               ErrorCode.CONFLICT,
@@ -199,7 +151,28 @@ final class Repeats {
     };
   }
 
-  private static List<Digest> digests(Sighting first) {
+  /** Whether the sending with this stub is the one that was logged, and so has lost its answer. */
+  public static boolean wasSentAs(Promise.Seen first, int stub) {
+    return first.recent() instanceof Sighting.Recent logged && stub != 0 && logged.stub() == stub;
+  }
+
+  /** The answer to a retry of so many rows: the one that was lost, or else that of a duplicate. */
+  public static Answer.Ack ack(Promise.Seen first, int rowCount, boolean lost, String owner) {
+    Sighting.Recent logged = first.recent();
+    if (lost && logged != null) {
+      int bucket = logged.buckets() == 0 ? first.bucket() : first.bucket() % logged.buckets();
+      String itsOwner =
+          logged.epoch() == first.epoch() && logged.buckets() == 0
+              ? owner
+              : Answer.Ack.FORMER_OWNER;
+      return new Answer.Ack(
+          bucket, logged.epoch(), logged.offset(), logged.rowCount(), false, itsOwner);
+    }
+    long offset = logged != null && logged.buckets() == 0 ? logged.offset() : Answer.Ack.NO_OFFSET;
+    return new Answer.Ack(first.bucket(), first.epoch(), offset, rowCount, true, owner);
+  }
+
+  static List<Digest> digests(Sighting first) {
     return switch (first) {
       case Sighting.Recent recent -> List.of(recent.toDigest());
       case Sighting.Old old -> old.digests();

@@ -42,7 +42,7 @@ public final class DeadLog {
   /** So many slots are read at a time. They are 15 s of log, and a well owner leaves fewer. */
   private static final int WAVE_SLOTS = 256;
 
-  /** Parts below this size are read together, in one request for each segment. */
+  /** Tables with less than this are read together, in one request for each segment. */
   private static final int SMALL_PART_BYTES = 128 << 10;
 
   /**
@@ -211,21 +211,30 @@ public final class DeadLog {
   }
 
   /**
-   * Reads a table's shares in one segment of a live log. Its writer may have deleted that since, so
-   * a failure is no sign of damage.
+   * Reads the shares of one part of a live log. Its writer may have deleted the segment since, so a
+   * failure is no sign of damage.
    */
-  public CompletableFuture<List<LoggedRows>> rows(TableRef table, long slot) {
-    return readSlot(slot, 0)
+  public CompletableFuture<List<List<LoggedRows>>> rows(TableRef table, List<PartRef> named) {
+    return Futures.each(
+            named.stream().map(ref -> ref.id().slot()).distinct().toList(),
+            slot -> readSlot(slot, 0))
         .thenCompose(
-            _ -> {
-              Part part =
-                  Optional.ofNullable(slots.get(slot)).stream()
-                      .flatMap(read -> read.segment().parts().stream())
-                      .filter(found -> found.table().equals(table))
-                      .findAny()
-                      .orElseThrow(() -> DamagedException.missing(Segment.key(incarnation, slot)));
-              return bytes(part).thenCompose(bytes -> loop.bulk(() -> shares(part, bytes)));
-            });
+            _ ->
+                Futures.map(
+                    named,
+                    ref -> {
+                      Part part = part(table, ref);
+                      return bytes(part).thenCompose(bytes -> loop.bulk(() -> shares(part, bytes)));
+                    }));
+  }
+
+  private Part part(TableRef table, PartRef ref) {
+    long slot = ref.id().slot();
+    return parts(slot, slot + 1).stream()
+        .filter(part -> part.table().equals(table) && part.id().equals(ref.id()))
+        .findAny()
+        .orElseThrow(() -> DamagedException.missing(Segment.key(incarnation, slot)))
+        .skipping(ref.skipped());
   }
 
   /** The segments of all logs, without the seals. */
@@ -297,6 +306,9 @@ public final class DeadLog {
   private List<LoggedRows> shares(Part part, ByteBuffer bytes) {
     List<LoggedRows> shares = new ArrayList<>();
     for (Entry entry : part.entries()) {
+      if (entry.isClaim()) {
+        continue;
+      }
       shares.add(Section.take(entry, bytes));
       if (Crc.of(shares.getLast().bytes()) != entry.checksum()) {
         throw Segment.corrupt(
@@ -318,7 +330,7 @@ public final class DeadLog {
     if (fronts.get(slot) instanceof byte[] front && position + part.length() <= front.length) {
       return completedFuture(ByteBuffer.wrap(front, position, part.length()));
     }
-    if (read == null || !isSmall(part.length())) {
+    if (read == null || position + part.length() > read.smallStart() + read.smallLength()) {
       return range(slot, position, part.length()).thenApply(ByteBuffer::wrap);
     }
     CompletableFuture<byte[]> small = smallParts.get(slot);
@@ -393,7 +405,10 @@ public final class DeadLog {
             segment -> {
               List<Part> parts = segment.parts();
               int start = parts.isEmpty() ? 0 : Math.toIntExact(parts.getFirst().position());
-              int length = parts.stream().mapToInt(Part::length).filter(this::isSmall).sum();
+              Map<TableRef, Integer> tableBytes = new HashMap<>();
+              parts.forEach(part -> tableBytes.merge(part.table(), part.length(), Integer::sum));
+              int length =
+                  tableBytes.values().stream().filter(this::isSmall).reduce(0, Integer::sum);
               if (slots.putIfAbsent(slot, new Read(segment, start, length, null)) == null) {
                 memory.cache(fronts, slot, front.bytes(), front.bytes().length);
               }

@@ -6,6 +6,7 @@ import dev.firth.wire.Limits;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 
 /**
@@ -39,6 +40,28 @@ public record Entry(
 
   public long endOffset() {
     return offset + rowCount;
+  }
+
+  /** Whether it only stores its ID in the ID's home. */
+  public boolean isClaim() {
+    return rowCount == 0 && offset != UNKNOWN_OFFSET;
+  }
+
+  /** The entry with its offset lowered by its bucket's count. */
+  Entry skipping(Map<Integer, Long> rows) {
+    long skipped = offset == UNKNOWN_OFFSET ? 0 : rows.getOrDefault(bucket, 0L);
+    return new Entry(
+        bucket,
+        epoch,
+        offset - skipped,
+        rowCount,
+        schemaId,
+        specId,
+        length,
+        checksum,
+        digest,
+        stub,
+        id);
   }
 
   /** About how much heap an heir needs for the share, apart from its rows. Its owner needs less. */

@@ -12,8 +12,9 @@ public record Note(@Nullable Tentative tentative, @Nullable Begin begin, @Nullab
    * The part's entries count only if this bundle is committed.
    *
    * @param tie see {@link dev.firth.tables.Flush#tie}
+   * @param oldestOpen the table's first part in this log that was undecided then, if any
    */
-  public record Tentative(String coordinator, long bundle, long tie) {}
+  public record Tentative(String coordinator, long bundle, long tie, @Nullable PartId oldestOpen) {}
 
   /**
    * The log's writer coordinates this bundle. The part has no entries.

@@ -50,6 +50,11 @@ public record Part(
     return tentative() instanceof Note.Tentative tentative ? tentative.tie() : 0;
   }
 
+  /** Whether it only stands for what a damaged segment holds of its table. */
+  public boolean isUnreadable() {
+    return !entries.isEmpty() && entries.getFirst().offset() == Entry.UNKNOWN_OFFSET;
+  }
+
   public Map<Integer, Long> rowsByBucket() {
     Map<Integer, Long> rows = new TreeMap<>();
     entries.forEach(entry -> rows.merge(entry.bucket(), (long) entry.rowCount(), Long::sum));
@@ -68,6 +73,14 @@ public record Part(
     }
     List<Entry> moved = entries.stream().map(entry -> entry.skipping(rows)).toList();
     return new Part(
-        table, ref.skipping(rows), loggedWallMs, throughWallMs, note, round, position, length, moved);
+        table,
+        ref.skipping(rows),
+        loggedWallMs,
+        throughWallMs,
+        note,
+        round,
+        position,
+        length,
+        moved);
   }
 }

@@ -8,7 +8,9 @@ package dev.firth.cluster.log;
 public record PartId(long slot, int index) implements Comparable<PartId> {
   @Override
   public int compareTo(PartId other) {
-    return slot != other.slot ? Long.compare(slot, other.slot) : Integer.compare(index, other.index);
+    return slot != other.slot
+        ? Long.compare(slot, other.slot)
+        : Integer.compare(index, other.index);
   }
 
   public boolean isAfter(PartId other) {

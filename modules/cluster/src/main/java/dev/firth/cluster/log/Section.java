@@ -15,15 +15,16 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One table's shares within one segment of this node's log. Rows are copied once, into these
- * chunks; the segment's put and the flush both read them there.
+ * A run of one table's entries within one segment of this node's log. Rows are copied once, into
+ * these chunks; the segment's put and the flush both read them there.
  */
 public final class Section {
   private final TableRef table;
-  private final long slot;
+  private final @Nullable Note note;
   private final List<ByteBuf> chunks = new ArrayList<>();
   private ByteBuffer entries = ByteBuffer.allocate(Entry.MAX_BYTES);
   private final BitSet buckets = new BitSet();
@@ -31,17 +32,20 @@ public final class Section {
   private int rowsCrc;
   private int memoryBytes;
   private long cost;
-  private @Nullable Round round;
-  private long votedWallMs;
+  private PartRef ref;
+  private long wallMs;
+  private boolean aborted;
 
-  Section(TableRef table, long slot) {
+  Section(TableRef table, PartId id, @Nullable Note note) {
     this.table = table;
-    this.slot = slot;
+    this.ref = new PartRef(id, Map.of());
+    this.note = note;
   }
 
-  Entry append(Share share, long epoch, long offset, ByteBufAllocator allocator) {
+  /** {@code digest} is that of the whole write, or {@link Entry#NO_DIGEST} if this is all of it. */
+  Entry append(Share share, long epoch, long offset, long digest, ByteBufAllocator allocator) {
     int length = share.rows().remaining();
-    if (chunks.isEmpty() || chunks.getLast().writableBytes() < length) {
+    if (length > 0 && (chunks.isEmpty() || chunks.getLast().writableBytes() < length)) {
       int size = chunkBytes(length);
       chunks.add(allocator.ioBuffer(size, size));
       memoryBytes += size;
@@ -49,7 +53,9 @@ public final class Section {
     if (entries.remaining() < Entry.MAX_BYTES) {
       entries = ByteBuffer.allocate(entries.capacity() * 2).put(entries.flip());
     }
-    chunks.getLast().writeBytes(share.rows().duplicate());
+    if (length > 0) {
+      chunks.getLast().writeBytes(share.rows().duplicate());
+    }
     // The copy has waited for the rows and for the chunk at once, and has left the rows in the
     // cache.
     int checksum = Crc.of(share.rows());
@@ -63,7 +69,7 @@ public final class Section {
             share.basis().specId(),
             length,
             checksum,
-            Digest.of(share.rows()),
+            digest == Entry.NO_DIGEST ? Digest.of(share.rows()) : digest,
             share.place().stub(),
             share.id());
     int start = entries.position();
@@ -88,10 +94,13 @@ public final class Section {
     Iterator<ByteBuf> rest = chunks.iterator();
     ByteBuffer chunk = ByteBuffer.allocate(0);
     for (Entry entry : Entry.readWithoutIds(entries())) {
+      if (entry.isClaim()) {
+        continue;
+      }
       if (!chunk.hasRemaining()) {
         chunk = rest.next().nioBuffer();
       }
-      rows.add(take(entry, chunk));
+      rows.add(take(ref.skipped().isEmpty() ? entry : entry.skipping(ref.skipped()), chunk));
     }
     return rows;
   }
@@ -116,22 +125,50 @@ public final class Section {
   }
 
   public long slot() {
-    return slot;
+    return ref.id().slot();
   }
 
-  /** Makes its shares count only if the round is committed, at some time after this one. */
-  void makeTentative(Round itsRound, long wallMs) {
-    round = itsRound;
-    votedWallMs = wallMs;
+  public PartRef ref() {
+    return ref;
   }
 
-  public @Nullable Round round() {
-    return round;
+  @Nullable Note note() {
+    return note;
   }
 
-  /** The time to store with it, in a segment that closes at this one. */
-  long wallMs(long closedWallMs) {
-    return round == null ? closedWallMs : votedWallMs;
+  public boolean isTentative() {
+    return note != null && note.tentative() != null;
+  }
+
+  /** See {@link dev.firth.tables.Flush#tie}. */
+  public long tie() {
+    return note != null && note.tentative() instanceof Note.Tentative tentative
+        ? tentative.tie()
+        : 0;
+  }
+
+  /** A bundle's time, or else that at which the last entry was logged. */
+  public long wallMs() {
+    return wallMs;
+  }
+
+  void dateAt(long timeMs) {
+    wallMs = timeMs;
+  }
+
+  /** Notes that its bundle was aborted. */
+  public void abort() {
+    aborted = true;
+  }
+
+  /** Lowers its offsets, as so many rows before it have been aborted. */
+  public void skip(Map<Integer, Long> rows) {
+    ref = ref.skipping(rows);
+  }
+
+  /** Whether it has rows that count. */
+  public boolean needsFlush() {
+    return rowBytes > 0 && !aborted;
   }
 
   void addCost(long more) {

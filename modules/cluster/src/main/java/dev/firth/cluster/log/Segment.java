@@ -1,8 +1,7 @@
 package dev.firth.cluster.log;
 
-import static java.util.Objects.requireNonNullElse;
-
 import dev.firth.runtime.Crc;
+import dev.firth.runtime.Json;
 import dev.firth.runtime.SummedBody;
 import dev.firth.store.Blob;
 import dev.firth.store.DamagedException;
@@ -18,9 +17,12 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The format of a log's objects: a header, an index of every share, then the rows, table by table,
@@ -36,13 +38,10 @@ public record Segment(boolean seal, List<Part> parts) {
   private static final int MAGIC = 0x46544c47;
   private static final short FORMAT = 3;
 
-  /** From this format on, each part has room for a {@link Round}. */
+  /** In this format of release 0.3.0, each part has room for a {@link Round}. */
   private static final short FORMAT_WITH_ROUNDS = 2;
 
-  private static final short FORMAT_WITH_DIGESTS = 3;
-
-  private static final int ROUND_BYTES = 2 * Long.BYTES;
-  private static final Round NO_ROUND = new Round(0, 0, 0);
+  private static final byte[] NO_NOTE = new byte[0];
 
   /** A round's number has the low bits of a long, and the count of its parts the rest. */
   private static final int NUMBER_BITS = 48;
@@ -52,7 +51,7 @@ public record Segment(boolean seal, List<Part> parts) {
   private static final int SLOT_AT = 8;
   private static final int INDEX_LENGTH_AT = 16;
   private static final int CHECKSUM_AT = 20;
-  private static final int PART_FIXED_BYTES = 34;
+  private static final int PART_FIXED_BYTES = 38;
 
   public static String prefix(String incarnation) {
     return PREFIX + incarnation + "/";
@@ -74,31 +73,37 @@ public record Segment(boolean seal, List<Part> parts) {
   /**
    * Encodes a segment that shares the sections' chunks. The caller releases it.
    *
-   * @param wallMs the time now, which is after each share was sent and before it is acknowledged
    * @param trailers the previous segment's, if there is one, and this one's
    */
   static ByteBuf encode(
-      long slot,
-      long wallMs,
-      List<Section> sections,
-      ByteBufAllocator allocator,
-      byte[]... trailers) {
-    // Small sections go first and together, so that an heir reads them all in one request.
+      long slot, List<Section> sections, ByteBufAllocator allocator, byte[]... trailers) {
+    // Small tables go first and together, so that an heir reads them all in one request.
+    Map<TableRef, Integer> tableBytes = new HashMap<>();
+    sections.forEach(
+        section -> tableBytes.merge(section.table(), section.rowBytes(), Integer::sum));
     List<Section> bySize =
-        sections.stream().sorted(Comparator.comparingInt(Section::rowBytes)).toList();
-    int indexBytes = ROUND_BYTES * sections.size();
+        sections.stream()
+            .sorted(
+                Comparator.comparing((Section section) -> tableBytes.get(section.table()))
+                    .thenComparing(section -> section.table().uuid()))
+            .toList();
+    List<byte[]> notes =
+        bySize.stream()
+            .map(section -> section.note() == null ? NO_NOTE : Json.write(section.note()))
+            .toList();
+    int indexBytes = notes.stream().mapToInt(note -> note.length).sum();
     for (Section section : bySize) {
       int nameBytes = section.table().name().toString().getBytes(StandardCharsets.UTF_8).length;
       indexBytes += PART_FIXED_BYTES + nameBytes + section.entries().remaining();
     }
     ByteBuffer front = header(FORMAT, DATA, slot, indexBytes);
-    for (Section section : bySize) {
+    for (int i = 0; i < bySize.size(); i++) {
+      Section section = bySize.get(i);
       UUID uuid = section.table().uuid();
       front.putLong(uuid.getMostSignificantBits()).putLong(uuid.getLeastSignificantBits());
       putText(front, section.table().name().toString());
-      Round round = requireNonNullElse(section.round(), NO_ROUND);
-      front.putLong(round.term()).putLong((long) round.parts() << NUMBER_BITS | round.number());
-      front.putLong(section.wallMs(wallMs)).putInt(section.rowBytes());
+      front.putInt(notes.get(i).length).put(notes.get(i));
+      front.putLong(section.wallMs()).putInt(section.rowBytes());
       front.putInt(section.entries().remaining()).put(section.entries());
     }
     SummedBody body = new SummedBody(allocator);
@@ -141,7 +146,7 @@ public record Segment(boolean seal, List<Part> parts) {
     long position = frontBytes;
     in.position(HEADER_BYTES);
     while (in.hasRemaining()) {
-      parts.add(readPart(in, slot, position));
+      parts.add(readPart(in, slot, position, parts.isEmpty() ? null : parts.getLast()));
       position += parts.getLast().length();
     }
     return new Segment(isSeal(key, front.bytes()), parts);
@@ -168,10 +173,13 @@ public record Segment(boolean seal, List<Part> parts) {
     return "";
   }
 
-  private static Part readPart(ByteBuffer in, long slot, long position) {
+  /** A table's parts lie next to each other. */
+  private static Part readPart(ByteBuffer in, long slot, long position, @Nullable Part previous) {
     TableRef table =
         new TableRef(new UUID(in.getLong(), in.getLong()), TableName.parse(getText(in)));
-    Round round = in.getShort(4) < FORMAT_WITH_ROUNDS ? NO_ROUND : readRound(in);
+    int index = previous != null && previous.table().equals(table) ? previous.id().index() + 1 : 0;
+    Round round = in.getShort(4) == FORMAT_WITH_ROUNDS ? readRound(in) : null;
+    Note note = in.getShort(4) == FORMAT ? readNote(in) : null;
     long loggedWallMs = in.getLong();
     int rowBytes = in.getInt();
     int entryBytes = in.getInt();
@@ -179,19 +187,27 @@ public record Segment(boolean seal, List<Part> parts) {
     in.position(in.position() + entryBytes);
     return new Part(
         table,
-        slot,
+        new PartRef(new PartId(slot, index), Map.of()),
+        // The other parts of a bundle must be able to end a version at its very time.
+        note == null ? loggedWallMs : loggedWallMs - 1,
         loggedWallMs,
-        loggedWallMs,
-        round.number() == 0 ? null : round,
+        note,
+        round,
         position,
         rowBytes,
-        Entry.readAll(entries, in.getShort(4) >= FORMAT_WITH_DIGESTS));
+        Entry.readAll(entries, in.getShort(4) == FORMAT));
   }
 
-  private static Round readRound(ByteBuffer in) {
+  private static @Nullable Note readNote(ByteBuffer in) {
+    byte[] note = new byte[in.getInt()];
+    in.get(note);
+    return note.length == 0 ? null : Json.read(note, Note.class);
+  }
+
+  private static @Nullable Round readRound(ByteBuffer in) {
     long term = in.getLong();
-    long both = in.getLong();
-    return new Round(term, both & ((1L << NUMBER_BITS) - 1), (int) (both >>> NUMBER_BITS));
+    long number = in.getLong() & ((1L << NUMBER_BITS) - 1);
+    return number == 0 ? null : new Round(term, number);
   }
 
   private static ByteBuffer checkHeader(String key, byte[] start) {

@@ -12,7 +12,9 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -34,18 +36,23 @@ final class SegmentTrailer {
   private SegmentTrailer() {}
 
   static byte[] encode(long slot, List<Section> sections) {
+    Map<TableRef, BitSet> tables = new LinkedHashMap<>();
+    sections.forEach(
+        section ->
+            tables.computeIfAbsent(section.table(), _ -> new BitSet()).or(section.buckets()));
     int length = END_BYTES;
-    for (Section section : sections) {
-      length += tableBytes(section.table(), section.buckets().length());
+    for (var table : tables.entrySet()) {
+      length += tableBytes(table.getKey(), table.getValue().length());
     }
     ByteBuffer out = ByteBuffer.allocate(length);
-    for (Section section : sections) {
-      UUID uuid = section.table().uuid();
-      out.putLong(uuid.getMostSignificantBits()).putLong(uuid.getLeastSignificantBits());
-      Segment.putText(out, section.table().name().toString());
-      byte[] buckets = section.buckets().toByteArray();
-      out.putShort((short) buckets.length).put(buckets);
-    }
+    tables.forEach(
+        (table, written) -> {
+          out.putLong(table.uuid().getMostSignificantBits())
+              .putLong(table.uuid().getLeastSignificantBits());
+          Segment.putText(out, table.name().toString());
+          byte[] buckets = written.toByteArray();
+          out.putShort((short) buckets.length).put(buckets);
+        });
     out.putLong(slot).putInt(length);
     return out.putInt(Crc.of(out.slice(0, length - Integer.BYTES))).array();
   }
@@ -105,14 +112,17 @@ final class SegmentTrailer {
           new TableRef(new UUID(in.getLong(), in.getLong()), TableName.parse(Segment.getText(in)));
       byte[] buckets = new byte[in.getShort()];
       in.get(buckets);
+      // A table with only notes here is stopped as well, through its first bucket.
       List<Entry> unknown =
-          BitSet.valueOf(buckets).stream()
+          BitSet.valueOf(buckets.length == 0 ? new byte[] {1} : buckets).stream()
               .mapToObj(
                   bucket ->
                       new Entry(
                           bucket, 1, Entry.UNKNOWN_OFFSET, 0, 0, Basis.NO_SPEC, 0, 0, 0, 0, ""))
               .toList();
-      parts.add(new Part(table, slot, 0, 0, null, 0, 0, unknown));
+      parts.add(
+          new Part(
+              table, new PartRef(new PartId(slot, 0), Map.of()), 0, 0, null, null, 0, 0, unknown));
     }
     return Optional.of(parts);
   }

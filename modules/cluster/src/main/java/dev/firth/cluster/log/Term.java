@@ -12,17 +12,15 @@ import dev.firth.store.Marks;
 import dev.firth.store.Marks.Mark;
 import dev.firth.store.Stored;
 import dev.firth.wire.TableRef;
-import java.util.Collection;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The record of an unbroken run of {@link Round}s. Only the node that began the term commits a
- * round, and anyone may close it, which aborts every later one. Both are swaps of this record, so
- * all agree on each round's outcome. It is never deleted.
+ * The record of an unbroken run of {@link Round}s, which heirs of a node of release 0.3.0 need.
+ * Only that node committed a round, and anyone may close the term, which aborts every later one.
+ * Both are swaps of this record, so all agree on each round's outcome. It is never deleted.
  *
  * <p>Nobody is told an outcome before the record's {@linkplain Marks mark} has it too. Otherwise a
  * record that had lost its last swap would pass for one whose round is still open.
@@ -35,8 +33,8 @@ public record Term(
   private static final Term UNBEGUN = new Term(Records.FORMAT, 0, "", false, Map.of());
 
   /** A record, and the mark that has reached it. */
-  public record Marked(Stored<Term> record, Mark mark) {
-    public Term term() {
+  private record Marked(Stored<Term> record, Mark mark) {
+    Term term() {
       return record.value();
     }
   }
@@ -47,24 +45,6 @@ public record Term(
 
   public boolean commits(Round round) {
     return round.number() <= committed;
-  }
-
-  /**
-   * Tries to commit the round after those of {@code last}, and answers with a record that decides
-   * it.
-   */
-  public static CompletableFuture<Marked> commit(
-      Context context,
-      TableRef table,
-      Round round,
-      @Nullable Marked last,
-      Collection<String> incarnations,
-      long timeMs) {
-    Map<String, Long> times = new TreeMap<>(last == null ? Map.of() : last.term().timesMs());
-    incarnations.forEach(id -> times.put(id, timeMs));
-    Term next = new Term(Records.FORMAT, round.number(), context.loop().nonce(), false, times);
-    Mark mark = last == null ? Mark.unraised(round.key(table)) : last.mark();
-    return swap(context, round, mark, last == null ? null : last.record(), next);
   }
 
   /** Answers with a record that decides the round. If none does yet, this aborts it. */

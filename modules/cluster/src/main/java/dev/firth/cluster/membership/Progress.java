@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param heirsBusy how busy each of its heirs was, in percent and by ID. The heirs share out a
  *     takeover by these figures, since all of them see the same.
  * @param clock the latest setting that it knows, for watchers that its probes do not reach
+ * @param decisions the outcomes of the bundles that the node coordinates
  */
 public record Progress(
     long position,
@@ -27,31 +28,43 @@ public record Progress(
     Usage usage,
     boolean draining,
     Map<String, Integer> heirsBusy,
-    ClusterClock.@Nullable Setting clock) {
+    ClusterClock.@Nullable Setting clock,
+    Decisions decisions) {
   public static final Progress START =
-      new Progress(0, 0, null, 0, Usage.NONE, false, Map.of(), null);
+      new Progress(0, 0, null, 0, Usage.NONE, false, Map.of(), null, Decisions.NONE);
 
-  /** A record of format 1 may lack some of these. */
+  /** A record of an earlier format may lack some of these. */
   public Progress {
     usage = requireNonNullElse(usage, Usage.NONE);
     heirsBusy = requireNonNullElse(heirsBusy, Map.of());
+    decisions = requireNonNullElse(decisions, Decisions.NONE);
   }
 
   Progress reaching(long slot) {
     return new Progress(
-        Math.max(position, slot), replayStart, holdings, load, usage, draining, heirsBusy, clock);
+        Math.max(position, slot),
+        replayStart,
+        holdings,
+        load,
+        usage,
+        draining,
+        heirsBusy,
+        clock,
+        decisions);
   }
 
   Progress withHeirs(Map<String, Integer> busy) {
-    return new Progress(position, replayStart, holdings, load, usage, draining, busy, clock);
+    return new Progress(
+        position, replayStart, holdings, load, usage, draining, busy, clock, decisions);
   }
 
   public Progress withClock(ClusterClock.Setting setting) {
-    return new Progress(position, replayStart, holdings, load, usage, draining, heirsBusy, setting);
+    return new Progress(
+        position, replayStart, holdings, load, usage, draining, heirsBusy, setting, decisions);
   }
 
   /** What is left to say of an incarnation whose log ends at this slot, and is no longer needed. */
   public static Progress retired(long end) {
-    return new Progress(end, end, null, 0, Usage.NONE, false, Map.of(), null);
+    return new Progress(end, end, null, 0, Usage.NONE, false, Map.of(), null, Decisions.NONE);
   }
 }

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.cluster.Context;
 import dev.firth.cluster.Member;
+import dev.firth.cluster.bundle.Bundles;
 import dev.firth.cluster.checkpoint.RetiredLogCleaner;
 import dev.firth.cluster.directory.Directory;
 import dev.firth.cluster.flush.SharedFlushes;
@@ -38,14 +39,21 @@ public final class Heir {
       Health health,
       Directory directory,
       WriteIds ids,
-      SharedFlushes shared) {
+      SharedFlushes shared,
+      Bundles bundles) {
     this.context = context;
     this.roster = roster;
     this.health = health;
     Rescue rescue = new Rescue(context, shared, this::rescueAdvanced);
     this.tools =
         new Takeover.Tools(
-            context, health, directory, rescue, ids, new ReplayMemory(context.bufferBytes()));
+            context,
+            health,
+            directory,
+            rescue,
+            ids,
+            bundles,
+            new ReplayMemory(context.bufferBytes()));
   }
 
   public void start() {

@@ -1,82 +1,165 @@
 package dev.firth.cluster.recovery;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.cluster.Context;
+import dev.firth.cluster.bundle.StoredOutcomes;
+import dev.firth.cluster.bundle.Verdict;
+import dev.firth.cluster.log.Note;
 import dev.firth.cluster.log.Part;
-import dev.firth.cluster.log.Round;
-import dev.firth.cluster.log.Term;
+import dev.firth.cluster.log.PartId;
 import dev.firth.cluster.membership.Timing;
 import dev.firth.runtime.Futures;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
 import dev.firth.wire.TableRef;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** Finds out which tentative parts of one log count. Every heir comes to the same answer. */
+/**
+ * Finds out which tentative parts of one log count, and the true offsets of all its parts. Every
+ * heir comes to the same answer.
+ */
 final class Outcomes {
   private final Context context;
   private final String incarnation;
+  private final RoundOutcomes rounds;
 
-  /** By the last round that each was asked about. */
-  private final Map<Round, CompletableFuture<Term>> terms = new HashMap<>();
+  /** The latest reading for each coordinator, which all tables share. */
+  private final Map<String, CompletableFuture<StoredOutcomes>> readings = new HashMap<>();
+
+  private @Nullable Supplier<CompletableFuture<Verdict>> inquest;
+  private @Nullable CompletableFuture<Verdict> verdict;
+  private long retryMs;
 
   Outcomes(Context context, String incarnation) {
     this.context = context;
     this.incarnation = incarnation;
+    this.rounds = new RoundOutcomes(context, incarnation);
+  }
+
+  /** Takes what decides the bundles that the log's writer coordinated, and starts it. */
+  void sealed(Supplier<CompletableFuture<Verdict>> decide) {
+    inquest = decide;
+    seekVerdict();
+  }
+
+  boolean hasVerdict() {
+    return verdict != null && verdict.state() == CompletableFuture.State.SUCCESS;
+  }
+
+  void seekVerdict() {
+    long nowMs = context.loop().nowMs();
+    if (verdict == null || (verdict.isCompletedExceptionally() && nowMs >= retryMs)) {
+      retryMs = nowMs + Takeover.RETRY_MS;
+      verdict = Futures.done().thenCompose(_ -> requireNonNull(inquest).get());
+    }
   }
 
   /**
-   * A table's parts without those of aborted rounds. A round that is still open is aborted.
-   *
-   * @param sealed whether the log is known to end with these. If not, a tentative part at the end
-   *     is left out, as its time cannot be told yet.
+   * Of one table's parts of a sealed log, those that count. Even a bundle that the writer knew to
+   * be committed is looked up, as the log may be erased only once that outcome is on the store.
    */
-  CompletableFuture<List<Part>> counted(TableRef table, List<Part> parts, boolean sealed) {
-    Map<Long, Round> lastByTerm = new LinkedHashMap<>();
+  CompletableFuture<List<Part>> counted(TableRef table, List<Part> logged) {
+    List<Part> parts = withoutNotedAborts(logged);
+    long untilMs = context.loop().nowMs() + Timing.TURN_MS;
+    CompletableFuture<List<Boolean>> outcomes =
+        Futures.map(
+            parts,
+            part ->
+                part.tentative() instanceof Note.Tentative bundle
+                    ? commits(bundle, untilMs)
+                    : completedFuture(true));
+    // One coordinator that is not decided must not hold up the rescues of other tables.
+    return Futures.within(context.loop(), Timing.TURN_MS, "Reading a bundle's outcome", outcomes)
+        .thenCompose(
+            commits -> {
+              List<Part> left = new ArrayList<>(parts);
+              for (int i = parts.size() - 1; i >= 0; i--) {
+                if (!commits.get(i)) {
+                  Map<Integer, Long> rows = left.remove(i).rowsByBucket();
+                  left.subList(i, left.size()).replaceAll(later -> later.skipping(rows));
+                }
+              }
+              return rounds.counted(table, inOrderOfTime(left));
+            });
+  }
+
+  /**
+   * Of one table's parts of a log that may go on, the whole segments that the log itself shows to
+   * count.
+   */
+  static List<Part> certain(List<Part> logged) {
+    long openSlot = Long.MAX_VALUE;
+    for (Part part : logged) {
+      if (part.tentative() instanceof Note.Tentative bundle) {
+        openSlot = bundle.oldestOpen() instanceof PartId oldest ? oldest.slot() : part.slot();
+      } else if (part.round() != null) {
+        openSlot = Math.min(openSlot, part.slot());
+      }
+    }
+    long end = openSlot;
+    return inOrderOfTime(withoutNotedAborts(logged).stream().filter(p -> p.slot() < end).toList());
+  }
+
+  static List<Part> withEntries(List<Part> parts) {
+    return parts.stream().filter(part -> !part.entries().isEmpty()).toList();
+  }
+
+  private static List<Part> withoutNotedAborts(List<Part> logged) {
+    List<Part> parts = new ArrayList<>();
+    for (Part part : logged) {
+      if (part.abort() instanceof Note.Abort abort) {
+        parts.removeIf(earlier -> earlier.id().equals(abort.part()));
+        parts.replaceAll(
+            earlier ->
+                earlier.id().isAfter(abort.part()) ? earlier.skipping(abort.rows()) : earlier);
+      } else if (!part.entries().isEmpty()) {
+        parts.add(part);
+      }
+    }
+    return parts;
+  }
+
+  /** A bundle may be stamped earlier than the part before it, which then stands for both. */
+  private static List<Part> inOrderOfTime(List<Part> parts) {
+    List<Part> ordered = new ArrayList<>(parts.size());
     for (Part part : parts) {
-      if (part.round() instanceof Round round) {
-        lastByTerm.put(round.term(), round);
-      }
+      boolean follows = part.tentative() != null && !ordered.isEmpty();
+      ordered.add(follows ? part.through(ordered.getLast().throughWallMs()) : part);
     }
-    if (lastByTerm.isEmpty()) {
-      return CompletableFuture.completedFuture(parts);
-    }
-    Map<Long, Term> found = new HashMap<>();
-    CompletableFuture<Void> read =
-        Futures.each(
-            lastByTerm.values(),
-            round -> settle(table, round).thenAccept(term -> found.put(round.term(), term)));
-    // One table's key that does not answer must not hold up the rescues of the others.
-    return Futures.within(context.loop(), Timing.TURN_MS, "Reading a round's outcome", read)
-        .whenComplete((_, error) -> context.storage().damage().report(table.name(), error))
-        .thenApply(_ -> counted(parts, found, sealed));
+    return ordered;
   }
 
-  private CompletableFuture<Term> settle(TableRef table, Round round) {
-    terms.values().removeIf(CompletableFuture::isCompletedExceptionally);
-    return terms.computeIfAbsent(round, _ -> Term.settle(context, table, round));
+  private CompletableFuture<Boolean> commits(Note.Tentative bundle, long untilMs) {
+    String coordinator = bundle.coordinator();
+    if (coordinator.equals(incarnation)) {
+      return requireNonNull(verdict).thenApply(found -> found.commits(bundle.bundle()));
+    }
+    CompletableFuture<StoredOutcomes> reading = readings.computeIfAbsent(coordinator, this::read);
+    return reading.thenCompose(
+        outcomes -> {
+          if (outcomes.commits(bundle.bundle()) instanceof Boolean committed) {
+            return completedFuture(committed);
+          } else if (context.loop().nowMs() > untilMs || context.life().over()) {
+            throw new FirthException(ErrorCode.UNAVAILABLE, coordinator + " has not decided");
+          }
+          if (readings.get(coordinator) == reading) {
+            readings.put(
+                coordinator,
+                context.loop().sleep(Timing.ROUND_MS / 8).thenCompose(_ -> read(coordinator)));
+          }
+          return commits(bundle, untilMs);
+        });
   }
 
-  /** An owner logs nothing more of a table until the time of its round has come. */
-  private List<Part> counted(List<Part> parts, Map<Long, Term> found, boolean sealed) {
-    List<Part> counted = new ArrayList<>();
-    for (int i = 0; i < parts.size(); i++) {
-      Part part = parts.get(i);
-      if (!(part.round() instanceof Round round)) {
-        counted.add(part);
-        continue;
-      }
-      Term term = requireNonNull(found.get(round.term()));
-      if (term.commits(round) && i + 1 < parts.size()) {
-        counted.add(part.through(parts.get(i + 1).loggedWallMs()));
-      } else if (term.commits(round) && sealed) {
-        counted.add(part.through(requireNonNull(term.timesMs().get(incarnation))));
-      }
-    }
-    return counted;
+  private CompletableFuture<StoredOutcomes> read(String coordinator) {
+    return StoredOutcomes.read(context.storage(), coordinator, incarnation);
   }
 }

@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toList;
 
 import dev.firth.cluster.Context;
 import dev.firth.cluster.Member;
+import dev.firth.cluster.bundle.Verdict;
 import dev.firth.cluster.checkpoint.Holdings;
 import dev.firth.cluster.log.DeadLog;
 import dev.firth.cluster.log.Part;
@@ -13,11 +14,15 @@ import dev.firth.cluster.membership.NodeRecord;
 import dev.firth.cluster.membership.Progress;
 import dev.firth.runtime.Futures;
 import dev.firth.store.DamagedException;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
 import dev.firth.wire.TableRef;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -52,6 +57,9 @@ final class ReadAhead {
 
   /** The tables of which this reading may lack rows, each with the reason. */
   private final Map<TableRef, Throwable> incomplete = new HashMap<>();
+
+  /** The tables that have anything in a segment which is damaged or missing. */
+  private final Set<TableRef> unreadable = new LinkedHashSet<>();
 
   private @Nullable Reads reads;
   private @Nullable SpentParts spent;
@@ -107,7 +115,9 @@ final class ReadAhead {
         from.held().exceptionallyCompose(_ -> held(progress, holdings(progress))),
         (found, held) -> {
           sealed = true;
-          return counted(held.before(found.parts()))
+          List<Part> all = held.before(found.parts());
+          outcomes.sealed(() -> verdict(progress, all));
+          return counted(all)
               .thenApply(
                   parts ->
                       new Contents(
@@ -115,18 +125,42 @@ final class ReadAhead {
         });
   }
 
-  /** Without the parts of aborted rounds. A table for which those are unknown is not rescued. */
+  /** A segment that cannot be read may hold the beginning of a bundle that was acknowledged. */
+  private CompletableFuture<Verdict> verdict(Progress progress, List<Part> parts) {
+    parts.stream().filter(Part::isUnreadable).forEach(part -> unreadable.add(part.table()));
+    return Futures.map(unreadable, context.streams()::load)
+        .thenCompose(
+            heads -> {
+              if (heads.stream().anyMatch(Optional::isPresent)) {
+                throw new FirthException(
+                    ErrorCode.UNAVAILABLE, "The log of " + suspect.name() + " is damaged");
+              }
+              return tools.bundles().verdictOn(suspect.id(), progress.decisions(), parts);
+            });
+  }
+
+  /** Whether the outcomes of the bundles that the suspect coordinated are on the store. */
+  boolean hasVerdict() {
+    return outcomes.hasVerdict();
+  }
+
+  /** Tries for that verdict again, if the last try has failed. */
+  void seekVerdict() {
+    outcomes.seekVerdict();
+  }
+
+  /** Without the parts of aborted bundles. A table for which those are unknown is not rescued. */
   private CompletableFuture<List<Part>> counted(List<Part> parts) {
     return Futures.map(
             byTable(parts).entrySet(),
             table ->
                 outcomes
-                    .counted(table.getKey(), table.getValue(), true)
+                    .counted(table.getKey(), table.getValue())
                     .exceptionally(
                         error -> {
                           incomplete.put(table.getKey(), error);
                           begun.remove(table.getKey());
-                          return table.getValue();
+                          return Outcomes.withEntries(table.getValue());
                         }))
         .thenApply(tables -> tables.stream().flatMap(List::stream).toList());
   }
@@ -183,11 +217,7 @@ final class ReadAhead {
     Map<TableRef, List<Part>> ours = ours(parts);
     ours.keySet().removeAll(begun.keySet());
     others.tellTables(List.copyOf(ours.keySet()), List.of());
-    ours.forEach(
-        (table, its) ->
-            begun.put(
-                table,
-                outcomes.counted(table, its, false).thenCompose(some -> beginRescue(table, some))));
+    ours.forEach((table, its) -> begun.put(table, beginRescue(table, Outcomes.certain(its))));
   }
 
   private CompletableFuture<Predicate<Part>> spentAmong(List<Part> parts) {
@@ -209,6 +239,7 @@ final class ReadAhead {
         .exceptionally(
             error -> {
               tables.forEach(table -> incomplete.put(table, error));
+              unreadable.addAll(tables);
               return List.of();
             });
   }

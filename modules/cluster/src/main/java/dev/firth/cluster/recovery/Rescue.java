@@ -9,7 +9,6 @@ import dev.firth.cluster.flush.FlushWriter;
 import dev.firth.cluster.flush.SharedFlushes;
 import dev.firth.cluster.log.DeadLog;
 import dev.firth.cluster.log.Part;
-import dev.firth.cluster.log.Round;
 import dev.firth.cluster.membership.Timing;
 import dev.firth.rows.LoggedRows;
 import dev.firth.rows.StreamLayout;
@@ -215,11 +214,7 @@ final class Rescue {
                                   advanced.accept(log.incarnation(), head.ref());
                                   return flush;
                                 }))
-                    .thenApply(flush -> flush.tiedBy(ties(piece)))));
-  }
-
-  private static List<Flush.Tie> ties(List<Part> piece) {
-    return piece.stream().flatMap(part -> Stream.ofNullable(part.round())).map(Round::tie).toList();
+                    .thenApply(flush -> flush.tiedBy(piece.stream().mapToLong(Part::tie).sum()))));
   }
 
   /** A hot table's rows are getting old, so other nodes write its further pieces meanwhile. */
@@ -234,7 +229,7 @@ final class Rescue {
             new SharedFlushes.Request(
                 head.ref(),
                 log.incarnation(),
-                piece.stream().map(Part::slot).toList(),
+                piece.stream().map(Part::ref).toList(),
                 piece.stream().mapToLong(Part::length).sum(),
                 piece.getFirst().loggedWallMs(),
                 piece.getLast().throughWallMs()))
@@ -250,7 +245,8 @@ final class Rescue {
     List<List<Part>> pieces = new ArrayList<>();
     long room = 0;
     for (Part part : parts) {
-      if (part.entries().stream().anyMatch(e -> e.offset() >= head.committed(e.bucket()))) {
+      if (part.entries().stream()
+          .anyMatch(e -> !e.isClaim() && e.offset() >= head.committed(e.bucket()))) {
         if (room <= 0) {
           pieces.add(new ArrayList<>());
           room = FlushWriter.FLUSH_BYTES / 2 / context.loop().scale();

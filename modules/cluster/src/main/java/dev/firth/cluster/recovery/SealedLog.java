@@ -94,7 +94,7 @@ final class SealedLog {
   }
 
   boolean recovered() {
-    return phases.values().stream().allMatch(Phase.DONE::equals);
+    return source.hasVerdict() && phases.values().stream().allMatch(Phase.DONE::equals);
   }
 
   void advance() {
@@ -110,6 +110,7 @@ final class SealedLog {
     others.tellTables(due.stream().map(TableRecovery::ref).toList(), List.copyOf(untold));
     untold.clear();
     due.forEach(this::start);
+    source.seekVerdict();
     maybeReadAgain();
   }
 

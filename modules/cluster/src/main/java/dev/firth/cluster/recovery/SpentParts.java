@@ -63,9 +63,10 @@ final class SpentParts {
   }
 
   private boolean isSpent(Part part) {
-    return part.entries().stream()
-        .allMatch(
-            entry -> entry.offset() < requireNonNull(spentBelow.get(key(part, entry))).join());
+    return !part.entries().isEmpty()
+        && part.entries().stream()
+            .allMatch(
+                entry -> entry.offset() < requireNonNull(spentBelow.get(key(part, entry))).join());
   }
 
   /** A bucket that the holdings lack has been handed on, or was adopted after they were written. */

@@ -158,7 +158,8 @@ public record TableRecovery(
     List<WriteIds.Logged> writes = new ArrayList<>();
     long next = snapshot.through();
     for (Entry e : requireNonNull(entries.get(read.bucket()))) {
-      if (e.offset() < snapshot.through()) {
+      // A claim may be the last entry of an earlier epoch, at the offset where this one begins.
+      if (e.offset() < snapshot.through() || (e.isClaim() && e.epoch() < epoch)) {
         continue;
       }
       if (e.offset() != next || e.epoch() != epoch) {

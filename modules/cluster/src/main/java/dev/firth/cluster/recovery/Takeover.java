@@ -1,6 +1,7 @@
 package dev.firth.cluster.recovery;
 
 import dev.firth.cluster.Context;
+import dev.firth.cluster.bundle.Bundles;
 import dev.firth.cluster.directory.Directory;
 import dev.firth.cluster.log.ReplayMemory;
 import dev.firth.cluster.membership.Health;
@@ -43,6 +44,7 @@ final class Takeover {
       Directory directory,
       Rescue rescue,
       WriteIds ids,
+      Bundles bundles,
       ReplayMemory memory) {}
 
   private sealed interface State {}

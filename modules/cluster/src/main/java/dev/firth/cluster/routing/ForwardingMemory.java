@@ -1,10 +1,7 @@
 package dev.firth.cluster.routing;
 
 import dev.firth.wire.Answer;
-import dev.firth.wire.Limits;
 import dev.firth.wire.Request;
-import dev.firth.wire.Share;
-import dev.firth.wire.Siblings;
 import dev.firth.wire.TableRef;
 import java.util.HashMap;
 import java.util.Map;
@@ -23,9 +20,6 @@ final class ForwardingMemory {
   private final long limitBytes;
   private final Map<String, Long> byOwner = new HashMap<>();
   private final Map<TableRef, Long> byTable = new HashMap<>();
-
-  /** By the tokens of writes that have several shares. */
-  private final Map<Long, Long> byWrite = new HashMap<>();
 
   private long usedBytes;
 
@@ -47,32 +41,21 @@ final class ForwardingMemory {
     return (limitBytes - usedBytes - theirs / 4) * 2 / 3;
   }
 
-  /** A write is given room once, or the shares that were let in would wait for the rest in vain. */
-  boolean admits(String owner, Share share) {
-    boolean awaited = share.siblings().any() && byWrite.containsKey(share.siblings().token());
-    return room(owner, share.table()) > 0
-        || (awaited && usedBytes < limitBytes + Limits.WRITE_BYTES);
-  }
-
   /** Charges for a request until the callback that this returns has been given its answer. */
   Consumer<Answer> hold(String owner, Request request, Consumer<Answer> callback) {
     long bytes = OVERHEAD_BYTES + request.rows().remaining();
     TableRef table = request.table();
-    Siblings siblings = request instanceof Share share ? share.siblings() : Siblings.NONE;
-    charge(owner, table, siblings, bytes);
+    charge(owner, table, bytes);
     return answer -> {
-      charge(owner, table, siblings, -bytes);
+      charge(owner, table, -bytes);
       callback.accept(answer);
     };
   }
 
-  private void charge(String owner, TableRef table, Siblings siblings, long bytes) {
+  private void charge(String owner, TableRef table, long bytes) {
     usedBytes += bytes;
     byOwner.merge(owner, bytes, ForwardingMemory::sumOrNone);
     byTable.merge(table, bytes, ForwardingMemory::sumOrNone);
-    if (siblings.any()) {
-      byWrite.merge(siblings.token(), bytes, ForwardingMemory::sumOrNone);
-    }
   }
 
   private static @Nullable Long sumOrNone(long held, long more) {

@@ -45,7 +45,6 @@ import org.jspecify.annotations.Nullable;
 public final class Router {
   private static final String WRITTEN = "written";
   private static final long CALL_TIMEOUT_MS = 5_000;
-  private static final long SHED_MS = 200;
 
   record Question(TableRef table, int bucket, List<String> ids) {}
 
@@ -62,7 +61,6 @@ public final class Router {
   private final Tickets settled;
 
   private final ForwardingMemory memory;
-  private boolean sheddingIsDue;
 
   final RandomGenerator tickets;
 
@@ -121,7 +119,7 @@ public final class Router {
 
   private void passOn(Share share, boolean mayForward, Consumer<Answer> callback) {
     Route route = route(share);
-    if (!memory.admits(route.ownerUrl(), share)) {
+    if (memory.room(route.ownerUrl(), share.table()) <= 0) {
       refuseForMemory(callback);
     } else {
       route.add(share.detached(), memory.hold(route.ownerUrl(), share, callback), mayForward);
@@ -154,20 +152,9 @@ public final class Router {
 
   private void refuseForMemory(Consumer<Answer> callback) {
     context.overload().note("too many are waiting for their owners");
-    if (!sheddingIsDue) {
-      sheddingIsDue = true;
-      context.life().after(SHED_MS, this::shed);
-    }
+
     callback.accept(
         new Answer.Refusal(ErrorCode.OVERLOADED, "Too many writes are waiting for their owners"));
-  }
-
-  private void shed() {
-    sheddingIsDue = false;
-    routes.values().stream()
-        .flatMap(ofTable -> ofTable.values().stream())
-        .toList()
-        .forEach(Route::shedStranded);
   }
 
   static void deliver(OwnedBucket local, Request request, Consumer<Answer> callback) {
@@ -276,10 +263,6 @@ public final class Router {
         .forEach(Route::lookAgain);
   }
 
-  boolean goesByLetter(Member owner) {
-    return detours.outOfReach(owner);
-  }
-
   void doubt(Member owner) {
     detours.failed(owner);
   }
@@ -315,9 +298,7 @@ public final class Router {
     public void accept(Answer answer) {
       // An owner finds an ID reused only in the share's turn, and says so only when that is
       // durable.
-      if (!(answer instanceof Answer.Refusal refusal)
-          || refusal.code() == ErrorCode.ID_REUSED
-          || refusal.code() == ErrorCode.SHARE_PARTED) {
+      if (!(answer instanceof Answer.Refusal refusal) || refusal.code() == ErrorCode.ID_REUSED) {
         router.settled.add(ticket);
       }
       if (answer instanceof Answer.Refusal refusal && refusal.code() == ErrorCode.STALE_REVISION) {
