@@ -129,8 +129,7 @@ final class Judge {
                 Repeats.ack(
                     requireNonNull(seen.get(piece.bucket())),
                     piece.rowCount(),
-                    lostAnswer,
-                    Answer.Ack.UNNAMED_OWNER))
+                    lostAnswer, write.owners.get(requireNonNull(write.split).pieces().indexOf(piece)).url()))
         // The halves of a bucket that has been split since have one answer between them.
         .distinct()
         .toList();

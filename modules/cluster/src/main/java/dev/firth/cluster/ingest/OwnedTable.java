@@ -351,17 +351,7 @@ public final class OwnedTable implements KnownTable.Owner {
     Answer.Ack first = parts.getFirst();
     String url = context.self().url();
     if (!share.spread()) {
-      String owner = first.owner().equals(Answer.Ack.UNNAMED_OWNER) ? url : first.owner();
-      return new Answer.Ack(
-          first.bucket(),
-          first.epoch(),
-          first.offset(),
-          first.rows(),
-          first.duplicate(),
-          owner,
-          crowded,
-          false,
-          lingerMs);
+      return first.withAdvice(crowded, false, lingerMs);
     }
     boolean duplicate = parts.stream().allMatch(Answer.Ack::duplicate);
     return new Answer.Ack(

@@ -56,7 +56,7 @@ public final class Checks {
     return ledger;
   }
 
-  /** A story has replaced a node's, bucket's or term's record, whose next move starts from it. */
+  /** A story has replaced a node's or a bucket's record, whose next move starts from it. */
   public void replaced(String key) {
     records.replaced(key);
   }
@@ -141,16 +141,13 @@ public final class Checks {
 
   private void dispatch(Request cause, String key, byte @Nullable [] bytes) {
     String[] path = key.split("/", -1);
-    if (path[0].equals("rounds") && key.endsWith(".parquet")) {
-      world.mark("a trial put among rounds");
-    } else if (path[0].equals("logs")) {
+    if (path[0].equals("logs")) {
       logs.changed(path[1], Long.parseLong(path[2], 16), bytes);
     } else if (bytes == null) {
       deleted(path, key);
     } else if (path[0].equals("nodes")) {
       records.nodeChanged(cause, path[1], bytes);
-    } else if (path[0].equals("rounds")) {
-      logs.termChanged(Long.parseUnsignedLong(path[2], 16), Json.read(bytes, JsonNode.class));
+    } else if (path[0].equals("verdicts")) { ledger.bundles.verdict(path[1], Json.read(bytes, JsonNode.class));
     } else if (key.equals("roster")) {
       records.rosterChanged(bytes);
     } else if (path[0].equals("buckets")) {
@@ -166,7 +163,7 @@ public final class Checks {
     boolean importRecord = path[0].equals("imports") && !path[1].equals("pending");
     if (path[0].equals("nodes")
         || path[0].equals("buckets")
-        || path[0].equals("rounds")
+        || path[0].equals("verdicts")
         || HeadView.isHead(key)
         || importRecord) {
       world.fail("fences stay", key + " was deleted");

@@ -48,7 +48,9 @@ public final class Deadlines {
     unacknowledged.add(write);
   }
 
-  void acknowledged(Write write) {
+  void refused(Write write) { unacknowledged.remove(write); }
+
+void acknowledged(Write write) {
     invisible.add(write);
   }
 

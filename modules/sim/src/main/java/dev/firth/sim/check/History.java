@@ -1,5 +1,6 @@
 package dev.firth.sim.check;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -18,7 +19,10 @@ final class History {
   /** For each offset, the write that a log's durable prefix has put there. */
   final List<Write> rows = new ArrayList<>();
 
-  /** Its splits, by the N that each led to. */
+  /** The entries that lie behind those, from the first whose bundle is not known to be decided. */
+final ArrayDeque<BundleChecker.Entry> unsettled = new ArrayDeque<>();
+
+/** Its splits, by the N that each led to. */
   final Map<Integer, Split> splits = new HashMap<>();
 
   /** The N that it was last split under, or 0. */

@@ -1,5 +1,6 @@
 package dev.firth.sim.check;
 
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.firth.sim.world.World;
@@ -21,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 public final class Ledger {
   private record Key(UUID table, int bucket) {}
 
-  private final World world;
+  final BundleChecker bundles;
+private final World world;
   private final Deadlines deadlines;
   private final Map<Key, History> histories = new HashMap<>();
   private final List<Bulk> bulks = new ArrayList<>();
@@ -38,6 +40,7 @@ public final class Ledger {
   Ledger(World world) {
     this.world = world;
     this.deadlines = new Deadlines(world, this);
+this.bundles = new BundleChecker(world, this);
   }
 
   public Deadlines deadlines() {
@@ -65,14 +68,16 @@ public final class Ledger {
   }
 
   /** Returns what names this sending. Tries under one ticket are one, and any other is its own. */
-  public long sending(Write write, long ticket) {
+  public long sending(List<Write> shares, long ticket) {
     long sending = ticket == Place.NO_TICKET ? ++sentWithoutTicket : ticket;
-    if (!write.durable() && !write.acknowledged()) {
-      write.firstSendings.add(sending);
-    }
-    if (write.sentMs < 0) {
-      noteSent(write);
-      deadlines.sent(write);
+    for (Write write : shares) {
+      if (write.pieces().noneMatch(Write::durable) && !write.acknowledged()) {
+        write.firstSendings.add(sending);
+      }
+      if (write.sentMs < 0) {
+        noteSent(write);
+        deadlines.sent(write);
+      }
     }
     return sending;
   }
@@ -84,7 +89,43 @@ public final class Ledger {
     write.halves.forEach(this::noteSent);
   }
 
-  public void acknowledged(Write write, long sending, Answer.Ack ack) {
+  /** Takes the answer to all the shares of one write. */
+  public void acknowledged(List<Write> shares, long sending, Answer.Ack ack) {
+    shares.forEach(bundles::relyOn);
+    int rows = shares.stream().mapToInt(Write::rowCount).sum();
+    if (ack.rows() != rows || ack.byBucket().stream().mapToInt(Answer.Ack::rows).sum() != rows) {
+      world.fail("P2 not lost", shares + " has " + rows + " rows, but got " + ack);
+    }
+    for (Answer.Ack part : ack.byBucket()) {
+      List<Write> meant = shares.stream().flatMap(share -> answeredBy(share, part)).toList();
+      if (meant.size() != 1) {
+        world.fail("P3 offset", shares + " has no rows for " + part);
+      }
+      meant.forEach(write -> acknowledged(write, sending, part));
+    }
+  }
+
+  /** The share, or that part of it after some doublings, of which an acknowledgement speaks. */
+  private static Stream<Write> answeredBy(Write write, Answer.Ack ack) {
+    if (write.bucket() == ack.bucket() && (!write.isSplit() || ack.epoch() <= write.splitEpoch)) {
+      return write.rowCount == 0 ? Stream.empty() : Stream.of(write);
+    }
+    return write.halves.stream().flatMap(half -> answeredBy(half, ack));
+  }
+
+  /** A write is refused for its ID, which only a rival that is in the table may have. */
+  public void lostRace(List<Write> shares) {
+    List<Write> rivals = shares.getFirst().rivals;
+    rivals.forEach(bundles::relyOn);
+    boolean beaten = !rivals.isEmpty() && rivals.stream().flatMap(Write::pieces).allMatch(Write::durable);
+    if (!beaten && (rivals.isEmpty() || !dropped(shares.getFirst().history.table))) {
+      world.fail("no wrong refusal", shares + " was refused, though its ID is its own");
+    }
+    world.mark("a write loses a race for its ID");
+    shares.forEach(deadlines::refused);
+  }
+
+  private void acknowledged(Write write, long sending, Answer.Ack ack) {
     if (!ack.duplicate()) {
       if (!write.firstSendings.contains(sending)) {
         world.fail("P3 duplicate", "a repeat of " + write + " was called new by " + ack);
@@ -98,8 +139,7 @@ public final class Ledger {
       if (ack.duplicate() || (bucket.splitUnder == 0 && ack.epoch() >= bucket.epoch)) {
         world.fail("P6 one owner", ack + " names no owner, and is no lost answer of a past epoch");
       }
-    } else if (!bucket
-        .answerers
+    } else if (!ack.owner().equals(Answer.Ack.UNNAMED_OWNER) && !bucket.answerers
         .computeIfAbsent(ack.epoch(), _ -> ack.owner())
         .equals(ack.owner())) {
       world.fail("P6 one owner", "two nodes have answered for the epoch of " + ack);
@@ -108,28 +148,6 @@ public final class Ledger {
   }
 
   private void credit(Write write, Answer.Ack ack) {
-    if (!write.halves.isEmpty() && ack.epoch() > write.splitEpoch) {
-      if (write.half(1).rowCount == 0) {
-        credit(write.half(0), ack);
-      } else if (!write.durable() || ack.rows() != write.rowCount) {
-        world.fail("P2 not lost", write + " has rows of the upper half, and the lower took it");
-      } else {
-        write.halves.stream()
-            .filter(half -> half.rowCount > 0)
-            .forEach(
-                half ->
-                    credit(
-                        half,
-                        new Answer.Ack(
-                            half.bucket(),
-                            ack.epoch(),
-                            ack.offset(),
-                            half.rowCount,
-                            ack.duplicate(),
-                            ack.owner())));
-      }
-      return;
-    }
     world.digest(write.serial);
     if (write.sentAfterReplacement) {
       world.fail("P2 not lost", write + " was acknowledged after another table took the name");
@@ -163,15 +181,13 @@ public final class Ledger {
 
   /** Takes the answer to "has this been written?", given whether it had been when we asked. */
   public void toldWritten(Write write, boolean acknowledgedBefore, boolean answer) {
-    if (!dropped(write.history.table) && (answer ? !logged(write) : acknowledgedBefore)) {
+    if (answer) { bundles.relyOn(write); }
+if (!dropped(write.history.table) && (answer ? !write.pieces().allMatch(Write::durable) : acknowledgedBefore)) {
       world.fail("P2 written", "asked whether " + write + " is written, a node said " + answer);
     }
   }
 
-  /** A bucket that has been split answers for its lower half. */
-  private static boolean logged(Write write) {
-    return write.durable() || (!write.halves.isEmpty() && logged(write.half(0)));
-  }
+  
 
   public Bulk newImport(int rows) {
     bulks.add(new Bulk(bulks.size(), rows));

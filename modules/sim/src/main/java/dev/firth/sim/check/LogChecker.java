@@ -2,39 +2,36 @@ package dev.firth.sim.check;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.firth.sim.world.World;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Follows every log's unbroken prefix, which is what makes a write real. Each share that enters one
- * must be new, in order, at its bucket's next offset, and from the owner that the record names. A
- * tentative share becomes real, and is judged, when its round is committed.
+ * Follows every log's unbroken prefix. Each entry that enters one must be from the owner that its
+ * bucket's record names, and have the offset that follows from all before it. It becomes real when
+ * {@link BundleChecker} knows that it and those count.
  */
 final class LogChecker {
+  private record Tenure(UUID table, int bucket, long epoch) {}
+
   private static final class Log {
     /** The first thing that was ever stored in each slot. */
     final Map<Long, byte[]> slots = new HashMap<>();
+
+    /** The offset that each bucket's next entry must be stored with. */
+    final Map<Tenure, Long> offsets = new HashMap<>();
+
+    /** The tentative parts, by slot and index, and then by table. */
+    final Map<String, SegmentView.Part> tentative = new HashMap<>();
 
     long end;
     boolean sealed;
   }
 
-  private record Tentative(String incarnation, SegmentView.Share share) {}
-
-  private static final class Term {
-    final List<Tentative> undecided = new ArrayList<>();
-    long committed;
-    boolean closed;
-  }
-
   private final World world;
   private final Ledger ledger;
   private final Map<String, Log> logs = new HashMap<>();
-  private final Map<Long, Term> terms = new HashMap<>();
 
   LogChecker(World world, Ledger ledger) {
     this.world = world;
@@ -59,7 +56,10 @@ final class LogChecker {
         log.sealed = true;
         world.mark(log.slots.size() > log.end + 1 ? "a seal fills a hole" : "a log is sealed");
       } else {
-        SegmentView.shares(next).forEach(share -> logged(incarnation, share));
+        Map<UUID, Integer> counts = new HashMap<>();
+        for (SegmentView.Part part : SegmentView.parts(next)) {
+          logged(incarnation, log, counts.merge(part.table(), 1, Integer::sum) - 1, part);
+        }
         log.end++;
       }
     }
@@ -69,64 +69,45 @@ final class LogChecker {
     return logs.get(incarnation) instanceof Log log ? log.end : 0;
   }
 
-  void termReplaced(long id, JsonNode record) {
-    terms.computeIfAbsent(id, _ -> new Term()).committed = record.required("committed").asLong();
+  private void logged(String incarnation, Log log, int index, SegmentView.Part part) {
+    BundleChecker.Bundle bundle = null;
+    if (part.note().has("begin")) {
+      ledger.bundles.begun(incarnation, part.table(), part.note().get("begin"));
+    } else if (part.note().has("tentative")) {
+      bundle = ledger.bundles.partLogged(incarnation, part.table(), part.note().get("tentative"));
+      log.tentative.put(log.end + "." + index + " of " + part.table(), part);
+    } else if (part.note().has("abort")) {
+      abortLogged(log, part.table(), part.note().get("abort").required("part"));
+    }
+    for (SegmentView.Share share : part.shares()) {
+      History history = ledger.history(share.table(), share.bucket());
+      Tenure tenure = new Tenure(share.table(), share.bucket(), share.epoch());
+      long expected = log.offsets.getOrDefault(tenure, (long) history.rows.size());
+      log.offsets.put(tenure, expected + share.rowCount());
+      boolean owns = history.owner.equals(incarnation) && history.epoch == share.epoch();
+      // Nodes that have not yet heard of a drop may log anything, and none of it is ever read.
+      if (!owns && !ledger.dropped(share.table())) {
+        world.fail(
+            "P6 one owner",
+            "%s logged %s, but the owner is %s at epoch %d"
+                .formatted(incarnation, share, history.owner, history.epoch));
+      } else if (share.offset() != expected && !ledger.dropped(share.table())) {
+        world.fail("gapless offsets", share + " should be at " + expected);
+      }
+      ledger.bundles.logged(history, share, bundle);
+    }
   }
 
-  void termChanged(long id, JsonNode record) {
-    Term term = terms.computeIfAbsent(id, _ -> new Term());
-    boolean closes = record.required("closed").asBoolean();
-    long committed = record.required("committed").asLong();
-    if (term.closed || committed != term.committed + (closes ? 0 : 1)) {
-      world.fail("fences stay", "a term at round " + term.committed + " became " + record);
-    }
-    term.committed = committed;
-    term.closed = closes;
-    if (!term.undecided.isEmpty()) {
-      world.mark(closes ? "a logged round is aborted" : "a round is committed");
-    }
-    if (!closes) {
-      term.undecided.forEach(tentative -> durable(tentative.incarnation(), tentative.share()));
-    }
-    term.undecided.clear();
-  }
-
-  private void logged(String incarnation, SegmentView.Share share) {
-    if (share.round() == 0) {
-      durable(incarnation, share);
+  private void abortLogged(Log log, UUID table, JsonNode id) {
+    String name = id.required("slot") + "." + id.required("index") + " of " + table;
+    if (!(log.tentative.remove(name) instanceof SegmentView.Part aborted)) {
+      world.fail("gapless offsets", "part " + name + " is aborted twice, or was never tentative");
       return;
     }
-    Term term = terms.computeIfAbsent(share.term(), _ -> new Term());
-    if (share.round() != term.committed + 1) {
-      world.fail("P1 durable", share + " was logged with its term at round " + term.committed);
-    }
-    term.undecided.add(new Tentative(incarnation, share));
-  }
-
-  private void durable(String incarnation, SegmentView.Share share) {
-    History history = ledger.history(share.table(), share.bucket());
-    Write write = history.sent.get(share.id());
-    boolean owns = history.owner.equals(incarnation) && history.epoch == share.epoch();
-    if (write == null || write.rowCount != share.rowCount()) {
-      world.fail("P2 unaltered", "nobody sent " + share);
-    } else if (ledger.dropped(share.table())) {
-      // Nodes that have not yet heard of the drop may log anything, and none of it is ever read.
-      write.loggedAfterDrop = true;
-    } else if (!owns) {
-      world.fail(
-          "P6 one owner",
-          "%s logged %s, but the owner is %s at epoch %d"
-              .formatted(incarnation, share, history.owner, history.epoch));
-    } else if (write.durable()) {
-      world.fail("P2 once", write + " was logged at " + write.offset + " and " + share.offset());
-    } else if (share.offset() != history.rows.size()) {
-      world.fail("gapless offsets", share + " should be at " + history.rows.size());
-    } else if (write.previous != null && !write.previous.durable()) {
-      world.fail("P3 stream order", write + " was logged before " + write.previous.id);
-    } else {
-      write.offset = share.offset();
-      write.epoch = share.epoch();
-      history.rows.addAll(Collections.nCopies(write.rowCount, write));
+    ledger.bundles.abortLogged(aborted.note().get("tentative"));
+    for (SegmentView.Share share : aborted.shares()) {
+      log.offsets.merge(
+          new Tenure(table, share.bucket(), share.epoch()), (long) -share.rowCount(), Long::sum);
     }
   }
 }

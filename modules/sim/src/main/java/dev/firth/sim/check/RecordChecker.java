@@ -1,5 +1,6 @@
 package dev.firth.sim.check;
 
+import dev.firth.cluster.membership.Decisions;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -64,9 +65,9 @@ final class RecordChecker {
   void nodeChanged(Request cause, String id, byte[] bytes) {
     NodeRecord next = Json.read(bytes, NodeRecord.class);
     NodeRecord last = nodes.put(id, next);
-    if (last == null) {
-      return;
-    }
+    if (last == null) { return; }
+Decisions decisions = next.progress().decisions();
+ledger.bundles.recorded(id, decisions.below(), decisions.aborted());
     if (next.counter() != last.counter() + 1 || next.state().compareTo(last.state()) < 0) {
       world.fail("fences stay", last + " became " + next);
     } else if (next.state() == NodeRecord.State.RETIRED) {
@@ -89,8 +90,7 @@ final class RecordChecker {
     byte[] bytes = requireNonNull(store.peek(key));
     if (path[0].equals("nodes")) {
       nodes.put(path[1], Json.read(bytes, NodeRecord.class));
-    } else if (path[0].equals("rounds")) {
-      logs.termReplaced(Long.parseUnsignedLong(path[2], 16), Json.read(bytes, JsonNode.class));
+    
     } else {
       History history = ledger.history(UUID.fromString(path[1]), Integer.parseInt(path[2]));
       plantedEpochs.put(history, Json.read(bytes, BucketRecord.class).epoch());
@@ -104,7 +104,8 @@ final class RecordChecker {
   void bucketChanged(UUID table, int bucket, byte[] bytes) {
     BucketRecord next = Json.read(bytes, BucketRecord.class);
     History history = ledger.history(table, bucket);
-    if (history.epoch == 0 && next.buckets() > 0 && bucket >= next.buckets() / 2) {
+    ledger.bundles.relyOn(history, Long.MAX_VALUE);
+if (history.epoch == 0 && next.buckets() > 0 && bucket >= next.buckets() / 2) {
       Splits.split(
           world, ledger.history(table, bucket - next.buckets() / 2), history, next.buckets());
     }
@@ -192,8 +193,8 @@ final class RecordChecker {
             });
     for (History history : recorded.keySet()) {
       IdSnapshot ids = recorded.get(history);
-      if (history.owner.equals(id)) {
-        checkpointed.remove(history);
+      if (history.owner.equals(id)) { checkpointed.remove(history);
+ledger.bundles.relyOn(history, Long.MAX_VALUE);
         if (!ledger.dropped(history.table) && ids.through() != history.rows.size()) {
           world.fail("handoff is whole", id + " was retired with writes in " + history);
         }
@@ -210,7 +211,8 @@ final class RecordChecker {
     for (Holdings.Table table : Json.read(bytes, Holdings.class).tables()) {
       for (Holdings.Bucket bucket : table.buckets()) {
         History history = ledger.history(table.ref().uuid(), bucket.bucket());
-        if (bucket.ids().through() > history.rows.size() && !ledger.dropped(history.table)) {
+        ledger.bundles.relyOn(history, bucket.ids().through());
+if (bucket.ids().through() > history.rows.size() && !ledger.dropped(history.table)) {
           world.fail("durable prefix", key + " has write IDs beyond the log's end in " + history);
         } else if (bucket.epoch() == history.epoch) {
           checkpointed.put(history, bucket.ids());

@@ -2,6 +2,9 @@ package dev.firth.sim.check;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import dev.firth.runtime.Json;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,16 +14,10 @@ import java.util.UUID;
  * Reads a log segment's index as docs/storage-format.md describes it, with none of the node's code.
  */
 public final class SegmentView {
-  /** {@code round} is 0 unless the share is tentative. */
-  record Share(
-      UUID table,
-      int bucket,
-      long epoch,
-      long offset,
-      int rowCount,
-      String id,
-      long term,
-      long round) {}
+  /** A run of one table's entries. Its note is a missing node if it has none. */
+  record Part(UUID table, JsonNode note, List<Share> shares) {}
+
+  record Share(UUID table, int bucket, long epoch, long offset, int rowCount, String id) {}
 
   private SegmentView() {}
 
@@ -28,30 +25,39 @@ public final class SegmentView {
     return ByteBuffer.wrap(segment).getShort(6) == 1;
   }
 
-  static List<Share> shares(byte[] segment) {
+  /** Whether any part has a note of this kind: {@code begin}, {@code tentative} or {@code abort}. */
+  public static boolean notes(byte[] segment, String kind) {
+    return parts(segment).stream().anyMatch(part -> part.note().has(kind));
+  }
+
+  static List<Part> parts(byte[] segment) {
     ByteBuffer whole = ByteBuffer.wrap(segment);
     ByteBuffer in = whole.slice(24, whole.getInt(16));
-    List<Share> shares = new ArrayList<>();
+    List<Part> parts = new ArrayList<>();
     while (in.hasRemaining()) {
       UUID table = new UUID(in.getLong(), in.getLong());
       text(in);
-      boolean hasRound = whole.getShort(4) >= 2;
-      long term = hasRound ? in.getLong() : 0;
-      // The top 16 bits count the round's parts.
-      long round = hasRound ? in.getLong() << Short.SIZE >>> Short.SIZE : 0;
+      byte[] note = new byte[in.getInt()];
+      in.get(note);
       skip(in, Long.BYTES + Integer.BYTES);
       int entryBytes = in.getInt();
+      List<Share> shares = new ArrayList<>();
       for (int end = in.position() + entryBytes; in.position() < end; ) {
         int bucket = in.getShort();
         skip(in, Integer.BYTES);
         long epoch = in.getInt();
         long offset = in.getLong();
         int rowCount = in.getInt();
-        skip(in, 3 * Integer.BYTES + (whole.getShort(4) >= 3 ? Long.BYTES : 0));
-        shares.add(new Share(table, bucket, epoch, offset, rowCount, text(in), term, round));
+        skip(in, 3 * Integer.BYTES + Long.BYTES);
+        shares.add(new Share(table, bucket, epoch, offset, rowCount, text(in)));
       }
+      parts.add(
+          new Part(
+              table,
+              note.length == 0 ? MissingNode.getInstance() : Json.read(note, JsonNode.class),
+              shares));
     }
-    return shares;
+    return parts;
   }
 
   private static void skip(ByteBuffer in, int bytes) {

@@ -1,5 +1,6 @@
 package dev.firth.sim.check;
 
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import dev.firth.wire.BucketHash;
@@ -29,7 +30,7 @@ public final class Write {
   long epoch;
 
   /** The sendings that may have logged it. Any other is a repeat. */
-  final Set<Long> firstSendings = new HashSet<>();
+  Set<Long> firstSendings = new HashSet<>();
 
   /** Which rows of the original write it has, and their keys. */
   private final int[] originals;
@@ -42,8 +43,10 @@ public final class Write {
   /** The shares that no version may lack if it has this one, itself among them. */
   List<Write> siblings = List.of();
 
-  private int wholeFrom = 1;
-  private @Nullable Write parent;
+  
+/** The shares of another write under the same ID, of which only one may be taken. */
+List<Write> rivals = List.of();
+
 
   /** The epoch that closed its bucket. */
   long splitEpoch;
@@ -88,14 +91,16 @@ public final class Write {
     return keys[row];
   }
 
-  /** The least N under which it is all that its bucket gets of the original write. */
-  public int wholeFrom() {
-    return wholeFrom;
-  }
+  public void racesWith(List<Write> others) { rivals = others; }
 
-  /** The write that it is a half of. */
-  public Write parent() {
-    return requireNonNull(parent);
+  /** The same for all shares and halves of one write. */
+  long origin() { return siblings.isEmpty() ? serial : siblings.getFirst().serial; }
+
+  public int bucketOf(int row, int buckets) { return BucketHash.bucket(BucketHash.ofLong(keys[row]), buckets); }
+
+  /** Its rows as they fall among the buckets that the store has now. */
+  public Stream<Write> pieces() {
+    return halves.isEmpty() ? Stream.of(this) : halves.stream().filter(half -> half.rowCount > 0).flatMap(Write::pieces);
   }
 
   public int bucket() {
@@ -115,7 +120,7 @@ public final class Write {
   Write rowsFor(History half, int buckets, @Nullable Write after) {
     int[] own =
         IntStream.range(0, rowCount)
-            .filter(row -> BucketHash.bucket(BucketHash.ofLong(keys[row]), buckets) == half.bucket)
+            .filter(row -> bucketOf(row, buckets) == half.bucket)
             .toArray();
     Write part =
         new Write(
@@ -125,8 +130,7 @@ public final class Write {
             IntStream.of(own).map(row -> originals[row]).toArray(),
             IntStream.of(own).mapToLong(row -> keys[row]).toArray(),
             after);
-    part.wholeFrom = own.length == rowCount ? wholeFrom : buckets;
-    part.parent = this;
+    part.firstSendings = firstSendings;
     part.siblings = siblings;
     part.sentMs = sentMs;
     part.sentWallMs = sentWallMs;

@@ -26,9 +26,11 @@ public final class Robot {
   private final long meanGapMs;
   private final IdForm form;
   private final boolean manyKeys;
+private final boolean claims;
   private final List<Stream> streams = new ArrayList<>();
   private long[] counters = {};
   private @Nullable StreamTable known;
+private @Nullable StreamTable began;
   private long wholeWrites;
   private boolean stopped;
 
@@ -39,6 +41,7 @@ public final class Robot {
   /** With {@code manyKeys}, half of its writes have shares in several buckets. */
   public Robot(Clients clients, String name, TableName table, long meanGapMs, boolean manyKeys) {
     this.manyKeys = manyKeys;
+this.claims = clients.world().chance(0.3);
     this.clients = clients;
     this.world = clients.world();
     this.name = name;
@@ -68,14 +71,12 @@ public final class Robot {
         return;
       }
       streams.clear();
+began = found;
       counters = new long[found.layout().buckets()];
       for (int bucket = 0; bucket < counters.length; bucket++) {
         Stream stream = new Stream(clients, found, bucket, world.chance(0.5));
-        if (manyKeys) {
-          streams.add(stream.tells(this::learn));
-        } else {
-          streams.add(world.chance(0.2) ? stream.withoutTickets() : stream);
-        }
+        if (manyKeys) { stream.tells(this::learn); }
+        streams.add(world.chance(0.2) && (manyKeys || claims) ? stream.awayFromHome() : stream);
       }
     }
     known = found;
@@ -97,8 +98,9 @@ public final class Robot {
       stream.repeatAny();
     }
     if (manyKeys && world.chance(0.5)) {
-      writeWhole(stream);
-    }
+      writeWhole(stream); }
+if (manyKeys && world.chance(0.1)) { stream.reuseAnId(); }
+if (manyKeys && streams.size() > 1 && world.chance(0.05)) { race(); }
     for (long burst = world.oneOf(1, 1, 2, 4); burst > 0 && !stream.full(); burst--) {
       stream.write(id(counters[bucket]++));
       if (world.chance(0.2)) {
@@ -110,12 +112,21 @@ public final class Robot {
   private void writeWhole(Stream first) {
     double share = world.oneOf(0.15, 0.15, 1.0);
     List<Stream> some = streams.stream().filter(s -> s == first || world.chance(share)).toList();
-    if (some.stream().noneMatch(Stream::full)) {
-      WholeWrite.send(some, "whole-" + id(wholeWrites++));
+    if (some.stream().noneMatch(Stream::full)) { WholeWrite.send(some, "whole-" + id(wholeWrites++));
     }
   }
 
-  /** Every bucket sees the same IDs, as the shares of writes with many keys would have. */
+  /** Two senders that follow no stream use one ID for rows in different buckets. */
+  private void race() {
+    int split = 1 + world.random().nextInt(streams.size() - 1);
+    StreamTable first = requireNonNull(began);
+    WholeWrite.race(strangers(first, 0, split), strangers(first, split, streams.size()), "race-" + id(wholeWrites++));
+  }
+
+  private List<Stream> strangers(StreamTable table, int from, int to) {
+    return world.random().ints(2, from, to).distinct().mapToObj(bucket -> new Stream(clients, table, bucket, false)).toList();
+  }
+
   private String id(long count) {
     return switch (form) {
       case COUNTED -> name + ":" + count;

@@ -1,81 +1,69 @@
 package dev.firth.sim.load;
 
+import dev.firth.rows.StreamLayout;
 import dev.firth.runtime.Futures;
 import dev.firth.sim.check.Write;
 import dev.firth.sim.world.Network;
 import dev.firth.sim.world.World;
 import dev.firth.tables.StreamTable;
 import dev.firth.wire.Answer;
-import dev.firth.wire.Basis;
 import dev.firth.wire.ErrorCode;
+import dev.firth.wire.Home;
 import dev.firth.wire.Place;
 import dev.firth.wire.Share;
-import dev.firth.wire.Siblings;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.apache.iceberg.Schema;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One client's pipeline to one bucket. After a refusal or a silence it sends everything that is
- * unacknowledged again, in order, to any node, while the earlier copies may still be on their way.
- * When it learns of a doubling, it passes each write's halves on to two streams of their own.
+ * One client's writes to the keys of one bucket, in order, and the checks of their answers. Its
+ * {@link Sender} carries them through retries and doublings.
  */
 public final class Stream {
   private static final long TIMEOUT_MS = 2_500;
   private static final int WINDOW = 64;
 
-  private record Queued(Write write, Share share, long ticket) {}
-
-  private final Clients clients;
-  private final World world;
+  final Clients clients;
+  final World world;
+  final boolean seeksOwner;
+  StreamTable table;
+  Sender sender;
+  String node;
+  int unanswered;
   private final int bucket;
   private final int buckets;
-  private final boolean seeksOwner;
-  private final List<Queued> queue = new ArrayList<>();
-  private final Map<String, Schema> firstSchemas;
-  private Map<String, WholeWrite> wholes = new HashMap<>();
+  private final List<Message> acknowledged = new ArrayList<>();
+  private final List<Message> all = new ArrayList<>();
   private Consumer<StreamTable> lookedUp = this::describe;
-  private boolean inCompany;
-  private final List<Write> acknowledged = new ArrayList<>();
-  private List<Stream> halves = List.of();
-  private StreamTable table;
-  private String node;
-  private String owner = "";
   private @Nullable Write last;
-  private int sent;
-  private int connection;
-  private boolean backingOff;
-  private boolean ticketed = true;
+  private boolean atHome = true;
   private long timeoutMs = TIMEOUT_MS;
 
   public Stream(Clients clients, StreamTable table, int bucket, boolean seeksOwner) {
-    this(clients, table, bucket, table.layout().buckets(), seeksOwner, new HashMap<>());
-  }
-
-  private Stream(
-      Clients clients,
-      StreamTable table,
-      int bucket,
-      int buckets,
-      boolean seeksOwner,
-      Map<String, Schema> firstSchemas) {
-    this.buckets = buckets;
-    this.firstSchemas = firstSchemas;
     this.clients = clients;
     this.world = clients.world();
     this.table = table;
     this.bucket = bucket;
+    this.buckets = table.layout().buckets();
     this.seeksOwner = seeksOwner;
     this.node = clients.api().anyNode();
+    this.sender = new Sender(this, buckets);
+  }
+
+  /** An ID that is at home in a bucket, and otherwise like this one. */
+  public static String atHome(String id, int bucket) {
+    return withWriterEnding(id, Home.suffix(bucket));
+  }
+
+  private static String withWriterEnding(String id, String ending) {
+    int end = id.contains(":") ? id.lastIndexOf(':') : id.length();
+    return id.substring(0, end) + ending + id.substring(end);
   }
 
   public boolean full() {
-    return queue.size() >= WINDOW || halves.stream().anyMatch(Stream::full);
+    return unanswered >= WINDOW;
   }
 
   /**
@@ -86,66 +74,25 @@ public final class Stream {
     if (found.layout().schemaId() >= table.layout().schemaId()) {
       table = found;
     }
-    if (halves.isEmpty() && found.layout().buckets() > buckets) {
-      split();
-    }
-    halves.forEach(half -> half.describe(found));
-  }
-
-  private void split() {
-    halves = List.of(half(bucket), half(bucket + buckets));
-    for (int which = 0; which < 2; which++) {
-      for (Write old : acknowledged) {
-        if (old.half(which).rowCount() > 0) {
-          halves.get(which).acknowledged.add(old.half(which));
-        }
-      }
-    }
-    List<Queued> unanswered = List.copyOf(queue);
-    queue.clear();
-    sent = 0;
-    unanswered.forEach(queued -> enqueue(queued.write()));
-  }
-
-  private Stream half(int number) {
-    Stream half = new Stream(clients, table, number, 2 * buckets, seeksOwner, firstSchemas);
-    // A client keeps its connection, and does not go back to a node that it has found silent.
-    half.node = node;
-    half.ticketed = ticketed;
-    half.timeoutMs = timeoutMs;
-    half.wholes = wholes;
-    return inCompany ? half.tells(lookedUp) : half;
-  }
-
-  void enqueue(Write write) {
-    if (halves.isEmpty()) {
-      last = write;
-      queue.add(new Queued(write, share(write), newTicket()));
-      pump();
-    }
-    for (int which = 0; which < halves.size(); which++) {
-      if (write.half(which).rowCount() > 0) {
-        halves.get(which).enqueue(write.half(which));
-      }
-    }
+    sender.learn(found.layout().buckets());
   }
 
   /** Sends to this node, until it refuses or falls silent. */
   public Stream via(String name) {
     node = name;
+    sender.redirect(this, name);
     return this;
   }
 
-  /** Passes on what it looks up, as streams that share writes must follow a doubling together. */
+  /** Passes on what it looks up, so that all of a client's streams follow a change together. */
   public Stream tells(Consumer<StreamTable> client) {
     lookedUp = client;
-    inCompany = true;
     return this;
   }
 
-  /** Orders its writes by their IDs alone, as a client that has no tickets does. */
-  public Stream withoutTickets() {
-    ticketed = false;
+  /** Uses IDs that are at home wherever their hash falls, so that most must be claimed there. */
+  public Stream awayFromHome() {
+    atHome = false;
     return this;
   }
 
@@ -155,119 +102,135 @@ public final class Stream {
     return this;
   }
 
+  /** The ID is made this stream's own, so several streams may be given the same. */
   public Write write(String id) {
     return write(id, (int) world.between(1, Write.MAX_ROWS));
   }
 
   public Write write(String id, int rows) {
-    Write write = begin(id, rows);
-    enqueue(write);
+    Write write = begin(atHome ? atHome(id, bucket) : withWriterEnding(id, "." + bucket), rows);
+    Message message = new Message(List.of(this), List.of(write), schema());
+    all.add(message);
+    sender.submit(message);
     return write;
   }
 
-  Write begin(String id, WholeWrite whole) {
-    wholes.put(id, whole);
+  Write begin(String id) {
     return begin(id, (int) world.between(1, Write.MAX_ROWS));
   }
 
-  int buckets() {
-    return buckets;
-  }
-
   private Write begin(String id, int rows) {
-    Write write = clients.ledger().newWrite(table.ref().uuid(), bucket, buckets, id, rows, last);
-    last = write;
-    firstSchemas.put(id, table.layout().schema());
-    return write;
+    last = clients.ledger().newWrite(table.ref().uuid(), bucket, buckets, id, rows, last);
+    return last;
   }
 
   /** Sends an acknowledged write once more down the pipeline, among the new ones. */
   public void repeatInLine() {
-    if (!halves.isEmpty()) {
-      world.pick(halves).repeatInLine();
-    } else if (ticketed && !acknowledged.isEmpty()) {
-      repeatInLine(world.chance(0.5) ? acknowledged.getLast() : world.pick(acknowledged));
+    if (!acknowledged.isEmpty()) {
+      sender.submit(world.chance(0.5) ? acknowledged.getLast() : world.pick(acknowledged));
     }
   }
 
   public void repeatInLine(Write old) {
-    queue.add(new Queued(old, share(old), newTicket()));
-    pump();
+    sender.submit(messageOf(old));
   }
 
   /** Sends an acknowledged write once more, in the newest schema, or asks whether it is written. */
   public void repeatAny() {
-    // Some repeats go on being split under the old N.
-    if (!halves.isEmpty() && world.chance(0.7)) {
-      world.pick(halves).repeatAny();
-    } else if (!acknowledged.isEmpty() && world.chance(0.8)) {
+    if (!acknowledged.isEmpty() && world.chance(0.8)) {
       repeat(world.chance(0.3) ? acknowledged.getLast() : world.pick(acknowledged), _ -> {});
-    } else if (last != null && halves.isEmpty()) {
-      ask(acknowledged.isEmpty() || world.chance(0.5) ? last : acknowledged.getLast());
+    } else if (last != null && sender.buckets() == buckets) {
+      boolean old = !acknowledged.isEmpty() && world.chance(0.5);
+      Message message = old ? acknowledged.getLast() : null;
+      ask(message == null ? last : message.shares().get(message.streams().indexOf(this)));
     }
   }
 
   public void repeat(Write write, Consumer<Answer> then) {
-    send(clients.api().anyNode(), write, share(write), then);
+    repeat(messageOf(write), then);
   }
 
-  /** Sends a share once, outside the pipeline. */
-  CompletableFuture<Answer> post(Write write, Siblings siblings) {
-    CompletableFuture<Answer> answer = new CompletableFuture<>();
-    send(node, write, share(write).among(siblings), answer::complete);
-    return answer;
+  /** Sends rows of any bucket under the ID of an acknowledged write. They must not be taken. */
+  public void reuseAnId() {
+    if (acknowledged.isEmpty()) {
+      return;
+    }
+    StreamLayout layout = table.layout();
+    Share share =
+        world
+            .pick(acknowledged)
+            .asOneShare(bucket, true, Place.ALONE)
+            .part(bucket, 1, Rows.stranger(layout, world.random().nextLong()))
+            .asSpread();
+    submit(
+        clients.api().anyNode(),
+        share,
+        answer -> {
+          if (answer instanceof Answer.Ack && !dropped()) {
+            world.fail("P2 once", "other rows under '" + share.id() + "' got " + answer);
+          } else if (answer instanceof Answer.Refusal no && no.code() == ErrorCode.ID_REUSED) {
+            world.mark("other keys under a used ID are refused");
+          }
+        });
   }
 
-  World world() {
-    return world;
+  int bucket() {
+    return bucket;
+  }
+
+  Schema schema() {
+    return table.layout().schema();
+  }
+
+  void answered(Message message) {
+    unanswered--;
+    acknowledged.add(message);
+  }
+
+  boolean dropped() {
+    return clients.ledger().dropped(table.ref().uuid());
+  }
+
+  /** Tries under one ticket are one sending, and each without a ticket is its own. */
+  void sendOnce(String to, Message message, Share share, long ticket, Consumer<Answer> then) {
+    long sending = clients.ledger().sending(message.shares(), ticket);
+    world.trace(() -> "client sends " + message.shares() + " at " + share.place() + " to " + to);
+    submit(
+        to,
+        share,
+        answer -> {
+          judge(message, share, sending, answer);
+          then.accept(answer);
+        });
+  }
+
+  private Message messageOf(Write write) {
+    return all.stream().filter(each -> each.shares().contains(write)).findFirst().orElseThrow();
+  }
+
+  /** Some repeats go on being split under the old N. */
+  private void repeat(Message message, Consumer<Answer> then) {
+    int under = sender.buckets() == buckets || world.chance(0.3) ? buckets : sender.buckets();
+    List<Integer> touched = message.bucketsUnder(under);
+    Share share = message.asOneShare(touched.getFirst(), touched.size() > 1, Place.ALONE);
+    sendOnce(clients.api().anyNode(), message, share, Place.NO_TICKET, then);
   }
 
   private void ask(Write write) {
     boolean before = write.acknowledged();
     Futures.on(
         clients.api().once(n -> n.writes().written(table.ref(), bucket, List.of(write.id()))),
-        answers -> clients.ledger().toldWritten(write, before, answers.getFirst()),
+        // After a doubling the bucket need not know a write whose rows are all in its upper half.
+        answers ->
+            clients.ledger().toldWritten(write, before && !isAllAbove(write), answers.getFirst()),
         _ -> {});
   }
 
-  private Share share(Write write) {
-    Schema first = firstSchemas.computeIfAbsent(write.id(), _ -> table.layout().schema());
-    return new Share(
-        table.ref(),
-        write.bucket(),
-        write.id(),
-        Place.ALONE,
-        table.layout().schemaId(),
-        write.rowCount(),
-        Rows.encode(table.layout(), first, write),
-        false,
-        write.wholeFrom(),
-        // Its columns keep their meaning through every change, so it need never be turned back.
-        new Basis(table.layout().revision(), table.layout().spec().specId(), Basis.Claim.BEGUN));
+  private static boolean isAllAbove(Write write) {
+    return write.rowCount() == 0 || (write.isSplit() && isAllAbove(write.half(0)));
   }
 
-  long newTicket() {
-    return ticketed ? Place.newTicket(world.random()) : Place.NO_TICKET;
-  }
-
-  private void pump() {
-    for (; !backingOff && sent < queue.size(); sent++) {
-      Queued next = queue.get(sent);
-      Queued before = sent == 0 ? null : queue.get(sent - 1);
-      Place place =
-          before == null
-              ? Place.first(next.ticket())
-              : new Place(next.ticket(), before.write().id(), before.ticket());
-      int sentOn = connection;
-      WholeWrite whole = wholes.get(next.write().id());
-      Share share = next.share().among(whole == null ? Siblings.NONE : whole.siblings(buckets));
-      send(node, next.write(), share.at(place), answer -> answered(next, sentOn, answer));
-    }
-  }
-
-  private void send(String to, Write write, Share share, Consumer<Answer> then) {
-    long sending = clients.ledger().sending(write, share.place().ticket());
-    world.trace(() -> "client sends " + write + " at " + share.place() + " to " + to);
+  private void submit(String to, Share share, Consumer<Answer> then) {
     Futures.logFailure(
         clients
             .network()
@@ -277,98 +240,45 @@ public final class Stream {
                 timeoutMs,
                 share,
                 (host, callback) -> host.node().writes().submit(share, callback))
-            .thenAccept(
-                answer -> {
-                  if (answer instanceof Answer.Refusal refusal
-                      && refusal.code() == ErrorCode.SHARE_PARTED) {
-                    world.mark("a parted share is joined again");
-                    send(to, write.parent(), share(write.parent()), then);
-                  } else {
-                    judge(write, sending, answer);
-                    then.accept(answer);
-                  }
-                }),
+            .thenAccept(then),
         "A client's write");
   }
 
-  private void judge(Write write, long sending, Answer answer) {
-    world.trace(() -> "client's " + write + " gets " + answer);
+  private void judge(Message message, Share share, long sending, Answer answer) {
+    world.trace(() -> "client's " + message.shares() + " gets " + answer);
     switch (answer) {
-      case Answer.Ack ack -> {
-        clients.ledger().acknowledged(write, sending, ack);
-        if (wholes.get(write.id()) instanceof WholeWrite whole) {
-          whole.begun();
-        }
-      }
-      case Answer.Refusal(ErrorCode code, String message) -> {
-        if (code == ErrorCode.OVERLOADED && wholes.containsKey(write.id())) {
-          world.mark("a share of a whole write is turned back");
-        }
+      case Answer.Ack ack -> clients.ledger().acknowledged(message.shares(), sending, ack);
+      case Answer.Refusal(ErrorCode code, String text) -> {
         boolean gone = code == ErrorCode.NOT_FOUND || code == ErrorCode.STALE_TABLE;
-        boolean staleSibling = wholes.get(write.id()) instanceof WholeWrite w && w.isSplit();
-        if (code == ErrorCode.STALE_TABLE && (stale(write) || staleSibling)) {
+        if (code == ErrorCode.STALE_TABLE && !share.spread() && isStale(message, share.bucket())) {
           world.mark("a share that was split under an old N is refused");
-          Futures.on(
-              clients.api().once(any -> any.writes().reload(table.ref().name())),
-              found -> {
-                if (found.ref().equals(table.ref())) {
-                  lookedUp.accept(found);
-                }
-              },
-              _ -> {});
+          lookUp();
+        } else if (code == ErrorCode.ID_REUSED) {
+          clients.ledger().lostRace(message.shares());
         } else if (gone ? !dropped() : !code.retry()) {
-          world.fail("no wrong refusal", write + " was refused: " + message);
+          world.fail("no wrong refusal", message.shares() + " was refused: " + text);
         }
         if (code == ErrorCode.OVERLOADED) {
           world.mark("a write is refused for overload");
         }
       }
-      default -> world.fail("no wrong refusal", write + " got " + answer);
+      default -> world.fail("no wrong refusal", message.shares() + " got " + answer);
     }
   }
 
-  private void answered(Queued queued, int sentOn, Answer answer) {
-    int place = queue.indexOf(queued);
-    if (!halves.isEmpty()) {
-      return;
-    }
-    if (answer instanceof Answer.Ack ack && place >= 0) {
-      queue.remove(place);
-      sent -= place < sent ? 1 : 0;
-      acknowledged.add(queued.write());
-      owner = "";
-      node = seeksOwner && !ack.owner().equals(Answer.Ack.FORMER_OWNER) ? ack.owner() : node;
-    } else if (answer instanceof Answer.Refusal refusal && sentOn == connection && !dropped()) {
-      if (refusal.code() == ErrorCode.OUT_OF_ORDER) {
-        world.mark("a stream is told that it is out of order");
-      }
-      resend(refusal.code() != ErrorCode.OVERLOADED && refusal.code() != ErrorCode.OUT_OF_ORDER);
-    }
-  }
-
-  private void resend(boolean elsewhere) {
-    connection++;
-    sent = 0;
-    backingOff = true;
+  private void lookUp() {
     Futures.on(
-        clients.api().once(any -> any.buckets(table.ref().name())),
-        map -> owner = map.uuid().equals(table.ref().uuid()) ? map.buckets().get(bucket).url() : "",
+        clients.api().once(any -> any.writes().reload(table.ref().name())),
+        found -> {
+          if (found.ref().equals(table.ref())) {
+            lookedUp.accept(found);
+          }
+        },
         _ -> {});
-    world.after(
-        world.between(0, 300),
-        () -> {
-          node = elsewhere ? clients.api().otherNode(node, owner) : owner.isEmpty() ? node : owner;
-          backingOff = false;
-          pump();
-        });
   }
 
-  /** Whether some of its rows now belong to another bucket. */
-  private static boolean stale(Write write) {
-    return write.isSplit() && (write.half(1).rowCount() > 0 || stale(write.half(0)));
-  }
-
-  private boolean dropped() {
-    return clients.ledger().dropped(table.ref().uuid());
+  /** Whether some of its rows now belong to another bucket than the one that it was sent to. */
+  private static boolean isStale(Message message, int sentTo) {
+    return message.shares().stream().flatMap(Write::pieces).anyMatch(p -> p.bucket() != sentTo);
   }
 }
