@@ -1,5 +1,6 @@
 package dev.firth.cluster.ingest;
 
+import java.util.function.Consumer;
 import dev.firth.cluster.Context;
 import dev.firth.cluster.FlowLimits;
 import dev.firth.cluster.KnownTable;
@@ -320,6 +321,19 @@ public final class OwnedTable implements KnownTable.Owner {
   public Answer.Refusal overloaded(String reason) {
     context.overload().note(reason);
     return new Answer.Refusal(ErrorCode.OVERLOADED, known + " takes no writes for now: " + reason);
+  }
+
+  /** Refuses a share, or has it follow its bucket, because that has stopped accepting here. */
+  public void handBack(Share share, Consumer<Answer> callback) {
+    if (callback instanceof Reroutable sender) {
+      sender.reroute(share, notOwner(share.bucket()));
+    } else {
+      callback.accept(notOwner(share.bucket()));
+    }
+  }
+
+  Answer.Refusal notOwner(int bucket) {
+    return new Answer.Refusal(ErrorCode.NOT_OWNER, "Bucket %d of %s is moving to another node".formatted(bucket, known));
   }
 
   public Answer.Refusal outdated() {

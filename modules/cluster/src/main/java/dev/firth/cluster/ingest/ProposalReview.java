@@ -1,5 +1,6 @@
 package dev.firth.cluster.ingest;
 
+import java.util.HashSet;
 import dev.firth.ids.Sighting;
 import dev.firth.runtime.Futures;
 import java.util.ArrayList;
@@ -19,7 +20,11 @@ final class ProposalReview {
   private final Proposal proposal;
   private final Set<Integer> moved = new TreeSet<>();
   private final List<CompletableFuture<?>> awaited = new ArrayList<>(0);
-  private boolean doubled;
+  
+/** The IDs that this very part has claimed. Its coordinator logs each only once. */
+private final Set<String> claimed = new HashSet<>();
+
+private boolean doubled;
 
   ProposalReview(OwnedTable table, Proposal proposal) {
     this.table = table;
@@ -43,7 +48,7 @@ final class ProposalReview {
       if (!full && finding.mayBeLogged()) {
         reserved = true;
         if (write.home() != Proposal.HOME_ELSEWHERE
-            && table.bucket(write.home()) instanceof OwnedBucket home) {
+            && table.bucket(write.home()) instanceof OwnedBucket home && claimed.add(write.id())) {
           home.holdId(write.id());
           part.claims.add(new LocalPart.Claim(home, write.id()));
         }
@@ -92,7 +97,7 @@ final class ProposalReview {
     } else if (bucket.buckets() != proposal.buckets()) {
       doubled = true;
       return false;
-    } else if (!isOver(bucket.beforeLookUp(id))) {
+    } else if (!claimed.contains(id) && !isOver(bucket.beforeLookUp(id))) {
       return false;
     }
     Sighting sighting = bucket.ids().recall(id);

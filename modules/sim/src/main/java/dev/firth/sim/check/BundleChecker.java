@@ -133,7 +133,20 @@ final class BundleChecker {
     while (history.rows.size() < rows && commitFirst(history)) {}
   }
 
-  /** Something rests on a write's being in the table. */
+  /** Something rests on a write's being committed. Tells whether the logs have all of it. */
+  boolean counts(Write write) {
+    for (Write piece : write.pieces().toList()) {
+      Entry logged = piece.history.unsettled.stream().filter(entry -> mayBe(entry, piece)).findFirst().orElse(null);
+      if (logged == null && !piece.durable()) {
+        return false;
+      } else if (logged != null && logged.bundle() != null) {
+        commit(logged.bundle());
+      }
+    }
+    return true;
+  }
+
+  /** Something rests on a write's offsets. */
   void relyOn(Write write) {
     for (Write piece : write.pieces().toList()) {
       while (!piece.durable()

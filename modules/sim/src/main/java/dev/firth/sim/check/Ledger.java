@@ -116,8 +116,8 @@ this.bundles = new BundleChecker(world, this);
   /** A write is refused for its ID, which only a rival that is in the table may have. */
   public void lostRace(List<Write> shares) {
     List<Write> rivals = shares.getFirst().rivals;
-    rivals.forEach(bundles::relyOn);
-    boolean beaten = !rivals.isEmpty() && rivals.stream().flatMap(Write::pieces).allMatch(Write::durable);
+    
+    boolean beaten = !rivals.isEmpty() && rivals.stream().allMatch(bundles::counts);
     if (!beaten && (rivals.isEmpty() || !dropped(shares.getFirst().history.table))) {
       world.fail("no wrong refusal", shares + " was refused, though its ID is its own");
     }
@@ -181,8 +181,8 @@ this.bundles = new BundleChecker(world, this);
 
   /** Takes the answer to "has this been written?", given whether it had been when we asked. */
   public void toldWritten(Write write, boolean acknowledgedBefore, boolean answer) {
-    if (answer) { bundles.relyOn(write); }
-if (!dropped(write.history.table) && (answer ? !write.pieces().allMatch(Write::durable) : acknowledgedBefore)) {
+    
+if (!dropped(write.history.table) && (answer ? !bundles.counts(write) : acknowledgedBefore)) {
       world.fail("P2 written", "asked whether " + write + " is written, a node said " + answer);
     }
   }

@@ -76,7 +76,7 @@ List<Write> rivals = List.of();
 
   public void goesWith(List<Write> all) {
     siblings = all;
-  }
+halves.forEach(half -> half.goesWith(all)); }
 
   public int rowCount() {
     return rowCount;

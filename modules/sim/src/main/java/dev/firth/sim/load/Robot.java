@@ -75,7 +75,8 @@ began = found;
       counters = new long[found.layout().buckets()];
       for (int bucket = 0; bucket < counters.length; bucket++) {
         Stream stream = new Stream(clients, found, bucket, world.chance(0.5));
-        if (manyKeys) { stream.tells(this::learn); }
+        if (manyKeys) { stream.tells(this::learn);
+(streams.isEmpty() ? stream : streams.getFirst()).sender.adopt(stream); }
         streams.add(world.chance(0.2) && (manyKeys || claims) ? stream.awayFromHome() : stream);
       }
     }
