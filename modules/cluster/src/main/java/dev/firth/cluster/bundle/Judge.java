@@ -46,7 +46,8 @@ final class Judge {
       return Ruling.LATER;
     }
     boolean whole = seen.values().stream().anyMatch(Promise.Seen::coversWholeWrite);
-    Repeats.Verdict verdict = whole ? compareWhole(write, digests) : compareByBucket(write, seen);
+    if (!whole && seen.values().stream().anyMatch(Promise.Seen::unread)) { write.needsAllDigests = true; return Ruling.LATER; }
+Repeats.Verdict verdict = whole ? compareWhole(write, digests) : compareByBucket(write, seen);
     if (verdict == null) {
       return Ruling.LATER;
     } else if (verdict != Repeats.Verdict.RETRY) {

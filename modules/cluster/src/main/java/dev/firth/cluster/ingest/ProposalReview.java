@@ -39,7 +39,7 @@ private boolean doubled;
 
   /** Reserves the part, with the IDs that are at home here, if any write may be logged. */
   Promise promise(LocalPart part) {
-    boolean full = !table.admission().admits(table, proposal.granted(), proposal.cost());
+    boolean full = !table.admission().admits(table, proposal.grantedCost());
     List<Promise.Finding> findings = new ArrayList<>(proposal.writes().size());
     boolean reserved = false;
     for (Proposal.Write write : proposal.writes()) {
@@ -75,7 +75,7 @@ private boolean doubled;
     boolean known = true;
     List<Promise.Seen> seen = new ArrayList<>(0);
     for (int number : write.buckets()) {
-      known &= look(number, write.id(), seen);
+      known &= look(number, write, seen);
     }
     boolean current = table.takes(write.basis());
     if (known && !seen.isEmpty()) {
@@ -89,7 +89,8 @@ private boolean doubled;
   }
 
   /** Adds what a bucket remembers of an ID, and tells whether that is known now. */
-  private boolean look(int number, String id, List<Promise.Seen> seen) {
+  private boolean look(int number, Proposal.Write write, List<Promise.Seen> seen) {
+String id = write.id();
     OwnedBucket bucket = table.bucket(number);
     if (bucket == null || !bucket.accepting()) {
       moved.add(number);
@@ -100,7 +101,7 @@ private boolean doubled;
     } else if (!claimed.contains(id) && !isOver(bucket.beforeLookUp(id))) {
       return false;
     }
-    Sighting sighting = bucket.ids().recall(id);
+    Sighting sighting = number == write.home() || write.allDigests() ? bucket.ids().recall(id) : bucket.ids().find(id);
     if (sighting instanceof Sighting.Pending pending) {
       Futures.on(pending.ready(), _ -> {}, error -> bucket.ids().lookupFailed(id, error));
       awaited.add(pending.ready());
